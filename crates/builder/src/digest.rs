@@ -4,7 +4,7 @@
 //! record, and every builder its view.
 
 use flotilla_protocol::{
-    Chain, Changes, EncodedPart, Frame, SignedPart, SurveyedPart, Transaction, codec::DecodeError,
+    Chain, ChainIds, Changes, EncodedPart, Frame, SignedPart, SurveyedPart, Transaction, codec::DecodeError,
 };
 use std::sync::Arc;
 
@@ -19,9 +19,10 @@ pub struct Digest {
 }
 
 impl Digest {
-    pub fn of(frame: &Frame, with_sample: bool) -> Self {
+    /// It has a sample if given the ids with which to decode one.
+    pub fn of(frame: &Frame, sample_with: Option<ChainIds>) -> Self {
         let changes = decode_each(frame, EncodedPart::decode_changes);
-        Self { changes, sample: if with_sample { sample(frame) } else { Vec::new() } }
+        Self { changes, sample: sample_with.map(|ids| sample(frame, ids)).unwrap_or_default() }
     }
 }
 
@@ -33,11 +34,12 @@ pub fn surveyed(frame: &Frame) -> Vec<SurveyedPart> {
     decode_each(frame, EncodedPart::decode_surveyed)
 }
 
-fn sample(frame: &Frame) -> Vec<Arc<Transaction>> {
+fn sample(frame: &Frame, ids: ChainIds) -> Vec<Arc<Transaction>> {
     let entries = signed(frame).into_iter().flat_map(|part| part.transactions);
     let mut first: Vec<_> = entries.filter(|entry| (entry.rank as usize) < SAMPLE).collect();
     first.sort_unstable_by_key(|entry| entry.rank);
-    let transactions = first.into_iter().flat_map(|entry| Transaction::with_signer(entry.raw, entry.signer));
+    let transactions =
+        first.into_iter().flat_map(|entry| Transaction::with_signer(entry.raw, entry.signer, ids));
     transactions.map(Arc::new).collect()
 }
 

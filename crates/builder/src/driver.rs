@@ -208,7 +208,12 @@ mod tests {
             runner: Runner {
                 runtime: Handle::current(),
                 alarm,
-                loader: Loader { log: log.clone(), census: sequencer.census(), court: None },
+                loader: Loader {
+                    log: log.clone(),
+                    chain_ids: flotilla_protocol::ChainIds::TEST,
+                    census: sequencer.census(),
+                    court: None,
+                },
                 log,
                 faults: Arc::default(),
                 encoders: 1,
@@ -216,7 +221,13 @@ mod tests {
             },
             run: None,
             survey_ahead: None,
-            intake: Intake::new(Predictor::new(scout, sequencer.census()), mpsc::channel(1).0, None).into(),
+            intake: Intake::new(
+                Predictor::new(scout, sequencer.census()),
+                mpsc::channel(1).0,
+                None,
+                flotilla_protocol::ChainIds::TEST,
+            )
+            .into(),
             ready: node.ready,
             standing,
             window: watch::Sender::new(sequencer.window()),

@@ -9,7 +9,7 @@ use crate::{
 };
 use flotilla_log::{Follower, LogClient, LogError, Select, TimeError, Timekeeper};
 use flotilla_net::{Directory, Ready};
-use flotilla_protocol::{Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
+use flotilla_protocol::{ChainIds, Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
@@ -35,6 +35,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Following {
     pub log: LogClient,
+    pub chain_ids: ChainIds,
     pub failover: Failover,
     pub directory: Directory,
     pub sequencer: mpsc::Sender<Input>,
@@ -118,7 +119,8 @@ impl Following {
                 if with_sample {
                     self.rehearsed = Instant::now();
                 }
-                Some(offload(move || Digest::of(&frame, with_sample)))
+                let sample_with = with_sample.then_some(self.chain_ids);
+                Some(offload(move || Digest::of(&frame, sample_with)))
             }
             _ => None,
         };

@@ -7,7 +7,7 @@ use crate::{
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Epoch, LogIndex, Refusal, Transaction,
+    ChainIds, Epoch, LogIndex, Refusal, Transaction,
     rpc::builder::{AwaitPressure, Greet, NotBuilding, Pressure, Refusals, Refused, Submission, Submit},
 };
 use foldhash::{HashMap, HashSet};
@@ -42,6 +42,7 @@ pub struct Intake {
     predictor: Arc<Predictor>,
     arrivals: mpsc::Sender<Arrival>,
     trials: Option<Trials>,
+    chain_ids: ChainIds,
 }
 
 /// Where suspect transactions go instead of the sequencer.
@@ -79,8 +80,13 @@ struct Mail {
 }
 
 impl Intake {
-    pub fn new(predictor: Predictor, arrivals: mpsc::Sender<Arrival>, trials: Option<Trials>) -> Self {
-        Self { desk: watch::Sender::new(None), predictor: predictor.into(), arrivals, trials }
+    pub fn new(
+        predictor: Predictor,
+        arrivals: mpsc::Sender<Arrival>,
+        trials: Option<Trials>,
+        chain_ids: ChainIds,
+    ) -> Self {
+        Self { desk: watch::Sender::new(None), predictor: predictor.into(), arrivals, trials, chain_ids }
     }
 
     pub fn serve(&self, epoch: Option<Epoch>) {
@@ -120,8 +126,9 @@ impl Intake {
         if let Some(notices) = self.trials.as_ref().and_then(|trials| trials.notices.as_ref()) {
             notices.send(&transactions).await;
         }
+        let ids = self.chain_ids;
         let prepare = move || {
-            let (mut transactions, malformed) = decode(transactions, session, arrived);
+            let (mut transactions, malformed) = decode(transactions, session, arrived, ids);
             // Predicting a suspect's keys may be what stopped the last builder.
             let suspects = docket.map(|docket| docket.lock().separate(&mut transactions));
             let missing = predictor.missing(&transactions);
@@ -244,10 +251,11 @@ fn decode(
     submissions: Vec<Submission>,
     session: Session,
     arrived: Instant,
+    ids: ChainIds,
 ) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
     for Submission { raw, signer, hash, lane, waited_ms } in submissions {
-        match Transaction::with_signer_and_hash(raw, signer, hash) {
+        match Transaction::with_signer_and_hash(raw, signer, hash, ids) {
             Ok(transaction) => {
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
                 pending.lane = lane;
@@ -270,8 +278,12 @@ mod tests {
     async fn a_session_goes_on_after_any_silence() {
         let (sequencer, inputs) = mpsc::channel(4);
         let scout = flotilla_engine::Engine::serial(Default::default()).scout();
-        let intake =
-            Intake::new(Predictor::new(scout, flotilla_view::View::new(1).census()), sequencer, None);
+        let intake = Intake::new(
+            Predictor::new(scout, flotilla_view::View::new(1).census()),
+            sequencer,
+            None,
+            ChainIds::TEST,
+        );
         intake.serve(Some(1));
         let submit =
             |session, sequence| intake.submit(Submit { epoch: 1, session, sequence, transactions: vec![] });
@@ -289,7 +301,7 @@ mod tests {
         let scout = flotilla_engine::Engine::serial(Default::default()).scout();
         let predictor = Predictor::new(scout, flotilla_view::View::new(1).census());
         let trials = Trials { docket: docket.clone(), summons: Arc::default(), notices: None, gateways: 3 };
-        let intake = Intake::new(predictor, sequencer, Some(trials));
+        let intake = Intake::new(predictor, sequencer, Some(trials), ChainIds::TEST);
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
         let transactions = [&poison, &other]

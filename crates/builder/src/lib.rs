@@ -153,10 +153,13 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         let notices = Some(Notices::new(node.clone(), directory.clone()));
         Trials { docket, summons, notices, gateways: cluster.with_role(Role::Gateway).count() }
     });
-    let loader = Loader { log: log.clone(), census: sequencer.census(), court };
-    let intake = Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials));
+    let chain_ids = cluster.params.chain_ids;
+    let loader = Loader { log: log.clone(), chain_ids, census: sequencer.census(), court };
+    let intake =
+        Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials, chain_ids));
     let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
     let following = Following {
+        chain_ids,
         directory: directory.clone(),
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),

@@ -287,7 +287,7 @@ impl Sequencer {
                     self.executor.rehearse(&self.head.view, self.head.tip.env(), &digest.sample);
                 }
                 let apply = |head: &mut Head| {
-                    head.apply(&digest.unwrap_or_else(|| Digest::of(frame, false)).changes, now)
+                    head.apply(&digest.unwrap_or_else(|| Digest::of(frame, None)).changes, now)
                 };
                 return self.extend(event, frame.header.hash(), apply, now);
             }

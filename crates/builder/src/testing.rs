@@ -4,7 +4,7 @@ use crate::pending::{Pending, Session};
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEip7702, TxEnvelope};
 use alloy_eips::{Encodable2718, eip7702::Authorization};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, bytes};
-use flotilla_protocol::{Chain, Params, Transaction};
+use flotilla_protocol::{Chain, ChainIds, Params, Transaction};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{sync::Arc, time::Instant};
 
@@ -22,7 +22,7 @@ pub fn sign(user: u8, nonce: u64, to: Address, value: u64) -> Arc<Transaction> {
 
 pub fn sign_with_gas(user: u8, nonce: u64, to: Address, value: u64, gas_limit: u64) -> Arc<Transaction> {
     let unsigned = TxEip1559 {
-        chain_id: home(user).id(),
+        chain_id: home(user).id(ChainIds::TEST),
         nonce,
         gas_limit,
         max_fee_per_gas: Params::default().base_fee.into(),
@@ -51,7 +51,7 @@ pub fn sign_abroad(user: u8, nonce: u64) -> Arc<Transaction> {
 
 pub fn sign_abroad_with_gas(user: u8, nonce: u64, to: Address, gas_limit: u64) -> Arc<Transaction> {
     let usual = sign_with_gas(user, nonce, to, 0, gas_limit).envelope.as_eip1559().unwrap().tx().clone();
-    seal(user, TxEip1559 { chain_id: home(user + 1).id(), ..usual })
+    seal(user, TxEip1559 { chain_id: home(user + 1).id(ChainIds::TEST), ..usual })
 }
 
 /// Carries `authority`'s EIP-7702 authorization, for its nonce 0.
@@ -69,7 +69,7 @@ pub fn sign_delegating(
     let authorization = Authorization { chain_id: U256::ZERO, address, nonce: its_nonce };
     let signature = signature(authority, authorization.signature_hash());
     let unsigned = TxEip7702 {
-        chain_id: home(user).id(),
+        chain_id: home(user).id(ChainIds::TEST),
         nonce,
         gas_limit: 100_000,
         max_fee_per_gas: Params::default().base_fee.into(),
@@ -85,7 +85,7 @@ where
 {
     let signature = signature(user, unsigned.signature_hash());
     let envelope = TxEnvelope::from(unsigned.into_signed(signature));
-    Transaction::recover(envelope.encoded_2718().into()).unwrap().into()
+    Transaction::recover(envelope.encoded_2718().into(), ChainIds::TEST).unwrap().into()
 }
 
 fn signature(user: u8, hash: B256) -> Signature {

@@ -6,6 +6,7 @@ use alloy_primitives::{Address, U256};
 use flotilla_chain::{Error, Ledger, READ_WINDOW, Settings, genesis};
 use flotilla_net::testing::spec;
 use flotilla_protocol::{
+    ChainIds,
     cluster::Role,
     genesis::{Filler, GenesisState},
     rpc::shard::{Prove, ShardError},
@@ -185,11 +186,12 @@ fn a_genesis_with_a_filler_has_the_models_roots() {
         }
         fn produce(&self, chain: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value)) {
             assert_eq!(chunk, 0, "the filler's chunks need not be produced");
-            (self.0 * 2 / 3..self.0)
-                .for_each(|number| sink(key(number), Value::word(U256::from(number + chain.id()))));
+            (self.0 * 2 / 3..self.0).for_each(|number| {
+                sink(key(number), Value::word(U256::from(number + chain.id(ChainIds::TEST))))
+            });
         }
         fn filler(&self, chain: Chain) -> Option<Filler> {
-            let word = Box::new(move |slot| U256::from(u64::from(slot) + chain.id()));
+            let word = Box::new(move |slot| U256::from(u64::from(slot) + chain.id(ChainIds::TEST)));
             Some(Filler { first_chunk: 1, address: Address::ZERO, slots: self.0 * 2 / 3, word })
         }
     }

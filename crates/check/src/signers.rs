@@ -10,7 +10,7 @@ use crate::{
     ledger::{FateId, Ledger},
     record::{self, Published},
 };
-use flotilla_protocol::Transaction;
+use flotilla_protocol::{ChainIds, Transaction};
 use rayon::prelude::*;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,12 +20,12 @@ pub enum Signer {
 }
 
 /// Decodes the signed bytes, which must be what the record says that they are.
-pub fn decode(published: &Published, signer: Signer) -> Result<Transaction, String> {
+pub fn decode(published: &Published, signer: Signer, ids: ChainIds) -> Result<Transaction, String> {
     let (listed, raw, ..) = published.at_home();
     let context = &listed.entry.context;
     let signed = match signer {
-        Signer::Recovered => Transaction::recover(raw.clone()),
-        Signer::AsPublished => Transaction::with_signer(raw.clone(), context.signer),
+        Signer::Recovered => Transaction::recover(raw.clone(), ids),
+        Signer::AsPublished => Transaction::with_signer(raw.clone(), context.signer, ids),
     };
     let signed = signed.map_err(|refusal| refusal.to_string())?;
     let Transaction { hash, signer, home, .. } = &signed;
@@ -55,7 +55,8 @@ pub fn recover(
         in_slot.par_iter().map(|id| &fates[*id]).for_each(|fate| {
             let frame = frames.get((fate.before - start) as usize);
             let published = frame.and_then(|frame| frame.transactions.get(fate.rank as usize));
-            let recovered = published.map(|published| decode(published, Signer::Recovered));
+            let recovered =
+                published.map(|published| decode(published, Signer::Recovered, evidence.params.chain_ids));
             if let Err(cause) = recovered.unwrap_or_else(|| Err("its record no longer has it".into())) {
                 report!(tally, InvalidTransaction, "slot {slot}, {}…: {cause}", fate.hash);
             }

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use flotilla_check::Gateways;
 use flotilla_load::Population;
 use flotilla_protocol::{
-    Chain, ChainSet, MAX_CHAINS, Params, Record, RecordHash, Shard, Slot, codec,
+    Chain, ChainIds, ChainSet, MAX_CHAINS, Params, Record, RecordHash, Shard, Slot, codec,
     genesis::{Genesis, GenesisState},
     rpc::shard::PIECE_BYTES,
 };
@@ -64,7 +64,7 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
     let params = gateway.params()?;
     ensure!((1..=MAX_CHAINS).contains(&params.chains), "no network has {} chains", params.chains);
     let (header, roots) = gateway.verified(slot)?;
-    let record = gateway.record(slot, &header, params.all_chains())?;
+    let record = gateway.record(slot, &header, params.all_chains(), params.chain_ids)?;
     let is_same =
         |hash| (hash == header.hash).then_some(()).context("the slot changed while it was being fetched");
     is_same(record.header.hash())?;
@@ -72,11 +72,12 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
     let trusted = Trusted::new(&record, params.clone(), params.all_chains().iter().zip(roots).collect());
 
     let chains = only.map_or(params.all_chains(), ChainSet::only).intersection(params.all_chains());
-    let kept =
-        (!rebuild).then(|| gateway.witnesses(slot, chains).inspect_err(|error| eprintln!("{error:#}")));
+    let kept = (!rebuild).then(|| {
+        gateway.witnesses(slot, chains, params.chain_ids).inspect_err(|error| eprintln!("{error:#}"))
+    });
     let witnesses = match kept {
         Some(Ok(witnesses)) => witnesses,
-        _ => gateway.rebuild(&record, chains)?,
+        _ => gateway.rebuild(&record, chains, params.chain_ids)?,
     };
     // Witnesses and earlier records are asked for by number, so after a reorg they would be another branch's.
     is_same(gateway.header(slot)?.hash)?;
@@ -126,10 +127,10 @@ impl Gateway {
         }
     }
 
-    fn record(&self, slot: Slot, header: &Header, chains: ChainSet) -> Result<Record> {
-        let ids = Vec::from_iter(chains.iter().map(|chain| U64::from(chain.id())));
+    fn record(&self, slot: Slot, header: &Header, chains: ChainSet, ids: ChainIds) -> Result<Record> {
+        let asked = Vec::from_iter(chains.iter().map(|chain| U64::from(chain.id(ids))));
         let at_once = if header.record_bytes > WHOLE_RECORD_BYTES { 1 } else { MAX_CHAINS.into() };
-        let mut pieces = ids.chunks(at_once).map(|ids| -> Result<Record> {
+        let mut pieces = asked.chunks(at_once).map(|ids| -> Result<Record> {
             Ok(codec::decode(&self.0.call::<Bytes>("flotilla_getRecord", json!([U64::from(slot), ids]))?)?)
         });
         let mut record = pieces.next().context("the network has no such chain")??;
@@ -139,9 +140,9 @@ impl Gateway {
         Ok(record)
     }
 
-    fn witnesses(&self, slot: Slot, chains: ChainSet) -> Result<Witnesses> {
+    fn witnesses(&self, slot: Slot, chains: ChainSet, ids: ChainIds) -> Result<Witnesses> {
         let witness = |chain: Chain| {
-            let params = json!([U64::from(slot), U64::from(chain.id())]);
+            let params = json!([U64::from(slot), U64::from(chain.id(ids))]);
             Ok((chain, codec::decode(&self.0.call::<Bytes>("flotilla_getWitness", params)?)?))
         };
         chains.iter().map(witness).collect()
@@ -149,7 +150,7 @@ impl Gateway {
 
     /// Applies the earlier records' writes to genesis, in memory. None of that needs trust, since a witness must
     /// prove the slot's own root.
-    fn rebuild(&self, record: &Record, chains: ChainSet) -> Result<Witnesses> {
+    fn rebuild(&self, record: &Record, chains: ChainSet, ids: ChainIds) -> Result<Witnesses> {
         let slot = record.header.slot();
         eprintln!("rebuilding the witnesses from genesis and {} records", slot - 1);
         let network = self.network()?;
@@ -171,7 +172,7 @@ impl Gateway {
         for earlier in (1..slot).progress_count(slot - 1) {
             let header = self.header(earlier)?;
             if !header.record_bytes.is_zero() {
-                let record = self.record(earlier, &header, chains)?;
+                let record = self.record(earlier, &header, chains, ids)?;
                 states.par_iter_mut().try_for_each(|(chain, state)| {
                     accesses(&record, *chain).map(|accesses| state.apply(&accesses))
                 })?;

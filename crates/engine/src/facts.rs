@@ -94,7 +94,7 @@ impl<'a> Facts<'a> {
             Input::Signer => self.context.signer.into_word().into(),
             Input::To => self.to.into_word().into(),
             Input::Value => self.value,
-            Input::Home => U256::from(self.context.home.id()),
+            Input::Home => U256::from(self.context.home.id(self.env.chain_ids)),
             Input::Declared => U256::from(self.context.declared.bits()),
             Input::Gas => U256::from(self.terms.gas_limit - self.terms.intrinsic_gas),
             Input::GasPrice => U256::from(self.context.gas_price),

@@ -5,7 +5,7 @@ use crate::{
     cluster::{self, CLUSTER},
 };
 use alloy_primitives::{Address, Bytes};
-use flotilla_protocol::{CHAIN_ID_BASE, SYSTEM_ADDRESS};
+use flotilla_protocol::{ChainIds, SYSTEM_ADDRESS};
 use serde_json::{Value, json, value::RawValue};
 use std::{sync::LazyLock, time::Duration};
 
@@ -47,7 +47,7 @@ fn request(method: &str, params: Value) -> Value {
 
 fn seeds() -> Vec<Vec<u8>> {
     let sends: Vec<_> = cluster::traffic().lane(0, 1).take(6).map(|generated| generated.signed).collect();
-    let (hash, user, word) = (sends[0].hash, sends[0].signer, format!("{:#066x}", CHAIN_ID_BASE + 2));
+    let (hash, user, word) = (sends[0].hash, sends[0].signer, format!("{:#066x}", ChainIds::TEST.base + 2));
     let call = json!({
         "from": user, "to": SYSTEM_ADDRESS, "gas": "0x30000", "value": "0x1", "nonce": "0x1", "data": "0x12345678",
         "maxFeePerGas": "0x1", "accessList": [{"address": SYSTEM_ADDRESS, "storageKeys": [word]}],
@@ -71,7 +71,7 @@ fn seeds() -> Vec<Vec<u8>> {
         (json!([hash, false]), "eth_getBlockByHash"),
         (json!(["0x1", "0x0"]), "eth_getTransactionByBlockNumberAndIndex"),
         (json!(["0x1"]), "eth_getBlockReceipts flotilla_getSlot eth_getFilterChanges eth_getFilterLogs"),
-        (json!(["0x1", [format!("{:#x}", CHAIN_ID_BASE + 1)]]), "flotilla_getRecord"),
+        (json!(["0x1", [format!("{:#x}", ChainIds::TEST.base + 1)]]), "flotilla_getRecord"),
         (json!(["0x4", "latest", [25, 75.5]]), "eth_feeHistory"),
         (filter, "eth_getLogs eth_newFilter"),
         (json!([sends[0].raw, 100]), "eth_sendRawTransactionSync"),

@@ -4,8 +4,8 @@ use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{
-    Branch, Call, Chain, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash, RecordHeader,
-    Slot, SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
+    Branch, Call, Chain, ChainIds, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash,
+    RecordHeader, Slot, SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -28,11 +28,12 @@ pub struct SlotHeader {
     pub hash: RecordHash,
     pub roots: Option<Arc<[ChainRoots]>>,
     pub stage: Stage,
+    pub ids: ChainIds,
 }
 
 impl SlotHeader {
-    pub fn new(record: Arc<RecordHeader>, stage: Stage) -> Self {
-        Self { hash: record.hash(), record, roots: None, stage }
+    pub fn new(record: Arc<RecordHeader>, stage: Stage, ids: ChainIds) -> Self {
+        Self { hash: record.hash(), record, roots: None, stage, ids }
     }
 
     pub fn slot(&self) -> Slot {
@@ -40,7 +41,7 @@ impl SlotHeader {
     }
 
     pub fn block(&self, chain: Chain) -> BlockRef {
-        BlockRef::new(&self.record.env, chain)
+        BlockRef::new(&self.record.env, chain, self.ids)
     }
 
     pub fn totals(&self, chain: Chain) -> Totals {
@@ -56,6 +57,7 @@ impl SlotHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockRef {
     pub chain: Chain,
+    pub ids: ChainIds,
     pub slot: Slot,
     pub branch: Branch,
     pub timestamp: u64,
@@ -63,9 +65,10 @@ pub struct BlockRef {
 }
 
 impl BlockRef {
-    pub fn new(env: &SlotEnv, chain: Chain) -> Self {
+    pub fn new(env: &SlotEnv, chain: Chain, ids: ChainIds) -> Self {
         Self {
             chain,
+            ids,
             slot: env.slot,
             branch: env.branch,
             timestamp: env.timestamp,

@@ -4,7 +4,7 @@ use crate::render::Json;
 use alloy_primitives::{Bytes, TxHash, U64};
 use alloy_sol_types::{Panic, Revert, SolError};
 use flotilla_machine::IChains;
-use flotilla_protocol::{Chain, Overload, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
+use flotilla_protocol::{Overload, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
 use flotilla_view::FetchError;
 use serde::Serialize;
 
@@ -24,8 +24,8 @@ pub enum RpcError {
     /// The transaction will not execute unless it is sent again.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("invalid sender: invalid chain id for signer: have {} want {}", signed.id(), url.id())]
-    OtherChain { signed: Chain, url: Chain },
+    #[error("invalid sender: invalid chain id for signer: have {signed} want {url}")]
+    OtherChain { signed: u64, url: u64 },
     #[error("already known")]
     AlreadyKnown,
     /// EIP-7966's code 4. It is never a refusal.

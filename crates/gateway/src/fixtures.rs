@@ -5,9 +5,9 @@ use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, U256};
 use flotilla_protocol::{
-    Batch, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, ChainSet, Executed,
-    Frame, FrameHeader, Included, Log, Params, Part, RecordHeader, Redo, RedoSource, Reorg, Slot, Tip,
-    Transaction, TxContext,
+    Batch, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, ChainIds, ChainSet,
+    Executed, Frame, FrameHeader, Included, Log, Params, Part, RecordHeader, Redo, RedoSource, Reorg, Slot,
+    Tip, Transaction, TxContext,
 };
 use std::sync::Arc;
 
@@ -17,16 +17,21 @@ pub const SIGNER: Address = Address::repeat_byte(0xa1);
 pub const TARGET: Address = Address::repeat_byte(0xb2);
 
 pub fn transaction(nonce: u64) -> Transaction {
-    unsigned(TxEip1559 { chain_id: HOME.id(), nonce, to: TARGET.into(), ..Default::default() })
+    unsigned(TxEip1559 { chain_id: HOME.id(ChainIds::TEST), nonce, to: TARGET.into(), ..Default::default() })
 }
 
 pub fn call(home: Chain, to: Address, input: Vec<u8>) -> Transaction {
-    unsigned(TxEip1559 { chain_id: home.id(), to: to.into(), input: input.into(), ..Default::default() })
+    unsigned(TxEip1559 {
+        chain_id: home.id(ChainIds::TEST),
+        to: to.into(),
+        input: input.into(),
+        ..Default::default()
+    })
 }
 
 fn unsigned(unsigned: TxEip1559) -> Transaction {
     let envelope = TxEnvelope::from(unsigned.into_signed(Signature::new(U256::ONE, U256::ONE, false)));
-    Transaction::with_signer(envelope.encoded_2718().into(), SIGNER).unwrap()
+    Transaction::with_signer(envelope.encoded_2718().into(), SIGNER, ChainIds::TEST).unwrap()
 }
 
 /// Calls [`FAR`] once. If it succeeds, it leaves two logs at home and one there.
@@ -81,7 +86,7 @@ impl Story {
     pub fn new(budget_bytes: usize) -> Self {
         let genesis = Arc::new(RecordHeader::genesis(&Params { chains: 2, ..Params::default() }));
         let open = genesis.child(0, 1);
-        let ledger = Ledger::new(genesis.clone(), open.clone(), budget_bytes);
+        let ledger = Ledger::new(genesis.clone(), open.clone(), budget_bytes, ChainIds::TEST);
         Self {
             ledger,
             tip: Tip::open(open, 2),

@@ -3,7 +3,7 @@
 //! `cargo run --release -p flotilla-load --example generate -- workloads/tidewater.toml`
 
 use flotilla_load::{Population, Traffic, Workload, keys::Signer, population::Users};
-use flotilla_protocol::{Transaction, genesis::GenesisState};
+use flotilla_protocol::{ChainIds, Transaction, genesis::GenesisState};
 use rustix::time::{ClockId, clock_gettime};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{hint::black_box, time::Duration};
@@ -60,7 +60,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         made.len()
     });
     for signed in &made {
-        assert_eq!(Transaction::recover(signed.raw.clone())?.signer, signed.signer);
+        assert_eq!(Transaction::recover(signed.raw.clone(), ChainIds::TEST)?.signer, signed.signer);
     }
     println!(
         "{} bytes a transaction",

@@ -27,7 +27,8 @@ impl Offline {
         for chain in population.all_chains().iter() {
             genesis.produce_all(chain, &mut |key, value| state.set(chain, key, value));
         }
-        let params = Params { chains: population.chains, ..Params::default() };
+        let params =
+            Params { chains: population.chains, chain_ids: population.chain_ids, ..Params::default() };
         let env = Env::new(&params, &RecordHeader::genesis(&params).child(0, 1_800_000_000));
         let traffic = Traffic::new(workload, population)?.lane(0, 1);
         Ok(Self { params, state, env, machine: Machine::new(), traffic })

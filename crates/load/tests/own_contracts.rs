@@ -11,7 +11,7 @@ use flotilla_load::{
 };
 use flotilla_machine::{Env, IChains, Machine, MemoryState};
 use flotilla_protocol::{
-    Chain, Executed, Key, Params, RecordHeader, StateReader, Value, genesis::GenesisState,
+    Chain, ChainIds, Executed, Key, Params, RecordHeader, StateReader, Value, genesis::GenesisState,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -147,8 +147,11 @@ fn genesis_links_constructs_opens_proxies_and_makes_the_set_up_calls() {
 
     let listed = &population.genesis(None, &[]).unwrap().chain_alloc[&chain(3)];
     assert_eq!(listed[&sink].balance, U256::from(2 * 10u64.pow(18)));
-    let proxy = &listed[&flotilla_machine::proxy::proxy_of(chain(2), coin)];
-    assert_eq!((&proxy.code, proxy.nonce.to()), (&flotilla_machine::proxy::code(chain(2), coin), 1u64));
+    let proxy = &listed[&flotilla_machine::proxy::proxy_of(chain(2), coin, ChainIds::TEST)];
+    assert_eq!(
+        (&proxy.code, proxy.nonce.to()),
+        (&flotilla_machine::proxy::code(chain(2), coin, ChainIds::TEST), 1u64)
+    );
 }
 
 #[test]

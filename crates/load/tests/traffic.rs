@@ -10,7 +10,7 @@ use flotilla_load::{
     traffic::Generated,
 };
 use flotilla_machine::{Env, IChains, Machine, MemoryState};
-use flotilla_protocol::{Executed, Key, Params, RecordHeader, Transaction, genesis::GenesisState};
+use flotilla_protocol::{ChainIds, Executed, Key, Params, RecordHeader, Transaction, genesis::GenesisState};
 use std::{collections::BTreeSet, path::Path};
 
 fn workload(seconds: u32, phase: &str, mix: &str) -> Workload {
@@ -47,7 +47,7 @@ fn execute(workload: Workload, uniswap: Option<&Uniswap>) -> Vec<(Generated, Exe
     let traffic = Traffic::new(workload, population).unwrap();
     let mut machine = Machine::new();
     let run = |generated: Generated| {
-        let transaction = Transaction::recover(generated.signed.raw.clone()).unwrap();
+        let transaction = Transaction::recover(generated.signed.raw.clone(), ChainIds::TEST).unwrap();
         assert_eq!((transaction.signer, transaction.hash), (generated.signed.signer, generated.signed.hash));
         let outcome = machine.execute(&env, &state, &transaction).unwrap();
         state.commit(&outcome.access);

@@ -9,7 +9,7 @@ use alloy_primitives::{Address, Bytes, Signature, TxKind, U256, hex};
 use alloy_sol_types::{SolCall, SolValue, sol};
 use flotilla_machine::{Env, IChains, Machine, MemoryState, SpecId, Unsigned};
 use flotilla_protocol::{
-    Account, Chain, Key, Params, RecordHeader, SYSTEM_ADDRESS, Transaction, Value, genesis::Genesis,
+    Account, Chain, ChainIds, Key, Params, RecordHeader, SYSTEM_ADDRESS, Transaction, Value, genesis::Genesis,
 };
 use rand::RngExt;
 use revm::{
@@ -80,7 +80,10 @@ fn main() {
         (
             SYSTEM_ADDRESS,
             U256::ZERO,
-            IChains::runCall { legs: vec![leg(HOME.id() + 1), leg(HOME.id() + 2)] }.abi_encode(),
+            IChains::runCall {
+                legs: vec![leg(HOME.id(ChainIds::TEST) + 1), leg(HOME.id(ChainIds::TEST) + 2)],
+            }
+            .abi_encode(),
         )
     });
 }
@@ -155,7 +158,7 @@ impl Bench {
             let (to, value, input) = make(signer);
             let nonce = *nonces.entry(signer).and_modify(|nonce| *nonce += 1).or_insert(self.nonce(signer));
             let tx = TxEip1559 {
-                chain_id: HOME.id(),
+                chain_id: HOME.id(ChainIds::TEST),
                 nonce,
                 gas_limit: 300_000,
                 max_fee_per_gas: 2 * u128::from(self.env.base_fee),
@@ -166,12 +169,12 @@ impl Bench {
                 ..TxEip1559::default()
             };
             let raw = TxEnvelope::from(tx.into_signed(Signature::test_signature())).encoded_2718();
-            Transaction::with_signer(raw.into(), signer).unwrap()
+            Transaction::with_signer(raw.into(), signer, ChainIds::TEST).unwrap()
         }));
         let crosses = transactions[0].envelope.to() == Some(SYSTEM_ADDRESS);
         let mut stock = Context::mainnet()
             .with_db(self.stock_database())
-            .with_cfg(CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(HOME.id()))
+            .with_cfg(CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(HOME.id(ChainIds::TEST)))
             .modify_block_chained(|block| block.basefee = self.env.base_fee)
             .build_mainnet();
 

@@ -67,7 +67,11 @@ impl Run<'_> {
     /// Calls the target as the CALL instruction would, from the caller's proxy or, in a leg, from the signer.
     fn deliver(&mut self, meter: &mut Meter, from: Chain, request: &CallRequest) -> Native {
         let CallRequest { kind, to, value, .. } = *request;
-        let caller = if kind == CallKind::Leg { request.caller } else { proxy_of(from, request.caller) };
+        let caller = if kind == CallKind::Leg {
+            request.caller
+        } else {
+            proxy_of(from, request.caller, self.world.env.chain_ids)
+        };
         let sender = self.world.warm(caller);
         if kind == CallKind::Call {
             self.open_proxy(meter, sender, from, request.caller)?;

@@ -1,7 +1,7 @@
 //! What execution knows of its slot.
 
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{CHAIN_ID_BASE, Chain, ChainSet, Params, Rules, Slot, SlotEnv};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, Params, Rules, Slot, SlotEnv};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// The block environment of every chain in one slot. Make it once a slot.
@@ -15,8 +15,7 @@ pub struct Env {
     pub coinbase: Address,
     pub base_fee: u64,
     pub gas_limit: u64,
-    /// Added to a chain's number to give CHAINID. Only Ethereum's own tests need to change it.
-    pub chain_id_base: u64,
+    pub chain_ids: ChainIds,
     /// Charges tips under any rules, as Ethereum does. Only comparisons with Ethereum need it.
     pub always_tips: bool,
     pub ancestor_hash: Arc<dyn Fn(Chain, Slot) -> B256 + Send + Sync>,
@@ -42,7 +41,7 @@ impl Env {
             coinbase: params.coinbase,
             base_fee: params.base_fee,
             gas_limit: params.slot_gas_limit,
-            chain_id_base: CHAIN_ID_BASE,
+            chain_ids: params.chain_ids,
             always_tips: false,
             ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),
             overridden_code: BTreeSet::new(),
@@ -51,7 +50,7 @@ impl Env {
 
     /// The chain of this network that has this id.
     pub fn chain(&self, chain_id: U256) -> Option<Chain> {
-        Chain::from_word(chain_id).filter(|chain| self.chains.contains(*chain))
+        Chain::from_word(chain_id, self.chain_ids).filter(|chain| self.chains.contains(*chain))
     }
 
     /// How much of an offered tip is charged. A tip buys no place in the order, so from version 2 none is.
@@ -60,6 +59,6 @@ impl Env {
     }
 
     pub(crate) fn chain_id(&self, chain: Chain) -> U256 {
-        U256::from(self.chain_id_base + u64::from(chain.number()))
+        U256::from(chain.id(self.chain_ids))
     }
 }

@@ -222,7 +222,7 @@ impl Run<'_> {
         let Some(code) = message.code.as_ref().filter(|code| !code.is_empty()) else {
             return Exit::new(Status::Success, message.gas, Bytes::new());
         };
-        if let Some((chain, target)) = proxy::parse(code.original_byte_slice()) {
+        if let Some((chain, target)) = proxy::parse(code.original_byte_slice(), self.world.env.chain_ids) {
             return self.proxy_frame(message, chain, target);
         }
         // Anyone can deploy the system contract's code, so the code alone does not identify it.

@@ -162,8 +162,10 @@ impl Host for World<'_> {
             return self.context.signer;
         }
         let cached = self.origin_proxy.get().filter(|(chain, _)| *chain == self.origin_chain);
-        let proxy =
-            cached.map_or_else(|| proxy_of(self.origin_chain, self.context.signer), |(_, proxy)| proxy);
+        let proxy = cached.map_or_else(
+            || proxy_of(self.origin_chain, self.context.signer, self.env.chain_ids),
+            |(_, proxy)| proxy,
+        );
         self.origin_proxy.set(Some((self.origin_chain, proxy)));
         proxy
     }

@@ -197,7 +197,7 @@ impl Machine {
                 let real = self.execute_tx(env, state, &Tx { also_declared: ChainSet::EMPTY, ..tx })?;
                 let missed = IChains::UndeclaredChain::abi_decode(&real.executed.output).ok();
                 let missed = missed.filter(|_| real.status == Status::Undeclared);
-                let missed = missed.and_then(|error| Chain::from_word(error.chainId));
+                let missed = missed.and_then(|error| Chain::from_word(error.chainId, env.chain_ids));
                 wider = self.widen(env, call, &list, missed.into_iter().collect(), &[]);
             }
             if wider == list {
@@ -259,7 +259,7 @@ impl Machine {
             items.entry(item.address).or_default().extend(&item.storage_keys);
         }
         for chain in chains.iter() {
-            items.entry(SYSTEM_ADDRESS).or_default().insert(U256::from(chain.id()).into());
+            items.entry(SYSTEM_ADDRESS).or_default().insert(env.chain_id(chain).into());
         }
         let starts_warm = |address: Address| {
             [call.from, env.coinbase].contains(&address)

@@ -95,7 +95,7 @@ impl Run<'_> {
         Meter::run(message.gas, |meter| {
             self.refuse_delegation(meter, message)?;
             let target =
-                Target { chain_id: U256::from(chain.id()), to: target, data: 0..message.input.len() };
+                Target { chain_id: self.world.env.chain_id(chain), to: target, data: 0..message.input.len() };
             let is_empty = message.value.is_zero() && target.data.is_empty() && !message.is_static;
             if !is_empty || self.world.env.rules < Rules::V3 {
                 return self.forward(meter, message, target, message.is_static);
@@ -137,7 +137,7 @@ impl Run<'_> {
                 // The failure may be a placeholder's doing, and later legs have keys of their own to find.
                 Err(_) if self.world.source.is_guessing() => {}
                 Err(exit) if exit.output.is_empty() && self.world.env.rules >= Rules::V2 => {
-                    let (index, chain_id) = (U256::from(index), U256::from(chain.id()));
+                    let (index, chain_id) = (U256::from(index), self.world.env.chain_id(chain));
                     let output = IChains::LegFailed { index, chainId: chain_id }.abi_encode().into();
                     return Err(Exit { output, ..exit });
                 }
@@ -202,7 +202,7 @@ impl Run<'_> {
         if chain == self.world.chain {
             return Ok(target.abi_encode().into());
         }
-        let address = proxy_of(chain, target);
+        let address = proxy_of(chain, target, self.world.env.chain_ids);
         if open {
             let account = self.pay_access(meter, address)?;
             self.open_proxy(meter, account, chain, target)?;
@@ -213,8 +213,9 @@ impl Run<'_> {
     fn remote_of(&mut self, meter: &mut Meter, address: Address) -> Native {
         meter.pay(gas::LOOKUP)?;
         let account = self.pay_access(meter, address)?;
-        let remote = self.world.code(account).and_then(|code| proxy::parse(code.original_byte_slice()));
-        Ok(remote.map(|(chain, target)| (chain.id(), target)).unwrap_or_default().abi_encode().into())
+        let ids = self.world.env.chain_ids;
+        let remote = self.world.code(account).and_then(|code| proxy::parse(code.original_byte_slice(), ids));
+        Ok(remote.map(|(chain, target)| (chain.id(ids), target)).unwrap_or_default().abi_encode().into())
     }
 
     pub fn pay_access(&mut self, meter: &mut Meter, address: Address) -> Native<AccountIndex> {
@@ -238,7 +239,11 @@ impl Run<'_> {
         if !self.world.state.accounts[account].has_code() {
             meter.pay(gas::OPEN_PROXY)?;
             self.world.state.set_nonce(account, 1);
-            self.world.state.set_code(self.world.codes, account, &proxy::code(chain, target));
+            self.world.state.set_code(
+                self.world.codes,
+                account,
+                &proxy::code(chain, target, self.world.env.chain_ids),
+            );
         }
         Ok(())
     }

@@ -95,7 +95,7 @@ impl<'a> Tx<'a> {
     pub fn validate(&self, env: &Env, fork: &Fork) -> Result<InitialGas, Refusal> {
         let invalid = |reason: &str| Err(Refusal::Invalid(reason.into()));
         if !env.chains.contains(self.home) {
-            return Err(Refusal::WrongChain(self.home.id()));
+            return Err(Refusal::WrongChain(self.home.id(env.chain_ids)));
         }
         if self.gas_limit > TX_GAS_CAP && fork.spec.is_enabled_in(SpecId::OSAKA) {
             return Err(Refusal::GasCap);

@@ -6,6 +6,8 @@
 use crate::{Chain, Slot, codec};
 use alloy_primitives::B256;
 
+/// Added to a chain's number in the preimage. The same on every network, since their sources differ already.
+const CHAIN_TAG: u64 = 7_350_000;
 const ZEROS_AT: usize = 18;
 const NUMBER_AT: usize = 26;
 const ZEROS: [u8; NUMBER_AT - ZEROS_AT] = [0; _];
@@ -28,7 +30,7 @@ fn mask(mut hash: B256) -> B256 {
 }
 
 pub(crate) fn of(chain: Chain, slot: Slot, source: B256) -> B256 {
-    let mut hash = codec::digest("block", &(chain.id(), source));
+    let mut hash = codec::digest("block", &(CHAIN_TAG + u64::from(chain.number()), source));
     hash[NUMBER_AT..].copy_from_slice(&slot.to_be_bytes()[2..]);
     if is_marked(&source) { mask(masking(hash)) } else { hash }
 }

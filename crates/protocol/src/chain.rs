@@ -6,10 +6,31 @@ use std::fmt;
 
 /// The most chains that one network can have.
 pub const MAX_CHAINS: u8 = 64;
-/// Chain `n` has chain id `CHAIN_ID_BASE + n`.
-pub const CHAIN_ID_BASE: u64 = 7_350_000;
 /// Where the `IChains` system contract sits on every chain.
 pub const SYSTEM_ADDRESS: Address = address!("0x000000000000000000000000000000000000f107");
+
+/// One network's chain ids: chain `n` has the id `base + n`. A signature is good on any network with the same ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ChainIds {
+    pub base: u64,
+}
+
+impl ChainIds {
+    /// Those of test networks, and of every network that was planned before release 0.4.0. Nothing that serves or
+    /// judges a network may assume them: its own are in [`Params`](crate::Params).
+    pub const TEST: Self = Self { base: 7_350_000 };
+
+    /// What stored data means if it names no ids.
+    pub const fn unnamed() -> Self {
+        Self::TEST
+    }
+
+    /// Stored data leaves these out, so that it keeps the bytes and the hash that older releases gave it.
+    pub fn go_unnamed(&self) -> bool {
+        *self == Self::unnamed()
+    }
+}
 
 /// A chain's number, from 1 to [`MAX_CHAINS`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,21 +46,21 @@ impl Chain {
         if number >= 1 && number <= MAX_CHAINS { Some(Self(number)) } else { None }
     }
 
-    pub fn from_id(chain_id: u64) -> Option<Self> {
-        Self::new(chain_id.checked_sub(CHAIN_ID_BASE)?.try_into().ok()?)
+    pub fn from_id(chain_id: u64, ids: ChainIds) -> Option<Self> {
+        Self::new(chain_id.checked_sub(ids.base)?.try_into().ok()?)
     }
 
     /// The chain whose id is this EVM word.
-    pub fn from_word(chain_id: U256) -> Option<Self> {
-        Self::from_id(chain_id.try_into().ok()?)
+    pub fn from_word(chain_id: U256, ids: ChainIds) -> Option<Self> {
+        Self::from_id(chain_id.try_into().ok()?, ids)
     }
 
     pub const fn number(self) -> u8 {
         self.0
     }
 
-    pub const fn id(self) -> u64 {
-        CHAIN_ID_BASE + self.0 as u64
+    pub const fn id(self, ids: ChainIds) -> u64 {
+        ids.base + self.0 as u64
     }
 
     /// This chain's place in a list that has one item per chain.

@@ -1,10 +1,11 @@
 //! The constants that genesis fixes for a network's lifetime.
 
-use crate::{ChainSet, Rules};
+use crate::{ChainIds, ChainSet, Rules};
 use alloy_primitives::{Address, B256, address};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
+    ser::SerializeTuple,
 };
 use std::fmt;
 
@@ -15,12 +16,16 @@ pub const TX_GAS_CAP: u64 = 1 << 24;
 
 /// Set in the binary form of `slot_ms` if `genesis` follows the other fields. Params without it keep their bytes and hash.
 const HAS_GENESIS: u64 = 1 << 47;
+/// The same for `chain_ids`, which follows `genesis`.
+const HAS_CHAIN_IDS: u64 = 1 << 46;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Params {
     /// The network has chains 1 to `chains`.
     pub chains: u8,
+    #[serde(rename = "chain_id_base", default = "ChainIds::unnamed")]
+    pub chain_ids: ChainIds,
     pub slot_ms: u64,
     /// When the network was planned, in seconds since the Unix epoch. It tells networks apart.
     pub timestamp: u64,
@@ -44,6 +49,7 @@ impl Default for Params {
     fn default() -> Self {
         Self {
             chains: 64,
+            chain_ids: ChainIds::TEST,
             slot_ms: 2_500,
             timestamp: 0,
             base_fee: 1_000_000,
@@ -77,6 +83,7 @@ impl Serialize for Params {
         }
         let Self {
             chains,
+            chain_ids,
             slot_ms,
             timestamp,
             base_fee,
@@ -86,12 +93,15 @@ impl Serialize for Params {
             rules,
             genesis,
         } = self;
-        let packed = rules.pack(slot_ms | genesis.map_or(0, |_| HAS_GENESIS));
+        let chain_ids = Some(chain_ids).filter(|ids| !ids.go_unnamed());
+        let packed =
+            rules.pack(slot_ms | genesis.map_or(0, |_| HAS_GENESIS) | chain_ids.map_or(0, |_| HAS_CHAIN_IDS));
         let fixed = (chains, packed, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots);
-        match genesis {
-            Some(genesis) => (fixed, genesis).serialize(serializer),
-            None => fixed.serialize(serializer),
-        }
+        let mut fields = serializer.serialize_tuple(1 + genesis.iter().len() + chain_ids.iter().len())?;
+        fields.serialize_element(&fixed)?;
+        genesis.iter().try_for_each(|genesis| fields.serialize_element(genesis))?;
+        chain_ids.iter().try_for_each(|ids| fields.serialize_element(ids))?;
+        fields.end()
     }
 }
 
@@ -100,7 +110,7 @@ impl<'de> Deserialize<'de> for Params {
         if deserializer.is_human_readable() {
             return Self::deserialize(deserializer);
         }
-        deserializer.deserialize_tuple(2, BinaryParams)
+        deserializer.deserialize_tuple(3, BinaryParams)
     }
 }
 
@@ -118,9 +128,12 @@ impl<'de> Visitor<'de> for BinaryParams {
             fields.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
         let (rules, flagged) = Rules::unpack(packed);
         let genesis = if flagged & HAS_GENESIS == 0 { None } else { fields.next_element()? };
-        let slot_ms = flagged & !HAS_GENESIS;
+        let chain_ids = if flagged & HAS_CHAIN_IDS == 0 { None } else { fields.next_element()? };
+        let chain_ids = chain_ids.unwrap_or(ChainIds::unnamed());
+        let slot_ms = flagged & !(HAS_GENESIS | HAS_CHAIN_IDS);
         Ok(Params {
             chains,
+            chain_ids,
             slot_ms,
             timestamp,
             base_fee,

@@ -1,6 +1,6 @@
 //! Signed Ethereum transactions, and the reasons to refuse one.
 
-use crate::{Chain, MAX_TX_BYTES, Overload, TX_GAS_CAP};
+use crate::{Chain, ChainIds, MAX_TX_BYTES, Overload, TX_GAS_CAP};
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, keccak256};
@@ -22,8 +22,8 @@ pub struct Transaction {
 
 impl Transaction {
     /// Decodes signed bytes and recovers the signer.
-    pub fn recover(raw: Bytes) -> Result<Self, Refusal> {
-        let mut transaction = Self::with_signer(raw, Address::ZERO)?;
+    pub fn recover(raw: Bytes, ids: ChainIds) -> Result<Self, Refusal> {
+        let mut transaction = Self::with_signer(raw, Address::ZERO, ids)?;
         let envelope = &transaction.envelope;
         transaction.signer =
             recover_signer(envelope.signature(), envelope.signature_hash()).ok_or(Refusal::InvalidSender)?;
@@ -31,14 +31,19 @@ impl Transaction {
     }
 
     /// Decodes signed bytes, trusting another node's word for the signer.
-    pub fn with_signer(raw: Bytes, signer: Address) -> Result<Self, Refusal> {
-        let mut transaction = Self::with_signer_and_hash(raw, signer, TxHash::ZERO)?;
+    pub fn with_signer(raw: Bytes, signer: Address, ids: ChainIds) -> Result<Self, Refusal> {
+        let mut transaction = Self::with_signer_and_hash(raw, signer, TxHash::ZERO, ids)?;
         transaction.hash = keccak256(&transaction.raw);
         Ok(transaction)
     }
 
     /// The same, trusting it for the hash too, which is half the cost.
-    pub fn with_signer_and_hash(raw: Bytes, signer: Address, hash: TxHash) -> Result<Self, Refusal> {
+    pub fn with_signer_and_hash(
+        raw: Bytes,
+        signer: Address,
+        hash: TxHash,
+        ids: ChainIds,
+    ) -> Result<Self, Refusal> {
         if raw.len() > MAX_TX_BYTES {
             return Err(Refusal::Oversized);
         }
@@ -48,11 +53,16 @@ impl Transaction {
         let envelope =
             TxEnvelope::decode_2718_exact(&raw).map_err(|error| Refusal::Malformed(error.to_string()))?;
         let chain_id = envelope.chain_id().ok_or(Refusal::Unprotected)?;
-        let home = Chain::from_id(chain_id).ok_or(Refusal::WrongChain(chain_id))?;
+        let home = Chain::from_id(chain_id, ids).ok_or(Refusal::WrongChain(chain_id))?;
         if envelope.gas_limit() > TX_GAS_CAP {
             return Err(Refusal::GasCap);
         }
         Ok(Self { hash, raw, envelope, signer, home })
+    }
+
+    /// That of its home chain.
+    pub fn chain_id(&self) -> u64 {
+        self.envelope.chain_id().expect("a transaction with no chain id does not decode")
     }
 
     pub fn nonce(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! Stored formats do not drift, and their decoders survive anything.
 
 use alloy_primitives::{Address, B256, Bytes, U256, b256, keccak256};
-use flotilla_protocol::{codec::DecodeError, *};
+use flotilla_protocol::{ChainIds, codec::DecodeError, *};
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 const HOME: Chain = Chain::new(7).unwrap();
@@ -135,7 +135,7 @@ fn a_senders_nonce_is_that_of_its_signed_bytes() {
         part.encode().1.decode_senders().unwrap().1[0].1
     };
     for nonce in [0, 127, 128, u64::MAX] {
-        let chain_id = HOME.id();
+        let chain_id = HOME.id(ChainIds::TEST);
         let envelopes: [TxEnvelope; 4] = [
             TxLegacy { chain_id: Some(chain_id), nonce, ..Default::default() }.into_signed(signature).into(),
             TxEip2930 { chain_id, nonce, ..Default::default() }.into_signed(signature).into(),
@@ -313,7 +313,7 @@ proptest! {
 
     #[test]
     fn random_bytes_are_no_transaction(kind in 0..6u8, rest: Vec<u8>) {
-        prop_assert!(Transaction::recover([vec![kind], rest].concat().into()).is_err());
+        prop_assert!(Transaction::recover([vec![kind], rest].concat().into(), ChainIds::TEST).is_err());
     }
 }
 

@@ -6,7 +6,7 @@ use alloy_primitives::{B256, Signature, U256};
 use ark_ec::AffineRepr;
 use ark_ff::PrimeField;
 use ark_secp256k1::{Affine, Fq};
-use flotilla_protocol::{Chain, Transaction, recover_key};
+use flotilla_protocol::{Chain, ChainIds, Transaction, recover_key};
 use flotilla_signatures::{
     Signed, propose_keys, propose_nonce_points, recover_keys, recover_signers, recover_signers_checked,
     scalar::{ORDER, to_bytes, word},
@@ -82,7 +82,7 @@ fn exceptional_additions_fall_back_and_spare_the_other_lanes() {
 
 #[test]
 fn every_type_of_transaction_has_its_signer() {
-    let chain_id = Chain::new(7).unwrap().id();
+    let chain_id = Chain::new(7).unwrap().id(ChainIds::TEST);
     let mut transactions = Vec::new();
     for length in 0..100 {
         let (input, (signature, _)) = (|| vec![1; 3 * length].into(), random());
@@ -93,11 +93,14 @@ fn every_type_of_transaction_has_its_signer() {
             TxEip1559 { chain_id, input: input(), ..Default::default() }.into_signed(signature).into(),
             TxEip7702 { chain_id, input: input(), ..Default::default() }.into_signed(signature).into(),
         ];
-        let decode =
-            |envelope: TxEnvelope| Transaction::with_signer(envelope.encoded_2718().into(), [7; 20].into());
+        let decode = |envelope: TxEnvelope| {
+            Transaction::with_signer(envelope.encoded_2718().into(), [7; 20].into(), ChainIds::TEST)
+        };
         transactions.extend(envelopes.map(|envelope| decode(envelope).unwrap()));
     }
-    let alone = |transaction: &Transaction| Some(Transaction::recover(transaction.raw.clone()).ok()?.signer);
+    let alone = |transaction: &Transaction| {
+        Some(Transaction::recover(transaction.raw.clone(), ChainIds::TEST).ok()?.signer)
+    };
     let expected = Vec::from_iter(transactions.iter().map(alone));
     assert!(expected.contains(&None) && expected.iter().any(Option::is_some));
     assert_eq!(recover_signers(&transactions), expected);

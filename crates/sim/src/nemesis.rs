@@ -14,7 +14,7 @@ use flotilla_load::{
     traffic::{Trade, swap},
     workload::{Pool, Target},
 };
-use flotilla_protocol::{cluster::Role, rpc::builder::Misbehave};
+use flotilla_protocol::{ChainIds, cluster::Role, rpc::builder::Misbehave};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -312,7 +312,7 @@ impl<'a> Nemesis<'a> {
         let pool = Pool::ordinary(world.cluster.params.all_chains().iter().nth(1).expect("two chains"));
         let trade = Trade { pool, buy: turn.is_multiple_of(2), amount_in: RESERVE / 10_000, min_out: 0 };
         let wallet = world.population.rival(turn);
-        let signed = swap(trade, wallet.address).sign(wallet, 0, &mut Signer::new(turn));
+        let signed = swap(trade, wallet.address).sign(wallet, 0, &mut Signer::new(turn), ChainIds::TEST);
         self.history.lock().push(signed.sent(FIRST_SEND_ID + turn, Class::Probe, Plan::Succeed, now, now));
         let reorg = timeout(CALL_TIMEOUT, world.log.reorg(self.pick(&[1, 2, 3]), vec![signed.raw])).await;
         tracing::info!("the reorg's answer: {:?}", reorg.map(|answer| answer.map(|reorg| reorg.open.branch)));

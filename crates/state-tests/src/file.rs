@@ -6,7 +6,7 @@ use alloy_eips::{Decodable2718, eip7840::BlobParams};
 use alloy_primitives::{Address, B256, Bytes, U64, keccak256};
 use flotilla_machine::{Env, MemoryState};
 use flotilla_protocol::{
-    ChainSet, Key, Transaction,
+    ChainIds, ChainSet, Key, Transaction,
     genesis::{Alloc, Genesis, GenesisAccount},
 };
 use serde::Deserialize;
@@ -148,7 +148,7 @@ impl Block {
             coinbase: self.current_coinbase,
             base_fee: self.current_base_fee.to(),
             gas_limit: self.current_gas_limit.to(),
-            chain_id_base: 0,
+            chain_ids: ChainIds { base: 0 },
             always_tips: true,
             // The tests' convention.
             overridden_code: Default::default(),

@@ -6,7 +6,7 @@
 mod fixture;
 
 use flotilla_load::{Workload, population::Uniswap};
-use flotilla_protocol::{Chain, Links, Shard, codec};
+use flotilla_protocol::{Chain, ChainIds, Links, Shard, codec};
 use flotilla_verifier::{Block, Export, Segment, Signers, Witnessed, check_claims, replay_chain, segments};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -58,7 +58,8 @@ fn verify(export: &Export, chains: &[Chain]) {
         chains.par_iter().map(|&chain| Block::decode(record, chain).expect("a block")).collect();
     lap("decode");
     let signers = Signers::new(64 << 20);
-    let check = |block: &mut Block| block.check_signers(Some(&signers)).expect("true signers");
+    let check =
+        |block: &mut Block| block.check_signers(Some(&signers), ChainIds::TEST).expect("true signers");
     let claims: Vec<_> = blocks.par_iter_mut().flat_map_iter(check).collect();
     lap("signers");
     check_claims(&claims).expect("true claims");

@@ -5,7 +5,7 @@ use crate::{
     room::{Held, Needs, Room},
     signers::{check_signers, decode_trusting},
 };
-use flotilla_protocol::{Chain, EncodedPart, Entry, EntryKind, Part, Record, Totals, Transaction};
+use flotilla_protocol::{Chain, ChainIds, EncodedPart, Entry, EntryKind, Part, Record, Totals, Transaction};
 use flotilla_trie::Accesses;
 use rayon::prelude::*;
 
@@ -48,8 +48,8 @@ impl Block {
 
     /// Checks who signed each transaction now, so that a replay need not. That is a quarter of the work, and needs
     /// no witness. With `known` signers, a replay proves nothing unless the returned claims hold too.
-    pub fn check_signers(&mut self, known: Option<&Signers>) -> Result<Vec<Claim>, Invalid> {
-        let claims = check_signers(&self.parts, known).map_err(|fault| fault.on(self.chain))?;
+    pub fn check_signers(&mut self, known: Option<&Signers>, ids: ChainIds) -> Result<Vec<Claim>, Invalid> {
+        let claims = check_signers(&self.parts, known, ids).map_err(|fault| fault.on(self.chain))?;
         self.signers_checked = true;
         Ok(claims)
     }
@@ -59,11 +59,14 @@ impl Block {
 pub(crate) fn transaction(
     Entry { kind, context, .. }: &Entry,
     signers_checked: bool,
+    ids: ChainIds,
 ) -> Result<Option<Transaction>, Fault> {
     let EntryKind::Home { raw, .. } = kind else { return Ok(None) };
     match signers_checked {
-        true => decode_trusting((raw, context)),
-        false => Transaction::recover(raw.clone()).map_err(|refusal| Fault::Refused(context.hash, refusal)),
+        true => decode_trusting((raw, context), ids),
+        false => {
+            Transaction::recover(raw.clone(), ids).map_err(|refusal| Fault::Refused(context.hash, refusal))
+        }
     }
     .map(Some)
 }

@@ -53,7 +53,13 @@ impl<'a> Frames<'a> {
         let mut state = Overlay::new(&start);
         for entry in &part.entries {
             let access = machine
-                .replay(env, &state, part.chain, entry, transaction(entry, signers_checked)?.as_ref())
+                .replay(
+                    env,
+                    &state,
+                    part.chain,
+                    entry,
+                    transaction(entry, signers_checked, env.chain_ids)?.as_ref(),
+                )
                 .map_err(|error| Fault::Diverged(entry.context.hash, error.to_string()))?;
             state.commit(&access);
         }

@@ -45,7 +45,9 @@ fn replay_frame(
     for entry in order {
         let (home, hash) = (entry.context.home, entry.context.hash);
         let EntryKind::Home { revisions, .. } = entry.kind else { continue };
-        let Some(transaction) = transaction(entry, signers_checked).map_err(|fault| fault.on(home))? else {
+        let Some(transaction) =
+            transaction(entry, signers_checked, env.chain_ids).map_err(|fault| fault.on(home))?
+        else {
             continue;
         };
         let outcome = machine

@@ -80,7 +80,7 @@ pub(crate) fn verify(
     env: &Env,
     signers: &Signers,
 ) -> Result<(), Invalid> {
-    let claims = check_signers(&frames.parts[places.clone()], Some(signers));
+    let claims = check_signers(&frames.parts[places.clone()], Some(signers), env.chain_ids);
     let claims = claims.map_err(|fault: Fault| fault.on(frames.chain))?;
     let (signed, replayed) = rayon::join(|| check_claims(&claims), || frames.replay(env, places, true));
     signed.and(replayed)

@@ -8,7 +8,7 @@
 use crate::{Fault, Invalid};
 use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_protocol::{
-    Chain, EntryKind, KeccakBatch, Part, PublicKey, Refusal, Transaction, TxContext, recover_key,
+    Chain, ChainIds, EntryKind, KeccakBatch, Part, PublicKey, Refusal, Transaction, TxContext, recover_key,
 };
 use flotilla_signatures::{Signed, addresses, batch, propose_keys, scalar, signatures};
 use quick_cache::sync::Cache;
@@ -39,15 +39,19 @@ type Home<'a> = (&'a Bytes, &'a TxContext);
 
 /// Checks the hash and the signer of each transaction that is at home in these parts, provided that the returned
 /// claims hold. Without `known` signers, libsecp256k1 recovers every one, and there are no claims.
-pub(crate) fn check_signers(parts: &[Part], known: Option<&Signers>) -> Result<Vec<Claim>, Fault> {
+pub(crate) fn check_signers(
+    parts: &[Part],
+    known: Option<&Signers>,
+    ids: ChainIds,
+) -> Result<Vec<Claim>, Fault> {
     let entries = parts.iter().flat_map(|part| &part.entries);
     let homes = Vec::from_iter(entries.filter_map(|entry| match &entry.kind {
         EntryKind::Home { raw, .. } => Some((raw, &entry.context)),
         EntryKind::Guest => None,
     }));
     let check = |homes: &[Home]| match known {
-        Some(signers) => signers.claims(homes),
-        None => homes.iter().try_for_each(recover).map(|()| Vec::new()),
+        Some(signers) => signers.claims(homes, ids),
+        None => homes.iter().try_for_each(|home| recover(home, ids)).map(|()| Vec::new()),
     };
     // Collected in order, so that the fault is always the same.
     let chunks: Vec<_> = homes.par_chunks(CHUNK).map(check).collect();
@@ -57,9 +61,9 @@ pub(crate) fn check_signers(parts: &[Part], known: Option<&Signers>) -> Result<V
     })
 }
 
-fn recover(&(raw, context): &Home) -> Result<(), Fault> {
+fn recover(&(raw, context): &Home, ids: ChainIds) -> Result<(), Fault> {
     let signed =
-        Transaction::recover(raw.clone()).map_err(|refusal| Fault::Refused(context.hash, refusal))?;
+        Transaction::recover(raw.clone(), ids).map_err(|refusal| Fault::Refused(context.hash, refusal))?;
     check_hash(context, signed.hash)?;
     check_signer(context, signed.signer)
 }
@@ -76,8 +80,8 @@ fn check_signer(context: &TxContext, signer: Address) -> Result<(), Fault> {
 }
 
 /// Takes the entry's word for the hash and the signer.
-pub(crate) fn decode_trusting((raw, context): Home) -> Result<Transaction, Fault> {
-    Transaction::with_signer_and_hash(raw.clone(), context.signer, context.hash)
+pub(crate) fn decode_trusting((raw, context): Home, ids: ChainIds) -> Result<Transaction, Fault> {
+    Transaction::with_signer_and_hash(raw.clone(), context.signer, context.hash, ids)
         .map_err(|refusal| Fault::Refused(context.hash, refusal))
 }
 
@@ -86,8 +90,9 @@ impl Signers {
         Self { keys: Cache::new(budget_bytes / KEY_BYTES) }
     }
 
-    fn claims(&self, homes: &[Home]) -> Result<Vec<Claim>, Fault> {
-        let transactions = homes.iter().copied().map(decode_trusting).collect::<Result<Vec<_>, _>>()?;
+    fn claims(&self, homes: &[Home], ids: ChainIds) -> Result<Vec<Claim>, Fault> {
+        let transactions =
+            homes.iter().map(|home| decode_trusting(*home, ids)).collect::<Result<Vec<_>, _>>()?;
         let mut raws = KeccakBatch::default();
         homes.iter().for_each(|(raw, _)| raws.push(raw));
         homes.iter().zip(raws.finish()).try_for_each(|((_, context), hash)| check_hash(context, hash))?;
@@ -169,12 +174,12 @@ mod tests {
         };
         traffic
             .take(count)
-            .map(|generated| entry(Transaction::recover(generated.signed.raw).unwrap()))
+            .map(|generated| entry(Transaction::recover(generated.signed.raw, ChainIds::TEST).unwrap()))
             .collect()
     }
 
     fn claims(signers: &Signers, all: &[(Bytes, TxContext)]) -> Result<Vec<Claim>, Fault> {
-        signers.claims(&Vec::from_iter(all.iter().map(|(raw, context)| (raw, context))))
+        signers.claims(&Vec::from_iter(all.iter().map(|(raw, context)| (raw, context))), ChainIds::TEST)
     }
 
     #[test]
@@ -205,8 +210,9 @@ mod tests {
     #[test]
     fn every_key_from_the_lanes_is_left_to_be_checked() {
         let all = transactions(9);
-        let decoded =
-            Vec::from_iter(all.iter().map(|(raw, context)| decode_trusting((raw, context)).unwrap()));
+        let decoded = Vec::from_iter(
+            all.iter().map(|(raw, context)| decode_trusting((raw, context), ChainIds::TEST).unwrap()),
+        );
         let proposed = propose_keys(&signatures(&decoded)).into_iter().flatten().count();
         assert_eq!(claims(&Signers::new(1 << 20), &all).unwrap().len(), proposed);
     }
@@ -217,6 +223,6 @@ mod tests {
         all[4].1.hash[0] ^= 1;
         let misstated = Some(Fault::Diverged(all[4].1.hash, "its hash is misstated".into()));
         assert_eq!(claims(&Signers::new(1 << 20), &all).err(), misstated);
-        assert_eq!(recover(&(&all[4].0, &all[4].1)).err(), misstated);
+        assert_eq!(recover(&(&all[4].0, &all[4].1), ChainIds::TEST).err(), misstated);
     }
 }

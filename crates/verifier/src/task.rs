@@ -167,7 +167,8 @@ impl Case<'_> {
                 Err(invalid) => Err(invalid),
             });
         }
-        let prepared = self.prepare(block, move |block| block.check_signers(Some(&signers))).await?;
+        let prepared =
+            self.prepare(block, move |block| block.check_signers(Some(&signers), params.chain_ids)).await?;
         let replay = move || {
             let (witnessed, pending) = prepared?;
             let replayed = replay_chain(&params, &header, &witnessed);
@@ -219,7 +220,9 @@ impl Case<'_> {
         let _room = self.room.take(u64::MAX).await;
         let preparing = stream::iter(chains.iter()).map(|chain| async move {
             match self.decode(chain).await {
-                Ok(block) => self.prepare(block, |block| block.check_signers(None)).await,
+                Ok(block) => {
+                    self.prepare(block, move |block| block.check_signers(None, params.chain_ids)).await
+                }
                 Err(invalid) => Ok(Err(invalid)),
             }
         });

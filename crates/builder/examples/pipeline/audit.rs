@@ -4,7 +4,7 @@ use crate::market::Genesis;
 use alloy_primitives::TxHash;
 use flotilla_engine::{Engine, Limits};
 use flotilla_protocol::{
-    Chain, EntryKind, Frame, Key, Params, Part, SlotEnv, StateReader, Transaction, Value,
+    Chain, ChainIds, EntryKind, Frame, Key, Params, Part, SlotEnv, StateReader, Transaction, Value,
 };
 use foldhash::HashMap;
 use std::{sync::Arc, time::Instant};
@@ -63,7 +63,9 @@ fn transactions(parts: &[Part]) -> Vec<Arc<Transaction>> {
     let mut entries: Vec<_> = parts.iter().flat_map(|part| &part.entries).collect();
     entries.sort_unstable_by_key(|entry| entry.order());
     let decoded = entries.into_iter().filter_map(|entry| match &entry.kind {
-        EntryKind::Home { raw, .. } => Transaction::with_signer(raw.clone(), entry.context.signer).ok(),
+        EntryKind::Home { raw, .. } => {
+            Transaction::with_signer(raw.clone(), entry.context.signer, ChainIds::TEST).ok()
+        }
         EntryKind::Guest => None,
     });
     decoded.map(Arc::new).collect()

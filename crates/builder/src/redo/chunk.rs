@@ -4,7 +4,8 @@ use super::effort::Effort;
 use crate::digest;
 use alloy_primitives::{Address, Bytes, TxHash, keccak256};
 use flotilla_protocol::{
-    Chain, ChainSet, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction, authorizations,
+    Chain, ChainIds, ChainSet, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction,
+    authorizations,
 };
 use flotilla_signatures::{addresses, recover_keys, recover_signers_checked};
 use flotilla_view::ChainKey;
@@ -100,14 +101,14 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    pub fn of(sources: &[Source]) -> Self {
+    pub fn of(sources: &[Source], ids: ChainIds) -> Self {
         let mut chunk = Self::default();
         for sources in sources.chunk_by(Source::shares_frame) {
             match &sources[0].content {
                 Content::Competing(raw) => {
-                    chunk.items.push(Item::new(sources[0].start, Transaction::recover(raw.clone()).ok()))
+                    chunk.items.push(Item::new(sources[0].start, Transaction::recover(raw.clone(), ids).ok()))
                 }
-                Content::Abandoned(frame, _) => chunk.add_abandoned(digest::signed(frame), sources),
+                Content::Abandoned(frame, _) => chunk.add_abandoned(digest::signed(frame), sources, ids),
             }
         }
         let found = authorities(
@@ -120,7 +121,7 @@ impl Chunk {
     }
 
     /// There is an item for each place even if the frame has too few, since the cursor counts what the log counted.
-    fn add_abandoned(&mut self, parts: Vec<SignedPart>, sources: &[Source]) {
+    fn add_abandoned(&mut self, parts: Vec<SignedPart>, sources: &[Source], ids: ChainIds) {
         let (mut homes, mut listed) = (Vec::new(), Vec::new());
         for SignedPart { chain, changes, transactions, dropped } in parts {
             self.keys.extend(changes.keys().map(|key| (chain, *key)));
@@ -130,7 +131,7 @@ impl Chunk {
         homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
         let item =
             |place, (home, SignedEntry { raw, signer, declared, gas_used, revisions, .. }): &(_, _)| {
-                let transaction = Transaction::with_signer(raw.clone(), *signer).ok();
+                let transaction = Transaction::with_signer(raw.clone(), *signer, ids).ok();
                 let hash =
                     transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
                 Item {

@@ -10,7 +10,7 @@ use alloy_primitives::{
     map::{B256Map, B256Set},
 };
 use flotilla_log::LogClient;
-use flotilla_protocol::{Frame, FrameHash, RedoSource};
+use flotilla_protocol::{ChainIds, Frame, FrameHash, RedoSource};
 use flotilla_view::Census;
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -27,6 +27,7 @@ const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Loader {
     pub log: LogClient,
+    pub chain_ids: ChainIds,
     pub census: Census,
     pub court: Option<Court>,
 }
@@ -35,10 +36,10 @@ impl Loader {
     /// Sends the transactions from the cursor on, the suspect ones after their trial.
     pub async fn load(self, start: RedoStart, chunks: mpsc::Sender<Chunk>) {
         let (census, recover_signers) = (self.census.clone(), start.redo.after_invalid_record);
-        let trusted_from = start.cursor + start.suspects;
+        let (trusted_from, ids) = (start.cursor + start.suspects, self.chain_ids);
         let mut loaded = pin!(self.read(&start, move |sources| {
             let is_suspect = sources[0].start < trusted_from;
-            let mut chunk = Chunk::of(&sources);
+            let mut chunk = Chunk::of(&sources, ids);
             if recover_signers {
                 chunk.correct_signers();
             }
@@ -67,8 +68,8 @@ impl Loader {
         sleep(start.patience).await;
         let mut all = Claims::default();
         all.reserve((start.redo.transactions() - start.cursor).min(USUAL_SENDERS) as usize);
-        let may_be_old = start.may_be_old;
-        let mut groups = pin!(self.read(&start, move |sources| Survey::of(&sources, may_be_old)));
+        let (may_be_old, ids) = (start.may_be_old, self.chain_ids);
+        let mut groups = pin!(self.read(&start, move |sources| Survey::of(&sources, may_be_old, ids)));
         while let Some(group) = groups.next().await {
             group.enter(&mut all);
         }

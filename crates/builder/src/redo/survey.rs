@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{digest, pending::Sender};
 use alloy_primitives::{Address, Bytes};
-use flotilla_protocol::{Account, Chain, SurveyedPart, Transaction, clears_delegation};
+use flotilla_protocol::{Account, Chain, ChainIds, SurveyedPart, Transaction, clears_delegation};
 use rayon::prelude::*;
 use std::ops::Range;
 
@@ -24,7 +24,7 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn of(sources: &[Source], may_be_old: bool) -> Self {
+    pub fn of(sources: &[Source], may_be_old: bool, ids: ChainIds) -> Self {
         let mut survey = Self::default();
         for run in sources.chunk_by(Source::shares_frame) {
             let Source { start, content } = &run[run.len() - 1];
@@ -33,7 +33,7 @@ impl Survey {
                     let claim = |it: Transaction| {
                         Claim::of_transaction((it.home, it.signer), Some(it.nonce()), start + 1)
                     };
-                    survey.claims.extend(Transaction::recover(raw.clone()).map(claim))
+                    survey.claims.extend(Transaction::recover(raw.clone(), ids).map(claim))
                 }
                 Content::Abandoned(frame, places) => {
                     let places = run[0].start.min(start.saturating_sub(places.start))
@@ -82,7 +82,7 @@ impl Survey {
     #[cfg(test)]
     pub fn claims(sources: &[Source]) -> Claims {
         let mut all = Claims::default();
-        Self::of(sources, false).enter(&mut all);
+        Self::of(sources, false, ChainIds::TEST).enter(&mut all);
         all
     }
 }

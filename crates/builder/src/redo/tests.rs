@@ -15,8 +15,8 @@ use crate::{
 };
 use alloy_primitives::{B256, Bytes, TxHash, U256};
 use flotilla_protocol::{
-    Account, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Frame, Key, Lease, Overload, Params, Part,
-    RecordHeader, Redo, RedoSource, Refusal, Reorg, Rules, Transaction, TxContext, Value,
+    Account, ChainIds, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Frame, Key, Lease, Overload, Params,
+    Part, RecordHeader, Redo, RedoSource, Refusal, Reorg, Rules, Transaction, TxContext, Value,
 };
 use flotilla_view::{ChainKey, Fetched};
 use std::{
@@ -178,7 +178,7 @@ impl Bench {
     }
 
     fn load(&mut self, owed: &Transaction) {
-        self.handle(Input::Run(RunNews::Redo(Chunk::of(&[source(owed)]))));
+        self.handle(Input::Run(RunNews::Redo(Chunk::of(&[source(owed)], ChainIds::TEST))));
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -466,7 +466,7 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
 #[test]
 fn a_false_signer_is_corrected() {
     let right = [0, 2, 4].map(|user| sign(user, 0, address(1), 1));
-    let mut chunk = Chunk::of(&right.map(|transaction| source(&transaction)));
+    let mut chunk = Chunk::of(&right.map(|transaction| source(&transaction)), ChainIds::TEST);
     chunk.items[0].transaction = None;
     Arc::make_mut(chunk.items[2].transaction.as_mut().unwrap()).signer = address(9);
     chunk.correct_signers();

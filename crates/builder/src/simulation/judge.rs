@@ -8,7 +8,9 @@ use super::{
 };
 use alloy_primitives::{TxHash, keccak256};
 use flotilla_machine::{Env, Machine};
-use flotilla_protocol::{Entry, EntryKind, Event, Frame, RecordHeader, RedoSource, SlotEnv, Transaction};
+use flotilla_protocol::{
+    ChainIds, Entry, EntryKind, Event, Frame, RecordHeader, RedoSource, SlotEnv, Transaction,
+};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// How many redone transactions ran under the timestamp that they had, and how many under a later one.
@@ -65,7 +67,10 @@ fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
                 competing = reorg.redo.transactions() - rest.len() as u64;
                 let first = reorg.redo.sources[..competing as usize].iter().map(|source| {
                     let RedoSource::Competing(raw) = source else { panic!("{source:?} is not owed") };
-                    senders.extend(Transaction::recover(raw.clone()).map(|first| (first.hash, first.signer)));
+                    senders.extend(
+                        Transaction::recover(raw.clone(), ChainIds::TEST)
+                            .map(|first| (first.hash, first.signer)),
+                    );
                     Some(keccak256(raw))
                 });
                 owed = (0..).zip(first.chain(rest)).collect();
@@ -137,7 +142,7 @@ fn replay(branch: &[(SlotEnv, &Frame)]) {
         }
         for entry in homes {
             let EntryKind::Home { raw, gas_used, .. } = entry.kind else { unreachable!() };
-            let transaction = Transaction::with_signer(raw, entry.context.signer).unwrap();
+            let transaction = Transaction::with_signer(raw, entry.context.signer, ChainIds::TEST).unwrap();
             let outcome = machine.execute(&Env::new(&params(), env), &state, &transaction).unwrap();
             assert_eq!((outcome.executed.context, outcome.executed.gas_used), (entry.context, gas_used));
             let mut touched = outcome.access.touches.iter();

@@ -17,7 +17,7 @@ use crate::{
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
-use flotilla_protocol::{Event, Lease, RedoSource, Slot};
+use flotilla_protocol::{ChainIds, Event, Lease, RedoSource, Slot};
 use flotilla_view::{ChainKey, Fetched};
 use rand::{RngExt, rngs::StdRng};
 use std::{
@@ -147,7 +147,7 @@ impl Process {
 
     fn load_redo(&mut self, log: &Log) -> Option<Input> {
         let run = self.run.as_mut().filter(|_| self.sequencer.wants_redo())?;
-        let mut chunk = Chunk::of(&[fetch(run.redo.pop_front()?, log)]);
+        let mut chunk = Chunk::of(&[fetch(run.redo.pop_front()?, log)], ChainIds::TEST);
         if run.recover_signers {
             chunk.correct_signers();
         }

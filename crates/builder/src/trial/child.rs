@@ -98,8 +98,9 @@ pub fn serve_trials() -> io::Result<()> {
 
 fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<Survived> {
     state.0.extend(round.values);
+    let ids = round.params.chain_ids;
     let decode =
-        |(raw, signer)| Transaction::with_signer(raw, signer).map(Arc::new).map_err(io::Error::other);
+        |(raw, signer)| Transaction::with_signer(raw, signer, ids).map(Arc::new).map_err(io::Error::other);
     let transactions = round.transactions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
     let order = round.order;
     let waves = match order {

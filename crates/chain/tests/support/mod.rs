@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each test file uses a part of this")]
 
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{genesis::GenesisState, *};
+use flotilla_protocol::{ChainIds, genesis::GenesisState, *};
 use flotilla_trie::{Accesses, MemoryState, combine};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
@@ -41,7 +41,7 @@ impl GenesisState for Filled {
     }
 
     fn produce(&self, chain: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value)) {
-        let value = |number| Value::word(U256::from(number + chain.id()));
+        let value = |number| Value::word(U256::from(number + chain.id(ChainIds::TEST)));
         (chunk as u64..self.0).step_by(3).for_each(|number| sink(key(number), value(number)));
     }
 }

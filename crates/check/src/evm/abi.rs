@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use alloy_sol_types::{SolCall, sol};
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, ChainIds};
 
 sol!("../../contracts/IChains.sol");
 
@@ -86,18 +86,18 @@ impl Words {
     }
 }
 
-pub fn proxy_address(chain: Chain, target: Address) -> Address {
-    let id = B256::from(U256::from(chain.id()));
+pub fn proxy_address(chain: Chain, target: Address, ids: ChainIds) -> Address {
+    let id = B256::from(U256::from(chain.id(ids)));
     Address::from_word(keccak256([b"flotilla.proxy", id.as_slice(), target.as_slice()].concat()))
 }
 
 /// What stands for `target` of chain `of`, on chain `on`.
-pub fn alias(of: Chain, target: Address, on: Chain) -> Address {
-    if of == on { target } else { proxy_address(of, target) }
+pub fn alias(of: Chain, target: Address, on: Chain, ids: ChainIds) -> Address {
+    if of == on { target } else { proxy_address(of, target, ids) }
 }
 
-pub fn proxy_code(chain: Chain, target: Address) -> Bytes {
-    [&PROXY_PREFIX[..], &chain.id().to_be_bytes(), target.as_slice()].concat().into()
+pub fn proxy_code(chain: Chain, target: Address, ids: ChainIds) -> Bytes {
+    [&PROXY_PREFIX[..], &chain.id(ids).to_be_bytes(), target.as_slice()].concat().into()
 }
 
 /// The chain id and target that this code forwards to, if it is a proxy's.

@@ -4,7 +4,7 @@
 use super::journal::Journal;
 use crate::state::ChainState;
 use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256, map::HashMap};
-use flotilla_protocol::{Account, Key, Rules, SlotEnv, Value};
+use flotilla_protocol::{Account, ChainIds, Key, Rules, SlotEnv, Value};
 use revm::{
     Context, Database, MainBuilder, MainContext, MainnetEvm,
     bytecode::{Bytecode, opcode},
@@ -39,9 +39,9 @@ pub struct Common {
     analysed: Analysed,
 }
 
-pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common) -> ChainEvm {
+pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common, ids: ChainIds) -> ChainEvm {
     let Common { journal, memory, analysed } = common;
-    let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id());
+    let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id(ids));
     let rules = slot.rules;
     let store = Store { state, slot, analysed };
     let mut evm = Context::mainnet()

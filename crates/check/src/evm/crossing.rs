@@ -85,7 +85,11 @@ impl Network {
     fn on_far_chain(&mut self, frame: &mut Frame, crossing: &Crossing) -> Result<Bytes, Failure> {
         let Crossing { far, kind, caller, to, value, .. } = *crossing;
         // 4.
-        let sender = if kind == CallKind::Leg { caller } else { abi::proxy_address(frame.chain, caller) };
+        let sender = if kind == CallKind::Leg {
+            caller
+        } else {
+            abi::proxy_address(frame.chain, caller, self.params.chain_ids)
+        };
         let (_, sender_code) = self.code_of(far, sender);
         if kind == CallKind::Call {
             if sender_code.is_empty() {
@@ -124,7 +128,7 @@ impl Network {
             is_static,
             charged_new_account_state_gas: false,
         };
-        let origin = abi::alias(self.origin_chain, self.signer, far);
+        let origin = abi::alias(self.origin_chain, self.signer, far, self.params.chain_ids);
         let context = self.context(far);
         let outer_origin = std::mem::replace(&mut context.tx.caller, origin);
         let mut memory = SharedMemory::new_with_buffer(context.local.shared_memory_buffer.clone());
@@ -155,8 +159,10 @@ impl Network {
 
     /// Opens, on chain `on`, the proxy of `target` of chain `of`.
     pub(super) fn install_proxy(&mut self, on: Chain, of: Chain, target: Address) {
-        let Ok(mut proxy) = self.context(on).journaled_state.load_account_mut(abi::proxy_address(of, target));
+        let ids = self.params.chain_ids;
+        let Ok(mut proxy) =
+            self.context(on).journaled_state.load_account_mut(abi::proxy_address(of, target, ids));
         proxy.set_nonce(1);
-        proxy.set_code_and_hash_slow(Bytecode::new_legacy(abi::proxy_code(of, target)));
+        proxy.set_code_and_hash_slow(Bytecode::new_legacy(abi::proxy_code(of, target, ids)));
     }
 }

@@ -3,7 +3,7 @@
 use super::{Invalid, Network, abi::IChains, journal::Mark};
 use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::SolError;
-use flotilla_protocol::{Chain, ChainSet};
+use flotilla_protocol::{Chain, ChainIds, ChainSet};
 use revm::{
     context::JournalTr,
     context_interface::{journaled_state::JournalCheckpoint, local::OutFrame},
@@ -63,9 +63,11 @@ impl Network {
         loop {
             let (evm, interpreter) = (&mut self.chains[chain.index()], &mut frame.interpreter);
             let action = match self.undeclared {
-                Some(far) => {
-                    InterpreterAction::new_return(InstructionResult::Revert, undeclared(far), interpreter.gas)
-                }
+                Some(far) => InterpreterAction::new_return(
+                    InstructionResult::Revert,
+                    undeclared(far, self.params.chain_ids),
+                    interpreter.gas,
+                ),
                 None => interpreter.run_plain(
                     evm.instruction.instruction_table(),
                     evm.instruction.gas_table(),
@@ -83,6 +85,6 @@ impl Network {
     }
 }
 
-pub fn undeclared(chain: Chain) -> Bytes {
-    IChains::UndeclaredChain { chainId: U256::from(chain.id()) }.abi_encode().into()
+pub fn undeclared(chain: Chain, ids: ChainIds) -> Bytes {
+    IChains::UndeclaredChain { chainId: U256::from(chain.id(ids)) }.abi_encode().into()
 }

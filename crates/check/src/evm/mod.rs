@@ -75,7 +75,9 @@ impl Network {
             params: params.clone(),
             rules: slot.rules,
             chains: states
-                .map(|state| chain::new_evm(state, slot.clone(), block.clone(), common.clone()))
+                .map(|state| {
+                    chain::new_evm(state, slot.clone(), block.clone(), common.clone(), params.chain_ids)
+                })
                 .collect(),
             journal: common.journal,
             spare_frames: Vec::new(),
@@ -198,7 +200,7 @@ impl Network {
     }
 
     fn chain_of(&self, id: U256) -> Option<Chain> {
-        Chain::from_word(id).filter(|chain| chain.index() < self.chains.len())
+        Chain::from_word(id, self.params.chain_ids).filter(|chain| chain.index() < self.chains.len())
     }
 
     fn context(&mut self, chain: Chain) -> &mut ChainContext {

@@ -137,7 +137,7 @@ impl Network {
             Function::ProxyOf { chain_id, target } => {
                 let of = self.known_chain(chain_id)?;
                 frame.pay(LOOKUP_GAS)?;
-                Ok(abi::alias(of, target, frame.chain).abi_encode())
+                Ok(abi::alias(of, target, frame.chain, self.params.chain_ids).abi_encode())
             }
             Function::RemoteOf(proxy) => {
                 let (access_gas, code) = self.code_of(frame.chain, proxy);
@@ -178,7 +178,7 @@ impl Network {
 
     fn open(&mut self, frame: &mut Frame, chain_id: U256, target: Address) -> Result<Vec<u8>, Failure> {
         let of = self.known_chain(chain_id)?;
-        let proxy = abi::alias(of, target, frame.chain);
+        let proxy = abi::alias(of, target, frame.chain, self.params.chain_ids);
         frame.pay(LOOKUP_GAS)?;
         if of != frame.chain {
             let (access_gas, code) = self.code_of(frame.chain, proxy);
@@ -207,7 +207,7 @@ impl Network {
             far if self.declared.contains(far) => Ok(far),
             far => {
                 self.undeclared = Some(far);
-                Err(Failure::Revert(frames::undeclared(far)))
+                Err(Failure::Revert(frames::undeclared(far, self.params.chain_ids)))
             }
         }
     }

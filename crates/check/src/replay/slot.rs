@@ -80,7 +80,7 @@ impl Replay<'_> {
         for published in &frame.transactions {
             let entry = &published.at_home().0.entry;
             let place = format_args!("slot {slot}.{number}.{}, {}", entry.rank, entry.context.hash);
-            match signers::decode(published, self.signer)
+            match signers::decode(published, self.signer, self.evidence.params.chain_ids)
                 .and_then(|transaction| network.execute(&transaction))
             {
                 Ok(Outcome { executed, destroyed }) => {

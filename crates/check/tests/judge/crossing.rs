@@ -10,7 +10,7 @@ use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolCall, SolError};
 use flotilla_machine::{Env, declared_chains};
 use flotilla_protocol::{
-    CallOutcome, ChainSet, Executed, Key, Params, RecordHeader, Rules, SYSTEM_ADDRESS, Transaction,
+    CallOutcome, ChainIds, ChainSet, Executed, Key, Params, RecordHeader, Rules, SYSTEM_ADDRESS, Transaction,
     genesis::{Genesis, GenesisAccount},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -69,8 +69,11 @@ fn both_implementations_agree_on_random_programs() {
 
 #[test]
 fn a_home_leg_that_cannot_pay_for_its_output_undoes_its_crossings_before_the_earlier_legs() {
-    let read =
-        IChains::readOnCall { chainId: U256::from(chain(2).id()), to: contract(1), data: Bytes::new() };
+    let read = IChains::readOnCall {
+        chainId: U256::from(chain(2).id(ChainIds::TEST)),
+        to: contract(1),
+        data: Bytes::new(),
+    };
     let input = read.abi_encode();
     // Passes its input to the system contract, and returns 50,000 bytes.
     let mut code = Code::default();
@@ -81,7 +84,7 @@ fn a_home_leg_that_cannot_pay_for_its_output_undoes_its_crossings_before_the_ear
     let mut network = Network::new(genesis);
 
     let leg = |number, to, data| IChains::Leg {
-        chainId: U256::from(chain(number).id()),
+        chainId: U256::from(chain(number).id(ChainIds::TEST)),
         to,
         value: U256::ZERO,
         data,
@@ -126,11 +129,11 @@ fn a_selfdestruct_that_would_overflow_its_heir_fails_from_version_3_of_the_rules
 #[test]
 fn an_empty_call_forwards_the_coins_that_an_unopened_proxy_got_from_version_3_of_the_rules() {
     let (target, far) = (contract(1), chain(2));
-    let proxy = proxy_of(far, target);
-    let open = IChains::openCall { chainId: U256::from(far.id()), target }.abi_encode();
+    let proxy = proxy_of(far, target, ChainIds::TEST);
+    let open = IChains::openCall { chainId: U256::from(far.id(ChainIds::TEST)), target }.abi_encode();
     let access_list = AccessList(vec![AccessListItem {
         address: SYSTEM_ADDRESS,
-        storage_keys: vec![U256::from(far.id()).into()],
+        storage_keys: vec![U256::from(far.id(ChainIds::TEST)).into()],
     }]);
     for (rules, last) in [(Rules::V2, [9, 4]), (Rules::V3, [0, 13])] {
         let mut network = Network::under(rules, funded());
@@ -202,7 +205,7 @@ fn genesis(dice: &mut Dice) -> Genesis {
         }
         // Coins sent to a proxy before it is opened.
         let early = GenesisAccount { balance: U256::from(9), ..GenesisAccount::default() };
-        alloc.insert(proxy_of(dice.chain(), dice.contract()), early);
+        alloc.insert(proxy_of(dice.chain(), dice.contract(), ChainIds::TEST), early);
     }
     genesis
 }
@@ -223,7 +226,7 @@ fn transaction(dice: &mut Dice, network: &Network, signer: Signer) -> Transactio
         }
         _ => (target.into(), dice.input_for(target)),
     };
-    let all = (1..=CHAINS).map(|number| U256::from(chain(number).id()));
+    let all = (1..=CHAINS).map(|number| U256::from(chain(number).id(ChainIds::TEST)));
     let ids: Vec<_> = if dice.one_in(4) { vec![dice.chain_id(), dice.chain_id()] } else { all.collect() };
     let declaration =
         AccessListItem { address: SYSTEM_ADDRESS, storage_keys: ids.into_iter().map(Into::into).collect() };

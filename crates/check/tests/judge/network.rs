@@ -11,8 +11,8 @@ use flotilla_check::{Evidence, FinalSlot, Findings, Method, Source, SourceError}
 use flotilla_machine::{Env, Machine, Overlay};
 pub use flotilla_machine::{IChains, proxy_of};
 use flotilla_protocol::{
-    Batch, Chain, Executed, Included, Key, Params, Part, Record, RecordHeader, Rules, Slot, StateReader,
-    Transaction, Value,
+    Batch, Chain, ChainIds, Executed, Included, Key, Params, Part, Record, RecordHeader, Rules, Slot,
+    StateReader, Transaction, Value,
     cluster::{NodeSpec, Role},
     genesis::{Genesis, GenesisAccount},
     recover_signer,
@@ -52,7 +52,11 @@ impl Signer {
         TxEnvelope: From<Signed<T>>,
     {
         let signature = self.signature(fields.signature_hash());
-        Transaction::recover(TxEnvelope::from(fields.into_signed(signature)).encoded_2718().into()).unwrap()
+        Transaction::recover(
+            TxEnvelope::from(fields.into_signed(signature)).encoded_2718().into(),
+            ChainIds::TEST,
+        )
+        .unwrap()
     }
 
     pub fn authorize(self, address: Address, nonce: u64) -> SignedAuthorization {
@@ -100,7 +104,7 @@ impl Network {
     /// The signer's next transaction on a chain, which so far does nothing.
     pub fn blank(&self, signer: Signer, home: Chain) -> TxEip1559 {
         TxEip1559 {
-            chain_id: home.id(),
+            chain_id: home.id(ChainIds::TEST),
             nonce: self.value(home, Key::Account(signer.address())).as_account().nonce,
             gas_limit: 1_000_000,
             max_fee_per_gas: 2 * u128::from(self.params.base_fee),

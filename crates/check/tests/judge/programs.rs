@@ -3,7 +3,7 @@
 use crate::network::{CHAINS, IChains, SIGNERS, Signer, chain, proxy_of};
 use alloy_primitives::{Address, Bytes, U256};
 use alloy_sol_types::SolCall;
-use flotilla_protocol::{CHAIN_ID_BASE, Chain, HISTORY_ADDRESS, Params, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, HISTORY_ADDRESS, Params, SYSTEM_ADDRESS};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use revm::bytecode::opcode::*;
 
@@ -82,8 +82,8 @@ impl Dice {
     }
 
     pub fn chain_id(&mut self) -> U256 {
-        let unknown = [U256::ZERO, U256::from(CHAIN_ID_BASE + 1 + u64::from(CHAINS)), U256::MAX];
-        if self.one_in(25) { self.pick(&unknown) } else { U256::from(self.chain().id()) }
+        let unknown = [U256::ZERO, U256::from(ChainIds::TEST.base + 1 + u64::from(CHAINS)), U256::MAX];
+        if self.one_in(25) { self.pick(&unknown) } else { U256::from(self.chain().id(ChainIds::TEST)) }
     }
 
     pub fn contract(&mut self) -> Address {
@@ -93,8 +93,8 @@ impl Dice {
     pub fn address(&mut self) -> Address {
         match self.below(20) {
             0..10 => self.contract(),
-            10..14 => proxy_of(self.chain(), self.contract()),
-            14 => proxy_of(self.chain(), Signer(self.below(SIGNERS) as u8).address()),
+            10..14 => proxy_of(self.chain(), self.contract(), ChainIds::TEST),
+            14 => proxy_of(self.chain(), Signer(self.below(SIGNERS) as u8).address(), ChainIds::TEST),
             15 | 16 => Signer(self.below(SIGNERS) as u8).address(),
             17 => SYSTEM_ADDRESS,
             18 => self.pick(&[

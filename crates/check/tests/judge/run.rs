@@ -10,7 +10,7 @@ use alloy_sol_types::SolCall;
 use flotilla_check::Findings;
 use flotilla_load::history::*;
 use flotilla_protocol::{
-    ChainSet, FINALITY_DEPTH, Key, SYSTEM_ADDRESS, Slot, Transaction,
+    ChainIds, ChainSet, FINALITY_DEPTH, Key, SYSTEM_ADDRESS, Slot, Transaction,
     genesis::{Genesis, GenesisAccount},
 };
 use revm::bytecode::opcode::*;
@@ -32,7 +32,7 @@ pub fn with_counter() -> Genesis {
 /// A `run`, signed for chain 1, that counts on each of these chains.
 pub fn count_on(network: &Network, signer: Signer, chains: &[u8]) -> Transaction {
     let leg = |&number| IChains::Leg {
-        chainId: U256::from(chain(number).id()),
+        chainId: U256::from(chain(number).id(ChainIds::TEST)),
         to: COUNTER,
         value: U256::ZERO,
         data: Bytes::new(),

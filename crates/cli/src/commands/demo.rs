@@ -11,7 +11,7 @@ use flotilla_load::{
     traffic::{Trade, cross_swap},
     workload::Pool,
 };
-use flotilla_protocol::{CHAIN_ID_BASE, Chain, Slot};
+use flotilla_protocol::{Chain, ChainIds, Slot};
 use serde::Deserialize;
 use serde_json::json;
 use std::time::{Duration, Instant};
@@ -49,7 +49,8 @@ pub async fn run(Args { port }: Args) -> Result<()> {
             "2. One transaction swaps on chain 7, settles the output on chain 12 and pays a fee on chain 40"
         );
         let gateway = Http::new(&cluster.gateway_urls()[0], Duration::from_secs(30));
-        let slot = tokio::task::block_in_place(|| swap_settle_and_pay(&gateway))?;
+        let ids = Operator::open(&dir)?.cluster.params.chain_ids;
+        let slot = tokio::task::block_in_place(|| swap_settle_and_pay(&gateway, ids))?;
 
         println!("\n3. Replaying its record from the witnesses alone");
         let record = export::fetch(&Operator::open(&dir)?, slot).await?;
@@ -93,10 +94,10 @@ struct JournalItem {
 }
 
 /// Sends the transaction, prints its receipt and journal, and gives its slot once that is sealed.
-fn swap_settle_and_pay(gateway: &Http) -> Result<Slot> {
+fn swap_settle_and_pay(gateway: &Http, ids: ChainIds) -> Result<Slot> {
     let trade = Trade { pool: Pool::ordinary(SWAP_ON), buy: true, amount_in: 10u128.pow(18), min_out: 1 };
-    let unsigned = cross_swap(trade, SETTLE_ON, &[FEE_ON], 1_000_000, false);
-    let signed = unsigned.sign(dev_accounts()[0], 0, &mut Signer::new("demo"));
+    let unsigned = cross_swap(trade, SETTLE_ON, &[FEE_ON], 1_000_000, false, ids);
+    let signed = unsigned.sign(dev_accounts()[0], 0, &mut Signer::new("demo"), ids);
 
     let sent = Instant::now();
     let receipt: Receipt = loop {
@@ -118,7 +119,7 @@ fn swap_settle_and_pay(gateway: &Http) -> Result<Slot> {
 
     for item in gateway.call::<Vec<JournalItem>>(None, "flotilla_getJournal", json!([hash]))? {
         let JournalItem { from_chain, to_chain, to, value, reads, writes } = item;
-        let (from, onto) = (from_chain - CHAIN_ID_BASE, to_chain - CHAIN_ID_BASE);
+        let (from, onto) = (from_chain - ids.base, to_chain - ids.base);
         let (reads, writes) = (reads.len(), writes.len());
         println!(
             "   journal: chain {from} calls {to} on chain {onto}: {value} wei, {reads} reads, {writes} writes"

@@ -13,16 +13,17 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     depth: u64,
     /// A signed transaction that leads the new branch. May be repeated
-    #[arg(long, value_name = "RAW_TX_HEX", value_parser = signed_transaction)]
+    #[arg(long, value_name = "RAW_TX_HEX")]
     first: Vec<Bytes>,
 }
 
-fn signed_transaction(hex: &str) -> Result<Bytes> {
-    Ok(Transaction::recover(hex.parse()?)?.raw)
-}
-
 pub async fn run(Args { dir, depth, first }: Args) -> Result<()> {
-    let reorg = Operator::open(&dir)?.log().reorg(depth, first).await.context("the reorg failed")?;
+    let operator = Operator::open(&dir)?;
+    for raw in &first {
+        Transaction::recover(raw.clone(), operator.cluster.params.chain_ids)
+            .context("invalid value for --first")?;
+    }
+    let reorg = operator.log().reorg(depth, first).await.context("the reorg failed")?;
     println!(
         "dropped {} records and the open slot; branch {} starts at slot {} with {} transactions to execute",
         reorg.dropped.len(),

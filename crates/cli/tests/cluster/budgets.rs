@@ -17,7 +17,7 @@ use flotilla_load::{
     run::Http,
     traffic::{Signed, Unsigned},
 };
-use flotilla_protocol::{Chain, ChainSet, TX_GAS_CAP};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, TX_GAS_CAP};
 use heavy::{KINDS, Kind};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustix::process::{Pid, Signal, kill_process};
@@ -37,18 +37,18 @@ const MOST_MIB: u64 = 1_024;
 fn at_the_cap(account: usize, nonce: u64, shape: impl FnOnce(TxEip1559) -> TxEip1559) -> Signed {
     let (wallet, max_fee_per_gas) = (dev_accounts()[account], 1_000_000_000);
     let tx = shape(TxEip1559 {
-        chain_id: HOME.id(),
+        chain_id: HOME.id(ChainIds::TEST),
         nonce,
         gas_limit: TX_GAS_CAP,
         max_fee_per_gas,
         ..Default::default()
     });
-    let home = if tx.chain_id == FAR.id() { FAR } else { HOME };
+    let home = if tx.chain_id == FAR.id(ChainIds::TEST) { FAR } else { HOME };
     let signature = Signer::new(tx.signature_hash()).sign(wallet.secret, tx.signature_hash());
     let envelope = TxEnvelope::from(tx.into_signed(signature));
     let (raw, hash) = (envelope.encoded_2718().into(), *envelope.tx_hash());
     let (gas_limit, declared) = (TX_GAS_CAP, ChainSet::first(2));
-    Signed { raw, hash, signer: wallet.address, home, nonce, gas_limit, declared }
+    Signed { raw, hash, signer: wallet.address, home, nonce, gas_limit, declared, chain_ids: ChainIds::TEST }
 }
 
 fn cluster_with(contracts: Vec<(Address, Vec<u8>)>) -> Cluster {
@@ -94,7 +94,7 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
     for (nonce, kind) in (0..).zip(&kinds) {
         let (heavy, payment) =
             (at_the_cap(0, nonce, |tx| kind.shape(tx, FAR, rng)), Unsigned::transfer(HOME, payee, 1));
-        let payment = payment.sign(dev_accounts()[1], nonce, signer);
+        let payment = payment.sign(dev_accounts()[1], nonce, signer, ChainIds::TEST);
         // On a busy machine, thousands of cold reads outlast several deadlines, and verifiers fall behind.
         let send = || client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw]));
         let (receipt, resent) = despite_deadlines(&[&STALLS[..], &["verification"]].concat(), 3, send);
@@ -162,8 +162,14 @@ fn spins_dropped_of(count: u64, is_held: bool) -> usize {
     let (gateway, signer) = (cluster.gateway(0), &mut Signer::new(1));
     let call =
         |account, nonce, to: Address| at_the_cap(account, nonce, |tx| TxEip1559 { to: to.into(), ..tx });
-    let payment = Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(dev_accounts()[3], 0, signer);
-    let holder = at_the_cap(1, 0, |tx| TxEip1559 { chain_id: FAR.id(), to: chaser.into(), ..tx });
+    let payment = Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(
+        dev_accounts()[3],
+        0,
+        signer,
+        ChainIds::TEST,
+    );
+    let holder =
+        at_the_cap(1, 0, |tx| TxEip1559 { chain_id: FAR.id(ChainIds::TEST), to: chaser.into(), ..tx });
     let held_from = is_held.then(|| slot_of(&gateway.send(&holder)));
     let spins = Vec::from_iter((0..count).map(|nonce| call(1, nonce, spinner)));
     for spin in &spins[..spins.len() - 1] {
@@ -175,7 +181,7 @@ fn spins_dropped_of(count: u64, is_held: bool) -> usize {
     let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - held_from.unwrap_or(slots[0]);
     let mut reorg = cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string()]);
     for chain in [HOME, FAR] {
-        let first = Unsigned::transfer(chain, flag, 1).sign(dev_accounts()[4], 0, signer);
+        let first = Unsigned::transfer(chain, flag, 1).sign(dev_accounts()[4], 0, signer, ChainIds::TEST);
         reorg.args(["--first", &first.raw.to_string()]);
     }
     let before_reorg = Instant::now();
@@ -214,6 +220,7 @@ fn a_walk_down_a_long_list_gets_through_the_trial_after_a_takeover() {
         dev_accounts()[1],
         0,
         &mut Signer::new(1),
+        ChainIds::TEST,
     ));
 
     // The builder is given it, and never answers.

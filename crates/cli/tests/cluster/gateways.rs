@@ -11,7 +11,7 @@ use flotilla_load::{
     run::{Http, RpcFailure},
     traffic::{Signed, Unsigned},
 };
-use flotilla_protocol::Chain;
+use flotilla_protocol::ChainIds;
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ fn a_gateway_that_starts_during_a_redo_reports_revoked() {
     exits(0, &mut cluster.command(&["reorg", "--depth", &depth.to_string()]));
 
     let (_process, gateway) = restart_gateway(&cluster);
-    let revoked = json!({"state": "revoked", "slot": null, "chains": CHAINS.map(Chain::id), "revisions": 1});
+    let revoked = json!({"state": "revoked", "slot": null, "chains": CHAINS.map(|chain| chain.id(ChainIds::TEST)), "revisions": 1});
     for gateway in [&cluster.gateway(0), &gateway] {
         assert_eq!(gateway.call(SWAP_ON, "flotilla_getTransactionStatus", json!([signed.hash])), revoked);
         assert_eq!(gateway.receipt(SWAP_ON, &signed), Value::Null);
@@ -150,7 +150,12 @@ fn revoke(cluster: &Cluster, receipt: &Value, first: &[&Signed]) {
 
 pub fn payment(from: usize, nonce: u64, to: usize, value: u128) -> Signed {
     let signer = &mut Signer::new((from, nonce, value));
-    Unsigned::transfer(SWAP_ON, dev_accounts()[to].address, value).sign(dev_accounts()[from], nonce, signer)
+    Unsigned::transfer(SWAP_ON, dev_accounts()[to].address, value).sign(
+        dev_accounts()[from],
+        nonce,
+        signer,
+        ChainIds::TEST,
+    )
 }
 
 #[test]

@@ -32,7 +32,7 @@ use flotilla_load::{
     traffic::{Signed, Trade, cross_swap},
     workload::Pool,
 };
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, ChainIds};
 use harness::Gateway;
 
 const SWAP_ON: Chain = Chain::new(7).unwrap();
@@ -44,7 +44,12 @@ const CHAINS: [Chain; 3] = [SWAP_ON, SETTLE_ON, FEE_ON];
 fn trade(account: usize, nonce: u64, fee: u128) -> Signed {
     let order = Trade { pool: Pool::ordinary(SWAP_ON), buy: true, amount_in: 10u128.pow(22), min_out: 1 };
     let signer = &mut Signer::new((account, nonce, fee));
-    cross_swap(order, SETTLE_ON, &[FEE_ON], fee, false).sign(dev_accounts()[account], nonce, signer)
+    cross_swap(order, SETTLE_ON, &[FEE_ON], fee, false, ChainIds::TEST).sign(
+        dev_accounts()[account],
+        nonce,
+        signer,
+        ChainIds::TEST,
+    )
 }
 
 fn fees_paid(gateway: &Gateway, at: &str) -> u128 {

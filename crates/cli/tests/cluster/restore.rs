@@ -14,7 +14,7 @@ use flotilla_load::{
     traffic::{Signed, Unsigned},
 };
 use flotilla_log::testing::S3Server;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, ChainIds};
 use rustix::{
     fs::{CWD, FileType, Mode, inotify, mknodat},
     process::{Pid, Signal, kill_process},
@@ -496,7 +496,7 @@ fn intact_logs_are_left_alone_just_after_a_reorg() {
 fn with_a_snapshot() -> Network {
     let mut network = Network::brisk();
     let payment = Unsigned::transfer(Chain::new(1).unwrap(), Address::repeat_byte(7), 1);
-    let payment = payment.sign(dev_accounts()[0], 0, &mut Signer::new(0));
+    let payment = payment.sign(dev_accounts()[0], 0, &mut Signer::new(0), ChainIds::TEST);
     // Slots this short can outrun the verifiers on a busy machine.
     let gateway = Http::new(&network.cluster.url(0), Duration::from_secs(10));
     until("the index has a row to come", || {

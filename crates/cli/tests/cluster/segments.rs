@@ -9,14 +9,18 @@ use flotilla_load::{
     keys::Signer,
     traffic::{Signed, Unsigned},
 };
-use flotilla_protocol::{TX_GAS_CAP, cluster};
+use flotilla_protocol::{ChainIds, TX_GAS_CAP, cluster};
 use std::fs;
 
 /// Verifiers judge a block's size by its gas, and an invalid opcode uses all of that at no cost.
 fn burn(gateway: &Gateway, account: usize, nonce: u64) -> Signed {
     let signer = &mut Signer::new((account, nonce));
-    let signed =
-        Unsigned::create(SWAP_ON, vec![0xfe], TX_GAS_CAP).sign(dev_accounts()[account], nonce, signer);
+    let signed = Unsigned::create(SWAP_ON, vec![0xfe], TX_GAS_CAP).sign(
+        dev_accounts()[account],
+        nonce,
+        signer,
+        ChainIds::TEST,
+    );
     gateway.outcome(&signed);
     signed
 }

@@ -8,7 +8,7 @@ use flotilla_load::{
     run::Http,
     traffic::{Signed, Unsigned},
 };
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, ChainIds};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{fs, process::Stdio, time::Duration};
@@ -38,7 +38,12 @@ const HOME: Chain = Chain::new(1).unwrap();
 const PAYEE: Address = Address::repeat_byte(7);
 
 fn payment(nonce: u64, value: u128) -> Signed {
-    Unsigned::transfer(HOME, PAYEE, value).sign(dev_accounts()[0], nonce, &mut Signer::new(nonce))
+    Unsigned::transfer(HOME, PAYEE, value).sign(
+        dev_accounts()[0],
+        nonce,
+        &mut Signer::new(nonce),
+        ChainIds::TEST,
+    )
 }
 
 /// Asks again while the answer is "overloaded" or "unavailable", as it is until chain nodes have caught up.

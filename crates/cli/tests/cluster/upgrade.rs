@@ -7,7 +7,7 @@
 use crate::harness::{Cluster, Gateway, exits, flotilla, read_json, slot_of, until};
 use alloy_primitives::Address;
 use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
-use flotilla_protocol::{Chain, HISTORY_ADDRESS, Rules, cluster};
+use flotilla_protocol::{Chain, ChainIds, HISTORY_ADDRESS, Rules, cluster};
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 
@@ -92,7 +92,7 @@ fn resume(release: &Release) {
     let at = format!("{old:#x}");
     let call = json!({"to": HISTORY_ADDRESS, "data": format!("0x{old:064x}")});
     let payment = Unsigned::transfer(HOME, Address::repeat_byte(7), 1);
-    let payment = payment.sign(dev_accounts()[1], 0, &mut Signer::new(0));
+    let payment = payment.sign(dev_accounts()[1], 0, &mut Signer::new(0), ChainIds::TEST);
     let rules_of_latest = || gateway.call(HOME, "flotilla_getSlot", json!(["latest"]))["rules"].take();
     until("the rules have changed", || (rules_of_latest() == json!(Rules::NEWEST)).then_some(()));
     let new = slot_of(&gateway.send(&payment));

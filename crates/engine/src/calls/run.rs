@@ -87,7 +87,7 @@ impl Calls {
         buffers.state.start(facts, source).ok_or(None)?;
         buffers.returned.clear();
         buffers.crossings.clear();
-        (regs.base, buffers.precompile_gas) = (0, 0);
+        (regs.base, regs.chain_ids, buffers.precompile_gas) = (0, Some(facts.env.chain_ids), 0);
         let mut run = Run { calls: self, facts, source, buffers, records, cost: 0 };
         let Ended { outcome, output, spent, refund } =
             match run.frame(Entry::transaction(facts.calldata), regs, facts.calldata) {

@@ -154,7 +154,7 @@ impl Parallel {
     ) -> Outcome {
         let (env, roll) = (plain.env, Roll::new(limits, plain.clock));
         let constants =
-            Some((env.rules, env.chains, env.coinbase, [env.base_fee, env.gas_limit, env.chain_id_base]));
+            Some((env.rules, env.chains, env.coinbase, [env.base_fee, env.gas_limit, env.chain_ids.base]));
         if std::mem::replace(&mut self.constants, constants) != constants {
             self.library.clear();
         }

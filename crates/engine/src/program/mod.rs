@@ -24,11 +24,13 @@ use crate::{
     routine::{Known, Routine},
 };
 use alloy_primitives::U256;
+use flotilla_protocol::ChainIds;
 use std::{fmt, sync::Arc};
 
 #[derive(Clone)]
 pub struct Program {
     pub shape: Shape,
+    pub chain_ids: ChainIds,
     /// The first registers.
     pub constants: Vec<U256>,
     pub ops: Vec<Op>,

@@ -126,8 +126,8 @@ impl Openings {
             regs.base = 0;
             awaited.drain(..).zip(batch.finish()).for_each(|(reg, hash)| regs[reg] = hash.into());
         }
-        for ((opening, _), base) in transactions.iter().zip(&*bases) {
-            regs.base = *base;
+        for ((opening, facts), base) in transactions.iter().zip(&*bases) {
+            (regs.base, regs.chain_ids) = (*base, Some(facts.env.chain_ids));
             keys.extend(opening.accesses.iter().filter_map(|access| access.key(regs)));
         }
     }

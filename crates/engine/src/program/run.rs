@@ -4,7 +4,7 @@ use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape, Template};
 use crate::{facts::Facts, found::Found, mark::Mark};
 use alloy_primitives::{Address, U256};
 use flotilla_machine::Hashes;
-use flotilla_protocol::{Chain, Key, StateReader, Value};
+use flotilla_protocol::{Chain, ChainIds, Key, StateReader, Value};
 use std::ops::{Index, IndexMut};
 
 /// One thread's scratch space. There is room for every [`Reg`], so indexing needs no check.
@@ -12,6 +12,8 @@ pub struct Registers {
     words: Box<[U256; 1 << Reg::BITS]>,
     /// Where register zero is. Each call under way has registers of its own.
     pub base: Reg,
+    /// Registers name chains by these ids. Every run sets them first.
+    pub chain_ids: Option<ChainIds>,
     preimage: Vec<u8>,
     hashes: Hashes,
     /// Of the keys that [`Program::run`] has opened.
@@ -28,6 +30,7 @@ impl Default for Registers {
         Self {
             words,
             base: 0,
+            chain_ids: None,
             preimage: Vec::new(),
             hashes: Hashes::default(),
             marks: Vec::new(),
@@ -41,6 +44,7 @@ impl Registers {
     /// A whole program starts with this.
     pub fn load_constants(&mut self, program: &Program) {
         self.base = 0;
+        self.chain_ids = Some(program.chain_ids);
         self.words[..program.constants.len()].copy_from_slice(&program.constants);
     }
 
@@ -69,7 +73,7 @@ impl Registers {
     }
 
     pub fn chain(&self, reg: Reg) -> Option<Chain> {
-        Chain::from_word(self[reg])
+        Chain::from_word(self[reg], self.chain_ids?)
     }
 }
 

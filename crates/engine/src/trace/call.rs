@@ -174,7 +174,7 @@ impl<W: World> Tracer<'_, W> {
         match self.reserved(self.world.address(owner)) {
             Some(SYSTEM_ADDRESS) => Err(Unsupported::Native),
             _ => Some(self.code(owner)?)
-                .filter(|(_, code)| proxy::parse(code).is_none())
+                .filter(|(_, code)| proxy::parse(code, self.facts.env.chain_ids).is_none())
                 .ok_or(Unsupported::Native),
         }
     }
@@ -190,7 +190,7 @@ impl<W: World> Tracer<'_, W> {
                 tracer.debit(from, message.value)?;
                 tracer.credit(to, message.value)?;
             }
-            match (tracer.reserved(callee.address), proxy::parse(&callee.code)) {
+            match (tracer.reserved(callee.address), proxy::parse(&callee.code, tracer.facts.env.chain_ids)) {
                 (Some(SYSTEM_ADDRESS), _) => tracer.system_frame(message),
                 (Some(address), _) if is_precompile(&address) => W::run_precompile(tracer, message, address),
                 (_, Some((chain, target))) => tracer.proxy_frame(message, chain, target),

@@ -14,6 +14,7 @@ impl Tracer<'_, Whole<'_>> {
         let expected = self.facts.calldata.iter().zip(&mask).map(|(byte, mask)| byte & mask).collect();
         let mut program = Program {
             shape: Shape { mask, expected, listing: self.facts.listing() },
+            chain_ids: self.facts.env.chain_ids,
             constants: Vec::new(),
             ops: nodes.iter().filter_map(|node| node.op).collect(),
             prelude: Prelude::default(),

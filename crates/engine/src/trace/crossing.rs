@@ -11,7 +11,7 @@ use crate::program::{Byte, COSTS, Input, Pure, Reg, RequestShape};
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolCall, SolError};
 use flotilla_machine::{IChains, gas, proxy};
-use flotilla_protocol::{CHAIN_ID_BASE, CallKind, CallOutcome, Chain, Rules};
+use flotilla_protocol::{CallKind, CallOutcome, Chain, Rules};
 use std::array;
 
 struct Target<'a> {
@@ -56,7 +56,10 @@ impl<W: World> Tracer<'_, W> {
         if is_empty && self.facts.env.rules >= Rules::V3 {
             return Err(Unsupported::Native);
         }
-        let (chain, to) = (self.graph.number(chain.id()), self.graph.constant(to.into_word().into()));
+        let (chain, to) = (
+            self.graph.number(chain.id(self.facts.env.chain_ids)),
+            self.graph.constant(to.into_word().into()),
+        );
         self.forward(message, &Target { chain, to, data: &message.input }, message.is_static)
     }
 
@@ -247,7 +250,7 @@ impl<W: World> Tracer<'_, W> {
 
     /// Guards whether a chain id is in a set of chains.
     fn is_member(&mut self, chain: Reg, set: Reg) -> bool {
-        let first = self.graph.number(CHAIN_ID_BASE + 1);
+        let first = self.graph.number(self.facts.env.chain_ids.base + 1);
         let index = self.graph.binary(Pure::Sub, chain, first);
         let shifted = self.graph.binary(Pure::Shr, index, set);
         let bit = self.graph.binary(Pure::And, shifted, ONE);

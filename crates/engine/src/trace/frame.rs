@@ -9,9 +9,9 @@ use super::{
     meter::Meter,
     world::World,
 };
-use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg};
+use crate::program::{Byte, COSTS, Input, LogShape, Reg};
 use alloy_primitives::{Bytes, U256};
-use flotilla_protocol::{CHAIN_ID_BASE, CallOutcome};
+use flotilla_protocol::CallOutcome;
 use revm::bytecode::{Bytecode, opcode::*};
 use std::{array, ops::Range};
 
@@ -155,11 +155,7 @@ impl<W: World> Tracer<'_, W> {
             ADDRESS => message.target,
             CALLER => message.caller,
             CALLVALUE => message.value,
-            CHAINID => {
-                let offset = U256::from(self.facts.env.chain_id_base).wrapping_sub(U256::from(CHAIN_ID_BASE));
-                let offset = graph.constant(offset);
-                graph.binary(Pure::Add, message.chain, offset)
-            }
+            CHAINID => message.chain,
             CALLDATASIZE => graph.number(message.input.len() as u64),
             CODESIZE => graph.number(code.len() as u64),
             RETURNDATASIZE => graph.number(frame.returned.len() as u64),

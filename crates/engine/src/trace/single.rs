@@ -217,7 +217,8 @@ impl World for Single<'_, '_> {
         if let Some([.., account]) = self.accounts.iter().find(|known| known[..2] == [chain, address]) {
             return Ok(*account);
         }
-        let on = Chain::from_word(graph.value(chain)).ok_or(Unsupported::Halt)?;
+        let on =
+            Chain::from_word(graph.value(chain), self.shared.facts.env.chain_ids).ok_or(Unsupported::Halt)?;
         let place = self
             .shared
             .state

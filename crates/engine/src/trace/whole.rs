@@ -296,7 +296,8 @@ impl Whole<'_> {
         slot: Option<Reg>,
     ) -> Result<AccessId, Unsupported> {
         let access = Access { chain, address, slot, with_code: false, code_bytes: 0 };
-        let chain = Chain::from_word(graph.value(chain)).ok_or(Unsupported::Halt)?;
+        let chain =
+            Chain::from_word(graph.value(chain), self.facts.env.chain_ids).ok_or(Unsupported::Halt)?;
         let address = Address::from_word(graph.value(address).into());
         let key = slot.map_or(Key::Account(address), |slot| Key::Storage(address, graph.value(slot)));
         if let Some(id) =

@@ -9,8 +9,8 @@ use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
 use flotilla_engine::{Engine, Limits, Options, Outcome, Scheduling};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{
-    Account, Batch, Chain, EntryKind, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS, SlotEnv, Transaction,
-    Value, genesis::Genesis, weight,
+    Account, Batch, Chain, ChainIds, EntryKind, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS, SlotEnv,
+    Transaction, Value, genesis::Genesis, weight,
 };
 use std::{collections::HashMap, num::NonZeroUsize, sync::Arc};
 
@@ -52,7 +52,7 @@ pub fn user(number: u8) -> Address {
 
 pub fn call(home: Chain, to: Address, input: Vec<u8>) -> TxEip1559 {
     TxEip1559 {
-        chain_id: home.id(),
+        chain_id: home.id(ChainIds::TEST),
         gas_limit: 900_000,
         max_fee_per_gas: 100,
         max_priority_fee_per_gas: 2,
@@ -63,7 +63,7 @@ pub fn call(home: Chain, to: Address, input: Vec<u8>) -> TxEip1559 {
 }
 
 pub fn declare(chains: &[Chain]) -> AccessList {
-    let storage_keys = chains.iter().map(|chain| U256::from(chain.id()).into()).collect();
+    let storage_keys = chains.iter().map(|chain| U256::from(chain.id(ChainIds::TEST)).into()).collect();
     AccessList(vec![AccessListItem { address: SYSTEM_ADDRESS, storage_keys }])
 }
 
@@ -71,7 +71,7 @@ pub fn declare(chains: &[Chain]) -> AccessList {
 pub fn signed(signer: Address, tx: TxEip1559) -> Arc<Transaction> {
     let signature = Signature::new(signer.into_word().into(), U256::ONE, false);
     let raw = TxEnvelope::from(tx.into_signed(signature)).encoded_2718();
-    Arc::new(Transaction::with_signer(raw.into(), signer).unwrap())
+    Arc::new(Transaction::with_signer(raw.into(), signer, ChainIds::TEST).unwrap())
 }
 
 /// The first thing on which two outcomes differ.
@@ -163,7 +163,8 @@ impl Duel {
 
     /// Gives the transaction its sender's next nonce.
     pub fn sign(&mut self, signer: Address, tx: TxEip1559) -> Arc<Transaction> {
-        let nonce = self.nonces.entry((Chain::from_id(tx.chain_id).unwrap(), signer)).or_default();
+        let nonce =
+            self.nonces.entry((Chain::from_id(tx.chain_id, ChainIds::TEST).unwrap(), signer)).or_default();
         *nonce += 1;
         signed(signer, TxEip1559 { nonce: *nonce - 1, ..tx })
     }

@@ -6,7 +6,7 @@ use super::asm::*;
 use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, B256, U256, keccak256};
-use flotilla_protocol::{Chain, MAX_TX_BYTES, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, MAX_TX_BYTES, SYSTEM_ADDRESS};
 use rand::{Rng, RngExt};
 
 /// Each returns as many bytes as it is given, but other ones, since a part stores a repeated word once.
@@ -75,7 +75,10 @@ impl Kind {
         let keys = if self == AccessList { (room / 33).min(tx.gas_limit / 2_000) } else { 0 };
         let mut random = |count| Vec::from_iter((0..count).map(|_| B256::new(rng.random())));
         let access_list = Into::into(vec![
-            AccessListItem { address: SYSTEM_ADDRESS, storage_keys: vec![U256::from(far.id()).into()] },
+            AccessListItem {
+                address: SYSTEM_ADDRESS,
+                storage_keys: vec![U256::from(far.id(ChainIds::TEST)).into()],
+            },
             AccessListItem { address: self.address(), storage_keys: random(keys) },
         ]);
         TxEip1559 { to: self.address().into(), input: random(words).concat().into(), access_list, ..tx }

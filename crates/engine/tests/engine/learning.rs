@@ -5,7 +5,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
 use flotilla_engine::{Scheduling, Stats};
 use flotilla_machine::{proxy, proxy_of};
-use flotilla_protocol::Transaction;
+use flotilla_protocol::{ChainIds, Transaction};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     sync::{Arc, mpsc},
@@ -172,8 +172,8 @@ fn a_call_compiles_little_again_however_many_values_turn_out_contended() {
 /// The calldata's floor hides the gas of the first calls, which end at an undeclared chain whichever way they go.
 #[test]
 fn a_call_to_an_account_that_delegates_to_a_proxy_is_not_forwarded() {
-    let (mut duel, far, delegator) = (Duel::new(), proxy_of(CHAINS[1], TARGET), user(9));
-    duel.install(CHAINS[0], far, &proxy::code(CHAINS[1], TARGET), 0);
+    let (mut duel, far, delegator) = (Duel::new(), proxy_of(CHAINS[1], TARGET, ChainIds::TEST), user(9));
+    duel.install(CHAINS[0], far, &proxy::code(CHAINS[1], TARGET, ChainIds::TEST), 0);
     duel.install(CHAINS[0], delegator, &[&[0xef, 1, 0], &far[..]].concat(), 0);
     let code =
         asm().call(delegator, &[]).ops(&[POP]).then(argument()).if_zero(asm().call(far, &[]).ops(&[POP]));

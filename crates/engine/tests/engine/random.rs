@@ -14,7 +14,7 @@ use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
 use flotilla_engine::{Engine, Scheduling, Stats};
 use flotilla_machine::{IChains, proxy, proxy_of};
-use flotilla_protocol::{Account, Chain, Key, Params, SYSTEM_ADDRESS, Value};
+use flotilla_protocol::{Account, Chain, ChainIds, Key, Params, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const LEVELS: usize = 3;
@@ -77,8 +77,8 @@ impl Random {
                 {
                     duel.install(
                         chain,
-                        proxy_of(remote, contract(level)),
-                        &proxy::code(remote, contract(level)),
+                        proxy_of(remote, contract(level), ChainIds::TEST),
+                        &proxy::code(remote, contract(level), ChainIds::TEST),
                         0,
                     );
                 }
@@ -146,7 +146,10 @@ impl Random {
     }
 
     fn chain_id(&mut self) -> U256 {
-        U256::from(if self.0.random_bool(0.98) { self.pick(&CHAINS) } else { Chain::new(9).unwrap() }.id())
+        U256::from(
+            if self.0.random_bool(0.98) { self.pick(&CHAINS) } else { Chain::new(9).unwrap() }
+                .id(ChainIds::TEST),
+        )
     }
 
     fn account(&mut self) -> Address {
@@ -238,7 +241,7 @@ impl Random {
         code = code.then(self.expression(2)).push(input_at + 4).ops(&[MSTORE]);
         let (to, start, len) = match self.0.random_range(0..10) {
             0..4 => (contract(level), input_at, INPUT_BYTES),
-            4 => (proxy_of(self.pick(&CHAINS), contract(level)), input_at, INPUT_BYTES),
+            4 => (proxy_of(self.pick(&CHAINS), contract(level), ChainIds::TEST), input_at, INPUT_BYTES),
             _ => {
                 let selectors = [
                     IChains::callOnCall::SELECTOR,

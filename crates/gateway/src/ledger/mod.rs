@@ -22,8 +22,8 @@ pub use slot::HeldSlot;
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Chain, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, Places, RecordHash, RecordHeader,
-    Redo, Reorg, Slot, SlotEnv, Tip,
+    Chain, ChainIds, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, Places, RecordHash,
+    RecordHeader, Redo, Reorg, Slot, SlotEnv, Tip,
 };
 use owed::Owed;
 use std::{collections::VecDeque, sync::Arc};
@@ -82,14 +82,14 @@ pub struct Heights {
 }
 
 impl Ledger {
-    pub fn new(base: Arc<RecordHeader>, open: SlotEnv, budget_bytes: usize) -> Self {
+    pub fn new(base: Arc<RecordHeader>, open: SlotEnv, budget_bytes: usize, ids: ChainIds) -> Self {
         let chains = base.blocks.len() as u8;
         Self {
             verified: base.slot(),
             finalized: base.slot(),
-            base: SlotHeader::new(base, Stage::Final),
+            base: SlotHeader::new(base, Stage::Final, ids),
             sealed: VecDeque::new(),
-            open: HeldSlot::new(&open, chains, 0),
+            open: HeldSlot::new(&open, chains, 0, ids),
             tip: Tip::open(open, chains),
             abandoned: VecDeque::new(),
             inherited: Inherited::default(),
@@ -102,13 +102,14 @@ impl Ledger {
 
     /// Forgets everything. No frame cursor goes on, since reorgs may have been skipped, and what they revoked.
     pub fn restart(&mut self, base: Arc<RecordHeader>, open: SlotEnv) {
-        *self = Self { restarts: self.restarts + 1, ..Self::new(base, open, self.budget_bytes) };
+        *self =
+            Self { restarts: self.restarts + 1, ..Self::new(base, open, self.budget_bytes, self.base.ids) };
     }
 
     /// Takes up a redo that began before this ledger did and is not finished.
     pub fn inherit(&mut self, inherited: Inherited, redo: Arc<Redo>, cursor: u64) {
         self.inherited = inherited;
-        self.owe(Owed::new(&redo, cursor, self.abandoned_parts()));
+        self.owe(Owed::new(&redo, cursor, self.abandoned_parts(), self.base.ids));
     }
 
     /// Notes places of the redo that the next frame deals with, beyond its cursor.
@@ -148,7 +149,7 @@ impl Ledger {
 
     pub fn seal(&mut self, record: Arc<RecordHeader>, next: SlotEnv) {
         let held = self.reopen(next);
-        self.sealed.push_back((SlotHeader::new(record, Stage::Sealed), held));
+        self.sealed.push_back((SlotHeader::new(record, Stage::Sealed, self.base.ids), held));
     }
 
     pub fn verify(&mut self, slot: Slot, roots: Arc<[ChainRoots]>) {
@@ -202,7 +203,7 @@ impl Ledger {
             since,
             finalized,
         }));
-        self.owe(Owed::new(&reorg.redo, 0, self.abandoned_parts()));
+        self.owe(Owed::new(&reorg.redo, 0, self.abandoned_parts(), self.base.ids));
         revoked
     }
 
@@ -217,7 +218,7 @@ impl Ledger {
 
     fn reopen(&mut self, env: SlotEnv) -> HeldSlot {
         let chains = self.base.record.blocks.len() as u8;
-        let next = HeldSlot::new(&env, chains, self.open.transactions());
+        let next = HeldSlot::new(&env, chains, self.open.transactions(), self.base.ids);
         self.tip = Tip::open(env, chains);
         std::mem::replace(&mut self.open, next)
     }
@@ -234,7 +235,7 @@ impl Ledger {
     }
 
     fn open_header(&self) -> SlotHeader {
-        SlotHeader::new(Arc::new(self.tip.record().clone()), Stage::Open)
+        SlotHeader::new(Arc::new(self.tip.record().clone()), Stage::Open, self.base.ids)
     }
 
     pub fn heights(&self) -> Heights {

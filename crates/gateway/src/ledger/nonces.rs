@@ -1,7 +1,9 @@
 //! The nonces that an unfinished redo may use. Most redos are never asked, so each chain's are read on demand.
 
 use alloy_primitives::{Address, Bytes};
-use flotilla_protocol::{Chain, EncodedPart, MAX_CHAINS, Redo, RedoSource, Transaction, authorities};
+use flotilla_protocol::{
+    Chain, ChainIds, EncodedPart, MAX_CHAINS, Redo, RedoSource, Transaction, authorities,
+};
 use foldhash::HashMap;
 use std::sync::OnceLock;
 
@@ -10,18 +12,20 @@ use std::sync::OnceLock;
 pub struct OwedNonces {
     parts: Vec<(Chain, EncodedPart)>,
     competing: Vec<Bytes>,
+    ids: ChainIds,
     /// Each signer's highest, by chain index.
     read: [OnceLock<HashMap<Address, u64>>; MAX_CHAINS as usize],
 }
 
 impl OwedNonces {
-    pub(super) fn new(redo: &Redo, parts: Vec<(Chain, EncodedPart)>) -> Self {
+    pub(super) fn new(redo: &Redo, parts: Vec<(Chain, EncodedPart)>, ids: ChainIds) -> Self {
         let raw = |source: &RedoSource| match source {
             RedoSource::Competing(raw) => Some(raw.clone()),
             _ => None,
         };
         Self {
             parts,
+            ids,
             competing: redo.sources.iter().filter_map(raw).collect(),
             read: [const { OnceLock::new() }; _],
         }
@@ -42,10 +46,10 @@ impl OwedNonces {
         let created = with_code.map(|(address, account)| (address, account.nonce.checked_sub(1), false));
         let abandoned = parts.flat_map(|(_, part)| part.decode_senders()).flat_map(|(_, senders)| senders);
         let is_here = |raw: &&Bytes| {
-            Transaction::with_signer((*raw).clone(), Address::ZERO).is_ok_and(|it| it.home == chain)
+            Transaction::with_signer((*raw).clone(), Address::ZERO, self.ids).is_ok_and(|it| it.home == chain)
         };
         let competing =
-            self.competing.iter().filter(is_here).flat_map(|raw| Transaction::recover(raw.clone()));
+            self.competing.iter().filter(is_here).flat_map(|raw| Transaction::recover(raw.clone(), self.ids));
         let competing = competing
             .flat_map(|it| authorities(&it.raw).into_iter().chain([(it.signer, Some(it.nonce()), false)]));
         let mut highest = HashMap::default();

@@ -5,7 +5,9 @@
 
 use super::OwedNonces;
 use alloy_primitives::{TxHash, map::B256Map};
-use flotilla_protocol::{Chain, ChainSet, EncodedPart, FrameHash, Outline, Places, Redo, RedoSource};
+use flotilla_protocol::{
+    Chain, ChainIds, ChainSet, EncodedPart, FrameHash, Outline, Places, Redo, RedoSource,
+};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// One mention of a transaction in an abandoned frame.
@@ -74,7 +76,7 @@ impl Inherited {
 
 impl Owed {
     /// `parts` includes those of the abandoned frames.
-    pub fn new(redo: &Redo, cursor: u64, parts: Vec<(Chain, EncodedPart)>) -> Self {
+    pub fn new(redo: &Redo, cursor: u64, parts: Vec<(Chain, EncodedPart)>, ids: ChainIds) -> Self {
         let run = |(places, source): (_, &RedoSource)| match *source {
             RedoSource::Abandoned { frame, skip, .. } => Some(((frame, skip), places)),
             _ => None,
@@ -86,7 +88,7 @@ impl Owed {
             cursor,
             ahead: BTreeMap::new(),
             next_ahead: Vec::new(),
-            nonces: OwedNonces::new(redo, parts).into(),
+            nonces: OwedNonces::new(redo, parts, ids).into(),
         }
     }
 

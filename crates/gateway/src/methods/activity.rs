@@ -20,11 +20,12 @@ impl Api {
         let Some((record, _)) = self.mirror.record(slot, self.mirror.params.all_chains()).await? else {
             return Ok(Json::array([]));
         };
+        let ids = self.chain_ids();
         let rank = move || {
             let (transactions, counts) = sample(&record)?;
             Ok(Json::array(ranked(counts).map(|((chain, address), count)| {
                 let [share, contended] = [count.logged, count.contended].map(|count| count as f64 / transactions as f64);
-                Json::of(&json!({ "chainId": chain.id(), "address": address, "share": share, "contended": contended }))
+                Json::of(&json!({ "chainId": chain.id(ids), "address": address, "share": share, "contended": contended }))
             })))
         };
         self.workers.run(rank).await

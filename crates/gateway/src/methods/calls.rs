@@ -67,7 +67,7 @@ impl Api {
         let mut state = self.mirror.state(chain, params.or_default(1)?).await?;
         let mut env = self.env_on(state.slot).await?;
         overrides.apply(chain, &mut env, &mut state).await?;
-        let call = unsigned(chain, request, env.base_fee)?;
+        let call = unsigned(chain, request, &env)?;
         Ok((call, env, state))
     }
 
@@ -164,14 +164,11 @@ pub(super) fn failure(status: Status, output: Bytes) -> RpcError {
 }
 
 /// The nonce is ignored, so a client may estimate a transaction that has to wait for others.
-pub(super) fn unsigned(
-    chain: Chain,
-    request: TransactionRequest,
-    base_fee: u64,
-) -> Result<Unsigned, RpcError> {
+pub(super) fn unsigned(chain: Chain, request: TransactionRequest, env: &Env) -> Result<Unsigned, RpcError> {
+    let (base_fee, own_id) = (env.base_fee, chain.id(env.chain_ids));
     let invalid = |message: String| Err(RpcError::Execution(message));
-    if let Some(id) = request.chain_id.filter(|id| *id != chain.id()) {
-        return invalid(format!("chainId does not match node's (have={id}, want={})", chain.id()));
+    if let Some(id) = request.chain_id.filter(|id| *id != own_id) {
+        return invalid(format!("chainId does not match node's (have={id}, want={own_id})"));
     }
     if request.gas_price.is_some() && request.has_eip1559_fields() {
         return invalid("both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified".into());

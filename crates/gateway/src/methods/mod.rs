@@ -36,7 +36,7 @@ use crate::{
     upstream::Links,
     workers::Workers,
 };
-use flotilla_protocol::{Chain, Refusal};
+use flotilla_protocol::{Chain, ChainIds, Refusal};
 use flotilla_view::sized_cache;
 use memchr::memmem::Finder;
 use std::sync::{
@@ -228,6 +228,10 @@ impl Api {
             frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
             fetched: Arc::new(sized_cache(FETCHED_BYTES)),
         }
+    }
+
+    pub fn chain_ids(&self) -> ChainIds {
+        self.mirror.params.chain_ids
     }
 
     pub fn has_chain(&self, chain: Chain) -> bool {

@@ -10,7 +10,7 @@ use crate::{
     render::Json,
 };
 use alloy_primitives::{B256, U64};
-use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, StorageAccess, codec};
+use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainIds, ChainSet, StorageAccess, codec};
 use serde_json::{Value, json};
 
 /// How many times its entries' size a journal takes while it is made.
@@ -45,7 +45,7 @@ impl Api {
         let block = |chain| {
             let roots = header.roots_of(chain);
             json!({
-                "chainId": U64::from(chain.id()),
+                "chainId": U64::from(chain.id(self.chain_ids())),
                 "hash": header.block(chain).hash,
                 "transactions": U64::from(header.totals(chain).listed),
                 "stateRoot": roots.map(|roots| roots.after),
@@ -71,7 +71,7 @@ impl Api {
     }
 
     pub(super) fn chain_with_id(&self, id: U64) -> Result<Chain, RpcError> {
-        let chain = Chain::from_id(id.to()).filter(|chain| self.has_chain(*chain));
+        let chain = Chain::from_id(id.to(), self.chain_ids()).filter(|chain| self.has_chain(*chain));
         chain.ok_or_else(|| RpcError::InvalidParams(format!("no chain has the id {id}")))
     }
 
@@ -109,7 +109,7 @@ impl Api {
             Some(Fate::Dropped { home, revisions }) => ("dropped", None, ChainSet::only(home), revisions),
             None => ("unknown", None, ChainSet::EMPTY, 0),
         };
-        let chains: Vec<_> = chains.iter().map(Chain::id).collect();
+        let chains: Vec<_> = chains.iter().map(|chain| chain.id(self.chain_ids())).collect();
         Ok(Json::of(&json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions })))
     }
 
@@ -121,29 +121,30 @@ impl Api {
             return Ok(Json::null());
         }
         hold(JOURNAL_BYTES * entries.iter().map(Placed::bytes).sum::<usize>())?;
-        self.workers.run(move || Ok(journal_of(&entries))).await
+        let ids = self.chain_ids();
+        self.workers.run(move || Ok(journal_of(&entries, ids))).await
     }
 }
 
-fn journal_of(entries: &[Placed]) -> Json {
+fn journal_of(entries: &[Placed], ids: ChainIds) -> Json {
     // Both ends hold each call, but only the far end has its reads and writes.
     let received = entries.iter().flat_map(|transaction| {
         transaction.entry().calls.iter().filter(|call| call.to_chain == transaction.block().chain)
     });
     let mut calls: Vec<_> = received.collect();
     calls.sort_by_key(|call| call.entered);
-    Json::of(&calls.into_iter().map(journal_item).collect::<Vec<_>>())
+    Json::of(&calls.into_iter().map(|call| journal_item(call, ids)).collect::<Vec<_>>())
 }
 
-fn journal_item(call: &Call) -> Value {
+fn journal_item(call: &Call, ids: ChainIds) -> Value {
     let accesses = |list: &[StorageAccess]| -> Vec<_> {
         let item = |access: &StorageAccess| json!({ "address": access.address, "slot": B256::from(access.slot), "value": B256::from(access.value) });
         list.iter().map(item).collect()
     };
     let Call { request, response, .. } = call;
     json!({
-        "fromChain": call.from_chain.id(),
-        "toChain": call.to_chain.id(),
+        "fromChain": call.from_chain.id(ids),
+        "toChain": call.to_chain.id(ids),
         "caller": request.caller,
         "to": request.to,
         "value": request.value,

@@ -6,7 +6,7 @@ use crate::{
     render::{self, Json},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64};
-use flotilla_protocol::{Chain, Refusal, Transaction};
+use flotilla_protocol::{Chain, ChainIds, Refusal, Transaction};
 use serde_json::{Value, json};
 
 pub(super) enum Amendment {
@@ -70,22 +70,24 @@ impl Amendment {
         if let Self::Nonces(nonces) = self { nonces.capacity() * size_of::<u64>() } else { 0 }
     }
 
-    pub fn apply(self, result: Json) -> Json {
+    pub fn apply(self, result: Json, ids: ChainIds) -> Json {
         match self {
             Self::Nonces(nonces) => serde_json::from_value(value(&result)).map_or(result, |used: U64| {
                 let next = |next: u64, nonce| next.saturating_add((nonce == next).into());
                 Json::quantity(nonces.into_iter().fold(used.to(), next))
             }),
             Self::Transaction(..) | Self::Raw(_) if !result.is_null() => result,
-            Self::Transaction(raw, signer) => Transaction::with_signer(raw, signer)
+            Self::Transaction(raw, signer) => Transaction::with_signer(raw, signer, ids)
                 .map_or(result, |pending| render::signed_transaction(pending.envelope, signer)),
             Self::Raw(raw) => Json::of(&raw),
-            Self::Pending(home) => {
-                restate(result, &["unknown", "dropped"], json!({ "state": "pending", "chains": [home.id()] }))
-            }
+            Self::Pending(home) => restate(
+                result,
+                &["unknown", "dropped"],
+                json!({ "state": "pending", "chains": [home.id(ids)] }),
+            ),
             Self::Refused(home, refusal) => {
                 let mut fields =
-                    json!({ "state": "refused", "chains": [home.id()], "reason": refusal.to_string() });
+                    json!({ "state": "refused", "chains": [home.id(ids)], "reason": refusal.to_string() });
                 if let Refusal::Overloaded { reason, retry_after_ms } = refusal {
                     fields["reason"] = format!("overloaded: {}", reason.name()).into();
                     fields["retryAfterMs"] = retry_after_ms.into();
@@ -122,8 +124,8 @@ mod tests {
     #[test]
     fn a_status_that_was_refused_for_load_says_when_to_retry() {
         let refusal = Overload::Execution.retry_in(Duration::from_millis(200));
-        let status =
-            Amendment::Refused(Chain::new(1).unwrap(), refusal).apply(Json::of(&json!({"state": "unknown"})));
+        let status = Amendment::Refused(Chain::new(1).unwrap(), refusal)
+            .apply(Json::of(&json!({"state": "unknown"})), ChainIds::TEST);
         let status = value(&status);
         assert_eq!(
             (&status["reason"], &status["retryAfterMs"]),

@@ -125,7 +125,7 @@ impl Client {
                 if result.is_null() {
                     self.connection.room_for_replies().await;
                 }
-                amendment.apply(result)
+                amendment.apply(result, self.api.chain_ids())
             }
             None => result,
         })
@@ -268,10 +268,10 @@ impl Api {
         match method {
             "web3_clientVersion" => Ok(Json::of(&concat!("flotilla/v", env!("CARGO_PKG_VERSION")))),
             "web3_sha3" => Ok(Json::of(&keccak256(params.required::<Bytes>(0)?))),
-            "net_version" => Ok(Json::of(&chain?.id().to_string())),
+            "net_version" => Ok(Json::of(&chain?.id(self.chain_ids()).to_string())),
             "net_listening" => Ok(Json::of(&true)),
             "net_peerCount" | "eth_maxPriorityFeePerGas" => Ok(Json::quantity(0u8)),
-            "eth_chainId" => Ok(Json::quantity(chain?.id())),
+            "eth_chainId" => Ok(Json::quantity(chain?.id(self.chain_ids()))),
             "eth_syncing" => self.mirror.catch_up().await.map(|()| Json::of(&false)),
             "eth_mining" => Ok(Json::of(&false)),
             "eth_coinbase" => Ok(Json::of(&self.mirror.params.coinbase)),

@@ -71,7 +71,7 @@ impl Api {
                         .filter_map(|loss| {
                             let chain =
                                 url.map_or(loss.dropped_from, |url| loss.chains.contains(url).then_some(url));
-                            Some(render::dropped(chain?, &loss.hash))
+                            Some(render::dropped(chain?, &loss.hash, parts[0].0.ids))
                         });
                     let mut wanted = redone.chain(lost).peekable();
                     if wanted.peek().is_some() {

@@ -195,11 +195,13 @@ impl Api {
     }
 
     fn decode(&self, url: Option<Chain>, raw: Bytes) -> Result<Transaction, RpcError> {
-        let transaction = Transaction::with_signer(raw, Address::ZERO)?;
+        let transaction = Transaction::with_signer(raw, Address::ZERO, self.chain_ids())?;
         let signed = transaction.home;
         match url {
-            Some(url) if url != signed => Err(RpcError::OtherChain { signed, url }),
-            _ if !self.has_chain(signed) => Err(Refusal::WrongChain(signed.id()).into()),
+            Some(url) if url != signed => {
+                Err(RpcError::OtherChain { signed: transaction.chain_id(), url: url.id(self.chain_ids()) })
+            }
+            _ if !self.has_chain(signed) => Err(Refusal::WrongChain(transaction.chain_id()).into()),
             _ => Ok(transaction),
         }
     }

@@ -22,7 +22,7 @@ use alloy_eips::BlockId;
 use alloy_primitives::{B256, Signature, U64, U256, keccak256};
 use alloy_rpc_types_eth::{Transaction, TransactionRequest, state::StateOverride};
 use flotilla_machine::{Env, Error, Machine, Outcome, Status, Unsigned};
-use flotilla_protocol::{Chain, Log, Refusal, TX_GAS_CAP};
+use flotilla_protocol::{Chain, ChainIds, Log, Refusal, TX_GAS_CAP};
 use serde::Deserialize;
 use serde_json::json;
 use std::{collections::BTreeMap, sync::Arc};
@@ -129,9 +129,9 @@ impl Api {
             }
             blocks.push(MadeUp::new(&env, &mut hashes, ran)?);
         }
-        let in_full = request.return_full_transactions;
+        let (in_full, ids) = (request.return_full_transactions, self.chain_ids());
         self.workers
-            .run(move || Ok(Json::array(blocks.into_iter().map(|block| render(block, in_full)))))
+            .run(move || Ok(Json::array(blocks.into_iter().map(|block| render(block, in_full, ids)))))
             .await
     }
 
@@ -145,7 +145,7 @@ impl Api {
     ) -> Result<(Ran, State), RpcError> {
         let home = request.chain_id.map_or(Ok(url), |id| self.chain_with_id(U64::from(id)))?;
         let claimed = request.nonce;
-        let mut call = unsigned(home, request, env.base_fee)?;
+        let mut call = unsigned(home, request, &env)?;
         let nonce = state.account(home, call.from).await?.nonce;
         if validates {
             call.access_list.get_or_insert_default();
@@ -223,13 +223,13 @@ impl MadeUp {
     }
 }
 
-fn render(MadeUp { header, ran }: MadeUp, in_full: bool) -> Json {
+fn render(MadeUp { header, ran }: MadeUp, in_full: bool, ids: ChainIds) -> Json {
     let (mut transactions, mut calls, mut log_counts) =
         (Vec::new(), Vec::new(), BTreeMap::<Chain, u64>::new());
     for (index, ran) in (0u64..).zip(&ran) {
         let tx_hash = keccak256([header.hash.as_slice(), &index.to_be_bytes()].concat());
         transactions.push(if in_full {
-            json!(ran.transaction(tx_hash, &header, index))
+            json!(ran.transaction(tx_hash, &header, index, ids))
         } else {
             json!(tx_hash)
         });
@@ -241,7 +241,7 @@ fn render(MadeUp { header, ran }: MadeUp, in_full: bool) -> Json {
                 "address": address,
                 "topics": topics,
                 "data": data,
-                "chainId": U64::from(chain.id()),
+                "chainId": U64::from(chain.id(ids)),
                 "blockHash": header.hash,
                 "blockNumber": U64::from(header.number),
                 "blockTimestamp": U64::from(header.timestamp),
@@ -271,10 +271,16 @@ fn render(MadeUp { header, ran }: MadeUp, in_full: bool) -> Json {
 }
 
 impl Ran {
-    fn transaction(&self, hash: B256, block: &alloy_rpc_types_eth::Header, index: u64) -> Transaction {
+    fn transaction(
+        &self,
+        hash: B256,
+        block: &alloy_rpc_types_eth::Header,
+        index: u64,
+        ids: ChainIds,
+    ) -> Transaction {
         let call = &self.call;
         let fields = TxEip1559 {
-            chain_id: call.chain.id(),
+            chain_id: call.chain.id(ids),
             nonce: self.nonce,
             gas_limit: call.gas,
             max_fee_per_gas: call.max_fee_per_gas,

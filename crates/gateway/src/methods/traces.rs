@@ -87,7 +87,12 @@ impl Api {
         let (tracing, overrides) = params.or_default::<Options>(2)?.for_call()?;
         let (call, env, state) = self.prepare(chain, params, overrides).await?;
         let trace = self.simulate(state, move |machine, state| {
-            Ok(tree::render(&machine.trace_call(&env, state, &call)?.1, tracing.config, &BTreeMap::new()))
+            Ok(tree::render(
+                &machine.trace_call(&env, state, &call)?.1,
+                tracing.config,
+                &BTreeMap::new(),
+                env.chain_ids,
+            ))
         });
         tracing.in_time(trace).await
     }
@@ -125,9 +130,9 @@ impl Api {
         let (record, _) = record.ok_or(RpcError::Superseded)?;
         let env = Env::new(&self.mirror.params, &record.header.env);
         let (mut replay, frames) = match only {
-            Some((frame, _)) => (Replay::new(record), vec![frame]),
+            Some((frame, _)) => (Replay::new(record, env.chain_ids), vec![frame]),
             None => {
-                let replay = Replay::new(record);
+                let replay = Replay::new(record, env.chain_ids);
                 self.workers.run(move || replay.frames(block.chain).map(|frames| (replay, frames))).await?
             }
         };
@@ -150,7 +155,7 @@ impl Api {
                         if only.is_none() {
                             tree::confine(&mut root, block.chain);
                         }
-                        let trace = tree::render(&root, tracing.config, &next.earlier_logs);
+                        let trace = tree::render(&root, tracing.config, &next.earlier_logs, env.chain_ids);
                         match trace
                             .and_then(|trace| charge.lock().try_grow(trace.footprint()).map(|()| trace))
                         {

@@ -120,7 +120,10 @@ impl Mirror {
             let found = found.filter(|found| found.is_final);
             let found =
                 found.ok_or_else(|| RpcError::unavailable("the log does not have that final slot"))?;
-            Ok(SlotHeader { roots: found.roots, ..SlotHeader::new(found.header, Stage::Final) })
+            Ok(SlotHeader {
+                roots: found.roots,
+                ..SlotHeader::new(found.header, Stage::Final, self.params.chain_ids)
+            })
         };
         self.headers.get_or_insert_async(&slot, fetch).await
     }

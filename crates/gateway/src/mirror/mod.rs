@@ -90,7 +90,7 @@ impl Mirror {
     /// `slot_bytes` is the ledger's budget.
     pub fn new(params: Params, log: LogClient, view: SharedView, slot_bytes: usize) -> Self {
         let genesis = Arc::new(RecordHeader::genesis(&params));
-        let ledger = Ledger::new(genesis.clone(), genesis.child(0, 0), slot_bytes);
+        let ledger = Ledger::new(genesis.clone(), genesis.child(0, 0), slot_bytes, params.chain_ids);
         Self {
             params,
             position: Position::new(log.clone()),

@@ -129,7 +129,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_fetch_ends_when_its_caller_gives_up() {
-        let block = BlockRef::new(&RecordHeader::genesis(&Params::default()).env, Chain::new(1).unwrap());
+        let block = BlockRef::new(
+            &RecordHeader::genesis(&Params::default()).env,
+            Chain::new(1).unwrap(),
+            flotilla_protocol::ChainIds::TEST,
+        );
         let (alive, ended) = oneshot::channel::<()>();
         let fetch = async move {
             let _alive = alive;

@@ -4,7 +4,7 @@ use super::{Json, bloom::accrue, transaction::guest_call};
 use crate::block::{LogPlace, Placed, TxPlace};
 use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::{Bloom, Keccak256, TxHash};
-use flotilla_protocol::{Chain, Log, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, Log, SYSTEM_ADDRESS};
 
 /// About the length of its receipt.
 pub fn receipt_bytes(transaction: &Placed) -> usize {
@@ -32,7 +32,7 @@ pub fn receipt(transaction: &Placed) -> Json {
             .fixed(r#","from":"#, &SYSTEM_ADDRESS.0)
             .fixed(r#","to":"#, &guest_call(transaction).0.0)
             .text(r#","contractAddress":null"#)
-            .number(r#","homeChainId":"#, context.home.id())
+            .number(r#","homeChainId":"#, context.home.id(transaction.block().ids))
             .fixed(r#","signer":"#, &context.signer.0),
     };
     let mut bloom = Bloom::ZERO;
@@ -63,7 +63,7 @@ pub fn revised(transaction: &Placed) -> Json {
         logs.update(&log.data);
     }
     let mut json = Json::with_capacity(400);
-    json.number(r#"{"chainId":"#, transaction.block().chain.id());
+    json.number(r#"{"chainId":"#, transaction.block().chain.id(transaction.block().ids));
     position(&mut json, &transaction.place());
     json.number(r#","status":"#, entry.context.success)
         .number(r#","gasUsed":"#, entry.totals().gas_used)
@@ -73,9 +73,9 @@ pub fn revised(transaction: &Placed) -> Json {
     json
 }
 
-pub fn dropped(chain: Chain, hash: &TxHash) -> Json {
+pub fn dropped(chain: Chain, hash: &TxHash, ids: ChainIds) -> Json {
     let mut json = Json::default();
-    json.number(r#"{"chainId":"#, chain.id())
+    json.number(r#"{"chainId":"#, chain.id(ids))
         .fixed(r#","transactionHash":"#, hash)
         .text(r#","dropped":true}"#);
     json
@@ -92,7 +92,7 @@ pub fn log(place: &LogPlace, log: &Log, removed: bool) -> Json {
 pub fn executed_log(place: &LogPlace, log: &Log, (frame, rank): (u32, u32), removed: bool) -> Json {
     let (mut json, block) = (self::log(place, log, removed), place.transaction.block);
     json.last.pop();
-    json.number(r#","chainId":"#, block.chain.id())
+    json.number(r#","chainId":"#, block.chain.id(block.ids))
         .number(r#","branch":"#, block.branch)
         .number(r#","frame":"#, frame)
         .number(r#","rank":"#, rank)

@@ -5,7 +5,7 @@ use crate::fixtures::{FAR, HOME, SIGNER, Story, TARGET, crossing, transaction};
 use alloy_consensus::{Transaction as _, TxReceipt};
 use alloy_primitives::{U128, logs_bloom};
 use alloy_rpc_types_eth::{Block, Transaction, TransactionReceipt};
-use flotilla_protocol::{Params, SYSTEM_ADDRESS};
+use flotilla_protocol::{ChainIds, Params, SYSTEM_ADDRESS};
 use serde_json::{from_str, from_value};
 
 #[test]
@@ -45,9 +45,12 @@ fn away_from_home_it_is_a_free_call_from_the_system_contract() {
     let shown: Transaction = from_value(object.clone()).unwrap();
 
     assert_eq!((read.from, read.gas_used, read.logs().len()), (SYSTEM_ADDRESS, 0, 1));
-    assert_eq!((shown.inner.signer(), shown.nonce(), shown.chain_id()), (SYSTEM_ADDRESS, 0, Some(FAR.id())));
+    assert_eq!(
+        (shown.inner.signer(), shown.nonce(), shown.chain_id()),
+        (SYSTEM_ADDRESS, 0, Some(FAR.id(ChainIds::TEST)))
+    );
     assert_eq!(*shown.inner.tx_hash(), transaction(5).hash);
-    assert_eq!(object["homeChainId"], format!("{:#x}", HOME.id()));
+    assert_eq!(object["homeChainId"], format!("{:#x}", HOME.id(ChainIds::TEST)));
     assert_eq!(object["signer"], format!("{SIGNER:#x}"));
 }
 

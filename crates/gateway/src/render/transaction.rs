@@ -30,11 +30,11 @@ pub fn placed_transaction(transaction: &Placed) -> Value {
         return json!(place(envelope, context.signer));
     }
     let (to, input) = guest_call(transaction);
-    let (chain_id, max_fee_per_gas) = (block.chain.id(), context.gas_price);
+    let (chain_id, max_fee_per_gas) = (block.chain.id(block.ids), context.gas_price);
     let call = TxEip1559 { chain_id, to: to.into(), input, max_fee_per_gas, ..Default::default() };
     let unsigned = Signed::new_unchecked(call, Signature::new(U256::ZERO, U256::ZERO, false), context.hash);
     let mut object = json!(place(unsigned.into(), SYSTEM_ADDRESS));
-    object["homeChainId"] = json!(U64::from(context.home.id()));
+    object["homeChainId"] = json!(U64::from(context.home.id(block.ids)));
     object["signer"] = json!(context.signer);
     object
 }

@@ -42,7 +42,7 @@ impl Marks {
         };
         let marks = match legs.into_iter().map(|(leg, _)| leg).max_by_key(|leg| leg.data.len()) {
             Some(leg) => Self::of_call(leg.chain_id.saturating_to(), Some(leg.to), &input[leg.data]),
-            None => Self::of_call(transaction.home.id(), to, input),
+            None => Self::of_call(transaction.chain_id(), to, input),
         };
         Self { contract: marks.contract ^ u64::from(transaction.envelope.gas_limit() > LONG_GAS), ..marks }
     }

@@ -3,7 +3,7 @@ use crate::fixtures::{FAR, HOME, TARGET, call};
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolCall, SolValue};
 use flotilla_machine::IChains;
-use flotilla_protocol::{Chain, SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
+use flotilla_protocol::{Chain, ChainIds, SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
 use std::collections::HashSet;
 
 fn someone() -> Address {
@@ -17,7 +17,7 @@ fn swap(sold: Address, bought: Address) -> Vec<u8> {
 
 fn run(legs: impl IntoIterator<Item = (Chain, Address, Vec<u8>)>) -> Transaction {
     let leg = |(chain, to, data): (Chain, _, Vec<u8>)| IChains::Leg {
-        chainId: U256::from(chain.id()),
+        chainId: U256::from(chain.id(ChainIds::TEST)),
         to,
         value: U256::ZERO,
         data: data.into(),

@@ -123,7 +123,8 @@ fn recover(chunk: Vec<Transaction>) -> Vec<Recovered> {
 fn authorizations(transaction: &Transaction, signer: Address) -> Authorizations {
     let (home, mut own, mut carried) = (transaction.home, 0, Vec::new());
     let listed = transaction.envelope.authorization_list().unwrap_or_default().iter();
-    let for_home = listed.filter(|signed| [U256::ZERO, U256::from(home.id())].contains(&signed.chain_id));
+    let for_home =
+        listed.filter(|signed| [U256::ZERO, U256::from(transaction.chain_id())].contains(&signed.chain_id));
     // Those that may be the signer's have an allowance of their own, so that they are found anywhere in a long list.
     let mut allowed = [MOST_AUTHORITIES; 2];
     for signed in for_home {

@@ -95,7 +95,12 @@ fn sign(shared: &Shared, turn: u64, unsigned: Unsigned) -> Result<(Http, SendId,
     let (http, _) = Http::first_answering(&shared.header.gateways)?;
     let nonce = http.nonces(unsigned.home, &[wallet.address])?[0];
     let (id, now) = (shared.extra_id(), shared.now());
-    let signed = unsigned.sign(wallet, nonce, &mut Signer::new((shared.header.origin_unix_us, id)));
+    let signed = unsigned.sign(
+        wallet,
+        nonce,
+        &mut Signer::new((shared.header.origin_unix_us, id)),
+        shared.traffic.population.chain_ids,
+    );
     shared.history.write(&[signed.sent(id, Class::Probe, Plan::Succeed, now, now)])?;
     Ok((http, id, signed))
 }

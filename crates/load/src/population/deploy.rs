@@ -106,7 +106,7 @@ impl Population {
         users: &[User],
     ) -> Result<Alloc, DeployError> {
         let pools = self.pools_on(chain);
-        let mut site = Site::new(chain);
+        let mut site = Site::new(chain, self.chain_ids);
         site.deploy_services(uniswap)?;
         for token in pools.iter().map(|pool| pool.index + 1).chain([0]).collect::<BTreeSet<u8>>() {
             let operators = (SUPPLY, Contract::SwapDesk.address(), Contract::Payments.address());

@@ -21,7 +21,7 @@ use crate::{
     workload::{Kind, Mistake, Pool, Version, Workload, require, within},
 };
 use alloy_primitives::{Address, U256};
-use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, MAX_CHAINS};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -48,6 +48,13 @@ pub struct Population {
     pub version: u32,
     pub seed: u64,
     pub chains: u8,
+    /// The network's, which contracts see at genesis.
+    #[serde(
+        rename = "chain_id_base",
+        default = "ChainIds::unnamed",
+        skip_serializing_if = "ChainIds::go_unnamed"
+    )]
+    pub chain_ids: ChainIds,
     pub users: u32,
     pub chain_skew: f64,
     /// How many chains each user has, the home chain included.
@@ -72,6 +79,7 @@ impl Population {
             version: POPULATION_VERSION,
             seed: 1,
             chains,
+            chain_ids: ChainIds::TEST,
             users,
             chain_skew: 0.6,
             span: chains.min(5),
@@ -90,6 +98,7 @@ impl Population {
             version: POPULATION_VERSION,
             seed: workload.seed,
             chains: workload.chains,
+            chain_ids: ChainIds::TEST,
             users: workload.users,
             chain_skew,
             span: workload.mixes().map(|mix| mix.span()[1]).max().unwrap_or(1),

@@ -5,7 +5,7 @@ use crate::contracts::{Contract, DEPLOYER, init_code};
 use alloy_primitives::{Address, TxKind, U64, U256};
 use alloy_sol_types::{Revert, SolCall, SolError, SolEvent, sol};
 use flotilla_protocol::{
-    Chain, SYSTEM_ADDRESS,
+    Chain, ChainIds, SYSTEM_ADDRESS,
     genesis::{Alloc, CREATE2_FACTORY, CREATE2_FACTORY_CODE, GenesisAccount},
 };
 use revm::{
@@ -25,13 +25,14 @@ const PROXY_PREFIX: [u8; 2] = [0xef, 0xf1];
 
 pub(super) struct Site {
     pub chain: Chain,
+    ids: ChainIds,
     timestamp: u64,
     db: InMemoryDB,
 }
 
 impl Site {
-    pub fn new(chain: Chain) -> Self {
-        Self { chain, timestamp: 1, db: InMemoryDB::default() }
+    pub fn new(chain: Chain, ids: ChainIds) -> Self {
+        Self { chain, ids, timestamp: 1, db: InMemoryDB::default() }
     }
 
     /// Provides what other people's contracts may expect: the time, the CREATE2 factory and the system contract.
@@ -68,7 +69,7 @@ impl Site {
     ) -> Result<(), DeployError> {
         let balance = value.saturating_add(U256::from(NATIVE_GRANT));
         self.db.insert_account_info(caller, AccountInfo::default().with_nonce(nonce).with_balance(balance));
-        let chain_id = self.chain.id();
+        let chain_id = self.chain.id(self.ids);
         let transaction =
             TxEnv::builder().caller(caller).nonce(nonce).kind(kind).value(value).data(data.into());
         let context = Context::mainnet()

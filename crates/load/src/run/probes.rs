@@ -41,7 +41,8 @@ impl Prober {
         chains.truncate(self.random.random_range(2..=5));
         let (home, far) = (chains[0], chains[1..].iter().copied().collect::<ChainSet>());
         let reject = self.random.random_bool(FAIL_SHARE);
-        let chain_ids = far.iter().map(|chain| U256::from(chain.id())).collect();
+        let chain_ids =
+            far.iter().map(|chain| U256::from(chain.id(shared.traffic.population.chain_ids))).collect();
         let call = markCall { id: shared.probe_mark(id), chainIds: chain_ids, reject };
         let unsigned = Unsigned::call(home, Contract::Probe.address(), call, 600_000).declaring(far);
         let signed = lane.sign(PROBER, self.wallet, unsigned);

@@ -8,7 +8,6 @@ use crate::{
 };
 use alloy_primitives::{Bytes, U64, U256};
 use alloy_sol_types::SolCall;
-use flotilla_protocol::CHAIN_ID_BASE;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -99,7 +98,7 @@ impl Reader<'_> {
         let (id, _) = shared.probes.pick(self.random.random())?;
         let look = lookCall {
             id: shared.probe_mark(id),
-            firstChainId: U256::from(CHAIN_ID_BASE + 1),
+            firstChainId: U256::from(shared.traffic.population.chain_ids.base + 1),
             count: U256::from(chains.len()),
         };
         let call = json!({"to": Contract::Probe.address(), "data": Bytes::from(look.abi_encode())});

@@ -69,7 +69,8 @@ impl<'a> Observer<'a> {
     pub fn status(&self, id: SendId, signed: &Signed) -> Option<StatusPoll> {
         let (asked, TxStatus { state, slot, chains, revisions, .. }) =
             self.ask(Some(signed.home), "flotilla_getTransactionStatus", json!([signed.hash]))?;
-        let chains = chains.into_iter().filter_map(Chain::from_id).collect();
+        let ids = self.shared.traffic.population.chain_ids;
+        let chains = chains.into_iter().filter_map(|id| Chain::from_id(id, ids)).collect();
         Some(StatusPoll { asked, id, state, slot, chains, revisions })
     }
 

@@ -14,7 +14,7 @@ use crate::{
 use alloy_dyn_abi::DynSolValue;
 use alloy_primitives::{Address, U256, aliases::U192};
 use alloy_sol_types::SolValue;
-use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, MAX_CHAINS};
 use rand::{Rng, RngExt, SeedableRng, distr::Distribution, seq::SliceRandom};
 
 /// Gas limits: for one trade on any kind of pool, and for one call to another chain.
@@ -58,7 +58,14 @@ pub fn swap(trade: Trade, to: Address) -> Unsigned {
 
 /// Swaps, settles the actual output on `settle_on`, and pays `fee` on each of `fees_on`.
 /// With `reject`, the last of these steps reverts.
-pub fn cross_swap(trade: Trade, settle_on: Chain, fees_on: &[Chain], fee: u128, reject: bool) -> Unsigned {
+pub fn cross_swap(
+    trade: Trade,
+    settle_on: Chain,
+    fees_on: &[Chain],
+    fee: u128,
+    reject: bool,
+    ids: ChainIds,
+) -> Unsigned {
     let (router, token_in, token_out) = trade.route();
     let call = contracts::swapAndSettleCall {
         router,
@@ -66,7 +73,7 @@ pub fn cross_swap(trade: Trade, settle_on: Chain, fees_on: &[Chain], fee: u128, 
         tokenOut: token_out,
         amountIn: U256::from(trade.amount_in),
         minOut: U256::from(trade.min_out),
-        settleOn: U256::from(settle_on.id()),
+        settleOn: U256::from(settle_on.id(ids)),
         reject: reject && fees_on.is_empty(),
     };
     let first =
@@ -185,7 +192,7 @@ impl<'a> Composer<'a> {
             Kind::CrossPayment => {
                 let far = self.far_chains();
                 let credit = |chain: &Chain| Credit {
-                    chainId: U256::from(chain.id()),
+                    chainId: U256::from(chain.id(self.traffic.population.chain_ids)),
                     to: self.recipient(),
                     amount: U256::from(self.payment()),
                 };
@@ -196,14 +203,24 @@ impl<'a> Composer<'a> {
             }
             Kind::CrossSwap => {
                 let far = self.far_chains();
-                cross_swap(self.trade(), far[0], &far[1..], self.payment() / 1000, reject)
+                cross_swap(
+                    self.trade(),
+                    far[0],
+                    &far[1..],
+                    self.payment() / 1000,
+                    reject,
+                    self.traffic.population.chain_ids,
+                )
             }
             Kind::CrossArbitrage => {
                 let far = self.far_chains();
                 let call = contracts::rebalanceCall {
                     here: self.pool().market(),
                     there: Pool::ordinary(home).market(),
-                    chainIds: far.iter().map(|chain| U256::from(chain.id())).collect(),
+                    chainIds: far
+                        .iter()
+                        .map(|chain| U256::from(chain.id(self.traffic.population.chain_ids)))
+                        .collect(),
                     amount: U256::from(self.trade().amount_in),
                     reject,
                 };
@@ -250,7 +267,7 @@ impl<'a> Composer<'a> {
                     self.phase.chains.draw(unsigned.listed.union(ChainSet::only(home)), self.random.random());
                 let read = contracts::lookCall {
                     id: U256::ZERO,
-                    firstChainId: U256::from(far.id()),
+                    firstChainId: U256::from(far.id(self.traffic.population.chain_ids)),
                     count: U256::ONE,
                 };
                 unsigned.then(home, Contract::Probe.address(), 0, read);
@@ -330,7 +347,13 @@ impl Caller for Composer<'_> {
     fn user_operation(&mut self, call_data: Vec<u8>) -> DynSolValue {
         let wallet = self.traffic.users.wallet(self.phase.senders.sample(&mut self.random) as u32 - 1);
         let key = U192::from_limbs(self.random.random());
-        operation::sign((self.turn.home, self.call().to), (wallet, key), call_data, self.signer)
+        operation::sign(
+            (self.turn.home, self.call().to),
+            (wallet, key),
+            call_data,
+            self.signer,
+            self.traffic.population.chain_ids,
+        )
     }
 }
 

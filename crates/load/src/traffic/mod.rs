@@ -98,7 +98,7 @@ impl Lane {
     /// Signs a transaction outside the schedule, for a wallet that is no user's and goes by `number`.
     pub fn sign(&mut self, number: u32, wallet: Wallet, unsigned: Unsigned) -> Signed {
         let nonce = self.nonces.take((number, unsigned.home));
-        unsigned.sign(wallet, nonce, &mut self.signer)
+        unsigned.sign(wallet, nonce, &mut self.signer, self.traffic.population.chain_ids)
     }
 
     /// Lets the account's next transaction reuse a nonce that was not consumed.
@@ -125,8 +125,12 @@ impl Iterator for Lane {
         let (unsigned, class, plan) =
             compose::compose(&self.traffic, &turn, &mut self.cold, &mut self.signer);
         let Turn { id, scheduled, user, home, .. } = turn;
-        let signed =
-            unsigned.sign(self.traffic.users.wallet(user), self.nonces.take((user, home)), &mut self.signer);
+        let signed = unsigned.sign(
+            self.traffic.users.wallet(user),
+            self.nonces.take((user, home)),
+            &mut self.signer,
+            self.traffic.population.chain_ids,
+        );
         Some(Generated { id, scheduled, user, class, plan, signed })
     }
 }

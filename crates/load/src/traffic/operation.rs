@@ -4,7 +4,7 @@ use crate::keys::{Signer, Wallet};
 use alloy_dyn_abi::DynSolValue;
 use alloy_primitives::{Address, B256, U256, aliases::U192};
 use alloy_sol_types::{SolStruct, eip712_domain, sol};
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, ChainIds};
 
 sol! {
     /// What is signed: the operation without its signature.
@@ -36,6 +36,7 @@ pub fn sign(
     (wallet, key): (Wallet, U192),
     call_data: Vec<u8>,
     signer: &mut Signer,
+    ids: ChainIds,
 ) -> DynSolValue {
     let operation = PackedUserOperation {
         sender: wallet.address,
@@ -47,7 +48,7 @@ pub fn sign(
         gasFees: halves(FEE, FEE),
         paymasterAndData: Default::default(),
     };
-    let domain = eip712_domain! { name: "ERC4337", version: "1", chain_id: chain.id(), verifying_contract: entry_point, };
+    let domain = eip712_domain! { name: "ERC4337", version: "1", chain_id: chain.id(ids), verifying_contract: entry_point, };
     let signature = signer.sign(wallet.secret, operation.eip712_signing_hash(&domain));
     DynSolValue::Tuple(vec![
         operation.sender.into(),

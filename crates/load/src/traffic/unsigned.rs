@@ -9,7 +9,9 @@ use alloy_consensus::{SignableTransaction, TxEip1559, transaction::RlpEcdsaEncod
 use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{Address, B256, Bytes, TxHash, TxKind, U256, keccak256};
 use alloy_sol_types::SolCall;
-use flotilla_protocol::{Chain, ChainSet, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, genesis::CREATE2_FACTORY};
+use flotilla_protocol::{
+    Chain, ChainIds, ChainSet, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, genesis::CREATE2_FACTORY,
+};
 
 /// In wei a gas.
 const FEE_CAP: u128 = 10_000_000_000;
@@ -37,6 +39,7 @@ pub struct Signed {
     pub nonce: u64,
     pub declared: ChainSet,
     pub gas_limit: u64,
+    pub chain_ids: ChainIds,
 }
 
 impl Signed {
@@ -59,12 +62,14 @@ impl Signed {
 
     /// Decodes it, taking the signer on trust.
     pub fn transaction(&self) -> Transaction {
-        Transaction::with_signer(self.raw.clone(), self.signer).expect("generated transactions decode")
+        Transaction::with_signer(self.raw.clone(), self.signer, self.chain_ids)
+            .expect("generated transactions decode")
     }
 }
 
+/// Signing fills in its chain id.
 fn leg(chain: Chain, to: Address, value: u128, data: Vec<u8>) -> (Chain, Leg) {
-    (chain, Leg { chainId: U256::from(chain.id()), to, value: U256::from(value), data: data.into() })
+    (chain, Leg { chainId: U256::ZERO, to, value: U256::from(value), data: data.into() })
 }
 
 impl Unsigned {
@@ -112,13 +117,17 @@ impl Unsigned {
         Self { is_run: true, ..self }
     }
 
-    pub fn sign(mut self, wallet: Wallet, nonce: u64, signer: &mut Signer) -> Signed {
+    pub fn sign(mut self, wallet: Wallet, nonce: u64, signer: &mut Signer, ids: ChainIds) -> Signed {
         let declared = self.listed.union(self.legs.iter().map(|(chain, _)| *chain).collect());
         let (to, value, input) = if self.legs.len() == 1 && !self.is_run {
             let (_, Leg { to, value, data, .. }) = self.legs.remove(0);
             (if self.creates { TxKind::Create } else { TxKind::Call(to) }, value, data)
         } else {
-            let mut legs: Vec<Leg> = self.legs.into_iter().map(|(_, leg)| leg).collect();
+            let mut legs: Vec<Leg> = self
+                .legs
+                .into_iter()
+                .map(|(chain, leg)| Leg { chainId: U256::from(chain.id(ids)), ..leg })
+                .collect();
             // A leg cannot create, so it hands its init code to the factory.
             for leg in legs.iter_mut().filter(|leg| self.creates && leg.to == CREATE2_FACTORY) {
                 let salt = keccak256([wallet.address.as_slice(), &nonce.to_be_bytes()].concat());
@@ -126,11 +135,12 @@ impl Unsigned {
             }
             (TxKind::Call(SYSTEM_ADDRESS), U256::ZERO, runCall { legs }.abi_encode().into())
         };
-        let storage_keys: Vec<B256> = self.listed.iter().map(|chain| U256::from(chain.id()).into()).collect();
+        let storage_keys: Vec<B256> =
+            self.listed.iter().map(|chain| U256::from(chain.id(ids)).into()).collect();
         let declaration =
             (!storage_keys.is_empty()).then_some(AccessListItem { address: SYSTEM_ADDRESS, storage_keys });
         let transaction = TxEip1559 {
-            chain_id: self.home.id(),
+            chain_id: self.home.id(ids),
             nonce,
             gas_limit: self.gas.min(TX_GAS_CAP),
             max_fee_per_gas: FEE_CAP,
@@ -151,6 +161,7 @@ impl Unsigned {
             nonce,
             declared,
             gas_limit: transaction.gas_limit,
+            chain_ids: ids,
         }
     }
 }

@@ -5,7 +5,7 @@ use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702, TxEnvelope};
 use alloy_eips::{Encodable2718, eip2930::AccessListItem, eip7702::Authorization};
 use alloy_primitives::{B256, Signature, U256, keccak256};
 use flotilla_machine::{Budget, Error, Machine, Overlay};
-use flotilla_protocol::{Key, Refusal, SYSTEM_ADDRESS, Transaction, Value};
+use flotilla_protocol::{ChainIds, Key, Refusal, SYSTEM_ADDRESS, Transaction, Value};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 #[test]
@@ -17,7 +17,10 @@ fn each_broken_rule_has_its_refusal() {
     let cases = [
         (TxEip1559 { nonce: 0, ..good.clone() }, Refusal::NonceTooLow { expected: 1, got: 0 }),
         (TxEip1559 { nonce: 2, ..good.clone() }, Refusal::NonceTooHigh { expected: 1, got: 2 }),
-        (TxEip1559 { chain_id: UNKNOWN.id(), ..good.clone() }, Refusal::WrongChain(UNKNOWN.id())),
+        (
+            TxEip1559 { chain_id: UNKNOWN.id(ChainIds::TEST), ..good.clone() },
+            Refusal::WrongChain(UNKNOWN.id(ChainIds::TEST)),
+        ),
         (
             TxEip1559 { gas_limit: 20_999, ..good.clone() },
             Refusal::IntrinsicGas { have: 20_999, want: 21_000 },
@@ -47,7 +50,7 @@ fn a_signature_for_one_chain_does_not_spend_on_another() {
     let mut network = Network::new();
     let recover = |tx: TxEip1559| {
         let signed = TxEnvelope::from(tx.into_signed(Signature::test_signature()));
-        Transaction::recover(signed.encoded_2718().into()).unwrap()
+        Transaction::recover(signed.encoded_2718().into(), ChainIds::TEST).unwrap()
     };
     let payment = TxEip1559 { value: U256::from(5), ..network.tx(A, X, &[], &[]) };
     let original = recover(payment.clone());
@@ -61,7 +64,7 @@ fn a_signature_for_one_chain_does_not_spend_on_another() {
     moved.context.home = B;
     assert!(network.verify(&original, &[(B, moved)].into()).is_err());
     // With the chain id changed, the signature is some penniless stranger's.
-    let altered = recover(TxEip1559 { chain_id: B.id(), ..payment });
+    let altered = recover(TxEip1559 { chain_id: B.id(ChainIds::TEST), ..payment });
     assert!(matches!(network.execute(&altered), Err(Error::Refused(Refusal::InsufficientFunds { .. }))));
     network.include(&original);
     assert!(matches!(network.execute(&original), Err(Error::Refused(Refusal::NonceTooLow { .. }))));

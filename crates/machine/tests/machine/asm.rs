@@ -3,7 +3,7 @@
 use alloy_primitives::{Address, Bytes, U256};
 use alloy_sol_types::SolCall;
 use flotilla_machine::IChains;
-use flotilla_protocol::{Chain, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, SYSTEM_ADDRESS};
 pub use revm::bytecode::opcode::*;
 
 /// Calls use memory from here up, leaving the first word to the program.
@@ -21,22 +21,30 @@ pub fn word(address: Address) -> U256 {
 }
 
 pub fn call_on(chain: Chain, to: Address, data: &[u8]) -> Vec<u8> {
-    IChains::callOnCall { chainId: U256::from(chain.id()), to, data: Bytes::copy_from_slice(data) }
-        .abi_encode()
+    IChains::callOnCall {
+        chainId: U256::from(chain.id(ChainIds::TEST)),
+        to,
+        data: Bytes::copy_from_slice(data),
+    }
+    .abi_encode()
 }
 
 pub fn read_on(chain: Chain, to: Address, data: &[u8]) -> Vec<u8> {
-    IChains::readOnCall { chainId: U256::from(chain.id()), to, data: Bytes::copy_from_slice(data) }
-        .abi_encode()
+    IChains::readOnCall {
+        chainId: U256::from(chain.id(ChainIds::TEST)),
+        to,
+        data: Bytes::copy_from_slice(data),
+    }
+    .abi_encode()
 }
 
 pub fn open(chain: Chain, target: Address) -> Vec<u8> {
-    IChains::openCall { chainId: U256::from(chain.id()), target }.abi_encode()
+    IChains::openCall { chainId: U256::from(chain.id(ChainIds::TEST)), target }.abi_encode()
 }
 
 pub fn run(legs: &[(Chain, Address, u64, &[u8])]) -> Vec<u8> {
     let leg = |&(chain, to, value, data): &(Chain, Address, u64, &[u8])| IChains::Leg {
-        chainId: U256::from(chain.id()),
+        chainId: U256::from(chain.id(ChainIds::TEST)),
         to,
         value: U256::from(value),
         data: Bytes::copy_from_slice(data),

@@ -5,7 +5,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use alloy_sol_types::SolValue;
 use flotilla_machine::proxy_of;
-use flotilla_protocol::{CallKind, CallOutcome, SYSTEM_ADDRESS, StorageAccess};
+use flotilla_protocol::{CallKind, CallOutcome, ChainIds, SYSTEM_ADDRESS, StorageAccess};
 
 fn access(address: Address, slot: u64, value: u64) -> StorageAccess {
     StorageAccess { address, slot: U256::from(slot), value: U256::from(value) }
@@ -28,17 +28,21 @@ fn the_far_side_has_its_own_chain_and_sees_proxies_of_the_caller_and_signer() {
     let seen = |chain| Vec::from_iter((0..6).map(|slot| network.slot(chain, X, slot)));
     let block = |chain: flotilla_protocol::Chain| {
         [
-            U256::from(chain.id()),
+            U256::from(chain.id(ChainIds::TEST)),
             U256::from(9),
             U256::from(1_000),
             (network.env.ancestor_hash)(chain, 8).into(),
         ]
     };
     assert_eq!(seen(A), [&[word(USER), word(USER)][..], &block(A)].concat());
-    assert_eq!(seen(B), [&[word(proxy_of(A, X)), word(proxy_of(A, USER))][..], &block(B)].concat());
+    assert_eq!(
+        seen(B),
+        [&[word(proxy_of(A, X, ChainIds::TEST)), word(proxy_of(A, USER, ChainIds::TEST))][..], &block(B)]
+            .concat()
+    );
     assert_ne!(block(A)[3], block(B)[3]);
-    let preimage = ("flotilla.proxy", U256::from(A.id()), X).abi_encode_packed();
-    assert_eq!(proxy_of(A, X), Address::from_word(keccak256(preimage)));
+    let preimage = ("flotilla.proxy", U256::from(A.id(ChainIds::TEST)), X).abi_encode_packed();
+    assert_eq!(proxy_of(A, X, ChainIds::TEST), Address::from_word(keccak256(preimage)));
 }
 
 #[test]
@@ -47,7 +51,7 @@ fn the_same_address_on_another_chain_cannot_pass_for_the_caller() {
     let only = |caller| asm().address(caller).ops(&[CALLER, EQ]).if_zero(asm().revert()).set(0, 1);
     // On B, Y trusts the local X and Z trusts A's X. Chain C has an X too.
     network.deploy(B, Y, only(X));
-    network.deploy(B, Z, only(proxy_of(A, X)));
+    network.deploy(B, Z, only(proxy_of(A, X, ChainIds::TEST)));
     for chain in [A, C] {
         network.deploy(chain, X, asm().call_on(B, Y).save(0).call_on(B, Z).save(1));
         network.send(network.tx(chain, X, &[], &[B]));
@@ -73,7 +77,10 @@ fn a_callback_to_the_sender_goes_home_and_sees_uncommitted_writes() {
     let journal = network.call(X, &[], &[B]).journal;
 
     assert_eq!([1, 2, 4].map(|slot| network.slot(A, X, slot)), [5, 6, 5]);
-    assert_eq!([3, 5].map(|slot| network.slot(A, X, slot)), [word(proxy_of(B, X)), word(USER)]);
+    assert_eq!(
+        [3, 5].map(|slot| network.slot(A, X, slot)),
+        [word(proxy_of(B, X, ChainIds::TEST)), word(USER)]
+    );
     assert_eq!(network.slot(B, X, 2), 0, "transient storage is per chain");
     let shape = Vec::from_iter(
         journal
@@ -109,7 +116,9 @@ fn a_caught_remote_revert_undoes_a_third_chain_and_nothing_else() {
     assert_eq!([network.slot(A, X, 0), network.slot(A, X, 1)], [1, 1]);
     assert_eq!([network.slot(B, Y, 0), network.slot(C, Z, 0)], [0, 0]);
     assert_eq!([network.balance(B, Y), network.balance(C, Z)], [100, 0]);
-    for (chain, address) in [(C, Z.create(1)), (C, proxy_of(B, Y)), (B, proxy_of(A, X))] {
+    for (chain, address) in
+        [(C, Z.create(1)), (C, proxy_of(B, Y, ChainIds::TEST)), (B, proxy_of(A, X, ChainIds::TEST))]
+    {
         assert_eq!(network.account(chain, address), Default::default());
     }
     assert_eq!(
@@ -143,7 +152,10 @@ fn value_is_debited_here_and_credited_there() {
 
     assert_eq!(network.balance(A, USER), FUNDS - 500 - gas_used * (BASE_FEE + TIP));
     assert_eq!([network.balance(B, Y), network.balance(B, USER)], [500, FUNDS]);
-    assert_eq!([network.balance(A, SYSTEM_ADDRESS), network.balance(B, proxy_of(A, USER))], [0, 0]);
+    assert_eq!(
+        [network.balance(A, SYSTEM_ADDRESS), network.balance(B, proxy_of(A, USER, ChainIds::TEST))],
+        [0, 0]
+    );
     assert_eq!([A, B].map(|chain| network.balance(chain, network.env.coinbase)), [gas_used * TIP, 0]);
     assert_eq!(network.supply(), supply - U256::from(gas_used * BASE_FEE));
 }
@@ -164,7 +176,7 @@ fn the_static_flag_follows_calls_across_chains_and_opens_no_proxy() {
             Vec::from_iter(executed.journal.iter().map(|call| call.request.kind)),
             [CallKind::Static; 2]
         );
-        assert_eq!(network.account(B, proxy_of(A, X)).code_hash, None);
+        assert_eq!(network.account(B, proxy_of(A, X, ChainIds::TEST)).code_hash, None);
     }
 }
 

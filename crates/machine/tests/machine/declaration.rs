@@ -5,10 +5,10 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{B256, U256};
 use alloy_sol_types::{SolCall, SolError};
 use flotilla_machine::{IChains, ReplayError, declared_chains, proxy_of};
-use flotilla_protocol::{CallOutcome, Chain, ChainSet, Key, Rules, SYSTEM_ADDRESS};
+use flotilla_protocol::{CallOutcome, Chain, ChainIds, ChainSet, Key, Rules, SYSTEM_ADDRESS};
 
 fn undeclared(chain: Chain) -> Vec<u8> {
-    IChains::UndeclaredChain { chainId: U256::from(chain.id()) }.abi_encode()
+    IChains::UndeclaredChain { chainId: U256::from(chain.id(ChainIds::TEST)) }.abi_encode()
 }
 
 #[test]
@@ -29,7 +29,7 @@ fn no_contract_can_catch_an_undeclared_chain_however_it_is_touched() {
     let attempts = [
         asm().call_on(C, Z),
         asm().call(SYSTEM_ADDRESS, &read_on(C, Z, &[])),
-        asm().call(SYSTEM_ADDRESS, &open(C, Z)).call(proxy_of(C, Z), &[]),
+        asm().call(SYSTEM_ADDRESS, &open(C, Z)).call(proxy_of(C, Z, ChainIds::TEST), &[]),
         asm().create(0, &asm().call_on(C, Z)),
     ];
     for attempt in attempts {
@@ -65,8 +65,10 @@ fn it_pays_for_the_gas_used_so_far_whatever_the_limit() {
 }
 
 fn standing(chains: &[Chain]) -> Vec<u8> {
-    IChains::declareCall { chainIds: chains.iter().map(|chain| U256::from(chain.id())).collect() }
-        .abi_encode()
+    IChains::declareCall {
+        chainIds: chains.iter().map(|chain| U256::from(chain.id(ChainIds::TEST))).collect(),
+    }
+    .abi_encode()
 }
 
 /// X at home calls Y on B, which calls Z on C.
@@ -122,7 +124,7 @@ fn only_the_transaction_itself_can_declare_and_only_from_version_2() {
         network.call(X, &[], &[]).output,
         reason("flotilla: declare must be the transaction's target")
     );
-    let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id()) }.abi_encode();
+    let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id(ChainIds::TEST)) }.abi_encode();
     assert_eq!(network.call(SYSTEM_ADDRESS, &standing(&[B, UNKNOWN]), &[]).output, unknown);
     network.env.rules = Rules::V1;
     assert_eq!(network.call(SYSTEM_ADDRESS, &standing(&[B]), &[]).output, reason("flotilla: bad calldata"));

@@ -6,7 +6,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{B256, U256};
 use alloy_sol_types::SolCall;
 use flotilla_machine::{CallFrame, IChains};
-use flotilla_protocol::{Rules, SYSTEM_ADDRESS, codec};
+use flotilla_protocol::{ChainIds, Rules, SYSTEM_ADDRESS, codec};
 
 /// The frames of a contract that makes these calls to the system contract.
 fn frames(network: &mut Network, calls: &[(u64, Vec<u8>)]) -> Vec<CallFrame> {
@@ -25,7 +25,10 @@ fn frames(network: &mut Network, calls: &[(u64, Vec<u8>)]) -> Vec<CallFrame> {
 #[test]
 fn each_function_costs_what_is_documented() {
     let cases = [
-        ((0, IChains::proxyOfCall { chainId: U256::from(B.id()), target: Y }.abi_encode()), 100),
+        (
+            (0, IChains::proxyOfCall { chainId: U256::from(B.id(ChainIds::TEST)), target: Y }.abi_encode()),
+            100,
+        ),
         ((0, open(B, Y)), 100 + 2_600 + 25_000),
         ((0, open(B, Y)), 100 + 100),
         ((0, IChains::remoteOfCall { proxy: Y }.abi_encode()), 100 + 2_600),

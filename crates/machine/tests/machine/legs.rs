@@ -5,7 +5,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::{SolCall, SolError, SolValue};
 use flotilla_machine::{IChains, proxy_of};
-use flotilla_protocol::SYSTEM_ADDRESS;
+use flotilla_protocol::{ChainIds, SYSTEM_ADDRESS};
 
 #[test]
 fn legs_act_as_the_signer_and_spend_its_balance_on_each_chain() {
@@ -19,7 +19,8 @@ fn legs_act_as_the_signer_and_spend_its_balance_on_each_chain() {
     }
     let executed = network.call(SYSTEM_ADDRESS, &run(&[(A, X, 1, &[]), (B, X, 2, &[]), (C, Y, 3, &[])]), &[]);
 
-    let results = [A.id().abi_encode(), B.id().abi_encode(), Vec::new()].map(Bytes::from);
+    let results =
+        [A.id(ChainIds::TEST).abi_encode(), B.id(ChainIds::TEST).abi_encode(), Vec::new()].map(Bytes::from);
     assert_eq!(IChains::runCall::abi_decode_returns(&executed.output).unwrap(), results);
     for chain in [A, B] {
         assert_eq!([0, 1].map(|slot| network.slot(chain, X, slot)), [word(USER); 2]);
@@ -27,7 +28,7 @@ fn legs_act_as_the_signer_and_spend_its_balance_on_each_chain() {
     assert_eq!([network.balance(A, X), network.balance(B, X), network.balance(C, Y)], [1, 2, 3]);
     assert_eq!([B, C].map(|chain| network.balance(chain, USER)), [FUNDS - 2, FUNDS - 3]);
     assert_eq!([A, B, C].map(|chain| network.account(chain, USER).nonce), [1, 0, 0]);
-    assert_eq!(network.account(B, proxy_of(A, USER)), Default::default());
+    assert_eq!(network.account(B, proxy_of(A, USER, ChainIds::TEST)), Default::default());
     assert_eq!(Vec::from_iter(executed.journal.iter().map(|call| call.to_chain)), [B, C]);
 }
 
@@ -38,7 +39,10 @@ fn inside_a_leg_the_origin_is_the_signer_only_on_that_legs_chain() {
     network.deploy(C, X, asm().call_on(A, Y).pass_on());
     network.deploy(A, Y, asm().load(0).save(1).ops(&[ORIGIN]).save(0));
     network.call(SYSTEM_ADDRESS, &run(&[(B, X, 0, &[]), (C, X, 0, &[])]), &[]);
-    assert_eq!([1, 0].map(|slot| network.slot(A, Y, slot)), [B, C].map(|chain| word(proxy_of(chain, USER))));
+    assert_eq!(
+        [1, 0].map(|slot| network.slot(A, Y, slot)),
+        [B, C].map(|chain| word(proxy_of(chain, USER, ChainIds::TEST)))
+    );
 }
 
 /// `Network::include` checks that a failed transaction writes only its sender's account.
@@ -47,8 +51,8 @@ fn a_failing_last_leg_reverts_them_all() {
     let mut network = Network::new();
     network.deploy(B, X, asm().set(0, 1).log(1));
     network.deploy(C, X, asm().push(42).finish(REVERT));
-    let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id()) }.abi_encode();
-    let unnamed = IChains::LegFailed { index: U256::from(2), chainId: U256::from(C.id()) };
+    let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id(ChainIds::TEST)) }.abi_encode();
+    let unnamed = IChains::LegFailed { index: U256::from(2), chainId: U256::from(C.id(ChainIds::TEST)) };
     for (last, output) in [
         ((C, X, 0, &[][..]), 42.abi_encode()),
         ((C, Y, FUNDS + 1, &[]), unnamed.abi_encode()),

@@ -10,7 +10,7 @@ use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, keccak256}
 use alloy_sol_types::{Revert, SolError};
 use flotilla_machine::{Access, Env, Error, Machine, MemoryState, Outcome, ReplayError};
 use flotilla_protocol::{
-    Account, Chain, Entry, Executed, Included, Key, Links, Params, Part, SYSTEM_ADDRESS, SlotEnv,
+    Account, Chain, ChainIds, Entry, Executed, Included, Key, Links, Params, Part, SYSTEM_ADDRESS, SlotEnv,
     StateReader, Transaction, Value, broken_link, genesis::Genesis,
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -54,7 +54,8 @@ pub enum Rejection {
 }
 
 pub fn declare(chains: &[Chain]) -> AccessList {
-    let storage_keys = Vec::from_iter(chains.iter().map(|chain| B256::from(U256::from(chain.id()))));
+    let storage_keys =
+        Vec::from_iter(chains.iter().map(|chain| B256::from(U256::from(chain.id(ChainIds::TEST)))));
     AccessList(Vec::from_iter(
         (!chains.is_empty()).then_some(AccessListItem { address: SYSTEM_ADDRESS, storage_keys }),
     ))
@@ -62,7 +63,7 @@ pub fn declare(chains: &[Chain]) -> AccessList {
 
 /// The machine trusts the signer that it is given, so the signature is a dummy.
 pub fn signed_by(signer: Address, envelope: impl Into<TxEnvelope>) -> Transaction {
-    Transaction::with_signer(envelope.into().encoded_2718().into(), signer).unwrap()
+    Transaction::with_signer(envelope.into().encoded_2718().into(), signer, ChainIds::TEST).unwrap()
 }
 
 pub fn sign(tx: TxEip1559) -> Transaction {
@@ -137,7 +138,7 @@ impl Network {
     /// The user's next transaction on `home`.
     pub fn tx(&self, home: Chain, to: Address, input: &[u8], declared: &[Chain]) -> TxEip1559 {
         TxEip1559 {
-            chain_id: home.id(),
+            chain_id: home.id(ChainIds::TEST),
             nonce: self.account(home, USER).nonce,
             gas_limit: 3_000_000,
             max_fee_per_gas: 100,

@@ -5,7 +5,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, TxKind, U256};
 use alloy_sol_types::{SolCall, SolError, SolValue};
 use flotilla_machine::{IChains, abi::Function, proxy, proxy_of};
-use flotilla_protocol::{Chain, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, SYSTEM_ADDRESS};
 use proptest::{collection::vec, prelude::*};
 
 fn remote_of(network: &mut Network, proxy: Address) -> (U256, Address) {
@@ -17,19 +17,19 @@ fn remote_of(network: &mut Network, proxy: Address) -> (U256, Address) {
 fn an_opened_proxy_forwards_calls_and_value_from_this_chain_only() {
     let mut network = Network::new();
     network.deploy(B, Y, asm().ops(&[CALLER]).save(0).ops(&[PUSH0, CALLDATALOAD]).finish(RETURN));
-    let proxy = proxy_of(B, Y);
+    let proxy = proxy_of(B, Y, ChainIds::TEST);
     network.fund(A, proxy, 9);
     assert_eq!(remote_of(&mut network, proxy), Default::default());
     for _ in 0..2 {
         assert_eq!(network.call(SYSTEM_ADDRESS, &open(B, Y), &[]).output, proxy.abi_encode());
     }
-    assert_eq!(remote_of(&mut network, proxy), (U256::from(B.id()), Y));
+    assert_eq!(remote_of(&mut network, proxy), (U256::from(B.id(ChainIds::TEST)), Y));
     assert_eq!(remote_of(&mut network, SYSTEM_ADDRESS), Default::default());
     assert_eq!(network.account(C, proxy), Default::default());
 
     let executed = network.send(TxEip1559 { value: U256::from(4), ..network.tx(A, proxy, &[7; 32], &[B]) });
     assert_eq!(executed.output[..], [7; 32]);
-    assert_eq!(network.slot(B, Y, 0), word(proxy_of(A, USER)));
+    assert_eq!(network.slot(B, Y, 0), word(proxy_of(A, USER, ChainIds::TEST)));
     assert_eq!([network.balance(A, proxy), network.balance(B, Y)], [9, 4]);
 
     network.deploy(
@@ -44,12 +44,15 @@ fn an_opened_proxy_forwards_calls_and_value_from_this_chain_only() {
 #[test]
 fn on_its_own_chain_an_account_stands_for_itself() {
     let mut network = Network::new();
-    let proxy_of_call =
-        |chain: Chain| IChains::proxyOfCall { chainId: U256::from(chain.id()), target: Y }.abi_encode();
-    for (input, expected) in [(proxy_of_call(A), Y), (open(A, Y), Y), (proxy_of_call(B), proxy_of(B, Y))] {
+    let proxy_of_call = |chain: Chain| {
+        IChains::proxyOfCall { chainId: U256::from(chain.id(ChainIds::TEST)), target: Y }.abi_encode()
+    };
+    for (input, expected) in
+        [(proxy_of_call(A), Y), (open(A, Y), Y), (proxy_of_call(B), proxy_of(B, Y, ChainIds::TEST))]
+    {
         assert_eq!(network.call(SYSTEM_ADDRESS, &input, &[]).output, expected.abi_encode());
     }
-    for address in [Y, proxy_of(A, Y), proxy_of(B, Y)] {
+    for address in [Y, proxy_of(A, Y, ChainIds::TEST), proxy_of(B, Y, ChainIds::TEST)] {
         assert_eq!(network.account(A, address), Default::default());
     }
 }
@@ -59,7 +62,7 @@ fn nobody_can_borrow_the_code_of_the_system_contract_or_a_proxy() {
     let mut network = Network::new();
     network.call(SYSTEM_ADDRESS, &open(B, Y), &[]);
     let input = call_on(B, Y, &[]);
-    for (nonce, target) in (0..).zip([SYSTEM_ADDRESS, proxy_of(B, Y)]) {
+    for (nonce, target) in (0..).zip([SYSTEM_ADDRESS, proxy_of(B, Y, ChainIds::TEST)]) {
         for op in [DELEGATECALL, CALLCODE] {
             network.deploy(A, X, asm().call_as(op, target, 0, &input).pass_on());
             assert_eq!(network.call(X, &[], &[B]).output, reason("flotilla: cannot delegate"));
@@ -77,7 +80,7 @@ fn nobody_can_deploy_a_proxy_or_a_system_contract() {
         let tx = TxEip1559 { to: TxKind::Create, ..network.tx(A, X, &asm().ops(code).deployer().0, &[]) };
         network.send(tx).context.success
     };
-    assert!(deploy(&[INVALID]) && !deploy(&proxy::code(B, Y)));
+    assert!(deploy(&[INVALID]) && !deploy(&proxy::code(B, Y, ChainIds::TEST)));
     let executed = network.call(USER.create(0), &call_on(B, Y, &[]), &[B]);
     assert!(!executed.context.success && executed.journal.is_empty());
 }
@@ -85,7 +88,7 @@ fn nobody_can_deploy_a_proxy_or_a_system_contract() {
 #[test]
 fn misuse_reverts_with_a_reason_that_the_caller_can_catch() {
     let mut network = Network::new();
-    let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id()) }.abi_encode();
+    let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id(ChainIds::TEST)) }.abi_encode();
     let mut dirty_address = open(B, Y);
     dirty_address[36] = 1;
     let cases = [

@@ -8,7 +8,7 @@ use crate::{asm::*, network::*};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
 use flotilla_machine::{proxy, proxy_of};
-use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Value};
+use flotilla_protocol::{Chain, ChainIds, Key, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 pub const CONTRACTS: [Address; 3] = [X, Y, Z];
@@ -40,7 +40,11 @@ impl Generator {
                 }
                 let (remote, target) = (self.pick(self.chains), self.pick(&CONTRACTS));
                 if remote != chain {
-                    network.deploy(chain, proxy_of(remote, target), asm().ops(&proxy::code(remote, target)));
+                    network.deploy(
+                        chain,
+                        proxy_of(remote, target, ChainIds::TEST),
+                        asm().ops(&proxy::code(remote, target, ChainIds::TEST)),
+                    );
                 }
             }
         }
@@ -126,7 +130,7 @@ impl Generator {
         let (to, data) = match self.rng.random_range(if self.chains.len() > 1 { 0..16 } else { 0..5 }) {
             0..3 => (asm().address(target), data.to_vec()),
             3 | 4 => (asm().ops(&[CALLER]), data.to_vec()),
-            5 | 6 => (asm().address(proxy_of(chain, target)), data.to_vec()),
+            5 | 6 => (asm().address(proxy_of(chain, target, ChainIds::TEST)), data.to_vec()),
             7 => (system, open(chain, target)),
             8 => (system, read_on(chain, target, data)),
             _ => (system, call_on(chain, target, data)),

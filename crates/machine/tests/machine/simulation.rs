@@ -4,7 +4,7 @@ use crate::{asm::*, network::*};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{B256, Bytes, U256};
 use flotilla_machine::{Error, Estimate, Status, Unsigned, proxy_of};
-use flotilla_protocol::{ChainSet, Key, Refusal, SYSTEM_ADDRESS};
+use flotilla_protocol::{ChainIds, ChainSet, Key, Refusal, SYSTEM_ADDRESS};
 use std::cell::Cell;
 
 /// X on A calls Y on B, which calls Z on C.
@@ -115,9 +115,9 @@ fn a_trace_is_one_tree_that_shows_which_chain_failed() {
     let expected = [
         (A, USER, X, reverted()),
         (A, X, SYSTEM_ADDRESS, reverted()),
-        (B, proxy_of(A, X), Y, reverted()),
+        (B, proxy_of(A, X, ChainIds::TEST), Y, reverted()),
         (B, Y, SYSTEM_ADDRESS, reverted()),
-        (C, proxy_of(B, Y), Z, "invalid opcode: INVALID".into()),
+        (C, proxy_of(B, Y, ChainIds::TEST), Z, "invalid opcode: INVALID".into()),
     ];
     assert_eq!(path, expected);
 }

@@ -12,7 +12,7 @@ use alloy_eips::{
 };
 use alloy_primitives::{Address, B256, Signature, TxKind, U256};
 use flotilla_machine::{MemoryState, SpecId};
-use flotilla_protocol::{Account, Key, Transaction, Value};
+use flotilla_protocol::{Account, ChainIds, Key, Transaction, Value};
 use proptest::{prop_assert_eq, proptest};
 use rand::RngExt;
 use revm::{
@@ -122,7 +122,7 @@ fn random_transaction(random: &mut Generator, network: &Network) -> Transaction 
                     authority(),
                 ]);
                 authorize(
-                    random.pick(&[0, A.id(), A.id(), B.id()]),
+                    random.pick(&[0, A.id(ChainIds::TEST), A.id(ChainIds::TEST), B.id(ChainIds::TEST)]),
                     delegate,
                     nonce + random.pick(&[0, 0, 1]),
                 )
@@ -153,7 +153,7 @@ fn run_on_revm(network: &Network, transaction: &Transaction) -> Option<(Executio
     tx_env.set_signed_authorization(tx.authorization_list().unwrap_or_default().to_vec());
     let context = Context::mainnet()
         .with_ref_db(Database(&network.state))
-        .with_cfg(CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(A.id()))
+        .with_cfg(CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(A.id(ChainIds::TEST)))
         .modify_block_chained(|block| (block.basefee, block.beneficiary) = (BASE_FEE, network.env.coinbase));
     let result = context.build_mainnet().transact(tx_env).ok()?;
 

@@ -5,7 +5,7 @@ mod mutation;
 
 use fixture::Fixture;
 use flotilla_load::Workload;
-use flotilla_protocol::{Chain, Part, Record, Shard, codec};
+use flotilla_protocol::{Chain, ChainIds, Part, Record, Shard, codec};
 use flotilla_verifier::{
     Block, Export, ExportError, Fault, Invalid, Segment, Signers, Witnessed, check_claims, replay_chain,
     segments,
@@ -133,7 +133,9 @@ fn segments_all_replay_just_when_their_block_does() {
 
 #[test]
 fn signers_can_be_checked_before_there_is_a_witness() {
-    let check = |export: &Export| Block::decode(&export.record, POOL_CHAIN).unwrap().check_signers(None);
+    let check = |export: &Export| {
+        Block::decode(&export.record, POOL_CHAIN).unwrap().check_signers(None, ChainIds::TEST)
+    };
     check(&TRUE).unwrap();
     let mut parts = FIXTURE.parts.clone();
     let entries = parts.iter_mut().filter(|part| part.chain == POOL_CHAIN).flat_map(|part| &mut part.entries);
@@ -145,7 +147,10 @@ fn signers_can_be_checked_before_there_is_a_witness() {
 fn a_false_signer_whose_key_is_known_leaves_a_false_claim() {
     let signers = Signers::new(1 << 20);
     let claims = |export: &Export| {
-        Block::decode(&export.record, POOL_CHAIN).unwrap().check_signers(Some(&signers)).unwrap()
+        Block::decode(&export.record, POOL_CHAIN)
+            .unwrap()
+            .check_signers(Some(&signers), ChainIds::TEST)
+            .unwrap()
     };
     check_claims(&claims(&TRUE)).unwrap();
     let mut parts = FIXTURE.parts.clone();

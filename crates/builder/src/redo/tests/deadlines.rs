@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::redo::claims::Claim;
+use flotilla_protocol::ChainIds;
 
 const REDO: u64 = 16;
 
@@ -20,7 +21,7 @@ fn survey(bench: &mut Bench, owed: &Transaction, place: u64) {
 /// Moves the redo on by one place.
 fn advance(bench: &mut Bench) {
     let invalid = Source { start: bench.cursor, content: Content::Competing(Bytes::new()) };
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&[invalid]))));
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&[invalid], ChainIds::TEST))));
 }
 
 /// Lets 9 s pass, in which the redo is too slow to end but never stalls, and then expects a refusal for load.

@@ -14,6 +14,7 @@ use crate::{
     testing::sign_with_gas,
 };
 use alloy_primitives::{Address, bytes, hex, keccak256};
+use flotilla_protocol::ChainIds;
 use std::sync::LazyLock;
 
 /// Reads slots until its gas runs out. Each one's value is part of the next one's key.
@@ -84,7 +85,7 @@ fn redo_on_its_state(mut bench: Bench, owed: &[(Arc<Transaction>, u64)]) -> Benc
     bench.take_over();
     bench.reorg(owed.len() as u64);
     let sources = Vec::from_iter((0..).zip(owed).map(|(start, (it, _))| Source { start, ..source(it) }));
-    let mut chunk = Chunk::of(&sources);
+    let mut chunk = Chunk::of(&sources, ChainIds::TEST);
     chunk.items.iter_mut().zip(owed).for_each(|(item, (_, gas))| item.effort = Effort::after_using(*gas));
     bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
     bench.handle(Input::Run(RunNews::Redo(chunk)));
@@ -266,7 +267,7 @@ fn nothing_is_dropped_or_passed_for_a_shard_that_is_down() {
     bench.take_over();
     bench.reorg(2);
     let sources = [0, 1].map(|start| Source { start, ..source(&owed[start as usize].0) });
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
     let key = (home(0), Key::Account(address(0)));
     (0..200).for_each(|_| bench.handle(Input::FetchFailed(vec![key])));
     assert!(bench.executed.is_empty());

@@ -4,12 +4,15 @@
 use crate::{error::RpcError, mirror::State};
 use alloy_primitives::TxHash;
 use flotilla_machine::Access;
-use flotilla_protocol::{Chain, ChainSet, EntryKind, Key, Part, Record, StateReader, Transaction, Value};
+use flotilla_protocol::{
+    Chain, ChainIds, ChainSet, EntryKind, Key, Part, Record, StateReader, Transaction, Value,
+};
 use flotilla_view::ChainKey;
 use std::collections::BTreeMap;
 
 /// Moves forward through one slot.
 pub struct Replay {
+    ids: ChainIds,
     record: Record,
     applied: BTreeMap<Chain, Applied>,
 }
@@ -58,8 +61,8 @@ impl Undo {
 }
 
 impl Replay {
-    pub fn new(record: Record) -> Self {
-        Self { record, applied: BTreeMap::new() }
+    pub fn new(record: Record, ids: ChainIds) -> Self {
+        Self { ids, record, applied: BTreeMap::new() }
     }
 
     /// Plans to trace what `chain` lists in `frame`, or `only` one of those. `state` must be the one before the slot,
@@ -105,7 +108,7 @@ impl Replay {
                 chains = chains.union(touched);
                 let (raw, signer) = home.ok_or_else(|| incomplete(frame))?;
                 stack.push(Rerun {
-                    transaction: Transaction::with_signer(raw.clone(), signer)?,
+                    transaction: Transaction::with_signer(raw.clone(), signer, self.ids)?,
                     is_traced,
                     earlier_logs,
                 });

@@ -6,7 +6,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use flotilla_machine::{CallFrame, MAX_TRACE_BYTES, Scheme, Status, TracedLog};
-use flotilla_protocol::{Chain, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, SYSTEM_ADDRESS};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -68,14 +68,16 @@ pub fn render(
     root: &CallFrame,
     config: TracerConfig,
     earlier_logs: &BTreeMap<Chain, u64>,
+    ids: ChainIds,
 ) -> Result<Json, RpcError> {
-    Ok(Json::of(&call(root, config, earlier_logs)?))
+    Ok(Json::of(&call(root, config, earlier_logs, ids)?))
 }
 
 fn call<'a>(
     frame: &'a CallFrame,
     config: TracerConfig,
     earlier_logs: &BTreeMap<Chain, u64>,
+    ids: ChainIds,
 ) -> Result<Call<'a>, RpcError> {
     if frame.is_abridged {
         let limit = MAX_TRACE_BYTES >> 20;
@@ -85,7 +87,7 @@ fn call<'a>(
     }
     let mut calls = Vec::new();
     for inner in frame.calls.iter().filter(|_| !config.only_top_call) {
-        calls.push(call(inner, config, earlier_logs)?);
+        calls.push(call(inner, config, earlier_logs, ids)?);
     }
     let first_log = earlier_logs.get(&frame.chain).copied().unwrap_or(0);
     let log = |TracedLog { log, index, position }: &'a TracedLog| Log {
@@ -99,7 +101,7 @@ fn call<'a>(
     let is_create = matches!(frame.scheme, Scheme::Create | Scheme::Create2);
     Ok(Call {
         r#type: frame.scheme.name(),
-        chain_id: U64::from(frame.chain.id()),
+        chain_id: U64::from(frame.chain.id(ids)),
         from: frame.from,
         to: (!(is_create && has_failed)).then_some(frame.to),
         value: (frame.scheme != Scheme::StaticCall).then_some(frame.value),

@@ -2,6 +2,7 @@
 
 use super::{deployments::old_branch_on, *};
 use crate::testing::{sign_abroad_with_gas, sign_creation, sign_delegating};
+use flotilla_protocol::ChainIds;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 /// The delegate. A call with 2 wei creates a contract, and one with 3 gives the caller all the coin.
@@ -46,7 +47,7 @@ fn passing(frames: &[&[Arc<Transaction>]], new: &[&[Arc<Transaction>]]) -> Vec<u
         bench.handle(Input::Submitted { epoch: 1, transactions });
     }
     let (new, passed) = (new.concat(), bench.executed.clone());
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
     assert!(bench.finish(&owed).into_iter().eq(0..owed.len()), "a revoked transaction was dropped");
     assert!(new.iter().all(|it| bench.executed.contains(&it.hash)));
     (0..new.len()).filter(|at| passed.contains(&new[*at].hash)).collect()
@@ -110,7 +111,8 @@ fn order_behind(costly: Arc<Transaction>, frames: &[&[Arc<Transaction>]]) -> Vec
     let mut sources = old_branch_on(with_wallet, frames);
     sources[0] = source(&costly);
     let owed = Vec::from_iter([costly].into_iter().chain(frames.concat()).map(|it| (it, 0)));
-    let (mut bench, mut chunk) = (Bench { state: with_wallet, ..idle() }, Chunk::of(&sources));
+    let (mut bench, mut chunk) =
+        (Bench { state: with_wallet, ..idle() }, Chunk::of(&sources, ChainIds::TEST));
     chunk.items[0].effort = Effort::after_using(22_000);
     chunk.keys.retain(|(_, key)| !matches!(key, Key::Storage(CHASER, _)));
     bench.reorg(owed.len() as u64);
@@ -171,7 +173,8 @@ fn an_account_that_a_competing_transaction_has_delegated_keeps_its_owed_nonces_t
         let mut sources = old_branch_on(with_wallet, &Vec::from_iter(old[..3 + revoked].chunks(1)));
         sources[0] = source(&competing);
         sources[2] = Source { start: 2, ..source(&sign_abroad_with_gas(0, 0, CHASER, 1_000_000)) };
-        let (mut bench, mut chunk) = (Bench { state: with_wallet, ..idle() }, Chunk::of(&sources));
+        let (mut bench, mut chunk) =
+            (Bench { state: with_wallet, ..idle() }, Chunk::of(&sources, ChainIds::TEST));
         chunk.items[2].effort = Effort::after_using(22_000);
         bench.reorg(sources.len() as u64);
         bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));

@@ -4,7 +4,7 @@ use super::*;
 use crate::testing::{sign_call, sign_creation, sign_delegating};
 use flotilla_engine::{Engine, Limits};
 use flotilla_machine::proxy_of;
-use flotilla_protocol::{Chain, SYSTEM_ADDRESS, StateReader, Tip};
+use flotilla_protocol::{Chain, ChainIds, SYSTEM_ADDRESS, StateReader, Tip};
 use foldhash::HashMap;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -31,7 +31,7 @@ fn a_new_payment_to_a_contract_waits_for_its_revoked_deployment() {
     let mut bench = surveyed(&sources);
     bench.submit([&payment, &stranger]);
     assert_eq!(bench.executed, [stranger.hash]);
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
     assert_eq!(bench.executed[1..], [deployment.hash, payment.hash]);
 }
 
@@ -45,7 +45,7 @@ fn so_does_a_revoked_one_when_others_pass_that_deployment() {
     ];
     let other = |start: u64| Source { start, ..source(&owed[start as usize]) };
     let sources = [other(0), abandoned(1, &owed[1]), other(2), other(3)];
-    let (mut bench, mut chunk) = (surveyed(&sources), Chunk::of(&sources));
+    let (mut bench, mut chunk) = (surveyed(&sources), Chunk::of(&sources, ChainIds::TEST));
     chunk.items[0].effort = Effort::after_using(22_000);
     bench.handle(Input::Run(RunNews::Redo(chunk)));
     assert_eq!(bench.finish(&owed.map(|it| (it, 0))), [3, 0, 1, 2]);
@@ -55,7 +55,7 @@ fn so_does_a_revoked_one_when_others_pass_that_deployment() {
 fn another_signers_deployment_still_passes_a_costly_call() {
     let owed = [sign_with_gas(10, 0, CHASER, 0, 1_000_000), sign_creation(0, 0)];
     let sources = [source(&owed[0]), abandoned(1, &owed[1])];
-    let (mut bench, mut chunk) = (surveyed(&sources), Chunk::of(&sources));
+    let (mut bench, mut chunk) = (surveyed(&sources), Chunk::of(&sources, ChainIds::TEST));
     chunk.items[0].effort = Effort::after_using(22_000);
     bench.handle(Input::Run(RunNews::Redo(chunk)));
     assert_eq!(bench.finish(&owed.map(|it| (it, 0))), [1, 0]);
@@ -101,7 +101,7 @@ fn behind_costly(mut bench: Bench, frames: &[&[Arc<Transaction>]]) -> (Bench, Ve
     let costly = sign_with_gas(10, 0, CHASER, 0, 1_000_000);
     let sources = Vec::from_iter([source(&costly)].into_iter().chain(old_branch(frames)));
     let owed = Vec::from_iter([costly].into_iter().chain(frames.concat()).map(|it| (it, 0)));
-    let mut chunk = Chunk::of(&sources);
+    let mut chunk = Chunk::of(&sources, ChainIds::TEST);
     bench.reorg(owed.len() as u64);
     bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
     chunk.items[0].effort = Effort::after_using(22_000);
@@ -115,11 +115,12 @@ fn order_behind_costly(frames: &[&[Arc<Transaction>]]) -> Vec<usize> {
 }
 
 fn proxy() -> Address {
-    proxy_of(home(1), FACTORY)
+    proxy_of(home(1), FACTORY, ChainIds::TEST)
 }
 
 fn open(user: u8, nonce: u64) -> Arc<Transaction> {
-    let (selector, chain) = (keccak256("open(uint256,address)"), B256::from(U256::from(home(1).id())));
+    let (selector, chain) =
+        (keccak256("open(uint256,address)"), B256::from(U256::from(home(1).id(ChainIds::TEST))));
     sign_call(
         user,
         nonce,
@@ -265,7 +266,7 @@ fn a_survey_takes_authorities_from_the_accounts_that_a_part_lists_and_recovers_n
         let frame = Arc::new(Frame { body: vec![part.encode().1], ..Frame::clone(frame) });
         let (source, mut claims) =
             (Source { start: 0, content: Content::Abandoned(frame, 0..1) }, Default::default());
-        Survey::of(&[source], may_be_old).enter(&mut claims);
+        Survey::of(&[source], may_be_old, ChainIds::TEST).enter(&mut claims);
         [0, 6].map(|user| claims.until(&Pending::new(sign(user, 1, address(8), 1), 0, Instant::now())) > 0)
     };
     assert_eq!(waits(&part, false), [true, false]);
@@ -282,7 +283,7 @@ fn the_signer_of_an_authorization_that_had_no_effect_waits_though_its_slot_had_r
     let (mut bench, own) = (surveyed(&sources), sign(0, 0, address(8), 1));
     bench.submit([&own]);
     assert!(bench.executed.is_empty());
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
     assert_eq!(bench.executed, [early.hash, own.hash]);
 }
 
@@ -293,7 +294,7 @@ fn the_signer_of_a_revoked_authorization_waits_for_it() {
     let mut bench = surveyed(&sources);
     bench.submit([&own]);
     assert!(bench.executed.is_empty());
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
     assert_eq!(bench.executed, [sponsored.hash, own.hash]);
 }
 
