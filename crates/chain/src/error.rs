@@ -14,6 +14,10 @@ pub enum Error {
     Io { path: PathBuf, source: io::Error },
     #[error("the history database failed: {0}")]
     Database(#[source] fjall::Error),
+    #[error(
+        "the history database is in a format that this release cannot read; run the release that wrote it"
+    )]
+    DatabaseVersion(#[source] fjall::Error),
     #[error("{0} is corrupt; empty this node's data directory and it will rebuild itself")]
     Corrupt(String),
     #[error("the data directory has format version {0}, which this release cannot read")]
@@ -51,21 +55,22 @@ impl Error {
 }
 
 impl From<fjall::Error> for Error {
-    /// Whatever is not a failure of the disk or a lock says that the database cannot find or decode its files.
+    /// Only errors that are known to mean damage advise emptying the directory.
     fn from(error: fjall::Error) -> Self {
-        use fjall::{Error::*, LsmError};
-        let is_damage = match &error {
-            Io(cause) | Storage(LsmError::Io(cause)) => {
-                use io::ErrorKind::*;
-                matches!(cause.kind(), UnexpectedEof | InvalidData | InvalidInput | NotFound | AlreadyExists)
+        use {fjall::Error::*, io::ErrorKind::*, lsm_tree::Error as Lsm};
+        let damage = || Self::Corrupt(format!("the history database ({error})"));
+        match &error {
+            InvalidVersion(_) | Storage(Lsm::InvalidVersion(_)) => Self::DatabaseVersion(error),
+            Io(cause) | Storage(Lsm::Io(cause)) => match cause.kind() {
+                UnexpectedEof | InvalidData | InvalidInput | NotFound | AlreadyExists => damage(),
+                _ => Self::Database(error),
+            },
+            JournalRecovery(_) | Decompress(_) | InvalidTrailer | InvalidTag(_) | Unrecoverable => damage(),
+            Storage(Lsm::Decompress(_) | Lsm::InvalidTrailer | Lsm::InvalidTag(_) | Lsm::Unrecoverable) => {
+                damage()
             }
-            Poisoned | KeyspaceDeleted | Locked => false,
-            _ => true,
-        };
-        if is_damage {
-            Self::Corrupt(format!("the history database ({error})"))
-        } else {
-            Self::Database(error)
+            Storage(Lsm::ChecksumMismatch { .. } | Lsm::InvalidHeader(_) | Lsm::Utf8(_)) => damage(),
+            _ => Self::Database(error),
         }
     }
 }

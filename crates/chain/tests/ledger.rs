@@ -267,6 +267,19 @@ fn a_corrupt_footer_fails_the_start() {
 }
 
 #[test]
+fn a_database_in_another_format_is_not_called_corrupt() {
+    let mut rig = Rig::new(Filled(100), 100);
+    let marker = rig.dir.join("store/history/version");
+    assert_eq!(fs::read(&marker).unwrap(), b"FJL\x03");
+    for other in [b"FJL\x02", b"FJL\x04"] {
+        fs::write(&marker, other).unwrap();
+        assert!(matches!(rig.restart(), Err(Error::DatabaseVersion(_))));
+    }
+    fs::write(&marker, b"FJL\x03").unwrap();
+    rig.restart().unwrap();
+}
+
+#[test]
 fn a_last_batch_that_is_torn_in_its_middle_is_dropped_and_an_earlier_one_is_corruption() {
     let mut rig = Rig::new(Filled(500), 1000);
     (0..7).for_each(|_| rig.advance(50).unwrap());

@@ -205,7 +205,9 @@ impl Voter {
 
     /// Makes sure that no other voter had been elected when this call began. That is free within the lease.
     pub async fn confirm_lead(&self) -> Result<(), NotLeader> {
-        let is_leased = self.lead(|_, acked| acked.elapsed() < LEAD_EXPIRY)?;
+        let is_leased = self.lead(|roster, acked| {
+            acked.elapsed() < LEAD_EXPIRY && !self.succession.voids_lease(roster.term)
+        })?;
         if is_leased { Ok(()) } else { self.read_untrusted(|_| ()).await }
     }
 

@@ -1,6 +1,9 @@
 //! Leaders that can call others, but cannot be called.
 
 use crate::{for_seeds, network::Name, seeds, world::World};
+use flotilla_log::LogClient;
+use flotilla_net::Caller;
+use flotilla_protocol::cluster::Cluster;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -66,5 +69,33 @@ fn a_leader_tries_another_heir_after_one_that_cannot_be_elected() {
         sleep(Duration::from_secs(8)).await;
         let leader = Name::from(world.wait_for("the leader", |_| true).await.leader);
         assert!(leader != old && leader != unfit, "{leader}");
+    });
+}
+
+/// An heir is elected within the old leader's lease.
+#[test]
+fn a_leader_that_misses_its_heirs_election_gives_no_record_that_the_heir_has_dropped() {
+    for_seeds(seeds(0..12), async |dice| {
+        let world = World::new(dice.clone(), 3, 0);
+        world.oracle.lock().careful = true;
+        let old = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+        let client_of = |is_old: bool| {
+            let mut cluster = Cluster::clone(&world.cluster);
+            cluster.nodes.retain(|node| (*node.name == *old) == is_old);
+            LogClient::new(&world.net.connect(Caller::operator()), cluster.into())
+        };
+        let others = |role| {
+            world.names().into_iter().filter(|name| *name != old).filter(move |name| name.starts_with(role))
+        };
+        world.net.weather.lock().undialled.extend(others("builder").map(|builder| (builder, old.clone())));
+        while others("log").any(|voter| world.net.calls(&voter, "raft.transfer") == 0) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        sleep(Duration::from_millis(1)).await;
+        world.net.weather.lock().cuts.extend(others("log").map(|voter| (voter, old.clone())));
+
+        let dropped = client_of(false).reorg(1, Vec::new()).await.unwrap().fork.slot() + 1;
+        let answer = client_of(true).header(dropped).await;
+        assert!(!matches!(answer, Ok(Some(_))), "slot {dropped} was read after its reorg");
     });
 }

@@ -39,6 +39,12 @@ impl Succession {
         }
     }
 
+    /// Followers vote for an heir within the leader's lease, and the request to stand may reach it however late. So a
+    /// term has no lease once a handover has begun, even one that Raft has given up.
+    pub fn voids_lease(&self, term: u64) -> bool {
+        self.0.lock().is_some_and(|(ended, _)| term <= ended)
+    }
+
     /// `applied` is the term of this voter's newest applied entry.
     fn is_open(&self, applied: Option<u64>) -> bool {
         self.0.lock().is_some_and(|(term, began)| applied <= Some(term) && began.elapsed() < HEIRS_ROUND)

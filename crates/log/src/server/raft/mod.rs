@@ -45,6 +45,7 @@ const ELECTION_TIMEOUT_MS: u64 = 225;
 const ELECTION_STAGGER_MS: u64 = 20;
 /// The leader's lease. For this long after it sent what a quorum acknowledged, no other can be elected:
 /// openraft's followers refuse candidates for their `election_timeout_max`, which is longer on every voter.
+/// An heir [is exempt](Succession::voids_lease).
 pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
 
 /// Starts with elections off, until [`allow_elections`] runs.

@@ -247,3 +247,46 @@ impl RaftLogStorage<Types> for Wal {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::{Command, Proposal};
+    use alloy_primitives::hex;
+
+    /// openraft promises no stable encoding of its types. If an upgrade of it fails this, released disks need a reader.
+    #[test]
+    fn the_stored_bytes_of_rafts_types_are_those_of_every_release() {
+        let leader_id = LeaderIdOf::<Types> { term: 300, node_id: 2 };
+        let (vote, id) = (Vote { leader_id, committed: true }, |index| LogId::new(leader_id, index));
+        let members = Membership::new_with_defaults(vec![(0..3).collect()], []);
+        let proposal = Proposal { author: "a".into(), command: Command::Archived(9) };
+        let payloads =
+            [EntryPayload::Blank, EntryPayload::Normal(proposal), EntryPayload::Membership(members.clone())];
+        let entries =
+            Vec::from_iter((7..).zip(payloads).map(|(index, payload)| Entry { log_id: id(index), payload }));
+        let last_membership = StoredMembership::new(Some(id(4)), members);
+        let state = State {
+            vote,
+            snapshot: (SnapshotMeta { last_log_id: Some(id(6)), last_membership }, vec![0xee].into()),
+            purged: Some(id(5)),
+            entries: [(7, entries[0].clone())].into(),
+        };
+        let changes = [
+            Change::Vote(vote),
+            Change::Append(entries),
+            Change::Truncate(8),
+            Change::Checkpoint(state.into()),
+        ];
+        let pinned = [
+            "0100ac020201",
+            "010103ac02020700ac0202080101610609ac02020902010300010203000102",
+            "010208",
+            "0103ac02020101ac02020601ac0202040103000102030001020001ee01ac0202050107ac02020700",
+        ];
+        assert_eq!(changes.map(|change| hex::encode(codec::encode(&change))), pinned);
+        for bytes in pinned.map(|text| hex::decode(text).unwrap()) {
+            assert_eq!(codec::encode(&codec::decode::<Change>(&bytes).unwrap()), bytes);
+        }
+    }
+}
