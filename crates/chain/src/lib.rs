@@ -60,7 +60,7 @@ pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
 use budget::Budget;
 use error::Result;
 use files::StoreDir;
-use flotilla_log::{GetFinalHeader, GetFinalSlot, LogClient};
+use flotilla_log::{GetFinalHeader, GetFinalSlot, GetProgress, LogClient, Progress};
 use flotilla_net::{Node, Router};
 use flotilla_protocol::{Shard, cluster::NodeSpec, genesis::GenesisState};
 use keeper::{Change, Keeper};
@@ -108,10 +108,20 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
-    let disk = in_thread(move || ChainDisk::open(&on_disk)).await?;
-    let started_at = disk.as_ref().map(|disk| (disk.slot, disk.record)).unwrap_or_default();
-    let tell_final = move |GetFinalSlot| {
-        std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| (stored.slot, stored.record)))
+    let (started_at, disk) = in_thread(move || {
+        ChainDisk::open(&on_disk)
+            .map(|disk| (disk.as_ref().map(ChainDisk::progress).unwrap_or_default(), disk))
+    })
+    .await?;
+    // Voters learn what it has seen sealed since from its follower.
+    let progress = move || {
+        let stored = newest.borrow().as_ref().map(|stored| (stored.slot, stored.record));
+        Progress { newest_final: stored.unwrap_or(started_at.newest_final), ..started_at }
+    };
+    let with_progress = |router: Router| {
+        let (all, of_final) = (progress.clone(), progress.clone());
+        let router = router.route(move |GetProgress| std::future::ready(all()));
+        router.route(move |GetFinalSlot| std::future::ready(of_final().newest_final))
     };
     let keeper = Keeper {
         node: node.clone(),
@@ -124,7 +134,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
         vetter,
     };
     let stopped = tokio::select! {
-        served = node.serve(router.route(tell_final.clone())) => served.map_err(Error::from),
+        served = node.serve(with_progress(router)) => served.map_err(Error::from),
         worked = work(keeper, disk, publisher) => worked,
         other = log.other_history() => Err(other.into()),
         Some(failure) = failed.recv() => Err(failure),
@@ -132,7 +142,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     node.ready.set(false);
     if let Err(error @ Error::OtherHistory(_)) = &stopped {
         tracing::error!(%error, "this node stops");
-        _ = tokio::time::timeout(LAST_WORD, node.serve(Router::new().route(tell_final))).await;
+        _ = tokio::time::timeout(LAST_WORD, node.serve(with_progress(Router::new()))).await;
     }
     stopped
 }

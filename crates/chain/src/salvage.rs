@@ -11,7 +11,7 @@ use crate::{
     witnesses,
 };
 use flotilla_log::{
-    SlotInfo,
+    Progress, SlotInfo,
     server::{
         Archive, ArchiveError,
         restore::{Remains, Unheaded},
@@ -19,7 +19,6 @@ use flotilla_log::{
 };
 use flotilla_protocol::{FINALITY_DEPTH, RecordHash, Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::BTreeSet;
 
 const OBJECTS_AT_ONCE: usize = 8;
 
@@ -60,10 +59,20 @@ impl ChainDisk {
 
     /// The newest final record after the head's. The head may be far behind, as damage can silently undo its writes.
     pub fn later_final(&self) -> Option<SlotInfo> {
-        let later = BTreeSet::from_iter(self.slots().filter(|slot| *slot > self.slot));
-        let dirs = [self.dir.clone(), self.dir.leftovers()];
-        let if_final = |slot| dirs.iter().find_map(|dir| self.header_in(dir, slot).filter(|it| it.is_final));
-        later.into_iter().rev().find_map(if_final)
+        self.later_headers().filter(|info| info.is_final).max_by_key(|info| info.header.slot())
+    }
+
+    pub fn progress(&self) -> Progress {
+        let sealed = self.later_headers().map(|info| (info.header.env.branch, info.header.slot())).max();
+        Progress { newest_final: (self.slot, self.record), sealed: sealed.unwrap_or_default() }
+    }
+
+    /// The headers after the head's, in no order.
+    pub fn later_headers(&self) -> impl Iterator<Item = SlotInfo> {
+        [self.dir.clone(), self.dir.leftovers()].into_iter().flat_map(move |dir| {
+            let later = Vec::from_iter(slots_in(&dir.records()).filter(|slot| *slot > self.slot));
+            later.into_iter().filter_map(move |slot| self.header_in(&dir, slot))
+        })
     }
 
     /// Those that it has blocks of, in no order and some twice. Some are not final.

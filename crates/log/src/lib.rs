@@ -22,7 +22,9 @@ pub use client::{
 };
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
-pub use messages::{AnswerFor, GetFinalHeader, GetFinalSlot, Release, Releases, Vouch, Work};
+pub use messages::{
+    AnswerFor, GetFinalHeader, GetFinalSlot, GetProgress, Progress, Release, Releases, Vouch, Work,
+};
 pub use server::{Error, run};
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};

@@ -222,6 +222,8 @@ request!(GetReach, "log.reach", Result<Reach, NotLeader>);
 #[derive(Serialize, Deserialize)]
 pub struct Reach {
     pub branch: flotilla_protocol::Branch,
+    /// `None` in a restored log that has yet to serve, since the restore decided what becomes of sealed slots.
+    pub sealed: Option<Slot>,
     pub finalized: Slot,
     /// Of those asked for, the newest final slot and the oldest that is not archived, the ones that the leader has.
     pub records: BTreeMap<Slot, RecordHash>,
@@ -236,7 +238,21 @@ pub struct Reach {
     pub placement: Option<Arc<Placement>>,
 }
 
-/// A voter asks a chain node for the newest final record on its disk, whose slot is 0 if that is empty.
+/// How far a chain node's disk has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Its newest final record, whose slot is 0 if it is empty.
+    pub newest_final: (Slot, RecordHash),
+    /// The branch and slot of the last record that it saw sealed. Within one history, this pair only rises.
+    pub sealed: (flotilla_protocol::Branch, Slot),
+}
+
+/// A voter that is in doubt asks a chain node.
+#[derive(Serialize, Deserialize)]
+pub struct GetProgress;
+request!(GetProgress, "chain.progress", Progress);
+
+/// A reader asks a chain node for the newest final record on its disk, whose slot is 0 if that is empty.
 #[derive(Serialize, Deserialize)]
 pub struct GetFinalSlot;
 request!(GetFinalSlot, "chain.final_slot", (Slot, RecordHash));
@@ -253,9 +269,9 @@ request!(GetFinalHeader, "chain.final_header", Option<SlotInfo>);
 pub struct Vouch;
 request!(Vouch, "log.vouch", ());
 
-/// The operator answers [`GetFinalSlot`] from the disk of a chain node that cannot run. It counts for one start.
+/// The operator answers [`GetProgress`] from the disk of a chain node that cannot run. It counts for one start.
 #[derive(Serialize, Deserialize)]
-pub struct AnswerFor(pub String, pub (Slot, RecordHash));
+pub struct AnswerFor(pub String, pub Progress);
 request!(AnswerFor, "log.answer_for", ());
 
 /// Only the leader says that a slot is not sealed.

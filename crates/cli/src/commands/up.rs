@@ -136,14 +136,14 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
 
 /// Tells the voters what is final on a revoked chain node's disk, since they wait for that and cannot ask it.
 fn answer_for(dir: &ClusterDir, node: &NodeSpec) -> Result<()> {
-    let newest = match ChainDisk::open(&Settings::new(node, dir.data(&node.name))) {
-        Ok(disk) => disk.map(|disk| (disk.slot, disk.record)).unwrap_or_default(),
+    let progress = match ChainDisk::open(&Settings::new(node, dir.data(&node.name))) {
+        Ok(disk) => disk.map(|disk| disk.progress()).unwrap_or_default(),
         Err(error) => {
             eprintln!("the log will wait for {}, whose data cannot be read: {error}", node.name);
             return Ok(());
         }
     };
-    let (operator, answer) = (Operator::open(dir)?, AnswerFor(node.name.clone(), newest));
+    let (operator, answer) = (Operator::open(dir)?, AnswerFor(node.name.clone(), progress));
     tokio::spawn(async move {
         let (log, voters) = (operator.log(), operator.cluster.nodes.iter().filter(|node| node.voter));
         let voters = Vec::from_iter(voters.map(|voter| operator.net.peer(voter)));

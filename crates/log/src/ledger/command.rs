@@ -1,6 +1,6 @@
 //! What Raft orders, and what comes of it.
 
-use super::{FrameRef, StoreAddress, StoreId};
+use super::{Clearings, FrameRef, StoreAddress, StoreId};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
     Branch, Epoch, ExtendError, FrameHeader, Lease, Placement, Places, Position, RecordHash, Reorg, Rules,
@@ -62,10 +62,12 @@ pub enum Command {
         least: Branch,
         offset: u32,
     },
-    /// Opens the open slot again on this branch, with a reorg, unless the log has reached that branch.
+    /// Release 0.3.0 wrote this after a vouch. It opens the open slot again on this branch, unless the log has reached that.
     Reopen(Branch),
     /// Verdicts on chains of one record that were each replayed alone. However many, they settle no dispute.
     Share(Vec<Verdict>),
+    /// Begins a history, unless all these doubts have begun one. It reopens the open slot if the others call for that.
+    Begin(Clearings),
 }
 
 impl Command {

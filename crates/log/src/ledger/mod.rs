@@ -5,6 +5,7 @@
 
 mod append;
 mod command;
+mod history;
 mod operator;
 mod placement;
 mod reorg;
@@ -13,6 +14,7 @@ mod review;
 
 pub use command::*;
 pub use flotilla_protocol::SlotInfo;
+pub use history::{Clearings, DoubtId, History, HistoryId};
 pub(crate) use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
 pub use review::Unverified;
@@ -145,6 +147,8 @@ pub struct Ledger {
     placement: Option<Arc<Placement>>,
     #[serde(skip)]
     revocations: Revocations,
+    #[serde(skip)]
+    lineage: history::Lineage,
 }
 
 impl Ledger {
@@ -168,6 +172,7 @@ impl Ledger {
             work_version: 0,
             placement: None,
             revocations: Revocations::default(),
+            lineage: Default::default(),
         }
     }
 
@@ -185,6 +190,7 @@ impl Ledger {
             Command::Revoke(revocations) => self.revoke(&revocations),
             Command::Branch { least, offset } => self.begin_branch(least, offset, out),
             Command::Reopen(branch) => self.reopen(branch, out),
+            Command::Begin(cleared) => self.begin_history(&cleared, out),
         };
         self.advance_verified(out);
         self.advance_final(out);

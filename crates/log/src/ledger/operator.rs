@@ -1,8 +1,9 @@
 //! What the operator has added to the ledger: revoked keys, and how they and the placement are stored.
 
-use super::{Applied, Ledger, Outcome, Rejection};
+use super::{Applied, Ledger, Outcome, Rejection, history::Lineage};
 use flotilla_net::Revocations;
 use flotilla_protocol::codec::{self, DecodeError};
+use serde::{Deserialize, Serialize};
 
 const MAX_REVOKED_NAMES: usize = 4096;
 /// So that a stolen operator's key cannot use a name's generations up, and shut out the keys that would replace it.
@@ -24,21 +25,32 @@ impl Ledger {
         Ok(Applied::Done)
     }
 
-    /// As in a Raft snapshot. The operator's additions follow the rest, so snapshots with none are those of release 0.1.0.
+    /// As in a Raft snapshot. What each release added follows what the one before wrote.
     pub fn encode(&self) -> Vec<u8> {
+        let added = Since04 { lineage: self.lineage.clone() };
         match (&self.placement, &self.revocations) {
+            operators if added != Since04::default() => codec::encode(&(self, operators, added)),
             (None, revocations) if revocations.0.is_empty() => codec::encode(self),
-            additions => codec::encode(&(self, additions)),
+            operators => codec::encode(&(self, operators)),
         }
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        match codec::decode(snapshot) {
-            Err(DecodeError::Trailing(_)) => {
-                let (ledger, (placement, revocations)): (Self, _) = codec::decode(snapshot)?;
-                Ok(Self { placement, revocations, ..ledger })
-            }
-            plain => plain,
-        }
+        let (ledger, (placement, revocations), Since04 { lineage }) = match codec::decode::<Self>(snapshot) {
+            Err(DecodeError::Trailing(_)) => match codec::decode(snapshot) {
+                Err(DecodeError::Trailing(_)) => codec::decode(snapshot)?,
+                earlier => {
+                    earlier.map(|(ledger, operators): (Self, _)| (ledger, operators, Since04::default()))?
+                }
+            },
+            plain => return plain,
+        };
+        Ok(Self { placement, revocations, lineage, ..ledger })
     }
+}
+
+/// The fields that a snapshot has had since release 0.4.0.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Since04 {
+    lineage: Lineage,
 }

@@ -1,7 +1,7 @@
 //! Keeps a log that may have gone back from serving.
 //!
 //! Rejoining protects a voter whose disk is empty or old, but not a log in which a quorum's are. So a
-//! [doubt](super::trust) is cleared only once the archive and every chain node that has shards have said what is final,
+//! [doubt](super::trust) is cleared only once the archive and every chain node that has shards have said what they have,
 //! running followers have had time to say what they saw, and the voters' newest log has all of it. The voter stops if
 //! the log is behind, however late it learns that.
 
@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     ledger::Ledger,
-    messages::{Cursor, GetFinalSlot, GetReach, NotLeader, Reach},
+    messages::{Cursor, GetProgress, GetReach, NotLeader, Progress, Reach},
 };
 use flotilla_net::{Node, Revocations, control::ListRevoked};
 use flotilla_protocol::{Holder, Placement, RecordHash, Slot, cluster::Role};
@@ -46,8 +46,8 @@ const SLOW_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// What has been heard from outside the log.
 #[derive(Clone, Default)]
 struct Heard {
-    /// Each chain node's newest final record, by name.
-    finals: BTreeMap<String, (Slot, RecordHash)>,
+    /// By name.
+    chain_nodes: BTreeMap<String, Progress>,
     /// What each of those has seen revoked.
     revocations: Vec<Revocations>,
     /// Whether the archive is no further than the log, or why that is not known. `None` before the first try.
@@ -104,7 +104,7 @@ impl<'a> Guard<'a> {
         self.lasts.lock().clear();
         let holders = self.holders().await?;
         let ask = async |holder| {
-            let (newest, revoked) = self.ask_chain_node(holder).await;
+            let (progress, revoked) = self.ask_chain_node(holder).await;
             heard.send_modify(|heard| {
                 // A restored log has forgotten them. One node's word could shut every other out.
                 let is_sole = holders.len() == 1 && !doubts.is_empty();
@@ -113,7 +113,7 @@ impl<'a> Guard<'a> {
                     self.node.net.revoked.add(&revoked.common(second));
                 }
                 heard.revocations.push(revoked);
-                heard.finals.insert(holder.name.clone(), newest);
+                heard.chain_nodes.insert(holder.name.clone(), progress);
             });
         };
         let asking = join_all(holders.iter().map(ask));
@@ -158,17 +158,17 @@ impl<'a> Guard<'a> {
         Ok(holders)
     }
 
-    /// Its newest final record, and what it has seen revoked.
-    async fn ask_chain_node(&self, node: &Holder) -> ((Slot, RecordHash), Revocations) {
+    /// How far it has come, and what it has seen revoked.
+    async fn ask_chain_node(&self, node: &Holder) -> (Progress, Revocations) {
         let peer = self.node.net.peer(&node.spec());
         loop {
             let answers =
-                join(peer.call(&GetFinalSlot, ASK_TIMEOUT), peer.call(&ListRevoked, ASK_TIMEOUT)).await;
-            if let (Ok(newest), Ok(revoked)) = answers {
-                return (newest, revoked);
+                join(peer.call(&GetProgress, ASK_TIMEOUT), peer.call(&ListRevoked, ASK_TIMEOUT)).await;
+            if let (Ok(progress), Ok(revoked)) = answers {
+                return (progress, revoked);
             }
-            if let Some(newest) = self.voter.trust.get().heard_for.get(&node.name) {
-                return (*newest, Revocations::default());
+            if let Some(progress) = self.voter.trust.get().heard_for.get(&node.name) {
+                return (*progress, Revocations::default());
             }
             sleep(if self.is_in_doubt() { RETRY_PAUSE } else { SLOW_RETRY_PAUSE }).await;
         }
@@ -234,13 +234,15 @@ impl<'a> Guard<'a> {
             let (heard, is_in_doubt) = (news.borrow_and_update().clone(), self.is_in_doubt());
             let has_listened = started.elapsed() > HEARING;
             let request = GetReach {
-                slots: heard.finals.values().map(|(slot, _)| *slot).collect(),
+                slots: heard.chain_nodes.values().map(|progress| progress.newest_final.0).collect(),
                 followers: if is_in_doubt { trust.followers() } else { BTreeMap::new() },
             };
             let reach = self.reach(&request).await;
             let has_passed_over = self.has_passed_over.load(Relaxed);
-            if let Some((name, (slot, _))) = heard.finals.iter().max_by_key(|(_, (slot, _))| *slot) {
-                reach.check_covers(*slot, name)?;
+            if let Some((slot, name)) =
+                heard.chain_nodes.iter().map(|(name, it)| (it.newest_final.0, name)).max()
+            {
+                reach.check_covers(slot, name)?;
             }
             if let Some(loss) = &reach.loss {
                 trust.lose(loss.clone());
@@ -260,23 +262,25 @@ impl<'a> Guard<'a> {
                     if reach.is_new && self.has_started {
                         return Err(Error::SecondGenesis);
                     }
+                    let ahead = heard.chain_nodes.values().filter(|node| reach.lacks_sealed(node));
+                    let lost_branch = ahead.map(|node| node.sealed.0).max();
+                    let may_have_lost = has_passed_over || is_emptied && is_vouched || lost_branch.is_some();
                     // Another voter's clearing may have come meanwhile, and a leader may serve already.
-                    if self.is_in_doubt() && !reach.is_new && (has_passed_over || is_emptied && is_vouched) {
-                        let newest = doubts.iter().max_by_key(|doubt| doubt.branch_after(0));
-                        trust.require_branch(newest.map_or(0, |doubt| doubt.branch_after(reach.branch)));
-                    }
-                    trust.clear(doubts);
+                    let branch = (doubts.iter().max_by_key(|doubt| doubt.branch_after(0)))
+                        .filter(|_| may_have_lost && self.is_in_doubt() && !reach.is_new)
+                        .map_or(0, |doubt| doubt.branch_after(lost_branch.unwrap_or(reach.branch)));
+                    trust.clear(&doubts.iter().map(|doubt| (doubt.id, branch)).collect());
                 } else if has_listened && !missing.is_empty() {
                     trust.wait_for(&missing.join(", "));
                 }
-            } else if heard.finals.len() == holders.len() || news.changed().await.is_err() {
+            } else if heard.chain_nodes.len() == holders.len() || news.changed().await.is_err() {
                 return Ok(());
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// Those that may have final slots which the log lacks.
+    /// Those that may have slots which the log lacks.
     async fn missing(&self, holders: &[Holder], heard: &Heard, reach: &Reach) -> Vec<String> {
         let mut missing = Vec::from_iter(match &heard.archive {
             Some(Ok(())) => None,
@@ -285,16 +289,21 @@ impl<'a> Guard<'a> {
         });
         // A holder that has nothing may have given its shards to any node.
         let is_bare = |holder: &Holder| {
-            !holder.shards.is_empty() && heard.finals.get(&holder.name).is_some_and(|(slot, _)| *slot == 0)
+            !holder.shards.is_empty()
+                && heard.chain_nodes.get(&holder.name).is_some_and(|it| it.newest_final.0 == 0)
         };
         let may_have_moved = reach.finalized > 0 && holders.iter().any(is_bare);
         for Holder { name, shards, .. } in holders {
-            match heard.finals.get(name) {
+            match heard.chain_nodes.get(name) {
                 None if shards.is_empty() && !may_have_moved => {}
                 None => missing.push(name.clone()),
-                Some(&(slot, hash)) if slot > 0 && self.is_other(slot, hash, reach).await => {
+                Some(&Progress { newest_final: (slot, hash), .. }) if slot > 0 && self.is_other(slot, hash, reach).await => {
                     missing.push(format!("{name} to have the log's slot {slot}, and not another"));
                 }
+                Some(progress) if reach.lacks_sealed(progress) => missing.push(format!(
+                    "the voters' disks that have slot {}, which {name} saw sealed (`flotilla restore` can bring it back)",
+                    progress.sealed.1
+                )),
                 Some(_) => {}
             }
         }
@@ -360,6 +369,11 @@ async fn probe(archive: &Archive, reach: &Reach) -> Result<Option<Slot>, Archive
 }
 
 impl Reach {
+    /// A new log that should not be is refused as a [second genesis](Error::SecondGenesis).
+    fn lacks_sealed(&self, node: &Progress) -> bool {
+        !self.is_new && self.sealed.is_some_and(|sealed| node.sealed > (self.branch, sealed))
+    }
+
     fn check_covers(&self, slot: Slot, holder: &str) -> Result<(), Error> {
         if slot > self.finalized {
             return Err(Error::Behind { finalized: self.finalized, holder: holder.into(), slot });

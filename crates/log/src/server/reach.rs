@@ -11,7 +11,7 @@ use super::{
     voter::Voter,
 };
 use crate::{
-    ledger::Listing,
+    ledger::{Ledger, Listing},
     messages::{GetReach, NotLeader, Reach},
 };
 use flotilla_protocol::{Slot, request};
@@ -61,6 +61,7 @@ async fn of_feed(
     let furthest = astray.max_by_key(|(_, seen)| seen.index);
     Reach {
         branch: status.branch,
+        sealed: (!feed.read(Ledger::awaits_branch)).then_some(status.sealed),
         finalized: status.finalized,
         records,
         loss: furthest.map(|(name, seen)| feed.read(|ledger| loss(ledger, &name, seen))),

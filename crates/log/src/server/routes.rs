@@ -174,11 +174,11 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             propose(&voter, &caller, command).await
         })
         .add(None, |voter, _, GetStatus| async move {
-            begin_branch(&voter).await?;
+            begin_history(&voter).await?;
             voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await
         })
         .add(None, |voter, _, Subscribe { with_frames }| async move {
-            begin_branch(&voter).await?;
+            begin_history(&voter).await?;
             voter
                 .read_confirmed(|ledger| {
                     (ledger.replay(with_frames), Cursor { index: ledger.index(), mark: ledger.mark() })
@@ -225,8 +225,8 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         std::future::ready(())
     });
     let trust = voter.trust.clone();
-    let router = router.route_operator(move |AnswerFor(name, newest)| {
-        trust.hear_for(name, newest);
+    let router = router.route_operator(move |AnswerFor(name, progress)| {
+        trust.hear_for(name, progress);
         std::future::ready(())
     });
     Routes(router, Arc::new((voter, shelves)))
@@ -252,7 +252,7 @@ fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
             caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)
         }
         Command::Archived(_) => caller.role == Some(Role::Log),
-        Command::Join(_) | Command::Branch { .. } | Command::Reopen(_) => false,
+        Command::Join(_) | Command::Branch { .. } | Command::Reopen(_) | Command::Begin(_) => false,
     }
 }
 
@@ -270,7 +270,7 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
     {
         return Ok(Err(rejection));
     }
-    begin_branch(voter).await?;
+    begin_history(voter).await?;
     let mut _turn = None;
     if let Command::Revoke(revocations) = &command
         && caller.is_operator()
@@ -284,15 +284,15 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
     write(voter, &caller.name, command).await
 }
 
-/// A log that was restored or vouched for leaves its branch before anyone sees its open slot.
-async fn begin_branch(voter: &Voter) -> Result<(), NotLeader> {
+/// After a doubt the log begins a history, and leaves a restored or vouched branch, before anyone sees its open slot.
+async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     if voter.feed.read(Ledger::awaits_branch) {
         let (least, offset) = unused_branch();
         _ = write(voter, voter.name(), Command::Branch { least, offset }).await?;
     }
-    let least = voter.trust.get().least_branch;
-    if voter.feed.read(Ledger::branch) < least {
-        _ = write(voter, voter.name(), Command::Reopen(least)).await?;
+    let unsettled = voter.unsettled();
+    if !unsettled.is_empty() {
+        _ = write(voter, voter.name(), Command::Begin(unsettled)).await?;
     }
     Ok(())
 }

@@ -7,8 +7,11 @@
 //! So a doubt drops no entry and makes none. No new term outranks a disk that is put back, and empty disks stay empty,
 //! which raises the same doubt at the next start.
 
-use crate::messages::Cursor;
-use flotilla_protocol::{Branch, RecordHash, Slot};
+use crate::{
+    ledger::{Clearings, DoubtId},
+    messages::{Cursor, Progress},
+};
+use flotilla_protocol::Branch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -19,8 +22,7 @@ use tokio::sync::watch;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Doubt {
-    /// Tells it from all others.
-    id: u64,
+    pub id: DoubtId,
     /// A quorum of the voters have empty disks, so the rest may well lack the newest entries.
     pub emptied: bool,
     /// Drawn once, so that all voters that clear it by a vouch ask for the same.
@@ -55,13 +57,12 @@ pub(super) struct Belief {
     /// Its log has all that its peers had when it started.
     pub caught_up: bool,
     pub open: Doubts,
-    pub cleared: Doubts,
+    /// A leader commits these before it serves.
+    pub cleared: Clearings,
     /// The operator has said not to wait for whoever is away.
     pub vouched: bool,
-    /// By name, the newest final records that the operator has read from the disks of chain nodes that cannot run.
-    pub heard_for: BTreeMap<String, (Slot, RecordHash)>,
-    /// The log must reach this branch before it serves, since a vouch may have given up entries.
-    pub least_branch: Branch,
+    /// By name, what the operator has read from the disks of chain nodes that cannot run.
+    pub heard_for: BTreeMap<String, Progress>,
     waits_for: Option<String>,
     /// What the log is known to have lost. It stays until the voter stops.
     loss: Option<String>,
@@ -113,29 +114,23 @@ impl Trust {
     }
 
     pub fn raise(&self, doubt: Doubt) {
-        self.change(|belief| belief.open.extend(Some(doubt).filter(|it| !belief.cleared.contains(it))));
-    }
-
-    pub fn clear(&self, doubts: &Doubts) {
         self.change(|belief| {
-            belief.cleared.extend(belief.open.extract_if(.., |doubt| doubts.contains(doubt)));
+            belief.open.extend(Some(doubt).filter(|it| !belief.cleared.contains_key(&it.id)))
         });
     }
 
-    /// Comes before the clearing that calls for it.
-    pub fn require_branch(&self, least: Branch) {
-        self.change(|belief| belief.least_branch = belief.least_branch.max(least));
-    }
-
-    /// Drops the requirement, unless it has changed meanwhile.
-    pub fn waive_branch(&self, least: Branch) {
+    pub fn clear(&self, cleared: &Clearings) {
         self.change(|belief| {
-            belief.least_branch = if belief.least_branch == least { 0 } else { belief.least_branch }
+            belief.open.retain(|doubt| !cleared.contains_key(&doubt.id));
+            for (&doubt, &branch) in cleared {
+                let least = belief.cleared.entry(doubt).or_default();
+                *least = branch.max(*least);
+            }
         });
     }
 
-    pub fn hear_for(&self, name: String, newest: (Slot, RecordHash)) {
-        self.change(|belief| _ = belief.heard_for.insert(name, newest));
+    pub fn hear_for(&self, name: String, progress: Progress) {
+        self.change(|belief| _ = belief.heard_for.insert(name, progress));
     }
 
     pub fn vouch(&self) {
@@ -183,9 +178,9 @@ mod tests {
         trust.raise(old);
         trust.raise(new);
         trust.vouch();
-        trust.clear(&[old].into());
+        trust.clear(&[(old.id, 0)].into());
         assert!(!trust.get().is_sure());
-        trust.clear(&[new].into());
+        trust.clear(&[(new.id, 0)].into());
         trust.raise(old);
         assert!(trust.get().is_sure(), "a late message reopened it");
         assert!(!trust.get().vouched, "the operator's word would count for the next start");

@@ -10,7 +10,13 @@ use super::{
     store::Store,
     trust::Trust,
 };
-use crate::{LogClient, client::Safety, disk::Hangs, ledger::Ledger, messages::NotLeader};
+use crate::{
+    LogClient,
+    client::Safety,
+    disk::Hangs,
+    ledger::{Clearings, Ledger},
+    messages::NotLeader,
+};
 use flotilla_net::{Caller, Node, Peer};
 use flotilla_protocol::{Placement, cluster::Role};
 use futures::{
@@ -121,7 +127,8 @@ impl Voter {
         log: LogClient,
     ) -> Result<(), Error> {
         self.rejoin.prepare().await?;
-        let voters = raft::Voters::new(self.peers.clone(), log.clone(), self.hangs.clone());
+        let voters =
+            raft::Voters::new(self.peers.clone(), log.clone(), self.hangs.clone(), self.trust.clone());
         let raft =
             StopOnDrop(raft::start(self.id, voters.clone(), self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
@@ -132,7 +139,7 @@ impl Voter {
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();
-        let share = join(self.rejoin.share_clearings(), self.rejoin.waive_settled_branches(&log)).map(Ok);
+        let share = self.rejoin.share_clearings().map(Ok);
         let safety = Safety::of(&node.cluster);
         let unreachable = raft::hand_over_when_unreachable(&self, raft, &voters, &log, safety);
         let hand_over = join(unreachable, raft::hand_over_when_far(&self, raft, &voters)).map(Ok);
@@ -209,6 +216,12 @@ impl Voter {
             acked.elapsed() < LEAD_EXPIRY && !self.succession.voids_lease(roster.term)
         })?;
         if is_leased { Ok(()) } else { self.read_untrusted(|_| ()).await }
+    }
+
+    /// The cleared doubts that have yet to begin a history.
+    pub fn unsettled(&self) -> Clearings {
+        let cleared = self.trust.get().cleared.clone();
+        self.feed.read(|ledger| ledger.unsettled(&cleared))
     }
 
     pub fn placement(&self) -> Arc<Placement> {

@@ -1,6 +1,6 @@
 use crate::support::*;
 use flotilla_log::{
-    Error, GetFinalSlot, LogClient, LogError, Release, Select, attend,
+    Error, GetProgress, LogClient, LogError, Progress, Release, Select, attend,
     disk::{Disk, FileDisk, Io},
     server::{Host, run_on},
     testing::TestLog,
@@ -244,13 +244,34 @@ async fn an_old_log_also_asks_the_chain_nodes_that_its_placement_lacks() {
     log.operator().place(Placement { version: 1, holders: vec![old], splits: vec![] }).await.unwrap();
     log.stop_node("log-0").await;
     for (name, slot) in [("chain-0", 0), ("chain-1", 9)] {
-        let router = Router::new().route(move |GetFinalSlot| std::future::ready((slot, Default::default())));
+        let progress = Progress { newest_final: (slot, Default::default()), ..Progress::default() };
+        let router = Router::new().route(move |GetProgress| std::future::ready(progress));
         let node = log.nodes.node(name);
         tokio::spawn(async move { node.serve(router).await });
     }
     let node = log.nodes.node("log-0");
     let ended = tokio::time::timeout(Duration::from_secs(30), flotilla_log::run(node)).await;
     assert!(matches!(ended, Ok(Err(Error::Behind { slot: 9, .. }))), "{ended:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_lacks_a_slot_which_a_chain_node_saw_sealed_serves_only_on_a_vouch_and_a_new_branch() {
+    let mut config = config(1);
+    config.nodes.extend(specs(Role::Chain, 1));
+    let mut log = start(config).await;
+    log.client("builder-0").take_epoch(0).await.unwrap();
+    log.stop_node("log-0").await;
+    let progress = Progress { sealed: (0, 2), ..Progress::default() };
+    let (node, voter) = (log.nodes.node("chain-0"), log.nodes.node("log-0"));
+    let router = Router::new().route(move |GetProgress| std::future::ready(progress));
+    tokio::spawn(async move { node.serve(router).await });
+    tokio::spawn(flotilla_log::run(voter.clone()));
+    let names_it = |reason: &String| reason.contains("slot 2, which chain-0 saw sealed");
+    eventually("a reason to wait", async || voter.ready.reason().map(|it| it.to_string()).filter(names_it))
+        .await;
+    log.nodes.operator().peer(&voter.spec).call(&flotilla_log::Vouch, Duration::from_secs(5)).await.unwrap();
+    log.leader().await;
+    assert!(log.operator().status().await.unwrap().branch > 0);
 }
 
 /// What a new log lists as revoked, when two chain nodes remember these names.
@@ -264,7 +285,7 @@ async fn revoked_after_a_restore(remembered: [&[&str]; 2]) -> Vec<String> {
     for (name, names) in ["chain-0", "chain-1"].into_iter().zip(remembered) {
         let node = log.nodes.node(name);
         node.net.revoked.add(&revoking(names));
-        let router = Router::new().route(|GetFinalSlot| std::future::ready((0, Default::default())));
+        let router = Router::new().route(|GetProgress| std::future::ready(Default::default()));
         tokio::spawn(async move { node.serve(router).await });
     }
     let voter = log.nodes.node("log-0");
@@ -296,7 +317,7 @@ async fn a_cold_start_waits_for_a_node_that_only_the_config_gives_shards_if_that
     let log = TestLog::stopped(TestCluster::of(config), Default::default());
     let [heir, drained] = ["chain-0", "chain-1"].map(|name| {
         let node = log.nodes.node(name);
-        let router = Router::new().route(|GetFinalSlot| std::future::ready((0, Default::default())));
+        let router = Router::new().route(|GetProgress| std::future::ready(Default::default()));
         (Holder::of(&node.spec), tokio::spawn(async move { node.serve(router).await }))
     });
     let running = tokio::spawn(flotilla_log::run(log.nodes.node("log-0")));

@@ -1,5 +1,5 @@
 use crate::support::*;
-use flotilla_log::GetFinalSlot;
+use flotilla_log::GetProgress;
 use flotilla_net::{Revocations, Router, testing::specs};
 use flotilla_protocol::cluster::Role;
 
@@ -18,7 +18,7 @@ async fn a_voter_that_restarts_beside_a_leader_takes_the_revocations_of_two_late
     for name in ["chain-0", "chain-1"] {
         let node = log.nodes.node(name);
         node.net.revoked.add(&Revocations([("both".into(), 1), (format!("only-{name}"), 1)].into()));
-        let router = Router::new().route(|GetFinalSlot| std::future::ready((0, Default::default())));
+        let router = Router::new().route(|GetProgress| std::future::ready(Default::default()));
         tokio::spawn(async move { node.serve(router).await });
     }
     let taken = async || Some(voter.net.revoked.get()).filter(|taken| taken.version() > 0);

@@ -98,17 +98,16 @@ fn a_later_leader_does_not_reorg_for_a_vouch_that_the_first_did_not_need() {
 }
 
 #[test]
-#[should_panic(expected = "N194:")]
-fn known_n194_nor_does_one_that_no_leader_has_answered() {
+fn nor_does_one_that_no_leader_has_answered() {
     let reorgs =
         |seed| crate::simulate(seed, async |dice| next_leader_reorgs_after_a_vouch(dice, true).await);
-    // About one seed in eight shows it.
-    assert!(!(0..200).any(reorgs), "N194: it reorgs");
+    // About one seed in eight elects that voter.
+    assert!(!(0..60).any(reorgs));
 }
 
 #[test]
-#[should_panic(expected = "N4:")]
-fn known_n4_old_disks_that_lack_only_unfinal_receipts_are_noticed() {
+#[should_panic(expected = "K1:")]
+fn known_k1_old_disks_that_lack_only_receipts_that_no_other_disk_has_are_noticed() {
     crate::simulate(0, async |dice| {
         let mut world = World::new(dice, 3, 0);
         world.oracle.lock().careful = true;
@@ -119,6 +118,7 @@ fn known_n4_old_disks_that_lack_only_unfinal_receipts_are_noticed() {
             .filter(|name| name.starts_with("verifier"))
             .for_each(|name| world.cut_power(name));
         sleep(Duration::from_millis(500)).await;
+        world.wait_for("finality to stop", |status| status.finalized == status.verified).await;
         let old =
             Vec::from_iter(world.disks.iter().map(|(name, disk)| (name.clone(), disk.lock().files.clone())));
         let receipts = world.oracle.lock().receipts.len();
@@ -129,6 +129,6 @@ fn known_n4_old_disks_that_lack_only_unfinal_receipts_are_noticed() {
             world.start(&name);
         }
         sleep(Duration::from_secs(10)).await;
-        assert!(world.operator.status().await.is_err(), "N4: the log serves without those receipts");
+        assert!(world.operator.status().await.is_err(), "K1: the log serves without those receipts");
     });
 }

@@ -9,7 +9,12 @@ use super::{
     handover::GetSeekers,
     rejoin::{Boot, GetEntries, GetStanding},
 };
-use crate::{LogClient, disk::Hangs, server::Voter};
+use crate::{
+    LogClient,
+    disk::Hangs,
+    ledger::Clearings,
+    server::{Voter, trust::Trust},
+};
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
 use flotilla_protocol::{request, rpc::Request};
@@ -39,9 +44,11 @@ const COMMIT_DELAY: Duration = Duration::from_millis(15);
 
 // An answer of `None` means that the voter is not taking part yet, is in doubt, or has barred the sender.
 
+/// The answer has the voter's cleared doubts that its ledger lacks. A quorum had each of those, so the first leader that
+/// a quorum follows afterwards knows them all, even if it was away, and no later one has any left to settle.
 #[derive(Serialize, Deserialize)]
 struct Append(AppendEntriesRequest<Types>);
-request!(Append, "raft.append", Option<Result<Option<LogId>, StreamAppendError<Types>>>);
+request!(Append, "raft.append", Option<(Result<Option<LogId>, StreamAppendError<Types>>, Clearings)>);
 
 #[derive(Serialize, Deserialize)]
 struct Canvass {
@@ -62,10 +69,11 @@ request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, |voter, raft, Append(request)| async move {
-        Some(match voter.rejoin.admit(request.vote, raft.append_entries(request)).await {
+        let result = match voter.rejoin.admit(request.vote, raft.append_entries(request)).await {
             Ok(result) => result.ok()?.map_err(Into::into),
             Err(later) => Err(StreamAppendError::HigherVote(later)),
-        })
+        };
+        Some((result, voter.unsettled()))
     });
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
         let response = match binding {
@@ -125,12 +133,13 @@ pub(in crate::server) struct Voters {
     addresses: Arc<Addresses>,
     ballots: Arc<Ballots>,
     hangs: Hangs,
+    trust: Arc<Trust>,
 }
 
 impl Voters {
-    pub fn new(peers: Vec<Peer>, log: LogClient, hangs: Hangs) -> Self {
+    pub fn new(peers: Vec<Peer>, log: LogClient, hangs: Hangs, trust: Arc<Trust>) -> Self {
         let addresses = Arc::new(Addresses::new(peers, log));
-        Self { ballots: Ballots::new(addresses.clone()).into(), addresses, hangs }
+        Self { ballots: Ballots::new(addresses.clone()).into(), addresses, hangs, trust }
     }
 
     pub(super) fn link(&self, target: u64) -> Link {
@@ -190,7 +199,9 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call(Append(request), TIMEOUT).await?.map_err(Into::into))
+        let (result, unsettled) = self.call(Append(request), TIMEOUT).await?;
+        self.voters.trust.clear(&unsettled);
+        Ok(result.map_err(Into::into))
     }
 
     fn stream_append<'s, S>(

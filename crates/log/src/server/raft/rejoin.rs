@@ -15,15 +15,14 @@
 
 use super::{Entry, LogId, Types, Vote, Wal};
 use crate::{
-    LogClient,
-    ledger::RESTORE_STRIDE,
+    ledger::{Clearings, RESTORE_STRIDE},
     server::{
         Error,
-        trust::{Doubt, Doubts, Trust},
+        trust::{Doubt, Trust},
     },
 };
 use flotilla_net::Peer;
-use flotilla_protocol::{Branch, request};
+use flotilla_protocol::request;
 use futures::{
     StreamExt,
     future::{join_all, try_join_all},
@@ -71,8 +70,7 @@ pub(super) struct Standing {
     pub floor: Option<LogId>,
     pub barred: Option<LeaderId>,
     pub is_sure: bool,
-    pub cleared: Doubts,
-    pub least_branch: Branch,
+    pub cleared: Clearings,
 }
 
 /// Some of the entries that follow this one, if the voter has it.
@@ -113,9 +111,8 @@ impl Rejoin {
         let barred = self.raise_bar(bar).await;
         let (vote, last) = self.wal.standing();
         let (floor, belief) = (*self.floor.lock(), self.trust.get());
-        let (is_sure, cleared, least_branch) =
-            (belief.is_sure(), belief.cleared.clone(), belief.least_branch);
-        Standing { boot: self.boot, vote, last, floor, barred, is_sure, cleared, least_branch }
+        let (is_sure, cleared) = (belief.is_sure(), belief.cleared.clone());
+        Standing { boot: self.boot, vote, last, floor, barred, is_sure, cleared }
     }
 
     /// Takes over what other voters have cleared, for ever. They may reach an archive or a node that this one cannot.
@@ -124,27 +121,12 @@ impl Rejoin {
             loop {
                 _ = self.trust.watch().wait_for(|belief| !belief.open.is_empty()).await;
                 if let Ok(standing) = peer.call(&GetStanding::default(), ASK_TIMEOUT).await {
-                    self.trust.require_branch(standing.least_branch);
                     self.trust.clear(&standing.cleared);
                 }
                 sleep(4 * RETRY_PAUSE).await;
             }
         };
         join_all(self.others.values().map(share)).await;
-    }
-
-    /// Voters may differ on which branch a vouch calls for. The first leader to serve settles that, or a later one would
-    /// reorg the receipts that it gave.
-    pub async fn waive_settled_branches(&self, log: &LogClient) {
-        let mut belief = self.trust.watch();
-        loop {
-            let required = belief.wait_for(|belief| belief.is_sure() && belief.least_branch > 0);
-            let Ok(least) = required.await.map(|belief| belief.least_branch) else { return };
-            match log.status().await {
-                Ok(_) => self.trust.waive_branch(least),
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        }
     }
 
     async fn raise_bar(&self, bar: Option<LeaderId>) -> Option<LeaderId> {
@@ -181,7 +163,7 @@ impl Rejoin {
         if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
             return Err(Error::MixedRestores);
         }
-        answers.values().for_each(|peer| self.trust.require_branch(peer.least_branch));
+        answers.values().for_each(|peer| self.trust.clear(&peer.cleared));
         self.doubt_unless_sure(&answers).await;
         *self.floor.lock() = self.floor_of(&answers);
         let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);

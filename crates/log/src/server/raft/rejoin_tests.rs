@@ -26,7 +26,6 @@ impl Transport for Running {
 impl Channel for Running {
     fn exchange(&self, _: &'static str, _: Bytes, _: Duration) -> BoxFuture<'_, Result<Bytes, CallError>> {
         let standing = Standing {
-            least_branch: 0,
             boot: 1,
             vote: Vote::new(0, 0),
             last: None,
