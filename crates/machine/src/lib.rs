@@ -17,6 +17,7 @@ mod budget;
 mod code;
 mod crossing;
 mod env;
+mod failed;
 mod frame;
 mod hashes;
 mod host;

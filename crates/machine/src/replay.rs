@@ -13,7 +13,7 @@
 //! run. A rollback that a chain merely follows must be of a call that it received, so the caller has that
 //! tick too, from its own revert or from a rollback of an earlier call. That trail ends at a real revert.
 
-use crate::{Access, Env, Error, Machine, frame::Run, state::Checkpoint, tx::Tx};
+use crate::{Access, Env, Error, Machine, Outcome, frame::Run, state::Checkpoint, tx::Tx};
 use alloy_primitives::Bytes;
 use flotilla_protocol::{
     Call, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Entry, EntryKind, Key, Log, Refusal,
@@ -35,6 +35,15 @@ pub enum ReplayError {
     Differs(&'static str),
     #[error("its journal is impossible: {0}")]
     Impossible(&'static str),
+}
+
+impl From<Error> for ReplayError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Refused(refusal) => Self::Refused(refusal),
+            Error::Missing(keys) => Self::Missing(keys),
+        }
+    }
 }
 
 pub(crate) struct Script<'a> {
@@ -70,8 +79,17 @@ impl Machine {
             EntryKind::Home { raw, gas_used, output, .. } if at_home => {
                 let transaction =
                     transaction.filter(|transaction| transaction.raw == *raw && transaction.home == chain);
-                let tx = Tx::signed(env, transaction.ok_or(ReplayError::Differs("transaction"))?);
-                self.replay_home(env, state, entry, &tx, (*gas_used, output))
+                let transaction = transaction.ok_or(ReplayError::Differs("transaction"))?;
+                let Outcome { executed, access, .. } = if entry.is_failed_entry() {
+                    self.fail(env, state, transaction)?
+                } else {
+                    self.replay_home(env, state, entry, &Tx::signed(env, transaction))?
+                };
+                compare_with(entry, &executed.journal, &executed.logs)?;
+                same(executed.context == entry.context, "context or status")?;
+                same(executed.gas_used == *gas_used, "amount of gas used")?;
+                same(executed.output == *output, "output")?;
+                Ok(access)
             }
             EntryKind::Guest if !at_home => self.replay_guest(env, state, chain, entry),
             _ => Err(ReplayError::Differs("home chain")),
@@ -84,25 +102,15 @@ impl Machine {
         state: &dyn StateReader,
         entry: &Entry,
         tx: &Tx,
-        (gas_used, output): (u64, &Bytes),
-    ) -> Result<Access, ReplayError> {
+    ) -> Result<Outcome, ReplayError> {
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
         run.script = Some(Script { rest: &entry.calls, error: None });
         if entry.context.declared != run.world.context.declared {
             // Perhaps only a guest needed it, and guests rely on this check.
             run.world.add_standing();
         }
-        let outcome = run.transact(tx).map_err(|error| match error {
-            Error::Refused(refusal) => ReplayError::Refused(refusal),
-            Error::Missing(keys) => ReplayError::Missing(keys),
-        })?;
-        run.script().error.take().map_or(Ok(()), Err)?;
-        let executed = &outcome.executed;
-        compare_with(entry, &executed.journal, &executed.logs)?;
-        same(executed.context == entry.context, "context or status")?;
-        same(executed.gas_used == gas_used, "amount of gas used")?;
-        same(executed.output == *output, "output")?;
-        Ok(outcome.access)
+        let outcome = run.transact(tx)?;
+        run.script().error.take().map_or(Ok(outcome), Err)
     }
 
     fn replay_guest(

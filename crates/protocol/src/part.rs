@@ -100,6 +100,11 @@ impl Entry {
         self.totals().listed > 0
     }
 
+    /// Whether it claims to be a failed entry: a revoked transaction that a redo did not run, and that only used its nonce.
+    pub fn is_failed_entry(&self) -> bool {
+        matches!(self.kind, EntryKind::Home { gas_used: 0, revisions: 1.., .. })
+    }
+
     pub fn totals(&self) -> Totals {
         EntrySource::totals(self)
     }

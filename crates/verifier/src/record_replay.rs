@@ -50,9 +50,11 @@ fn replay_frame(
         else {
             continue;
         };
-        let outcome = machine
-            .execute(env, &state, &transaction)
-            .map_err(|error| Fault::Diverged(hash, error.to_string()).on(home))?;
+        let outcome = match entry.is_failed_entry() {
+            true => machine.fail(env, &state, &transaction),
+            false => machine.execute(env, &state, &transaction),
+        };
+        let outcome = outcome.map_err(|error| Fault::Diverged(hash, error.to_string()).on(home))?;
         state.commit(&outcome.access);
         let included = Included { transaction: transaction.into(), executed: outcome.executed, revisions };
         for (chain, replayed) in included.into_entries(entry.rank) {

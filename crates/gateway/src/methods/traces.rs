@@ -151,7 +151,10 @@ impl Api {
             let attempt = move |machine: &mut Machine, state: &mut State| {
                 while let Some(next) = stack.last() {
                     let outcome = if next.is_traced {
-                        let (outcome, mut root) = machine.trace_on(&env, state, &next.transaction, shown)?;
+                        let (outcome, mut root) = match next.is_failed_entry {
+                            true => machine.trace_failed(&env, state, &next.transaction)?,
+                            false => machine.trace_on(&env, state, &next.transaction, shown)?,
+                        };
                         if only.is_none() {
                             tree::confine(&mut root, block.chain);
                         }
@@ -163,6 +166,8 @@ impl Api {
                             Err(error) => return Ok(Err(error)),
                         }
                         outcome
+                    } else if next.is_failed_entry {
+                        machine.fail(&env, state, &next.transaction)?
                     } else {
                         machine.execute(&env, state, &next.transaction)?
                     };

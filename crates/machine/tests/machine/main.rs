@@ -7,6 +7,7 @@ mod random;
 mod admission;
 mod crossing;
 mod declaration;
+mod failed;
 mod gas;
 mod history;
 mod legs;

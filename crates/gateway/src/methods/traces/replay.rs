@@ -34,6 +34,7 @@ pub struct Plan {
 
 pub struct Rerun {
     pub transaction: Transaction,
+    pub is_failed_entry: bool,
     /// Otherwise it only leads up to one that is.
     pub is_traced: bool,
     /// How many logs came before it in the block of each chain that it touched.
@@ -96,7 +97,7 @@ impl Replay {
                     None => part.chain == chain && entry.is_listed(),
                 };
                 if let EntryKind::Home { raw, .. } = &entry.kind {
-                    *home = Some((raw, entry.context.signer));
+                    *home = Some((raw, entry.context.signer, entry.is_failed_entry()));
                 }
             }
         }
@@ -106,9 +107,10 @@ impl Replay {
             let touched: ChainSet = earlier_logs.keys().copied().collect();
             if is_traced || !touched.intersection(chains).is_empty() {
                 chains = chains.union(touched);
-                let (raw, signer) = home.ok_or_else(|| incomplete(frame))?;
+                let (raw, signer, is_failed_entry) = home.ok_or_else(|| incomplete(frame))?;
                 stack.push(Rerun {
                     transaction: Transaction::with_signer(raw.clone(), signer, self.ids)?,
+                    is_failed_entry,
                     is_traced,
                     earlier_logs,
                 });

@@ -1,0 +1,76 @@
+//! Failed entries. A redo gives one to a revoked transaction that it cannot run, so that its nonce never becomes free.
+//!
+//! The transaction runs no code, pays no fee and uses no gas, which no other entry can say. Its sender's next nonce
+//! becomes the one after its own.
+
+use crate::{Access, CallFrame, Env, Error, Machine, Outcome, Scheme, Status, Touch, tx::Tx};
+use alloy_primitives::TxKind;
+use alloy_sol_types::{Revert, SolError};
+use flotilla_protocol::{Account, Executed, Key, Refusal, Rules, StateReader, Transaction, Value};
+
+/// The output of every failed entry, as an `Error(string)`.
+const REASON: &str = "revoked by a reorg, and could not run again";
+
+impl Machine {
+    /// The outcome of a failed entry. The transaction must be valid, but for its sender's funds and a gap in its nonces.
+    pub fn fail(
+        &self,
+        env: &Env,
+        state: &(impl StateReader + ?Sized),
+        transaction: &Transaction,
+    ) -> Result<Outcome, Error> {
+        if env.rules < Rules::V4 {
+            return Err(Refusal::Invalid("these rules have no failed entries".into()).into());
+        }
+        self.validate(env, transaction)?;
+        let (chain, key, got) = (transaction.home, Key::Account(transaction.signer), transaction.nonce());
+        let before = state.get(chain, &key).ok_or_else(|| Error::Missing(vec![(chain, key)]))?;
+        let sender = before.as_account();
+        if got < sender.nonce {
+            return Err(Refusal::NonceTooLow { expected: sender.nonce, got }.into());
+        }
+        let after = Some(Value::account(Account { nonce: got + 1, ..sender }));
+        Ok(Outcome {
+            executed: Executed {
+                context: Tx::signed(env, transaction).context(env),
+                gas_used: 0,
+                output: Revert::from(REASON).abi_encode().into(),
+                logs: Vec::new(),
+                journal: Vec::new(),
+            },
+            access: Access { touches: vec![Touch { chain, key, before, after }], tip: None },
+            status: Status::Revert,
+            gas_spent: 0,
+        })
+    }
+
+    /// [`Machine::fail`], with a call tree of one frame.
+    pub fn trace_failed(
+        &self,
+        env: &Env,
+        state: &impl StateReader,
+        transaction: &Transaction,
+    ) -> Result<(Outcome, CallFrame), Error> {
+        let (outcome, tx) = (self.fail(env, state, transaction)?, Tx::signed(env, transaction));
+        let (scheme, to) = match tx.to {
+            TxKind::Call(to) => (Scheme::Call, to),
+            TxKind::Create => (Scheme::Create, tx.signer.create(transaction.nonce())),
+        };
+        let root = CallFrame {
+            chain: tx.home,
+            scheme,
+            from: tx.signer,
+            to,
+            value: tx.value,
+            gas: tx.gas_limit,
+            gas_used: 0,
+            input: tx.input.clone(),
+            output: outcome.executed.output.clone(),
+            status: Status::Revert,
+            calls: Vec::new(),
+            logs: Vec::new(),
+            is_abridged: false,
+        };
+        Ok((outcome, root))
+    }
+}
