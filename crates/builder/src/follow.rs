@@ -7,7 +7,7 @@ use crate::{
     offload::offload,
     sequencer::{Input, Standing},
 };
-use flotilla_log::{Follower, LogClient, LogError, Select, TimeError, Timekeeper};
+use flotilla_log::{Follower, LogClient, LogError, Select};
 use flotilla_net::{Directory, Ready};
 use flotilla_protocol::{ChainIds, Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
 use futures::{
@@ -46,28 +46,22 @@ pub struct Following {
 impl Following {
     /// Ends only if the network has moved to rules that this release lacks.
     pub async fn run(self, ready: &Ready) -> UnknownRules {
-        let (mut keeper, sequencer) = (self.log.timekeeper(), self.sequencer.clone());
-        while let Err(error) = tell_time(&mut keeper, &sequencer).await {
-            ready.lacks(error.to_string());
-            sleep(CHECK_INTERVAL).await;
-        }
-        ready.set(false);
-        let keep_time = async {
-            loop {
-                sleep(CLOCK_INTERVAL).await;
-                // Without a reading, the sequencer counts on from the last.
-                _ = tell_time(&mut keeper, &sequencer).await;
-            }
+        let (knows_time, mut has_time) = watch::channel(false);
+        let keep_time = keep_time(self.log.clone(), self.sequencer.clone(), knows_time, ready);
+        let follow = async {
+            _ = has_time.wait_for(|has_time| *has_time).await;
+            ready.set(false);
+            self.follow(has_time).await
         };
         tokio::select! {
             never = keep_time => never,
-            unknown = self.follow() => unknown,
+            unknown = follow => unknown,
         }
     }
 
-    async fn follow(mut self) -> UnknownRules {
+    async fn follow(mut self, has_time: watch::Receiver<bool>) -> UnknownRules {
         loop {
-            if let Err(unknown) = self.follow_until_fence().await {
+            if let Err(unknown) = self.follow_until_fence(&has_time).await {
                 return unknown;
             }
             tracing::warn!("verifiers found a record invalid, so the view is rebuilt from the log");
@@ -75,7 +69,7 @@ impl Following {
         }
     }
 
-    async fn follow_until_fence(&mut self) -> Result<(), UnknownRules> {
+    async fn follow_until_fence(&mut self, has_time: &watch::Receiver<bool>) -> Result<(), UnknownRules> {
         let mut follower = self.log.follow(Select::Frames);
         let mut lease = None;
         let (mut inputs, mut takeover) = (FuturesOrdered::new(), JoinSet::new());
@@ -102,7 +96,9 @@ impl Following {
                 }
                 _ = checks.tick() => {
                     takeover.try_join_next();
-                    if let Some(epoch) = self.epoch_to_succeed(&follower, lease.as_ref()).filter(|_| takeover.is_empty()) {
+                    // While the log has no time, it refuses every builder's seals.
+                    let may_take = takeover.is_empty() && *has_time.borrow();
+                    if let Some(epoch) = self.epoch_to_succeed(&follower, lease.as_ref()).filter(|_| may_take) {
                         takeover.spawn(take_over(self.log.clone(), epoch, self.standing.clone()));
                     }
                 }
@@ -135,10 +131,35 @@ impl Following {
     }
 }
 
-async fn tell_time(keeper: &mut Timekeeper, sequencer: &mpsc::Sender<Input>) -> Result<(), TimeError> {
-    let time = keeper.time().await?;
-    _ = sequencer.send(Input::Time(Clock { time, read_at: Instant::now() })).await;
-    Ok(())
+/// Tells the sequencer the network's time. Without an answer from the log, it counts on from the last.
+async fn keep_time(
+    log: LogClient,
+    sequencer: mpsc::Sender<Input>,
+    has_time: watch::Sender<bool>,
+    ready: &Ready,
+) -> ! {
+    let mut has_warned = false;
+    loop {
+        match log.time().await.map(|time| time.now().ok_or(time.trouble().unwrap_or_default())) {
+            Ok(Ok(time)) => {
+                _ = sequencer.send(Input::Time(Clock { time, read_at: Instant::now() })).await;
+                has_time.send_replace(true);
+                has_warned = false;
+            }
+            Ok(Err(trouble)) => {
+                has_time.send_replace(false);
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("{trouble}");
+                }
+                if !ready.get() {
+                    ready.lacks(trouble);
+                }
+            }
+            Err(error) if !ready.get() => ready.lacks(error.to_string()),
+            Err(_) => {}
+        }
+        sleep(CLOCK_INTERVAL).await;
+    }
 }
 
 pub async fn take_over(log: LogClient, current: Epoch, mut standing: watch::Receiver<Standing>) {

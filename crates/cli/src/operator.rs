@@ -3,10 +3,7 @@
 use crate::cluster_dir::ClusterDir;
 use anyhow::Result;
 use flotilla_log::LogClient;
-use flotilla_net::{
-    Network, OPERATOR,
-    control::{GetReason, Probe},
-};
+use flotilla_net::{Network, OPERATOR, control::Probe};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use futures::future::join_all;
 use serde::Serialize;
@@ -53,7 +50,7 @@ impl Operator {
         if state != NodeState::NotReady {
             return None;
         }
-        self.net.peer(node).call(&GetReason, PROBE_TIMEOUT).await.ok()?
+        self.net.peer(node).call(&Probe, PROBE_TIMEOUT).await.ok()?.reason
     }
 }
 

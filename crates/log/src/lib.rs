@@ -14,18 +14,17 @@ mod cache;
 mod client;
 mod members;
 mod messages;
+mod time;
 
 pub use body::MAX_FRAME_BYTES;
-pub use client::{
-    AppendError, Appender, Follower, LogClient, LogError, OtherHistory, RecordReader, Select, TimeError,
-    Timekeeper,
-};
+pub use client::{AppendError, Appender, Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{
     AnswerFor, GetFinalHeader, GetFinalSlot, GetProgress, Progress, Release, Releases, Vouch, Work,
 };
-pub use server::{Error, run};
+pub use server::{CLOCK_TOLERANCE, Error, run};
+pub use time::{NetworkTime, date};
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 

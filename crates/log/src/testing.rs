@@ -36,6 +36,8 @@ pub struct TestLog {
     pub tuning: Tuning,
     /// Replaces the cluster's, for nodes started from now on.
     pub archive: Option<Archive>,
+    /// How many seconds ahead the wall clock is, for nodes started from now on.
+    pub clock_skew: i64,
     running: BTreeMap<String, JoinHandle<Result<(), Error>>>,
 }
 
@@ -54,7 +56,7 @@ impl TestLog {
     }
 
     pub fn stopped(nodes: TestCluster, tuning: Tuning) -> Self {
-        Self { nodes, tuning, archive: None, running: BTreeMap::new() }
+        Self { nodes, tuning, archive: None, clock_skew: 0, running: BTreeMap::new() }
     }
 
     pub async fn start_all(&mut self) {
@@ -90,6 +92,7 @@ impl TestLog {
 
     pub fn start_node(&mut self, name: &str) {
         let (node, tuning, archive) = (self.nodes.node(name), self.tuning.clone(), self.archive.clone());
+        node.net.clock.skew(self.clock_skew);
         let run = async move {
             let usual = Host::of(&node).await?;
             let host = Host {

@@ -1,6 +1,6 @@
 //! What every node answers, whatever its role.
 
-use crate::{ClockReading, Introduce, Node, Revocations, Router};
+use crate::{Introduce, Node, Revocations, Router};
 use flotilla_protocol::{cluster::Role, request};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -10,20 +10,17 @@ use std::{future::ready, time::Duration};
 pub struct Probe;
 request!(Probe, "node.probe", Health);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     pub ready: bool,
+    /// Why the node is not ready, if it says.
+    pub reason: Option<String>,
     /// User and system time of the whole process.
     pub cpu_time: Duration,
     /// Resident memory of the whole process.
     pub memory_bytes: u64,
     pub pid: u32,
 }
-
-/// Why the node is not ready, if it says.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetReason;
-request!(GetReason, "node.reason", Option<String>);
 
 /// Silently cuts the node off from all others, though not from the operator. It replaces any earlier
 /// isolation, so a zero duration heals. The answer is false in a cluster without `fault_injection`.
@@ -33,15 +30,10 @@ pub struct Isolate {
 }
 request!(Isolate, "node.isolate", bool);
 
-/// The node's wall clock, as the time since the Unix epoch. Any node may ask.
+/// Shows that the node can be reached. Any node may ask.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadClock;
-request!(ReadClock, "node.read_clock", Duration);
-
-/// The same, and whether it has been set while the node ran.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct InspectClock;
-request!(InspectClock, "node.inspect_clock", ClockReading);
+pub struct Ping;
+request!(Ping, "node.ping", ());
 
 /// The revocations that the node honours. For voters, whose log may have forgotten them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,8 +75,7 @@ request!(SkewClock, "node.skew_clock", bool);
 pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
     let allowed = node.cluster.fault_injection;
-    let [clock, inspected, skewed] = [(); 3].map(|()| node.net.clock.clone());
-    let (explained, revoked) = (node.ready.clone(), node.net.revoked.clone());
+    let (clock, revoked) = (node.net.clock.clone(), node.net.revoked.clone());
     let (cluster, net, own) = (node.cluster.clone(), node.net.clone(), node.spec.clone());
     let builder = move |name: &str, at: Introduce| {
         let added = at.into_spec(name, Role::Builder, &own);
@@ -92,13 +83,11 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     };
     let addressee = builder.clone();
     router
-        .route_operator(move |GetReason| ready(explained.reason()))
         .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
-        .route_if(|_| true, move |_, ReadClock| ready(clock.now()))
-        .route_role(Role::Builder, move |_, InspectClock| ready(inspected.read()))
+        .route_if(|_| true, |_, Ping| ready(()))
         .route_role(Role::Builder, move |caller, CallBack { within, at }| {
             let builder = builder(&caller.name, at);
-            async move { builder.call(&ReadClock, within).await.is_ok() }
+            async move { builder.call(&Ping, within).await.is_ok() }
         })
         .route_role(Role::Builder, move |_, PassOn { errand, to, at, within }| {
             let builder = addressee(&to, at);
@@ -107,14 +96,20 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         .route_operator(move |SkewClock { seconds }| {
             if allowed {
                 tracing::warn!(seconds, "the operator has skewed the clock");
-                skewed.skew(seconds);
+                clock.skew(seconds);
             }
             ready(allowed)
         })
         .route_operator(move |Probe| {
             let cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
             let memory_bytes = memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64);
-            ready(Health { ready: readiness.get(), cpu_time, memory_bytes, pid: std::process::id() })
+            ready(Health {
+                ready: readiness.get(),
+                reason: readiness.reason(),
+                cpu_time,
+                memory_bytes,
+                pid: std::process::id(),
+            })
         })
         .route_operator(move |Isolate { duration }| {
             if allowed {

@@ -24,7 +24,7 @@ mod tunnel;
 mod wire;
 
 pub use alarm::Alarm;
-pub use clock::{ClockReading, WallClock};
+pub use clock::WallClock;
 pub use directory::{Directory, Introduce};
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};

@@ -11,7 +11,7 @@ use crate::{
 use flotilla_log::LogClient;
 use flotilla_net::{
     Caller, Directory, Introduce, Node, Router,
-    control::{CallBack, Errand, PassOn, ReadClock},
+    control::{CallBack, Errand, PassOn, Ping},
 };
 use flotilla_protocol::{
     Epoch, Holder, Placement,
@@ -213,7 +213,7 @@ impl Relief {
         let mut lost = BTreeSet::from_iter(holders.iter().flat_map(|holder| holder.shards.clone()));
         let all = lost.len();
         let ask = async |holder: Holder| {
-            (self.node.net.peer(&holder.spec()).call(&ReadClock, PROBE_TIMEOUT).await, holder)
+            (self.node.net.peer(&holder.spec()).call(&Ping, PROBE_TIMEOUT).await, holder)
         };
         let mut answers = FuturesUnordered::from_iter(holders.into_iter().map(ask));
         while !lost.is_empty()

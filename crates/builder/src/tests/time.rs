@@ -27,6 +27,13 @@ impl Rig {
         }
     }
 
+    /// As the operator does after a stop.
+    async fn move_time(&self, ahead: i64) {
+        self.skew_all(ahead).await;
+        let time = Duration::from_secs(now() + ahead as u64);
+        assert_eq!(self.log.operator().vouch_for_time(time).await, Ok(true));
+    }
+
     async fn assert_time_passes(&mut self) {
         let later = now() + 3;
         self.follow_until(|rig| rig.opened.last().unwrap().timestamp >= later).await;
@@ -93,12 +100,12 @@ async fn nor_does_a_machine_that_has_the_builder_and_one_of_the_two_voters_left(
     assert!(rig.opened.last().unwrap().timestamp <= now());
 }
 
-/// To the builder, a jump of every clock is the same as a stop.
+/// To the builder, a jump in time is the same as a stop.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {
     let mut rig = Rig::start(slots_of(3_600_000), 1).await;
     for (user, stopped) in [(1, 0), (2, 30), (3, 60)] {
-        rig.skew_all(stopped).await;
+        rig.move_time(stopped).await;
         rig.settle().await;
         if user == 3 {
             rig.log.operator().reorg(1, Vec::new()).await.unwrap();
@@ -121,7 +128,7 @@ async fn they_get_them_though_the_clocks_have_been_set_back_since() {
 /// Every clock is `ahead` until just before the reorg.
 async fn assert_timestamps_survive_a_reorg(ahead: i64) {
     let mut rig = Rig::start(slots_of(1_500), 1).await;
-    rig.skew_all(ahead).await;
+    rig.move_time(ahead).await;
     let skewed = now() + ahead as u64;
     rig.follow_until(|rig| rig.opened.last().is_some_and(|env| env.timestamp >= skewed)).await;
     let timestamps = |rig: &Rig, receipts: &[(TxHash, Position, LogIndex)]| {
@@ -133,7 +140,7 @@ async fn assert_timestamps_survive_a_reorg(ahead: i64) {
         let slot = rig.pay(user).await.slot;
         rig.follow_until(|rig| rig.sealed >= slot).await;
     }
-    rig.skew_all(0).await;
+    rig.move_time(0).await;
     rig.log.operator().reorg(rig.sealed + 1 - rig.receipts[0].1.slot, Vec::new()).await.unwrap();
     rig.follow_until(|rig| rig.receipts.len() == 6).await;
 
@@ -176,12 +183,14 @@ async fn each_slot_opens_with_a_salt_of_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_wrong_voters_neither_move_nor_stop_the_timestamp() {
+async fn wrong_clocks_on_two_voters_or_everywhere_neither_move_nor_stop_the_timestamp() {
     for seconds in [YEAR, -YEAR] {
         let mut rig = Rig::start(slots_of(200), 1).await;
         for voter in &VOTERS[..2] {
             rig.skew(voter, seconds).await;
         }
+        rig.assert_time_passes().await;
+        rig.skew_all(seconds).await;
         rig.assert_time_passes().await;
         let (builder, epoch) = (rig.builders.remove("builder-0").unwrap(), rig.lease.epoch);
         builder.abort();
@@ -193,21 +202,37 @@ async fn two_wrong_voters_neither_move_nor_stop_the_timestamp() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_builder_that_cannot_know_the_time_waits_and_says_why() {
-    let log = TestLog::start(Params::default(), specs(Role::Builder, 1)).await;
-    for voter in &VOTERS[..2] {
-        skew(&log, voter, YEAR).await;
+async fn builders_wait_and_say_why_while_a_gap_in_time_is_not_confirmed() {
+    let mut rig = Rig::start(slots_of(200), 2).await;
+    rig.assert_time_passes().await;
+    let stopped = rig.builders.remove("builder-1").unwrap();
+    stopped.abort();
+    _ = stopped.await;
+    for voter in VOTERS {
+        rig.log.stop_node(voter).await;
     }
-    let node = log.nodes.node("builder-0");
+    rig.log.clock_skew = YEAR;
+    rig.log.start_all().await;
+    let node = rig.log.nodes.node("builder-1");
     let ready = node.ready.clone();
     tokio::spawn(super::run(node));
     let explains = async {
-        while !ready.reason().is_some_and(|reason| reason.contains("log-0 has")) {
+        while !ready.reason().is_some_and(|reason| reason.contains("vouch --time")) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
     timeout(PATIENCE, explains).await.expect("its reason");
-    assert_eq!(log.operator().status().await.unwrap().lease.epoch, 0);
-    skew(&log, "log-0", 0).await;
+    let mut standings = Vec::new();
+    for _ in 0..2 {
+        rig.settle().await;
+        let status = rig.log.operator().status().await.unwrap();
+        standings.push((status.sealed, status.lease.epoch));
+    }
+    assert_eq!(standings[0], standings[1], "the builder that ran on must wait too");
+
+    for voter in VOTERS {
+        rig.skew(voter, 0).await;
+    }
     timeout(PATIENCE, ready.wait()).await.expect("it follows the log");
+    rig.assert_time_passes().await;
 }

@@ -1,23 +1,32 @@
-//! `flotilla vouch`: lets voters serve that cannot know whether their disks are the newest.
+//! `flotilla vouch`: lets voters serve that cannot know whether their disks are the newest, or confirms a gap in time.
 
 use crate::{cluster_dir::ClusterDir, operator::Operator};
-use anyhow::{Result, bail};
-use flotilla_log::Vouch;
+use anyhow::{Context, Result, bail, ensure};
+use flotilla_log::{CLOCK_TOLERANCE, LogClient, Vouch, date};
 use futures::future::join_all;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(20);
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     dir: ClusterDir,
+    /// Confirm instead that the voters' clocks, which `status` shows, are right after a gap of over an hour.
+    /// Timestamps never go back
+    #[arg(long)]
+    time: bool,
 }
 
-pub async fn run(Args { dir }: Args) -> Result<()> {
+pub async fn run(Args { dir, time }: Args) -> Result<()> {
     let operator = Operator::open(&dir)?;
+    if time { vouch_for_time(&operator.log()).await } else { vouch_for_disks(&operator).await }
+}
+
+async fn vouch_for_disks(operator: &Operator) -> Result<()> {
     let (log, deadline) = (operator.log(), Instant::now() + PATIENCE);
     let voters = || operator.cluster.nodes.iter().filter(|node| node.voter);
     // A voter may begin to wait only once another has gone on.
@@ -38,4 +47,33 @@ pub async fn run(Args { dir }: Args) -> Result<()> {
         trouble += &format!("\n{}: {reason}", node.name);
     }
     bail!("the log still does not serve{trouble}")
+}
+
+async fn vouch_for_time(log: &LogClient) -> Result<()> {
+    let unsure = "the voters' clocks differ and some voters are silent; start those, or correct the clocks";
+    let clocks = log.time().await?.clocks().context(unsure)?;
+    ensure!(log.vouch_for_time(clocks).await?, unsure);
+    println!("the network's time is now {}", date(clocks));
+    Ok(())
+}
+
+/// Keeps a cluster that runs on this machine at this machine's time, through stops and suspensions.
+pub async fn keep_to_own_clock(dir: ClusterDir) {
+    let watch = async || -> Result<()> {
+        let operator = Operator::open(&dir)?;
+        let log = operator.log();
+        loop {
+            let (time, own) = (log.time().await?, operator.net.clock.now());
+            let is_own =
+                |time: Option<Duration>| time.is_some_and(|time| time.abs_diff(own) <= CLOCK_TOLERANCE);
+            if is_own(time.clocks()) && !is_own(time.now()) {
+                log.vouch_for_time(own).await?;
+            }
+            sleep(WATCH_INTERVAL).await;
+        }
+    };
+    // The log may be down, or the operator's key may have been reissued.
+    while watch().await.is_err() {
+        sleep(ASK_TIMEOUT).await;
+    }
 }

@@ -1,6 +1,7 @@
 //! The binary, end to end, on clusters of separate processes.
 
 mod budgets;
+mod clocks;
 mod commands;
 mod directory;
 mod examples;

@@ -1,7 +1,7 @@
 //! What an operator does over the months: alerting, planning zones, revoking keys and upgrading node by node.
 
 use crate::harness::{Cluster, Restarted, exits, flotilla, until};
-use flotilla_net::{Peer, control::ReadClock};
+use flotilla_net::{Peer, control::Ping};
 use serde_json::{Value, json};
 use std::{
     collections::BTreeMap,
@@ -122,7 +122,7 @@ fn plan_says_whether_the_cluster_survives_the_loss_of_a_zone() {
 /// Why a call fails, if it does. The runtime lasts, and so do the connections.
 fn refusal(peer: &Peer) -> Option<String> {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
-    RUNTIME.block_on(peer.call(&ReadClock, Duration::from_secs(30))).err().map(|error| error.to_string())
+    RUNTIME.block_on(peer.call(&Ping, Duration::from_secs(30))).err().map(|error| error.to_string())
 }
 
 fn await_refusal(peer: &Peer) {

@@ -1,7 +1,6 @@
 //! How every other role uses the log.
 
 mod appender;
-mod clocks;
 mod early;
 mod follower;
 mod leader;
@@ -21,7 +20,6 @@ pub use lineage::OtherHistory;
 pub(crate) use read::ask_for_body;
 pub use records::RecordReader;
 pub(crate) use safety::Safety;
-pub use time::{TimeError, Timekeeper};
 
 use crate::{
     cache::BodyCache,

@@ -68,6 +68,8 @@ pub enum Command {
     Share(Vec<Verdict>),
     /// Begins a history, unless all these doubts have begun one. It reopens the open slot if the others call for that.
     Begin(Clearings),
+    /// Only the leader proposes it.
+    JumpTime(super::TimeJump),
 }
 
 impl Command {

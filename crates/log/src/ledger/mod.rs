@@ -11,6 +11,7 @@ mod placement;
 mod reorg;
 mod restore;
 mod review;
+mod time;
 
 pub use command::*;
 pub use flotilla_protocol::SlotInfo;
@@ -18,6 +19,7 @@ pub use history::{Clearings, DoubtId, History, HistoryId};
 pub(crate) use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
 pub use review::Unverified;
+pub use time::{MAX_TIME_GAP, TimeJump};
 
 use flotilla_net::Revocations;
 use flotilla_protocol::{
@@ -148,6 +150,8 @@ pub struct Ledger {
     #[serde(skip)]
     revocations: Revocations,
     #[serde(skip)]
+    time_jump: TimeJump,
+    #[serde(skip)]
     lineage: history::Lineage,
 }
 
@@ -172,6 +176,7 @@ impl Ledger {
             work_version: 0,
             placement: None,
             revocations: Revocations::default(),
+            time_jump: TimeJump::default(),
             lineage: Default::default(),
         }
     }
@@ -191,6 +196,7 @@ impl Ledger {
             Command::Branch { least, offset } => self.begin_branch(least, offset, out),
             Command::Reopen(branch) => self.reopen(branch, out),
             Command::Begin(cleared) => self.begin_history(&cleared, out),
+            Command::JumpTime(jump) => self.note_time_jump(jump),
         };
         self.advance_verified(out);
         self.advance_final(out);

@@ -27,7 +27,7 @@ impl Ledger {
 
     /// As in a Raft snapshot. What each release added follows what the one before wrote.
     pub fn encode(&self) -> Vec<u8> {
-        let added = Since04 { lineage: self.lineage.clone() };
+        let added = Since04 { lineage: self.lineage.clone(), time_jump: self.time_jump };
         match (&self.placement, &self.revocations) {
             operators if added != Since04::default() => codec::encode(&(self, operators, added)),
             (None, revocations) if revocations.0.is_empty() => codec::encode(self),
@@ -36,16 +36,16 @@ impl Ledger {
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        let (ledger, (placement, revocations), Since04 { lineage }) = match codec::decode::<Self>(snapshot) {
-            Err(DecodeError::Trailing(_)) => match codec::decode(snapshot) {
-                Err(DecodeError::Trailing(_)) => codec::decode(snapshot)?,
-                earlier => {
-                    earlier.map(|(ledger, operators): (Self, _)| (ledger, operators, Since04::default()))?
-                }
-            },
-            plain => return plain,
-        };
-        Ok(Self { placement, revocations, lineage, ..ledger })
+        let (ledger, (placement, revocations), Since04 { lineage, time_jump }) =
+            match codec::decode::<Self>(snapshot) {
+                Err(DecodeError::Trailing(_)) => match codec::decode(snapshot) {
+                    Err(DecodeError::Trailing(_)) => codec::decode(snapshot)?,
+                    earlier => earlier
+                        .map(|(ledger, operators): (Self, _)| (ledger, operators, Since04::default()))?,
+                },
+                plain => return plain,
+            };
+        Ok(Self { placement, revocations, lineage, time_jump, ..ledger })
     }
 }
 
@@ -53,4 +53,5 @@ impl Ledger {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Since04 {
     lineage: Lineage,
+    time_jump: super::TimeJump,
 }

@@ -19,11 +19,14 @@ mod roster;
 mod routes;
 mod seals;
 mod store;
+mod time;
 mod trimmer;
 mod trust;
 mod voter;
 
 pub use flotilla_archive::{Archive, ArchiveError, S3Keys};
+
+pub use time::CLOCK_TOLERANCE;
 
 use crate::{
     LogClient,

@@ -8,6 +8,7 @@ use super::{
     pieces::Pieces,
     reach, seals,
     store::Store,
+    time::{self, ReadClocks},
     trust::unused_branch,
 };
 use crate::{
@@ -15,6 +16,7 @@ use crate::{
     body::{Body, MAX_FRAME_BYTES},
     ledger::{Command, Ledger, Listing, Notice, Outcome, Proposal, Rejection, StoreAddress},
     messages::*,
+    time::{GetTime, VouchForTime},
 };
 use bytes::Bytes;
 use flotilla_archive::ARCHIVE_AHEAD;
@@ -216,9 +218,16 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             let rules = voter.feed.read(Ledger::rules);
             voter.lead(|roster, _| roster.attendance.releases(rules))
         })
+        .add(None, |voter, _, GetTime| async move { time::tell(&voter).await })
+        .add(Some(Role::Log), |voter, _, ReadClocks| async move { voter.time.read() })
         .add(Some(Role::Verifier), work)
         .add(Some(Role::Log), report)
         .0;
+    let timed = voter.clone();
+    let router = router.route_operator(move |VouchForTime(vouched)| {
+        let voter = timed.clone();
+        async move { time::vouch(&voter, vouched).await }
+    });
     let trust = voter.trust.clone();
     let router = router.route_operator(move |Vouch| {
         trust.vouch();
@@ -252,7 +261,11 @@ fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
             caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)
         }
         Command::Archived(_) => caller.role == Some(Role::Log),
-        Command::Join(_) | Command::Branch { .. } | Command::Reopen(_) | Command::Begin(_) => false,
+        Command::Join(_)
+        | Command::JumpTime(_)
+        | Command::Branch { .. }
+        | Command::Reopen(_)
+        | Command::Begin(_) => false,
     }
 }
 
@@ -297,7 +310,7 @@ async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     Ok(())
 }
 
-async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome, NotLeader> {
+pub(super) async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome, NotLeader> {
     let written = voter.leading_raft()?.client_write(Proposal { author: author.into(), command }).await;
     written.map(|response| response.data).map_err(|_| NotLeader)
 }

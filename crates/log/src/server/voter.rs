@@ -8,6 +8,7 @@ use super::{
     raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Searches, Seekers, Succession, Wal},
     roster::Roster,
     store::Store,
+    time::{self, Timekeeper},
     trust::Trust,
 };
 use crate::{
@@ -59,6 +60,7 @@ pub(super) struct Voter {
     pub seekers: Seekers,
     pub searches: Searches,
     pub succession: Succession,
+    pub time: Timekeeper,
     last_term_led: AtomicU64,
     /// It acts as leader only while this is sure.
     pub trust: Arc<Trust>,
@@ -104,6 +106,7 @@ impl Voter {
             seekers: Seekers::default(),
             searches: Searches::default(),
             succession: Succession::default(),
+            time: Timekeeper::new(node.net.clock.clone()),
             last_term_led: 0.into(),
             trust,
             leading: watch::Sender::new(false),
@@ -143,7 +146,11 @@ impl Voter {
         let safety = Safety::of(&node.cluster);
         let unreachable = raft::hand_over_when_unreachable(&self, raft, &voters, &log, safety);
         let hand_over = join(unreachable, raft::hand_over_when_far(&self, raft, &voters)).map(Ok);
-        try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)).await.map(drop)
+        tokio::select! {
+            biased;
+            ended = try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)) => ended.map(drop),
+            never = time::keep(&self) => never,
+        }
     }
 
     async fn watch_lead(&self, raft: &Raft) -> Result<(), Error> {

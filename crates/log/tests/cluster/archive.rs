@@ -8,7 +8,7 @@ use flotilla_log::{
     },
     testing::{S3Server, TestLog, made_up_frame},
 };
-use flotilla_net::{Caller, control::GetReason, testing::TestCluster};
+use flotilla_net::{Caller, control::Probe, testing::TestCluster};
 use flotilla_protocol::{
     Chain, ChainSet, Event, Params, Record, RecordHeader, Tip,
     cluster::{Cluster, Role},
@@ -185,7 +185,7 @@ async fn start_without_archive(log: &mut TestLog) {
     VOTERS.iter().for_each(|voter| log.start_node(voter));
     for voter in VOTERS {
         let peer = log.nodes.operator().peer(log.nodes.cluster.node(voter).unwrap());
-        let reason = async || peer.call(&GetReason, Duration::from_secs(1)).await.ok()?;
+        let reason = async || peer.call(&Probe, Duration::from_secs(1)).await.ok()?.reason;
         eventually("a reason", async || reason().await.filter(|it| it.contains("waits for the archive")))
             .await;
     }

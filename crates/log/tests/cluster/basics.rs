@@ -1,11 +1,7 @@
 use crate::support::*;
-use flotilla_log::{
-    AppendError, LogClient, LogError, RecordReader, Rejection, Select, TimeError, testing::made_up_frame,
-};
-use flotilla_net::{Router, control::SkewClock, testing::specs};
-use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Tip, cluster::Role};
+use flotilla_log::{AppendError, LogError, RecordReader, Rejection, Select, testing::made_up_frame};
+use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Tip};
 use std::time::Duration;
-use tokio::sync::Mutex;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn followers_get_every_frame_in_order_and_records_read_back() {
@@ -190,27 +186,6 @@ async fn a_seal_into_the_future_or_into_unknown_rules_is_refused() {
     let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;
     appender.seal(tip.position(), now).await.unwrap();
     assert_eq!((tip.env().slot, appender.flush().await), (1, Ok(())));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_disputed_time_is_no_later_than_the_voters_would_take() {
-    let mut config = config(3);
-    config.nodes.extend(specs(Role::Verifier, 4));
-    let log = start(config).await;
-    let builder = log.nodes.node("builder-0");
-    let keeper = Mutex::new(LogClient::new(&builder.net, builder.cluster.clone()).timekeeper());
-    let now = builder.net.clock.now();
-    tokio::spawn(async move { builder.serve(Router::new()).await });
-    eventually("a time", async || keeper.lock().await.time().await.ok()).await;
-    // Four clocks of ten are no majority, and the rest are silent.
-    for node in ["log-0", "log-1", "log-2", "builder-0"] {
-        let peer = log.nodes.operator().peer(log.nodes.cluster.node(node).unwrap());
-        let skew = async || peer.call(&SkewClock { seconds: -3_600 }, Duration::from_secs(5)).await.ok();
-        assert!(eventually("the skew", skew).await);
-    }
-    let read =
-        async || Some(keeper.lock().await.time().await).filter(|it| *it != Err(TimeError::Unavailable));
-    assert!(eventually("a reading", read).await.unwrap() < now - Duration::from_secs(3_000));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,7 @@
 
 use crate::{faults::isolate, support::*};
 use flotilla_log::{Follower, LogClient, OtherHistory, Select, testing::TestLog};
-use flotilla_net::{Router, control::GetReason};
+use flotilla_net::{Router, control::Probe};
 use flotilla_protocol::{Event, Slot};
 use futures::FutureExt;
 use std::time::Duration;
@@ -45,7 +45,7 @@ async fn a_follower_that_returns_to_a_log_that_went_back_stops_and_so_does_the_l
         isolate(&log, "gateway-0", 0).await;
         assert_eq!(verdict(&gateway, &mut follower).await, OtherHistory::Events);
         let voter = log.nodes.operator().peer(log.nodes.cluster.node("log-0").unwrap());
-        let reason = async || voter.call(&GetReason, Duration::from_secs(1)).await.ok()?;
+        let reason = async || voter.call(&Probe, Duration::from_secs(1)).await.ok()?.reason;
         eventually("the loss named", async || reason().await.filter(|it| it.contains("gone back"))).await;
     }
 }

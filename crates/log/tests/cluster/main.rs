@@ -7,3 +7,4 @@ mod lineage;
 mod mending;
 mod revocations;
 mod support;
+mod time;

@@ -14,10 +14,7 @@ use flotilla_verifier::{GetReport, Report};
 use futures::future::join_all;
 use serde_json::json;
 use stall::Facts;
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,8 +36,9 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         answer => answer.ok().and_then(Result::ok),
     };
     placement.iter().for_each(|placement| placement.impose_on(Arc::make_mut(&mut operator.cluster)));
-    let (status, full, releases, mut states, reports) = tokio::join!(
+    let (status, time, full, releases, mut states, reports) = tokio::join!(
         log.status(),
+        log.time(),
         log.full_nodes(),
         log.releases(),
         operator.node_states(),
@@ -63,16 +61,23 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         None => format!("{} is {state}", node.name),
     }));
     let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;
-    let (full, releases) = (full?, releases?);
+    let (time, full, releases) = (time?, full?, releases?);
     // A reorg may have dropped the slot just now.
     let telling = log.header(stall::telling_slot(&status)).await?;
-    let opened =
-        telling.and_then(|info| UNIX_EPOCH.checked_add(Duration::from_secs(info.header.env.timestamp)));
-    let age = opened.and_then(|opened| SystemTime::now().duration_since(opened).ok()).unwrap_or_default();
+    let opened = telling.map(|info| Duration::from_secs(info.header.env.timestamp));
+    let age = time.now().or(time.clocks()).zip(opened).map(|(now, opened)| now.saturating_sub(opened));
+    let age = age.unwrap_or_default();
     let cluster = &operator.cluster;
-    let stall =
-        Facts { cluster, status: &status, age, states: &states, full_log_nodes: &full, reports: &reports }
-            .stall();
+    let stall = Facts {
+        cluster,
+        status: &status,
+        age,
+        has_time: time.now().is_some(),
+        states: &states,
+        full_log_nodes: &full,
+        reports: &reports,
+    }
+    .stall();
 
     if json {
         let nodes = states.iter().zip(&reasons).map(|((node, state), reason)| {
@@ -99,6 +104,11 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "full_log_nodes": full,
             "shards_moving": is_moving,
             "stall": stall,
+            "time": {
+                "network": time.now().map(|time| time.as_secs()),
+                "clocks": time.clocks().map(|time| time.as_secs()),
+                "trouble": time.trouble(),
+            },
             "nodes": nodes.collect::<Vec<_>>(),
         });
         println!("{status:#}");
@@ -121,6 +131,9 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     full.iter().for_each(|name| println!("            {name} has a nearly full disk"));
     if is_moving {
         println!("shards      a change is under way; see `flotilla shards`");
+    }
+    if let Some(trouble) = time.trouble() {
+        println!("time        {trouble}");
     }
     if let Some(stall) = stall {
         println!("stalled     {}", stall.to_string().replace('\n', "\n            "));

@@ -10,7 +10,7 @@ use flotilla_verifier::Report;
 use serde::Serialize;
 use std::{fmt, time::Duration};
 
-/// Allows for whole-second timestamps, a takeover, and clocks that differ a little.
+/// Allows for whole-second timestamps and a takeover.
 const GRACE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -35,6 +35,8 @@ pub struct Facts<'a> {
     pub status: &'a Status,
     /// How long ago the [`telling_slot`] opened.
     pub age: Duration,
+    /// Whether the log knows the time.
+    pub has_time: bool,
     pub states: &'a [(&'a NodeSpec, NodeState)],
     pub full_log_nodes: &'a [String],
     /// By verifier.
@@ -82,6 +84,7 @@ impl Facts<'_> {
 
     fn why_unsealed(&self) -> (Role, String) {
         match (self.ready_builder(), self.full_log_nodes) {
+            _ if !self.has_time => (Role::Log, "the log does not know the time".into()),
             (None, _) => (Role::Builder, "no builder is active".into()),
             (Some(builder), []) => (Role::Builder, format!("{} does not seal it", builder.name)),
             (Some(_), full) => (Role::Log, format!("the disks of {} are nearly full", full.join(", "))),

@@ -1,0 +1,111 @@
+//! Every node's wall clock is a year ahead.
+
+#![cfg(target_os = "linux")]
+
+use crate::{
+    SWAP_ON,
+    harness::{Cluster, Restarted, exits, until},
+    trade,
+};
+use serde_json::{Value, json};
+use std::{
+    fs,
+    process::{Command, Stdio},
+    time::UNIX_EPOCH,
+};
+
+const YEAR: u64 = 365 * 86_400;
+
+fn stopped_cluster() -> Cluster {
+    let mut cluster = Cluster::up(&["--slot-ms", "400"]);
+    assert_final_time(&cluster, 0, 0);
+    assert!(cluster.stop());
+    until("every node has stopped", || cluster.nodes().iter().all(|node| !node.is_running()).then_some(()));
+    fs::write(cluster.dir.path().join("days.c"), include_str!("days_ahead.c")).unwrap();
+    exits(
+        0,
+        Command::new("cc").args(["-shared", "-fPIC", "days.c", "-o", "days.so"]).current_dir(&cluster.dir),
+    );
+    cluster
+}
+
+fn set_years_ahead(cluster: &Cluster, years: usize) {
+    fs::File::options()
+        .create(true)
+        .append(true)
+        .open(cluster.dir.path().join("days"))
+        .unwrap()
+        .set_len(365 * years as u64)
+        .unwrap();
+}
+
+fn start(cluster: &Cluster, arguments: &[&str]) -> Restarted {
+    let (dir, mut command) = (cluster.dir.path(), cluster.command(arguments));
+    command.env("LD_PRELOAD", dir.join("days.so")).env("DAYS_AHEAD", dir.join("days"));
+    Restarted(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+}
+
+fn status_once(cluster: &Cluster, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    until(what, || {
+        let printed = cluster.command(&["status", "--json"]).output().unwrap().stdout;
+        serde_json::from_slice(&printed).ok().filter(&holds)
+    })
+}
+
+fn asks_for_a_vouch(status: &Value) -> bool {
+    status["time"]["trouble"].as_str().is_some_and(|trouble| trouble.contains("vouch --time"))
+}
+
+/// Makes a new transaction final, and checks its timestamp.
+fn assert_final_time(cluster: &Cluster, nonce: u64, years_ahead: u64) {
+    let are_ready =
+        |status: &Value| status["nodes"].as_array().unwrap().iter().all(|it| it["state"] == "ready");
+    status_once(cluster, "every node is ready", are_ready);
+    let now = || UNIX_EPOCH.elapsed().unwrap().as_secs() + years_ahead * YEAR;
+    let (gateway, trade, sent) = (cluster.gateway(0), trade(0, nonce, 1), now());
+    let number = gateway.send(&trade)["blockNumber"].take();
+    gateway.reaches("final", &trade);
+    let timestamp = gateway.call(SWAP_ON, "eth_getBlockByNumber", json!([number, false]))["timestamp"].take();
+    let timestamp: u64 = serde_json::from_value::<alloy_primitives::U64>(timestamp).unwrap().to();
+    assert!((sent - 15..=now()).contains(&timestamp), "it was sent at {sent}, and ran at {timestamp}");
+}
+
+#[test]
+fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vouches() {
+    let cluster = stopped_cluster();
+    let start_all =
+        || Vec::from_iter(cluster.nodes().iter().map(|it| start(&cluster, &["node", "--name", &it.name])));
+    let running = start_all();
+    assert_final_time(&cluster, 1, 0);
+    set_years_ahead(&cluster, 1);
+    status_once(&cluster, "the gap is named", asks_for_a_vouch);
+    assert_final_time(&cluster, 2, 0);
+
+    drop(running);
+    let _running = start_all();
+    let stopped = status_once(&cluster, "the gap is named", asks_for_a_vouch);
+    assert_eq!(stopped["stall"]["role"], "log");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(exits(0, &mut cluster.command(&["status"])).contains("time stopped at"));
+    assert_eq!(cluster.status()["sealed_slot"], stopped["sealed_slot"]);
+
+    exits(0, &mut cluster.command(&["vouch", "--time"]));
+    assert_final_time(&cluster, 3, 1);
+}
+
+#[test]
+fn up_needs_no_command_after_a_year_stopped_or_suspended() {
+    let cluster = stopped_cluster();
+    set_years_ahead(&cluster, 1);
+    let _up = start(&cluster, &["up"]);
+    assert_final_time(&cluster, 1, 1);
+    let later = cluster.status()["time"]["network"].as_u64().unwrap() + YEAR;
+    set_years_ahead(&cluster, 2);
+    let moved =
+        status_once(&cluster, "time has moved", |status| status["time"]["network"].as_u64() >= Some(later));
+    let sealed = moved["sealed_slot"].as_u64().unwrap();
+    status_once(&cluster, "the builder has heard", |status| {
+        status["sealed_slot"].as_u64() > Some(sealed + 3)
+    });
+    assert_final_time(&cluster, 2, 2);
+}

@@ -1,0 +1,61 @@
+//! How far time may jump when no voter has counted it, as after a stop of all of them.
+//!
+//! A stop looks the same as wall clocks that were set ahead, and timestamps never go back. So jumps that the operator
+//! has not confirmed share one allowance, which the ledger keeps through restarts.
+
+use super::{Applied, Ledger, Outcome};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The largest gap between the network's time and the voters' wall clocks that closes without the operator.
+pub const MAX_TIME_GAP: Duration = Duration::from_secs(3600);
+/// One second of the allowance comes back in this many seconds of running: all of it in a day.
+const REFILL_SECONDS: u64 = 24;
+
+/// A jump of the network's time, in seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeJump {
+    /// Since the Unix epoch.
+    pub to: u64,
+    /// How much of the allowance is used once this jump is made.
+    pub unconfirmed: u64,
+}
+
+impl Ledger {
+    pub(super) fn note_time_jump(&mut self, jump: TimeJump) -> Outcome {
+        self.time_jump = jump;
+        Ok(Applied::Done)
+    }
+
+    /// The latest time that the network is known to have reached.
+    pub fn last_known_time(&self) -> u64 {
+        self.latest_timestamp().max(self.time_jump.to)
+    }
+
+    /// The jump to a later time, if the allowance covers it. A new network starts at any time.
+    pub fn allowed_time_jump(&self, to: u64) -> Option<TimeJump> {
+        if self.sealed_slot() == 0 {
+            return Some(TimeJump { to, unconfirmed: 0 });
+        }
+        let (last, from) = (self.time_jump, self.last_known_time());
+        let used = last.unconfirmed.saturating_sub((from - last.to) / REFILL_SECONDS);
+        let unconfirmed = used.saturating_add(to.checked_sub(from)?);
+        (unconfirmed <= MAX_TIME_GAP.as_secs()).then_some(TimeJump { to, unconfirmed })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_allowance_comes_back_over_a_day_of_running() {
+        for (hours, allowed) in [(0, 0), (12, 1800), (24, 3600), (1000, 3600)] {
+            let (mut ledger, stop) = (Ledger::genesis(Default::default(), Vec::new()), 500 + hours * 3600);
+            ledger.note_time_jump(TimeJump { to: 500, unconfirmed: 3600 }).unwrap();
+            ledger.tip.seal(stop);
+            let jumps = [stop - 1, stop + allowed, stop + allowed + 1].map(|to| ledger.allowed_time_jump(to));
+            assert_eq!(jumps, [None, Some(TimeJump { to: stop + allowed, unconfirmed: 3600 }), None]);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! How a voter corrects its count of the network's time. No I/O.
+
+use crate::ledger::MAX_TIME_GAP;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Clocks that are this close agree. It is more than the error of a reading.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
+/// Time runs fast or slow by at most one part in this many. chrony can slew a monotonic clock by one in 12.
+const SLEW_DIVISOR: u32 = 10;
+
+/// One voter's clocks, as times since the Unix epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub wall: Duration,
+    /// The network's time, as its monotonic clock has counted it. A voter starts with none.
+    pub count: Option<Duration>,
+}
+
+impl Reading {
+    pub fn after(self, elapsed: Duration) -> Self {
+        let later = |time: Duration| time.saturating_add(elapsed);
+        Self { wall: later(self.wall), count: self.count.map(later) }
+    }
+}
+
+/// The readings of the voters that answered, all as of one moment.
+pub struct Round {
+    /// By wall clock.
+    readings: Vec<Reading>,
+    majority: usize,
+}
+
+impl Round {
+    pub fn new(mut readings: Vec<Reading>, voters: usize) -> Self {
+        readings.sort_by_key(|reading| reading.wall);
+        Self { readings, majority: voters / 2 + 1 }
+    }
+
+    /// The median wall clock. A silent voter counts as early, so that silence never moves time ahead.
+    pub fn median(&self) -> Option<Duration> {
+        Some(self.readings[self.readings.len().checked_sub(self.majority)?].wall)
+    }
+
+    /// The same, if it would stand whatever the silent voters' clocks showed.
+    pub fn sure_median(&self) -> Option<Duration> {
+        self.median().filter(|median| self.readings[self.majority - 1].wall - *median <= CLOCK_TOLERANCE)
+    }
+
+    /// Corrects a voter's `own` count, which was last corrected `elapsed` ago.
+    pub fn steer(&self, own: Option<Duration>, elapsed: Duration) -> Option<Duration> {
+        let Some(wall) = self.median() else { return own };
+        // Counts differ if a monotonic clock stood still or drifted, or if the leader's has just jumped.
+        let counts = self.readings.iter().filter_map(|reading| reading.count).chain(own);
+        let nearest = counts.min_by_key(|count| count.abs_diff(wall))?;
+        let count = own.filter(|own| own.abs_diff(nearest) <= CLOCK_TOLERANCE).unwrap_or(nearest);
+        let slew = if count.abs_diff(wall) <= MAX_TIME_GAP { elapsed / SLEW_DIVISOR } else { Duration::ZERO };
+        Some(wall.clamp(count.saturating_sub(slew), count.saturating_add(slew)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: f64 = 1_800_000_000.0;
+    const DAY: f64 = 86_400.0;
+    const RIGHT: Voter = Voter { wall: 0.0, count: Some(0.0), drift: 0.0 };
+
+    /// Its errors in seconds, and how much both gain each second.
+    #[derive(Clone, Copy)]
+    struct Voter {
+        wall: f64,
+        count: Option<f64>,
+        drift: f64,
+    }
+
+    fn set(wall: f64) -> Voter {
+        Voter { wall, ..RIGHT }
+    }
+
+    fn reading(voter: &Voter) -> Reading {
+        let time = |error| Duration::from_secs_f64(START + error);
+        Reading { wall: time(voter.wall), count: voter.count.map(time) }
+    }
+
+    /// The error of each count after some seconds. Of `voters`, only those `heard` answer.
+    fn errors<const N: usize>(mut heard: [Voter; N], voters: usize, seconds: u32) -> [i64; N] {
+        for _ in 0..seconds {
+            let round = Round::new(heard.iter().map(reading).collect(), voters);
+            for voter in &mut heard {
+                let count = round.steer(reading(voter).count, Duration::from_secs(1));
+                voter.count = count.map(|count| count.as_secs_f64() - START + voter.drift);
+                voter.wall += voter.drift;
+            }
+        }
+        heard.map(|voter| voter.count.unwrap().round() as i64)
+    }
+
+    #[test]
+    fn clocks_that_are_over_an_hour_wrong_move_nothing_however_many_they_are() {
+        for wrong in [DAY, -DAY, 3601.0] {
+            assert_eq!(errors([RIGHT, set(wrong), set(wrong)], 3, 1000), [0; 3]);
+            let restarted = Voter { count: None, ..set(wrong) };
+            assert_eq!(errors([set(wrong), restarted, restarted], 3, 1000), [0; 3]);
+        }
+    }
+
+    #[test]
+    fn a_minority_gains_nothing_from_the_silence_of_others() {
+        assert_eq!(errors([RIGHT, set(600.0)], 3, 1000), [0; 2]);
+        assert_eq!(errors([RIGHT, set(600.0), set(600.0)], 5, 1000), [0; 3]);
+        assert_eq!(errors([set(600.0); 2], 5, 1000), [0; 2]);
+    }
+
+    #[test]
+    fn time_slews_to_a_correction_that_one_clock_lacks() {
+        for step in [30, -30] {
+            let voters = [RIGHT, set(step as f64), set(step as f64)];
+            assert_eq!(
+                [100, 300, 1000].map(|seconds| errors(voters, 3, seconds)),
+                [[step / 3; 3], [step; 3], [step; 3]]
+            );
+        }
+    }
+
+    #[test]
+    fn a_clock_that_drifts_ahead_is_outvoted_even_while_another_voter_is_down() {
+        let fast = Voter { drift: 1.0 / 12.0, ..RIGHT };
+        assert_eq!(errors([fast, RIGHT], 3, 1000), [0; 2]);
+        assert_eq!(errors([fast, fast, RIGHT, RIGHT, RIGHT], 5, 1000), [0; 5]);
+        assert_eq!(errors([Voter { drift: -fast.drift, ..RIGHT }, RIGHT, RIGHT], 3, 1000), [0; 3]);
+    }
+
+    #[test]
+    fn a_voter_whose_clocks_stood_still_takes_the_count_of_the_others() {
+        for wall in [0.0, -DAY] {
+            assert_eq!(errors([Voter { count: Some(-DAY), ..set(wall) }, RIGHT, RIGHT], 3, 1), [0; 3]);
+        }
+    }
+
+    #[test]
+    fn the_median_is_sure_only_if_no_silent_voter_could_change_it() {
+        let is_sure =
+            |heard: &[Voter]| Round::new(heard.iter().map(reading).collect(), 3).sure_median().is_some();
+        assert!(is_sure(&[RIGHT, set(1.0)]) && is_sure(&[set(-DAY), RIGHT, set(DAY)]));
+        assert!(!is_sure(&[RIGHT]) && !is_sure(&[RIGHT, set(-20.0)]));
+    }
+}

@@ -1,0 +1,80 @@
+//! What the log's leader says about the time.
+
+use crate::{ledger::MAX_TIME_GAP, messages::NotLeader};
+use flotilla_protocol::request;
+use serde::{Deserialize, Serialize};
+use std::{
+    fmt::Display,
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// The end of the year 9999, which is the last that RFC 3339 can show.
+const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetTime;
+request!(GetTime, "log.time", Result<NetworkTime, NotLeader>);
+
+/// The operator's word that this is the time. The answer is false unless the voters' clocks show it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VouchForTime(pub Duration);
+request!(VouchForTime, "log.vouch_time", Result<bool, NotLeader>);
+
+/// Times are since the Unix epoch. `clocks` is the median of the voters' wall clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NetworkTime {
+    Running {
+        now: Duration,
+        clocks: Option<Duration>,
+    },
+    /// No voter has counted the time since `at`, and the gap needs the operator.
+    Stopped {
+        at: Duration,
+        clocks: Duration,
+    },
+    /// No voter has counted the time, and the median is not known.
+    Disputed,
+}
+
+impl NetworkTime {
+    /// `None` while nothing may be sealed.
+    pub fn now(&self) -> Option<Duration> {
+        match *self {
+            Self::Running { now, .. } => Some(now),
+            Self::Stopped { .. } | Self::Disputed => None,
+        }
+    }
+
+    pub fn clocks(&self) -> Option<Duration> {
+        match *self {
+            Self::Running { clocks, .. } => clocks,
+            Self::Stopped { clocks, .. } => Some(clocks),
+            Self::Disputed => None,
+        }
+    }
+
+    /// What the operator must see to, if anything.
+    pub fn trouble(&self) -> Option<String> {
+        let advice = "If those clocks are right, run `flotilla vouch --time`. If not, correct them";
+        match *self {
+            Self::Running { now, clocks } => clocks.filter(|clocks| clocks.abs_diff(now) > MAX_TIME_GAP).map(|clocks| {
+                let (clocks, now) = (date(clocks), date(now));
+                format!("the voters' clocks show {clocks}, over an hour from the network's time, which goes on from {now}. {advice}")
+            }),
+            Self::Stopped { at, clocks } => Some(format!(
+                "time stopped at {}, and the voters' clocks show {}. That gap, with any recent ones, is over an hour, so no \
+                 transaction runs. {advice}",
+                date(at),
+                date(clocks)
+            )),
+            Self::Disputed => Some(
+                "the time is unknown until most voters' clocks agree or every voter answers, so no transaction runs".into(),
+            ),
+        }
+    }
+}
+
+/// A time since the Unix epoch, as a date in UTC.
+pub fn date(time: Duration) -> impl Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + time.min(LAST_DATE))
+}
