@@ -3,18 +3,14 @@
 use crate::{
     READ_WINDOW,
     error::Failure,
-    files::StoreDir,
     in_thread,
     index::{Archiver, CHUNK_ROWS, Chunk, Manifest},
     keeper::Keeper,
     snapshot,
 };
-use flotilla_log::LogClient;
 use flotilla_protocol::{Placement, Shard, Slot};
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
-use tokio::time::sleep;
+use std::{collections::BTreeMap, time::Duration};
 
-const NOTE_PAUSE: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(500);
 /// After a failure of the archive, or while the log has not archived the slots in question.
 const ARCHIVE_PAUSE: Duration = Duration::from_secs(10);
@@ -171,17 +167,4 @@ impl<'a> Archivist<'a> {
         }
         Ok(Duration::ZERO)
     }
-}
-
-/// Leaves a note in the store once the log is seen to archive, for a `restore` whose config is from before that.
-pub async fn note_archive(log: &LogClient, dir: StoreDir) -> crate::error::Result<Infallible> {
-    let (mut first, mut is_noted) = (None, dir.archive_note().exists());
-    while !is_noted {
-        sleep(NOTE_PAUSE).await;
-        // A restore can leave this above zero in a log that has no archive.
-        let Ok(archived) = log.status().await.map(|status| status.archived) else { continue };
-        is_noted = archived > *first.get_or_insert(archived);
-    }
-    in_thread(move || dir.write_archive_note()).await?;
-    std::future::pending().await
 }

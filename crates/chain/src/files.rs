@@ -92,16 +92,6 @@ impl StoreDir {
         replace(&draft, &draft.with_extension(""))
     }
 
-    /// An empty file, which shows that the cluster has an archive.
-    pub fn archive_note(&self) -> PathBuf {
-        self.0.join("has-archive")
-    }
-
-    pub fn write_archive_note(&self) -> Result<()> {
-        let note = self.archive_note();
-        File::create(&note).at(&note).and_then(|_| sync(&self.0))
-    }
-
     pub fn leftovers(&self) -> Self {
         Self(self.0.join("leftovers"))
     }

@@ -336,10 +336,6 @@ impl History {
         doubted.map(|(shard, manifest)| (*shard, Manifest::clone(manifest))).collect()
     }
 
-    pub fn has_archived_rows(&self) -> bool {
-        self.manifests.lock().values().any(|manifest| manifest.through > 0)
-    }
-
     /// The parts of a shard that are archived apart. It has several only if a split was called off or undone.
     pub fn archived_parts(&self, shard: Shard) -> Vec<Shard> {
         if !self.manifests.lock().keys().any(|&part| part != shard && shard.includes(part)) {

@@ -24,13 +24,18 @@ pub fn write(dir: &StoreDir, params: &Params) -> Result<()> {
     File::create(&path).at(&path).and_then(|_| sync(dir.path()))
 }
 
-/// Fails if the store in this data directory is labelled for other networks only. Releases before 0.3.0 wrote no label.
-pub fn check_network(data_dir: &Path, params: &Params) -> Result<()> {
+/// Whether the store in this data directory is labelled, as it is from release 0.3.0 on. Fails if that is for other
+/// networks only.
+pub fn check_network(data_dir: &Path, params: &Params) -> Result<bool> {
     let dir = StoreDir::of(data_dir);
     let mut labels = Vec::new();
     for entry in fs::read_dir(dir.path()).at(dir.path())? {
         let name = entry.at(dir.path())?.file_name().to_string_lossy().into_owned();
         labels.extend(name.starts_with(PREFIX).then_some(name));
     }
-    if labels.is_empty() || labels.contains(&label(params)) { Ok(()) } else { Err(Error::OtherCluster) }
+    if labels.is_empty() || labels.contains(&label(params)) {
+        Ok(!labels.is_empty())
+    } else {
+        Err(Error::OtherCluster)
+    }
 }

@@ -51,8 +51,8 @@ mod witnesses;
 pub use error::Error;
 pub use label::check_network;
 pub use ledger::Ledger;
-pub use reheading::rehead;
-pub use salvage::{ChainDisk, Soundness, check_snapshot};
+pub use reheading::{Unheaded, describe, rehead};
+pub use salvage::{ChainDisk, Soundness, StoredSlot, check_snapshot};
 pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources};
 pub use stored::Stored;
 pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
@@ -168,7 +168,6 @@ async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publis
     let (caught_up, progress) = watch::channel(false);
     tokio::select! {
         stopped = serve(ledger, &keeper, publisher, caught_up) => stopped,
-        Err(failure) = archivist::note_archive(&keeper.log, StoreDir::of(&keeper.settings.data_dir)) => Err(failure),
         never = readiness::report(&keeper.node, &keeper.log, keeper.placements.clone(), keeper.published.clone(), progress) => match never {},
     }
 }

@@ -4,15 +4,13 @@
 //! values, and the record's hash, which is beside the witnesses, tells the right ones.
 
 use crate::ledger::block;
-use flotilla_log::{
-    SlotInfo,
-    server::restore::{Unheaded, describe},
-};
 use flotilla_protocol::{
-    BlockSummary, Chain, ChainRoots, EncodedPart, MAX_SHARD_BITS, Params, RecordHeader, Rules, Shard, Slot,
-    SlotEnv,
+    BlockSummary, Chain, ChainRoots, EncodedPart, MAX_SHARD_BITS, Params, PartInfo, RecordHash, RecordHeader,
+    Rules, Shard, Slot, SlotEnv, SlotInfo, Totals,
 };
 use flotilla_trie::{combine, verify};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The search covers a pause this long after the parent,
 const PAUSE_SECONDS: usize = 24 * 3600;
@@ -23,13 +21,29 @@ const SHORT_PAUSE_SECONDS: usize = 600;
 /// and this many frames with no parts at its end.
 const EMPTY_FRAMES: u32 = 2;
 
-/// From what several nodes have of the slot after `parent`. `None` if some block is missing, or the search fails.
-pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[Unheaded]) -> Option<SlotInfo> {
+/// What a chain node has of a record whose header it lacks.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Unheaded {
+    pub record: RecordHash,
+    /// The record before, if the node has that too.
+    pub(crate) parent: Option<RecordHash>,
+    pub is_final: bool,
+    pub(crate) blocks: Vec<(Chain, Vec<EncodedPart>)>,
+    pub(crate) witnesses: BTreeMap<Shard, Vec<u8>>,
+}
+
+/// A part's frame, and what that frame's header says of it. `None` if it is malformed.
+pub fn describe(chain: Chain, part: &EncodedPart) -> Option<(u32, PartInfo)> {
+    let (outline, mut totals) = (part.outline().ok()?, Totals::default());
+    outline.entries.iter().for_each(|entry| totals += entry.totals);
+    Some((outline.frame, PartInfo { chain, hash: part.hash(), bytes: part.0.len() as u32, totals }))
+}
+
+/// From what several nodes have of one record. `None` unless it follows `parent`, has every block, and is found.
+pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[&Unheaded]) -> Option<SlotInfo> {
+    let may_follow = pieces.iter().all(|piece| piece.parent.is_none_or(|known| known == parent.hash()));
     // Later rules have a salt, which cannot be guessed.
-    let pieces = if parent.env.rules < Rules::V3 { pieces } else { &[] };
-    // A final record first, and otherwise any.
-    let record = pieces.iter().max_by_key(|piece| (piece.is_final, piece.record))?.record;
-    let pieces = Vec::from_iter(pieces.iter().filter(|piece| piece.record == record));
+    let record = pieces.first().filter(|_| may_follow && parent.env.rules < Rules::V3)?.record;
     let block_of = |chain| {
         let (_, parts) = pieces.iter().flat_map(|piece| &piece.blocks).find(|(of, _)| *of == chain)?;
         Some((chain, &parts[..]))
@@ -46,7 +60,7 @@ pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[Unheaded]) -> Op
         header.blocks.push(summary);
     }
     let header = variants(params, &header).find(|header| header.hash() == record)?;
-    let roots = blocks.iter().map(|&(chain, parts)| roots_of(chain, header.slot(), parts, &pieces));
+    let roots = blocks.iter().map(|&(chain, parts)| roots_of(chain, header.slot(), parts, pieces));
     let roots: Option<_> = roots.collect();
     let is_final = roots.is_some() && pieces.iter().any(|piece| piece.is_final);
     Some(SlotInfo { header: header.into(), roots, is_final })

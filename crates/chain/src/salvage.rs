@@ -6,18 +6,16 @@ use crate::{
     files::StoreDir,
     history::History,
     records,
+    reheading::Unheaded,
     snapshot::{self, Snapshot, snapshot_folder},
     window::slots_in,
     witnesses,
 };
 use flotilla_log::{
     Progress, SlotInfo,
-    server::{
-        Archive, ArchiveError,
-        restore::{Remains, Unheaded},
-    },
+    server::{Archive, ArchiveError},
 };
-use flotilla_protocol::{FINALITY_DEPTH, RecordHash, Shard, Slot};
+use flotilla_protocol::{Chain, EncodedPart, FINALITY_DEPTH, RecordHash, Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
 
 const OBJECTS_AT_ONCE: usize = 8;
@@ -29,8 +27,13 @@ pub struct ChainDisk {
     pub slot: Slot,
     pub record: RecordHash,
     pub shards: Vec<Shard>,
-    /// Whether it shows that the cluster has an archive.
-    pub has_archive: bool,
+}
+
+/// What one folder of a store has undamaged of a slot.
+pub struct StoredSlot {
+    pub header: Option<SlotInfo>,
+    pub blocks: Vec<(Chain, Vec<EncodedPart>)>,
+    pub unheaded: Option<Unheaded>,
 }
 
 impl ChainDisk {
@@ -39,27 +42,14 @@ impl ChainDisk {
         if !dir.exists()? {
             return Ok(None);
         }
-        let history = History::open(&dir, settings.budget)?;
-        let (head, has_archive) =
-            (history.head()?, history.has_archived_rows() || dir.archive_note().exists());
-        Ok(Some(Self {
-            dir,
-            slot: head.slot,
-            record: head.record,
-            shards: head.roots.into_keys().collect(),
-            has_archive,
-        }))
+        let head = History::open(&dir, settings.budget)?.head()?;
+        Ok(Some(Self { dir, slot: head.slot, record: head.record, shards: head.roots.into_keys().collect() }))
     }
 
     /// The blocks and headers of a store whose head is corrupt, and none of its state.
     pub fn headless(settings: &Settings) -> Self {
         let dir = StoreDir::of(&settings.data_dir);
-        Self { dir, slot: 0, record: RecordHash::ZERO, shards: Vec::new(), has_archive: false }
-    }
-
-    /// The newest final record after the head's. The head may be far behind, as damage can silently undo its writes.
-    pub fn later_final(&self) -> Option<SlotInfo> {
-        self.later_headers().filter(|info| info.is_final).max_by_key(|info| info.header.slot())
+        Self { dir, slot: 0, record: RecordHash::ZERO, shards: Vec::new() }
     }
 
     pub fn progress(&self) -> Progress {
@@ -67,7 +57,7 @@ impl ChainDisk {
         Progress { newest_final: (self.slot, self.record), sealed: sealed.unwrap_or_default() }
     }
 
-    /// The headers after the head's, in no order.
+    /// The headers after the head's, in no order. Some may be final, as damage can silently undo the head's writes.
     pub fn later_headers(&self) -> impl Iterator<Item = SlotInfo> {
         [self.dir.clone(), self.dir.leftovers()].into_iter().flat_map(move |dir| {
             let later = Vec::from_iter(slots_in(&dir.records()).filter(|slot| *slot > self.slot));
@@ -75,13 +65,10 @@ impl ChainDisk {
         })
     }
 
-    /// Those that it has blocks of, in no order and some twice. Some are not final.
+    /// Those that it has anything of, in no order and some twice. Some are not final.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        slots_in(&self.dir.blocks()).chain(slots_in(&self.dir.leftovers().blocks()))
-    }
-
-    pub fn header(&self, slot: Slot) -> Option<SlotInfo> {
-        self.header_in(&self.dir, slot)
+        let folders = [self.dir.clone(), self.dir.leftovers()].map(|dir| [dir.blocks(), dir.records()]);
+        folders.into_iter().flatten().flat_map(|folder| slots_in(&folder))
     }
 
     /// A slot after the head was final if it was verified, and enough were sealed on top of it.
@@ -96,26 +83,25 @@ impl ChainDisk {
         Some(SlotInfo { is_final, ..info })
     }
 
-    /// Leaves out what is damaged, since another disk may have it.
-    pub fn remains(&self, slot: Slot) -> Remains {
-        let mut remains = self.remains_in(&self.dir, slot);
-        if slot > self.slot {
-            remains.merge(self.remains_in(&self.dir.leftovers(), slot));
-        }
-        remains
-    }
-
-    fn remains_in(&self, dir: &StoreDir, slot: Slot) -> Remains {
-        let mut remains = Remains::default();
-        remains.headers.extend(self.header_in(dir, slot));
-        remains.blocks = blocks::read_all(dir, slot).unwrap_or_default();
-        if remains.headers.is_empty()
-            && let Ok(Some((record, witnesses))) = witnesses::read_all(dir, slot)
-        {
-            let (is_final, blocks) = (slot <= self.slot, remains.blocks.clone());
-            remains.unheaded.push(Unheaded { record, is_final, blocks, witnesses });
-        }
-        remains
+    pub fn read(&self, slot: Slot) -> impl Iterator<Item = StoredSlot> {
+        let dirs = [self.dir.clone()].into_iter().chain((slot > self.slot).then(|| self.dir.leftovers()));
+        dirs.map(move |dir| {
+            let (header, blocks) =
+                (self.header_in(&dir, slot), blocks::read_all(&dir, slot).unwrap_or_default());
+            let witnesses_of = |slot| witnesses::read_all(&dir, slot).ok().flatten();
+            let unheaded =
+                header.is_none().then(|| witnesses_of(slot)).flatten().map(|(record, witnesses)| {
+                    let parent = witnesses_of(slot - 1).map(|(parent, _)| parent);
+                    Unheaded {
+                        record,
+                        parent,
+                        is_final: slot <= self.slot,
+                        blocks: blocks.clone(),
+                        witnesses,
+                    }
+                });
+            StoredSlot { header, blocks, unheaded }
+        })
     }
 }
 

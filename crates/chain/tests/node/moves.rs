@@ -4,8 +4,7 @@ use super::*;
 use alloy_primitives::B256;
 use flotilla_log::{
     LogError,
-    ledger::Listing,
-    server::restore::{NewLog, NewVoter},
+    server::offline::{NewVoter, restored_ledger},
 };
 use flotilla_net::control::Isolate;
 
@@ -101,9 +100,9 @@ impl Rig {
             }
         };
         let slot = tokio::time::timeout(PATIENCE, archived).await.unwrap();
-        let newest = Listing { info: self.builder.header(slot).await.unwrap().unwrap(), frames: [].into() };
+        let newest = self.builder.header(slot).await.unwrap().unwrap();
         let cluster = self.log.nodes.cluster.clone();
-        let restored = NewLog::new(&cluster, slot, newest, Vec::new(), None, Vec::new());
+        let restored = restored_ledger(&cluster, Default::default(), newest, Vec::new(), None, Vec::new());
         for voter in cluster.with_role(Role::Log) {
             self.log.stop_node(&voter.name).await;
             let data_dir = self.log.nodes.node(&voter.name).data_dir;

@@ -99,34 +99,28 @@ impl Site {
         self.start_the_rest();
     }
 
-    /// Runs `restore` on each machine in two rounds. With no archive, its folder goes from each to the next.
-    fn restore_without_the_voters_disks(&mut self, last_flags: &[&str]) {
+    fn add_archive(&mut self) {
+        let archive = self.plan.path("archive");
+        fs::create_dir(&archive).unwrap();
+        self.plan.follow(&format!("flotilla plan --dir net --add --archive file://{}", archive.display()));
+    }
+
+    fn restore_without_the_voters_disks(&mut self, flags: &[&str]) {
         self.running.clear();
         for voter in self.nodes().iter().filter(|node| node.voter) {
             fs::remove_dir_all(self.dir_on(&voter.host).join("data").join(&voter.name)).unwrap();
         }
         let hosts = self.hosts_of(Role::Chain);
         hosts.iter().for_each(|host| self.copy("config.toml", host));
-        let mut folder: Option<PathBuf> = None;
-        let mut lines = Vec::new();
-        for is_second_round in [false, true] {
-            for dir in hosts.iter().map(|host| self.dir_on(host)) {
-                if let Some(last) = folder.replace(dir.join("restore")).filter(|last| last.exists()) {
-                    exits(0, std::process::Command::new("cp").arg("-a").args([&last, &dir]));
-                }
-                let mut restore = flotilla(&["restore", "--dir"]);
-                restore.arg(&dir);
-                if is_second_round {
-                    let said = exits(0, restore.args(last_flags));
-                    assert!(!said.contains("LOST:") || !last_flags.is_empty(), "{said}");
-                    lines.push(
-                        said.lines().find(|line| line.contains("restored to")).expect(&said).to_owned(),
-                    );
-                } else {
-                    restore.output().unwrap();
-                }
-            }
-        }
+        let run = |host: &String, flags: &[&str]| {
+            exits(0, flotilla(&["restore", "--dir"]).arg(self.dir_on(host)).args(flags))
+        };
+        hosts.iter().for_each(|host| drop(run(host, &["gather"])));
+        let lines = Vec::from_iter(hosts.iter().map(|host| {
+            let said = run(host, flags);
+            assert!(!said.contains("LOST:") || !flags.is_empty(), "{said}");
+            said.lines().find(|line| line.contains("restored to")).expect(&said).to_owned()
+        }));
         assert!(lines.iter().all(|line| *line == lines[0]), "{lines:#?}");
         for (voter, host) in self
             .nodes()
@@ -142,16 +136,15 @@ impl Site {
 }
 
 #[test]
-fn with_no_archive_a_cluster_is_restored_and_every_machine_is_replaced() {
+fn with_no_archive_every_machine_is_replaced_and_the_cluster_is_restored_into_a_new_one() {
     let mut site = Site::planned();
-    site.pay_and_audit();
-    site.restore_without_the_voters_disks(&[]);
     site.pay_and_audit();
     for host in site.hosts_of(Role::Log) {
         site.replace_machine(&host);
         site.pay_and_audit();
     }
 
+    site.add_archive();
     // The new chain nodes copied the state, and not the first records.
     site.restore_without_the_voters_disks(&["--force"]);
     let (gateway, paid) = (&site.gateways()[0], site.receipts.len() as u64);
@@ -167,9 +160,7 @@ fn a_cluster_gains_an_archive_machines_and_a_new_key_and_is_then_restored() {
     let mut site = Site::planned();
     site.pay_and_audit();
 
-    let archive = site.plan.path("archive");
-    fs::create_dir(&archive).unwrap();
-    site.plan.follow(&format!("flotilla plan --dir net --add --archive file://{}", archive.display()));
+    site.add_archive();
     for voter in site.nodes().iter().filter(|node| node.voter) {
         site.copy("config.toml", &voter.host);
         site.restart(&voter.name);

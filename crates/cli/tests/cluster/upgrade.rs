@@ -186,26 +186,15 @@ fn an_old_releases_chain_nodes_make_up_for_what_the_archive_lacks() {
     }
 }
 
-fn refuses_without_archive(release: &Release) -> bool {
-    let dir = tempfile::tempdir().unwrap();
-    unpack(release, dir.path());
-    let config = fs::read_to_string(dir.path().join("config.toml")).unwrap();
-    fs::write(dir.path().join("config.toml"), config.replace("archive = ", "# ")).unwrap();
-    let mut restore = flotilla(&["restore", "--force", "--name", "chain-0", "--dir"]);
-    let ended = restore.arg(dir.path()).output().unwrap();
-    ended.status.code() == Some(1)
-        && String::from_utf8_lossy(&ended.stderr).contains("shows that the cluster has an archive")
-        && dir.path().join("data/chain-0/store").exists()
-}
-
 #[test]
-fn restore_refuses_a_config_from_before_the_archive_was_added() {
-    assert!(refuses_without_archive(&RELEASES[1]));
-}
-
-/// That release left nothing in a store that shows an archive.
-#[test]
-#[should_panic(expected = "N153:")]
-fn known_n153_restore_refuses_such_a_config_before_any_index_is_archived() {
-    assert!(refuses_without_archive(&RELEASES[0]), "N153: the store does not show that there is an archive");
+fn a_machine_whose_config_is_from_before_the_archive_was_added_is_not_restored() {
+    for release in &RELEASES {
+        let dir = tempfile::tempdir().unwrap();
+        unpack(release, dir.path());
+        let config = fs::read_to_string(dir.path().join("config.toml")).unwrap();
+        fs::write(dir.path().join("config.toml"), config.replace("archive = ", "# ")).unwrap();
+        let mut restore = flotilla(&["restore", "--force", "--name", "chain-0", "--dir"]);
+        assert!(exits(1, restore.arg(dir.path())).contains("names no archive"));
+        assert!(dir.path().join("data/chain-0/store").exists());
+    }
 }

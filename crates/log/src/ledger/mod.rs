@@ -66,7 +66,7 @@ pub struct FrameRef {
 
 impl FrameRef {
     /// `hash` is the header's.
-    pub(crate) fn new(hash: FrameHash, header: &FrameHeader, holders: Vec<StoreId>) -> Self {
+    pub fn new(hash: FrameHash, header: &FrameHeader, holders: Vec<StoreId>) -> Self {
         Self {
             hash,
             slot: header.position.slot,

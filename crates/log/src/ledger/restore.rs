@@ -1,7 +1,8 @@
 //! The ledger of a log that `flotilla restore` has rebuilt.
 
 use super::{
-    Applied, Effects, FrameRef, Ledger, Listing, Outcome, Sealed, Status,
+    Applied, Effects, FrameRef, History, Ledger, Listing, Outcome, Sealed, Status,
+    history::Lineage,
     reorg::{Cause, Recovery},
 };
 use flotilla_protocol::{Branch, Lease, Placement, RecordHeader, Reorg, Slot, SlotEnv, Tip, codec};
@@ -29,7 +30,7 @@ impl Status {
 
 impl Ledger {
     /// What a reorg back to this record would redo, and the frames for that. `None` if no reorg could end there.
-    pub(crate) fn owed_after(&self, record: &RecordHeader) -> Option<(Reorg, Vec<FrameRef>)> {
+    pub fn owed_after(&self, record: &RecordHeader) -> Option<(Reorg, Vec<FrameRef>)> {
         self.held(record.slot())
             .filter(|held| held.hash == record.hash() && record.slot() >= self.finalized)?;
         let (mut forked, cause) = (self.clone(), Cause::Operator { first: Vec::new(), nonce: 0 });
@@ -37,15 +38,11 @@ impl Ledger {
         Some((reorg, forked.recovery.abandoned().to_vec()))
     }
 
-    pub(crate) fn redone_slots(&self) -> impl Iterator<Item = Slot> {
-        self.recovery.abandoned().iter().map(|frame| frame.slot)
-    }
-
     /// This genesis ledger, moved on to where `newest` is final, `unfinal` are sealed on top of it, and nobody holds
-    /// the lease. It depends on the arguments alone, so machines that restore apart agree.
+    /// the lease.
     pub(crate) fn restored(
         self,
-        archived: Slot,
+        history: History,
         newest: Listing,
         unfinal: Vec<Listing>,
         owed: Option<(Reorg, Vec<FrameRef>)>,
@@ -66,7 +63,8 @@ impl Ledger {
             lease: Lease { epoch: fresh, holder: None },
             verified: finalized,
             finalized,
-            archived,
+            archived: finalized,
+            lineage: Lineage { current: history, ..Lineage::default() },
             recovery: owed.map(|(reorg, frames)| Recovery::owing(reorg, frames)).unwrap_or_default(),
             index: fresh,
             changed: fresh,
@@ -86,7 +84,7 @@ impl Ledger {
             let open = self.tip.env();
             let known =
                 self.sealed.iter().map(|sealed| sealed.header().env.branch).fold(open.branch, Branch::max);
-            let branch = known.max(least) + 1 + Branch::from(offset);
+            let branch = known.max(least).max(self.history().branch) + 1 + Branch::from(offset);
             self.tip = Tip::open(SlotEnv { branch, ..open.clone() }, self.params.chains);
             // Every change of the tip has a notice, by which followers' cursors are checked.
             self.set_lease(self.lease.clone(), out);
@@ -119,8 +117,13 @@ mod tests {
             frames: [].into(),
         });
         let placement = Placement { version: 1, holders: Vec::new(), splits: Vec::new() };
-        let mut ledger =
-            Ledger::genesis(params, Vec::new()).restored(1, newest, vec![first, second], None, placement);
+        let mut ledger = Ledger::genesis(params, Vec::new()).restored(
+            History::default(),
+            newest,
+            vec![first, second],
+            None,
+            placement,
+        );
         let mut reorg = |depth| ledger.inject(ledger.branch(), depth, Vec::new(), 7, &mut Effects::default());
         assert_eq!(reorg(1), Err(Rejection::TooDeep { unfinal: 0 }));
         assert!(reorg(0).is_ok());

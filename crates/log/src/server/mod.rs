@@ -1,6 +1,6 @@
 //! A log node. Every one keeps frame bodies; voters also run Raft.
 
-pub mod restore;
+pub mod offline;
 
 mod archiver;
 mod arrivals;
@@ -81,8 +81,8 @@ pub enum Error {
     #[error("an empty log does not start a history without checking its archive: {0}")]
     Unchecked(ArchiveError),
     #[error(
-        "the voters are not all from one `flotilla restore`; stop every node and run it twice on each machine, \
-         which keeps any log that is not behind. Move a voter's directory aside only if it cannot be run there"
+        "the voters are not all from one `flotilla restore`; stop every node and restore again, \
+         which keeps any log that is not behind. Move a voter's directory aside only if that cannot be run there"
     )]
     MixedRestores,
     #[error(transparent)]
@@ -145,7 +145,7 @@ impl Host {
             archive: Archive::of(&node.cluster)?,
             has_chain_nodes: true,
             has_started: false,
-            disk: Arc::new(FileDisk::open(&restore::folder(&node.data_dir)).await?),
+            disk: Arc::new(FileDisk::open(&offline::folder(&node.data_dir)).await?),
             tuning: Tuning::default(),
         })
     }

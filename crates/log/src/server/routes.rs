@@ -9,7 +9,7 @@ use super::{
     reach, seals,
     store::Store,
     time::{self, ReadClocks},
-    trust::unused_branch,
+    trust::{branch_offset, unused_branch},
 };
 use crate::{
     LogClient,
@@ -300,7 +300,7 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
 /// After a doubt the log begins a history, and leaves a restored or vouched branch, before anyone sees its open slot.
 async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     if voter.feed.read(Ledger::awaits_branch) {
-        let (least, offset) = unused_branch();
+        let (least, offset) = (unused_branch(), branch_offset());
         _ = write(voter, voter.name(), Command::Branch { least, offset }).await?;
     }
     let unsettled = voter.unsettled();

@@ -31,8 +31,7 @@ pub(super) struct Doubt {
 
 impl Doubt {
     pub fn new(emptied: bool) -> Self {
-        let (least, offset) = unused_branch();
-        Self { id: rand::random(), emptied, branch: least + u64::from(offset) }
+        Self { id: rand::random(), emptied, branch: unused_branch() }
     }
 
     /// Where a log that is on branch `now` goes on, if a vouch clears this. It may be there already.
@@ -48,8 +47,12 @@ const BRANCH_SPREAD: u32 = 1 << 20;
 
 /// A block's hash does not depend on its transactions. So a log that may have lost some takes a branch that no lost log
 /// can have had: past the time in microseconds, by a random part in case the clock has been set back.
-pub(super) fn unused_branch() -> (Branch, u32) {
-    (UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64, rand::random_range(0..BRANCH_SPREAD))
+pub fn unused_branch() -> Branch {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64 + u64::from(branch_offset())
+}
+
+pub(super) fn branch_offset() -> u32 {
+    rand::random_range(0..BRANCH_SPREAD)
 }
 
 #[derive(Clone, Default, PartialEq)]

@@ -1,10 +1,9 @@
 use crate::support::*;
 use flotilla_log::{
     Error, LogClient, LogError, Select, SlotInfo, Vouch,
-    ledger::Listing,
     server::{
         Archive, ArchiveError, S3Keys, Tuning,
-        restore::{NewLog, NewVoter},
+        offline::{NewVoter, restored_ledger},
     },
     testing::{S3Server, TestLog, made_up_frame},
 };
@@ -348,9 +347,9 @@ async fn an_archived_block_may_be_larger_than_a_message() {
 }
 
 pub async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
-    let (slot, newest) = (newest.header.slot(), Listing { info: newest, frames: [].into() });
     let voter = NewVoter::create(&log.nodes.node(voter).data_dir).await.unwrap();
-    let restored = NewLog::new(&log.nodes.cluster, slot, newest, Vec::new(), None, Vec::new());
+    let restored =
+        restored_ledger(&log.nodes.cluster, Default::default(), newest, Vec::new(), None, Vec::new());
     voter.finish(&log.nodes.cluster, &restored).await.unwrap();
 }
 

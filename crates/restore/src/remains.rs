@@ -1,13 +1,13 @@
 //! Puts a record together from what is left of it, and cuts it into frames again. There is no I/O here.
 
-use crate::{
-    COPIES,
-    body::Body,
-    ledger::{FrameRef, Listing, SlotInfo, StoreId},
+use flotilla_chain::{Unheaded, describe, rehead};
+use flotilla_log::{
+    ledger::{FrameRef, Listing},
+    server::offline::holders,
 };
 use flotilla_protocol::{
-    Chain, ChainSet, EncodedPart, Frame, FrameHash, FrameHeader, PartInfo, Record, RecordHash, RecordHeader,
-    Shard, Tip, Totals, cluster::Cluster,
+    Chain, ChainSet, EncodedPart, Frame, FrameHash, FrameHeader, Params, PartInfo, Record, RecordHash,
+    RecordHeader, SlotInfo, Tip, cluster::Cluster,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -20,16 +20,7 @@ pub struct Remains {
     pub headers: Vec<SlotInfo>,
     pub blocks: Vec<(Chain, Vec<EncodedPart>)>,
     pub unheaded: Vec<Unheaded>,
-    pub(super) frames: BTreeMap<FrameHash, Arc<Frame>>,
-}
-
-/// What a chain node has of a record whose header it lacks.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub struct Unheaded {
-    pub record: RecordHash,
-    pub is_final: bool,
-    pub blocks: Vec<(Chain, Vec<EncodedPart>)>,
-    pub witnesses: BTreeMap<Shard, Vec<u8>>,
+    pub frames: BTreeMap<FrameHash, Arc<Frame>>,
 }
 
 impl Remains {
@@ -54,12 +45,34 @@ impl Remains {
         self.frames.extend(other.frames);
     }
 
-    /// The header that stood last on top of `parent`, or on any if that is not known. Reorgs and restores both raise
-    /// the branch.
-    pub fn header(&self, parent: Option<RecordHash>) -> Option<&SlotInfo> {
-        let follows = |info: &&SlotInfo| parent.is_none_or(|parent| info.header.env.parent == parent);
-        let rank = |info: &&SlotInfo| (info.header.env.branch, info.is_final, info.header.hash());
-        self.headers.iter().filter(follows).max_by_key(rank)
+    /// Keeps only what the archive's record of the slot does not make needless: other records, and abandoned frames.
+    pub fn leave_out(&mut self, archived: &RecordHeader) {
+        let mut records = self
+            .headers
+            .iter()
+            .map(|info| info.header.hash())
+            .chain(self.unheaded.iter().map(|it| it.record));
+        if records.all(|record| record == archived.hash()) {
+            self.frames.retain(|_, frame| frame.header.position.branch != archived.env.branch);
+            *self = Self { frames: std::mem::take(&mut self.frames), ..Self::default() };
+        }
+    }
+
+    /// The headers that chain nodes of earlier releases did not keep, unless another disk says as much.
+    pub fn rehead<'a>(
+        &self,
+        params: &Params,
+        parents: impl Iterator<Item = &'a Arc<RecordHeader>> + Clone,
+    ) -> Vec<SlotInfo> {
+        let mut by_record = BTreeMap::<_, Vec<_>>::new();
+        self.unheaded.iter().for_each(|piece| by_record.entry(piece.record).or_default().push(piece));
+        let make = |(record, pieces): (RecordHash, Vec<&Unheaded>)| {
+            let is_final = pieces.iter().any(|piece| piece.is_final);
+            let is_known =
+                self.headers.iter().any(|it| it.header.hash() == record && it.is_final >= is_final);
+            parents.clone().filter(|_| !is_known).find_map(|parent| rehead(params, parent, &pieces))
+        };
+        by_record.into_iter().filter_map(make).collect()
     }
 
     /// The record, if every block is here.
@@ -98,23 +111,10 @@ impl Remains {
     }
 }
 
-/// A part's frame, and what that frame's header says of it. `None` if it is malformed.
-pub fn describe(chain: Chain, part: &EncodedPart) -> Option<(u32, PartInfo)> {
-    let (outline, mut totals) = (part.outline().ok()?, Totals::default());
-    outline.entries.iter().for_each(|entry| totals += entry.totals);
-    Some((outline.frame, PartInfo { chain, hash: part.hash(), bytes: part.0.len() as u32, totals }))
-}
-
-/// Where readers look first for a restored frame. Every voter has it.
-pub(super) fn holders(cluster: &Cluster, index: usize) -> Vec<StoreId> {
-    let voters = crate::voters(cluster).count();
-    (index..).take(COPIES.min(voters)).map(|id| (id % voters) as StoreId).collect()
-}
-
 /// A record as the log keeps it until it is archived.
 pub struct Framed {
     pub listing: Listing,
-    pub(super) bodies: Vec<Body>,
+    pub frames: Remains,
 }
 
 impl Framed {
@@ -131,23 +131,23 @@ impl Framed {
             }
         }
         let mut tip = Tip::open(info.header.env.clone(), cluster.params.chains);
-        let (mut frames, mut bodies) = (Vec::new(), Vec::new());
+        let (mut listed, mut frames) = (Vec::new(), Remains::default());
         for index in 0..info.header.frames {
             let (parts, body) = by_frame.remove(&index).unwrap_or_default();
             let header = FrameHeader { epoch: 0, position: tip.position(), redo_cursor: 0, parts };
             tip.extend(&header).ok()?;
-            frames.push(FrameRef::new(header.hash(), &header, holders(cluster, index as usize)));
-            bodies.push(Body::pack(&Frame { header, body }));
+            listed.push(FrameRef::new(header.hash(), &header, holders(cluster, index as usize)));
+            frames.frames.insert(header.hash(), Frame { header, body }.into());
         }
         (*tip.record() == *info.header)
-            .then(|| Self { listing: Listing { info, frames: frames.into() }, bodies })
+            .then(|| Self { listing: Listing { info, frames: listed.into() }, frames })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::made_up_frame;
+    use flotilla_log::testing::made_up_frame;
     use flotilla_protocol::Params;
 
     #[test]

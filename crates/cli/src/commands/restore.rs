@@ -1,0 +1,161 @@
+//! `flotilla restore`: finds this machine's disks, and hands them to [`flotilla_restore`].
+
+use crate::{cluster_dir::ClusterDir, local, node_lock};
+use anyhow::{Context, Result, ensure};
+use flotilla_archive::Archive;
+use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use flotilla_restore::{Consent, Disk, Error, Point, storing_nodes};
+use std::{fs, net::IpAddr, os::unix::fs::MetadataExt, path::PathBuf};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Step {
+    /// Only add what this machine's disks have to the archive. With several machines, run that on each first
+    Gather,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(conflicts_with_all = ["without", "to", "replace_log", "force"])]
+    step: Option<Step>,
+    #[command(flatten)]
+    dir: ClusterDir,
+    /// Take only this node [default: every node whose key or data is in DIR]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where that node stores its data [default: DIR/data/NAME]
+    #[arg(long, requires = "name")]
+    data_dir: Option<PathBuf>,
+    /// Do not wait for these nodes, whose machines are gone for good
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    without: Vec<String>,
+    /// Keep the history that ends at this record, out of those that a refusal lists, and give up all else
+    #[arg(long, value_name = "SLOT:HASH")]
+    to: Option<Point>,
+    /// Write a new log although a voter is not behind
+    #[arg(long)]
+    replace_log: bool,
+    /// The same, and give up final slots that cannot be brought back. It never chooses between histories
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn run(Args { step, dir, name, data_dir, without, to, replace_log, force }: Args) -> Result<()> {
+    let cluster = dir.cluster()?;
+    let named = |name: &String| {
+        let node = storing_nodes(&cluster).find(|node| node.name == *name);
+        node.with_context(|| format!("the config has no log or chain node named {name:?}"))
+    };
+    let nodes = match &name {
+        Some(name) => vec![named(name)?],
+        None => nodes_here(&dir, &cluster),
+    };
+    let data_of = |node: &NodeSpec| data_dir.clone().unwrap_or_else(|| dir.data(&node.name));
+    for name in &without {
+        ensure!(
+            !nodes.contains(&named(name)?),
+            "{name} is on this machine; to do without its data, move that aside"
+        );
+    }
+    for node in &nodes {
+        let places = [dir.lock(&node.name), data_of(node), dir.path().into()];
+        check_owner(rustix::process::geteuid().as_raw(), &places)?;
+    }
+    local::check_stopped(&dir, &cluster).context("stop every node first")?;
+    let _locks =
+        nodes.iter().map(|node| node_lock::acquire(&dir.lock(&node.name))).collect::<Result<Vec<_>>>()?;
+    let has_every_disk = nodes.len() == storing_nodes(&cluster).count();
+    let mut disks = Vec::new();
+    for node in nodes {
+        let disk = Disk::read(&cluster, node, data_of(node)).await.map_err(explain)?;
+        println!("{disk}");
+        disks.push(disk);
+    }
+
+    let archiving = with_an_archive(&dir, &cluster, has_every_disk)?;
+    let archive = Archive::of(&archiving)?.expect("it has one");
+    if let Some(Step::Gather) = step {
+        flotilla_restore::gather(&archive, &disks).await.map_err(explain)?;
+        println!("gathered; once every machine is, run `flotilla restore` on each in turn");
+        return Ok(());
+    }
+    let consent = Consent { to, force, replace_log };
+    let report =
+        flotilla_restore::restore(&cluster, &archive, disks, &without, consent).await.map_err(explain)?;
+    if archiving != cluster {
+        dir.save_config(&archiving)?;
+        println!(
+            "the cluster had no archive; config.toml now names {}, which has its records",
+            dir.own_archive().display()
+        );
+    }
+    println!("{report}");
+    match has_every_disk {
+        true => println!("the nodes can be started as usual"),
+        false => println!(
+            "start the nodes once every machine that has log or chain nodes has printed the line above"
+        ),
+    }
+    Ok(())
+}
+
+/// A restored log reads its final records from an archive. A cluster on one machine that has none gets `DIR/archive`.
+fn with_an_archive(dir: &ClusterDir, cluster: &Cluster, has_every_disk: bool) -> Result<Cluster> {
+    let mut cluster = cluster.clone();
+    if cluster.archive.is_none() {
+        ensure!(
+            has_every_disk,
+            "config.toml here names no archive, and machines restore through one. Copy the newest config.toml to every \
+             machine. If the cluster has no archive, first give it an empty one with `flotilla plan --add --archive`"
+        );
+        fs::create_dir_all(dir.own_archive())?;
+        cluster.archive = Some(dir.own_archive_url()?);
+    }
+    Ok(cluster)
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    match error {
+        Error::Write { .. } => error.into(),
+        _ => anyhow::Error::from(error).context("no node's data was changed"),
+    }
+}
+
+/// A node that is here and has no data has lost its disk. Keys show that it is here only if they are all of one machine.
+fn nodes_here<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Vec<&'a NodeSpec> {
+    let has_keys = cluster.nodes.iter().any(|node| dir.holds_key_of(&node.name));
+    let keyed = Vec::from_iter(cluster.nodes.iter().filter(|node| !has_keys || dir.holds_key_of(&node.name)));
+    let is_loopback = |node: &&NodeSpec| node.host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
+    let has_one_machine =
+        keyed.iter().all(is_loopback) || keyed.iter().all(|node| node.host == keyed[0].host);
+    let is_here = |node: &&NodeSpec| has_one_machine && keyed.contains(node) || dir.data(&node.name).exists();
+    storing_nodes(cluster).filter(is_here).collect()
+}
+
+/// Only their owner can open the files that a restore makes, so it must run as the nodes' user.
+/// `places` are what the node's user would own, with the surest first. The first that exists counts.
+fn check_owner(user: u32, places: &[PathBuf]) -> Result<()> {
+    let owned = places.iter().find_map(|place| Some((place, place.metadata().ok()?.uid())));
+    let Some((place, owner)) = owned else { return Ok(()) };
+    ensure!(
+        owner == user,
+        "nothing was changed: {} belongs to user {owner}, who could not open what user {user} restores. Run this as \
+         the user that the nodes run as, who must own that",
+        place.display()
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_owner_of_the_first_place_that_exists_may_restore() {
+        let dir = tempfile::tempdir().unwrap();
+        let (owner, places) =
+            (dir.path().metadata().unwrap().uid(), [dir.path().join("lost"), dir.path().into()]);
+        check_owner(owner, &places).unwrap();
+        let refusal = check_owner(owner + 1, &places).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("belongs to user {owner},")), "{refusal}");
+    }
+}

@@ -1,0 +1,128 @@
+//! Disks and archives of several histories and networks, mixed.
+
+use super::*;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const FORK: u64 = 4;
+
+/// The names of all that is in each node's data directory.
+fn folders(network: &Network) -> Vec<PathBuf> {
+    let within = |path: PathBuf| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let mut folders = Vec::from_iter(within(network.path("data")).flat_map(within));
+    folders.sort();
+    folders
+}
+
+fn archived(network: &Network) -> Records {
+    network.records((1..1000).filter(|&slot| network.record(slot).exists()))
+}
+
+fn blocks(network: &Network, last: u64) -> Vec<Value> {
+    let (gateway, chain) = (network.cluster.gateway(0), Chain::new(1).unwrap());
+    (1..=last)
+        .map(|slot| gateway.call(chain, "eth_getBlockByNumber", json!([format!("{slot:#x}"), false])))
+        .collect()
+}
+
+/// What a history archived, and its final blocks as a client saw them. Its disks are saved under its number.
+struct Life {
+    records: Records,
+    blocks: Vec<Value>,
+}
+
+/// Each later one began with a restore to [`FORK`] from a backup of the archive, and the first is the longest.
+fn three_histories(network: &mut Network) -> [Life; 3] {
+    [(0, 40), (1, 15), (2, 15)].map(|(number, length)| {
+        if number > 0 {
+            network.load("0");
+            fs::remove_dir_all(network.path("data")).unwrap();
+            network.unarchive_from(FORK + 1);
+            network.restore_all(&[]);
+            network.cluster.resume(&[]);
+        }
+        network.await_final(length);
+        let blocks = blocks(network, length);
+        network.run_past(length);
+        network.save(&number.to_string());
+        Life { records: archived(network), blocks }
+    })
+}
+
+#[test]
+fn a_mix_of_three_histories_and_two_networks_is_refused_or_serves_one_history() {
+    let mut foreign = Network::brisk();
+    foreign.run_past(10);
+    let mut network = Network::brisk();
+    let lives = three_histories(&mut network);
+    let nodes = Vec::from_iter(
+        VOTERS.into_iter().chain(CHAIN_NODES).filter(|node| network.path("data").join(node).exists()),
+    );
+
+    network.lose(&["chain-0"]);
+    copy(&foreign.path("data/chain-0"), &network.path("data"));
+    assert!(network.restore(1, &["--force"]).contains("another cluster's"));
+    // As a release before 0.3.0 would have left it.
+    let mut files = fs::read_dir(foreign.path("data/chain-0/store")).unwrap().flatten();
+    fs::remove_file(
+        files.find(|file| file.file_name().to_string_lossy().starts_with("network-")).unwrap().path(),
+    )
+    .unwrap();
+
+    let (mut chosen, mut forced) = (0, 0);
+    for seed in 0..24 {
+        let mut dice = StdRng::seed_from_u64(seed);
+        let (usual, odds) = (dice.random_range(0..3), if seed % 4 == 0 { 0.0 } else { 0.4 });
+        let pick = |dice: &mut StdRng| if dice.random_bool(odds) { dice.random_range(0..3) } else { usual };
+        network.load(&usual.to_string());
+        network.lose(&nodes);
+        let (merged, mut is_mixed) = (&lives[pick(&mut dice)].records, false);
+        put_back(&merged[dice.random_range(FORK as usize + 1..merged.len())..]);
+        is_mixed |= *merged != lives[usual].records;
+        for node in &nodes {
+            let (number, is_foreign) = (pick(&mut dice), *node == "chain-0" && dice.random_bool(odds));
+            if dice.random_bool(0.5) {
+                let from =
+                    if is_foreign { foreign.path("data") } else { network.path(&format!("{number}/data")) };
+                copy(&from.join(node), &network.path("data"));
+                is_mixed |= is_foreign || number != usual;
+            }
+        }
+
+        let before = (folders(&network), archived(&network));
+        let printed = network.restore(is_mixed.into(), &["--force"]);
+        if is_mixed {
+            assert!((folders(&network), archived(&network)) == before, "seed {seed}: {printed}");
+            let choices = choices(&printed);
+            network.restore(0, &["--replace-log", "--to", choices[dice.random_range(0..choices.len())]]);
+        }
+        *if is_mixed { &mut chosen } else { &mut forced } += 1;
+        let kept = archived(&network);
+        let life = lives.iter().find(|life| life.records.iter().zip(&kept).all(|(own, kept)| own == kept));
+        let life = life.unwrap_or_else(|| panic!("seed {seed} left a mix in the archive: {printed}"));
+        if seed % 6 == 1 {
+            network.cluster.resume(&[]);
+            let last = kept.len().min(life.blocks.len());
+            network.await_final(kept.len() as u64 + 10);
+            assert_eq!(blocks(&network, last as u64), life.blocks[..last], "seed {seed}");
+            assert!(network.cluster.nodes().iter().all(|node| node.is_running()) && network.cluster.stop());
+        }
+    }
+    assert!(chosen > 5 && forced > 5, "{chosen} and {forced}");
+
+    // A copy of the cluster has written on in its archive, and the original's voters are intact.
+    network.load("1");
+    put_back(&lives[0].records[FORK as usize + 2..]);
+    let refusal = network.restore(1, &[]);
+    let own = refusal
+        .split("\n  --to ")
+        .skip(1)
+        .find(|choice| choice.contains("log-0"))
+        .unwrap()
+        .lines()
+        .next()
+        .unwrap();
+    assert!(network.restore(0, &["--to", own]).contains("its log goes on"));
+    network.cluster.resume(&[]);
+    network.await_final(lives[0].records.len() as u64);
+    assert_eq!(blocks(&network, lives[1].blocks.len() as u64), lives[1].blocks);
+}

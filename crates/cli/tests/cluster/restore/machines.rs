@@ -1,0 +1,72 @@
+//! Each node is restored by itself, as on a machine of its own.
+
+use super::*;
+
+impl Network {
+    fn gather(&self, nodes: &[&str]) {
+        nodes.iter().for_each(|node| drop(self.restore(0, &["gather", "--name", node])));
+    }
+
+    /// All must end with the same outcome.
+    fn restore_each(&self, nodes: &[&str], flags: &[&str]) {
+        let outcome = |node: &&str| {
+            let printed = self.restore_all(&[&["--name", node], flags].concat());
+            printed.lines().nth_back(1).unwrap().to_owned()
+        };
+        let outcomes = Vec::from_iter(nodes.iter().map(outcome));
+        assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "{outcomes:#?}");
+    }
+}
+
+#[test]
+fn machines_put_together_what_none_has_whole_and_all_follow_one_decision() {
+    let (mut network, nodes) = (Network::up(&[]), [&VOTERS[..], &CHAIN_NODES].concat());
+    network.go_on();
+    network.go_on();
+    let slot = slot_of(&network.told[1].0);
+    until("it is archived", || (network.cluster.status()["archived_slot"].as_u64()? >= slot).then_some(()));
+    let sealed = network.stop_with_a_sealed_trade();
+    network.save("saved");
+
+    network.lose(&["log-2"]);
+    assert!(network.restore(1, &["--name", "log-2", "--force"]).contains("log-0, log-1, chain-0"));
+    network.gather(&nodes);
+    assert!(network.restore(1, &["--name", "log-2"]).contains("is not behind"));
+    assert!(!network.path("data/log-2/log").exists());
+
+    // A disk that turns up after the decision is not set aside for it.
+    network.load("saved");
+    network.lose_voters();
+    network.unarchive_from(slot);
+    network.gather(&VOTERS);
+    network.restore_each(&VOTERS, &["--without", &CHAIN_NODES.join(",")]);
+    assert!(network.restore(1, &["--name", "chain-0", "--force"]).contains("not gathered yet"));
+    assert!(network.path("data/chain-0/store").exists());
+
+    network.load("saved");
+    network.lose_voters();
+    network.unarchive_from(slot);
+    (1..slot).for_each(|slot| damage(&network.record(slot)));
+    network.gather(&nodes);
+    network.restore_each(&[&nodes[..], &["log-0"]].concat(), &[]);
+    assert!(!network.path("data/log-0/log.before-restore-1").exists(), "a second run changes nothing");
+    network.resume_with(&sealed);
+}
+
+#[test]
+fn a_log_from_before_an_earlier_restore_makes_way_for_those_that_are_not_behind() {
+    let (mut network, nodes) = (Network::up(&[]), [&VOTERS[..], &CHAIN_NODES].concat());
+    network.go_on();
+    network.stop_once_archived();
+    network.save("old");
+    network.lose_voters();
+    network.recover();
+    network.lose(&["log-0"]);
+    copy(&network.path("old/data/log-0"), &network.path("data"));
+    network.gather(&nodes);
+    network.restore_each(&nodes, &[]);
+    assert!(!network.path("data/log-0/log").exists(), "it could not join the others");
+    assert!(!network.path("data/log-1/log.before-restore-2").exists());
+    network.cluster.resume(&[]);
+    network.go_on();
+}

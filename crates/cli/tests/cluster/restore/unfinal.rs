@@ -1,0 +1,183 @@
+//! Slots that were sealed or open when the cluster stopped.
+
+use super::*;
+
+#[test]
+fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
+    let mut network =
+        Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };
+    network.go_on();
+    let gateway = network.cluster.gateway(0);
+    network.kill("verifier");
+    // Enough frames that no one voter has them all.
+    let others = Vec::from_iter((0..30).map(|nonce| trade(1, nonce, 0)));
+    let receipts = Vec::from_iter(others.iter().map(|signed| gateway.send(signed)));
+    until("finality has stopped", || {
+        let status = network.cluster.status();
+        (status["final_slot"] == status["verified_slot"]).then_some(())
+    });
+    let sealed = network.stop_once_sealed();
+    assert!(network.restore(1, &[]).contains("is not behind"));
+    network.lose(&["log-1", "log-2", "log-3", "log-4"]);
+    assert!(!network.restore(0, &[]).contains("LOST"));
+    network.resume_with(&sealed);
+    for (signed, receipt) in others.iter().zip(receipts) {
+        assert_eq!(
+            network.cluster.gateway(0).receipt(signed.home, signed)["blockHash"],
+            receipt["blockHash"]
+        );
+    }
+}
+
+#[test]
+fn a_sealed_slot_comes_back_from_the_voters_or_from_chain_nodes_that_have_started_since() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let slot = slot_of(&network.told[0].0);
+    until("it is archived", || (network.cluster.status()["archived_slot"].as_u64()? >= slot).then_some(()));
+    let sealed = network.stop_with_a_sealed_trade();
+    network.save("saved");
+    let mut survive = |flags: &[&str], lose: &dyn Fn(&Network)| {
+        network.load("saved");
+        network.told.truncate(1);
+        lose(&network);
+        network.restore_all(flags);
+        network.resume_with(&sealed);
+        assert!(network.cluster.stop());
+    };
+    survive(&["--replace-log"], &|network| {
+        network.unarchive_from(slot);
+        network.lose(&["log-2"]);
+        network.lose(&CHAIN_NODES);
+    });
+    survive(&[], &|network| {
+        network.lose_voters();
+        network.refuses_to_start();
+    });
+    survive(&["--replace-log"], &|network| {
+        for voter in VOTERS {
+            let files = fs::read_dir(network.path(&format!("data/{voter}/log"))).unwrap().flatten();
+            let frames = files.filter(|file| file.file_name().to_str().unwrap().starts_with("bodies"));
+            assert!(frames.map(|file| fs::remove_file(file.path()).unwrap()).count() > 0);
+        }
+        let refusal = exits(1, &mut network.cluster.command(&["up"]));
+        assert!(refusal.contains("--replace-log"), "{refusal}");
+    });
+}
+
+#[test]
+fn intact_logs_are_left_alone_just_after_a_reorg() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.kill("builder");
+    let unfinal = until("all that can be final is", || {
+        let status = network.cluster.status();
+        let unfinal = status["sealed_slot"].as_u64()? - status["final_slot"].as_u64()?;
+        (status["verified_slot"] == status["sealed_slot"]).then_some(unfinal)
+    });
+    exits(0, &mut network.cluster.command(&["reorg", "--depth", &unfinal.to_string()]));
+    assert!(network.cluster.stop());
+    assert!(network.restore(1, &[]).contains("is not behind"));
+    assert!(!network.path("data/log-0/log.before-restore-1").exists());
+}
+
+fn pause_with_a_receipt_in_the_open_slot(cluster: &Cluster) -> (Signed, Value) {
+    until("a slot is final", || (cluster.status()["final_slot"].as_u64()? > 1).then_some(()));
+    // With the builder paused, the slot stays open unless it was sealed just before.
+    let (builder, mut nonce) = (Pid::from_raw(cluster.node("builder-0").pid).unwrap(), 0);
+    let gateway = Http::new(&cluster.url(0), Duration::from_secs(30));
+    until("a receipt is in the open slot", || {
+        let signed = payment(0, nonce, 1, 1);
+        kill_process(builder, Signal::CONT).unwrap();
+        let params = json!([signed.raw, 1_000]);
+        let receipt: Value = gateway.call(Some(signed.home), "eth_sendRawTransactionSync", params).ok()?;
+        kill_process(builder, Signal::STOP).unwrap();
+        nonce += 1;
+        sleep(Duration::from_secs(2));
+        (cluster.status()["sealed_slot"].as_u64()? < slot_of(&receipt)).then_some((signed, receipt))
+    })
+}
+
+#[test]
+fn the_open_slots_transactions_that_a_disk_still_has_are_redone() {
+    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
+    let (signed, receipt) = pause_with_a_receipt_in_the_open_slot(&cluster);
+    assert!(cluster.stop());
+    // Two of the three disks had it, so one that is left does.
+    fs::remove_dir_all(cluster.dir.path().join("data/log-0")).unwrap();
+    // The second run finds only the log that the first wrote.
+    for _ in 0..2 {
+        exits(0, &mut cluster.command(&["restore", "--replace-log"]));
+    }
+    cluster.resume(&[]);
+    let redone = until("it is redone", || {
+        Some(cluster.gateway(0).receipt(signed.home, &signed)).filter(|receipt| !receipt.is_null())
+    });
+    assert_ne!(redone["blockHash"], receipt["blockHash"], "the lost block may have had more in it");
+    cluster.gateway(0).reaches("final", &signed);
+    exits(0, &mut cluster.command(&["check", "--records-only"]));
+}
+
+#[test]
+fn slots_that_a_reorg_dropped_stay_dropped_though_a_disk_missed_it() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.kill("verifier");
+    let (dropped, rival) = (trade(0, 1, 1), trade(0, 1, 2));
+    let slot = slot_of(&network.cluster.gateway(0).send(&dropped));
+    let later = network.path(&format!("data/chain-0/store/blocks/{}", slot + 1));
+    until("chain-0 has its slot", || later.exists().then_some(()));
+    network.cluster.node("chain-0").kill();
+    network.kill("builder");
+    until("the reorg drops it", || {
+        let depth = network.cluster.status()["sealed_slot"].as_u64()? + 1 - slot;
+        let reorg = ["reorg", "--depth", &depth.to_string(), "--first", &rival.raw.to_string()];
+        exits(0, &mut network.cluster.command(&reorg));
+        (network.cluster.status()["sealed_slot"].as_u64()? < slot).then_some(())
+    });
+    assert!(network.cluster.stop());
+    let printed = network.restore(0, &["--replace-log"]);
+    assert!(!printed.contains(" 0 transactions to redo"), "{printed}");
+    network.cluster.resume(&[]);
+    network.cluster.gateway(0).reaches("final", &rival);
+}
+
+#[test]
+fn a_slot_that_only_the_lost_voters_knew_as_final_is_served_only_once_it_is_so_again() {
+    // Long slots, so that `up` would be ready well before that.
+    let mut network = Network { cluster: Cluster::up(&["--slot-ms", "2000"]), told: Vec::new() };
+    until("a slot is final", || (network.cluster.status()["final_slot"].as_u64()? > 0).then_some(()));
+    let sealed = network.stop_with_a_sealed_trade();
+    let (data, unaware) = (network.path("data"), network.path("unaware"));
+    copy(&data, &unaware);
+    network.cluster.resume(&[]);
+    let status = network.cluster.gateway(0).reaches("final", &trade(0, 0, 1));
+    let told = network.answers(0);
+    network.stop_once_archived();
+
+    // The chain nodes never heard that it was verified.
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&unaware, &data).unwrap();
+    network.lose_voters();
+    network.do_without_archive();
+    let printed = network.restore(0, &[]);
+    assert!(!printed.contains("LOST") && !printed.contains("with 0 more"), "{printed}");
+    network.cluster.resume(&[]);
+    let gateway = network.cluster.gateway(0);
+    let now = gateway.call(SWAP_ON, "flotilla_getTransactionStatus", json!([sealed["transactionHash"]]));
+    assert_eq!(now["state"], status["state"]);
+    assert_eq!(network.answers(0), told);
+}
+
+#[test]
+#[should_panic(expected = "K1:")]
+fn known_k1_a_receipt_outlives_every_voters_disk() {
+    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
+    let (signed, _) = pause_with_a_receipt_in_the_open_slot(&cluster);
+    assert!(cluster.stop());
+    VOTERS.iter().for_each(|voter| fs::remove_dir_all(cluster.dir.path().join("data").join(voter)).unwrap());
+    exits(0, &mut cluster.command(&["restore"]));
+    cluster.resume(&[]);
+    let status = cluster.gateway(0).call(signed.home, "flotilla_getTransactionStatus", json!([signed.hash]));
+    assert_ne!(status["state"], "unknown", "K1: only the log's disks have the open slot");
+}

@@ -1,0 +1,281 @@
+//! Lists the histories that could be kept, and takes one only if it is the only one or the operator names it. There
+//! is no I/O here. Neither length, nor branch, nor time ever chooses between histories.
+
+use crate::{
+    holdings::{Holdings, Mark, VoterLog},
+    tree::{Path, Point, Tree},
+};
+use flotilla_chain::{Soundness, snapshot_sources};
+use flotilla_protocol::{Shard, Slot};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What the operator has allowed.
+#[derive(Clone, Copy, Default)]
+pub struct Consent {
+    /// Keep the history that ends here, and give up all else.
+    pub to: Option<Point>,
+    /// Accept the losses of the only history.
+    pub force: bool,
+    /// Write a new log although a voter's could go on.
+    pub replace_log: bool,
+}
+
+pub struct Snapshot {
+    pub name: String,
+    pub record: Point,
+    /// The first record that a node needs if it starts from this.
+    pub from: Slot,
+    /// `None` until it has been read, and it counts as whole until then.
+    pub soundness: Option<Soundness>,
+}
+
+pub struct Evidence {
+    /// It has each disk's newest final record and each mark's base, and a span ends just before each mark's `from`.
+    pub tree: Tree,
+    pub disks: BTreeMap<String, Holdings>,
+    /// Of the history that the last restore kept. Merged archives can have several.
+    pub restores: Vec<Mark>,
+    /// Oldest first.
+    pub snapshots: BTreeMap<Shard, Vec<Snapshot>>,
+    /// All that the network has.
+    pub shards: Vec<Shard>,
+    /// The newest slot that an archive has an object for, whole or not.
+    pub newest_archived: Slot,
+}
+
+/// How one history can go on.
+#[derive(Debug)]
+pub struct Choice {
+    /// The newest final record that is kept.
+    pub end: Point,
+    /// The newest that the history is known to have had.
+    pub tip: Point,
+    /// A voter whose log goes on as it is. With none, every voter gets a new log.
+    pub intact: Option<String>,
+    pub bases: Bases,
+    /// The nodes whose data must be set aside.
+    pub misfits: BTreeSet<String>,
+    pub losses: Vec<String>,
+}
+
+/// Where shards start from.
+#[derive(Debug)]
+pub struct Bases {
+    /// No node needs a record before this one.
+    pub needed_from: Slot,
+    /// Places in [`Evidence::snapshots`].
+    pub snapshots: Vec<(Shard, usize)>,
+    /// Whether the archive alone can give every shard its state and its index.
+    is_complete: bool,
+}
+
+/// Each text lists the histories.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "{0} is not behind, and has slot {1} as final. Start the nodes as usual, and the others copy from it. To \
+         write a new log all the same, add --replace-log"
+    )]
+    NotBehind(String, Slot),
+    #[error(
+        "no history can be restored: that needs whole records from slot 1, from a snapshot of each shard or from the \
+         chain nodes' state{0}"
+    )]
+    Nothing(String),
+    #[error(
+        "the disks and the archive have several histories, or parts that no hash links. Put back any record that \
+         exists elsewhere, or name the one to keep with --to, which gives up the others:{0}"
+    )]
+    Several(String),
+    #[error(
+        "some of what was final cannot be brought back. Put back any disk or record that exists elsewhere. Only then \
+         give it up, with --force or --to:{0}"
+    )]
+    Loss(String),
+    #[error("--to names none of the choices:{0}")]
+    NoSuchChoice(String),
+}
+
+impl Evidence {
+    pub fn decide(&self, consent: Consent) -> Result<Choice, Refusal> {
+        let mut choices = self.choices(consent);
+        let list = || String::from_iter(self.histories().iter().map(|path| self.describe(path, consent)));
+        let is_sole = matches!(&self.histories()[..], [path] if self.marks().all(|mark| mark.fits(path)));
+        let choice = match consent.to {
+            _ if choices.is_empty() => return Err(Refusal::Nothing(list())),
+            Some(to) => {
+                choices.into_iter().find(|it| it.end == to).ok_or_else(|| Refusal::NoSuchChoice(list()))?
+            }
+            None if !is_sole => return Err(Refusal::Several(list())),
+            None if !consent.force && !choices[0].losses.is_empty() => return Err(Refusal::Loss(list())),
+            None => choices.remove(0),
+        };
+        match choice.intact {
+            Some(voter) if is_sole && choice.misfits.is_empty() => {
+                Err(Refusal::NotBehind(voter, choice.end.slot))
+            }
+            _ => Ok(choice),
+        }
+    }
+
+    pub fn choices(&self, consent: Consent) -> Vec<Choice> {
+        self.histories().iter().filter_map(|path| self.choice(path, consent)).collect()
+    }
+
+    pub fn marks(&self) -> impl Iterator<Item = &Mark> {
+        self.disks.values().flat_map(|disk| &disk.marks).chain(&self.restores)
+    }
+
+    /// One for each tip, and one for each mark that fits none of those, which ends where it parts from them.
+    fn histories(&self) -> Vec<Path<'_>> {
+        let paths = Vec::from_iter(self.tree.tips().map(|tip| self.tree.path(tip)));
+        let mut tips = BTreeSet::from_iter(self.tree.tips());
+        for mark in self.marks().filter(|mark| !paths.iter().any(|path| mark.fits(path))) {
+            for path in paths.iter().filter(|path| mark.base.is_none_or(|base| path.contains(base))) {
+                tips.extend(path.spans().map(|span| span.last).rfind(|last| last.slot < mark.from));
+            }
+        }
+        tips.into_iter().map(|tip| self.tree.path(tip)).collect()
+    }
+
+    fn choice(&self, path: &Path, consent: Consent) -> Option<Choice> {
+        let intact = self.resume(path).filter(|_| !consent.force && !consent.replace_log);
+        intact.or_else(|| self.rebuild(path)).filter(|_| path.is_ours)
+    }
+
+    fn nodes_where(&self, is_chosen: impl Fn(&Holdings) -> bool) -> BTreeSet<String> {
+        self.disks.iter().filter(|(_, disk)| is_chosen(disk)).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Goes on with a log that has all that any disk of this history has seen, and whose frames are all left.
+    fn resume(&self, path: &Path) -> Option<Choice> {
+        let is_on_path = |disk: &Holdings| {
+            disk.newest_final.is_none_or(|it| path.contains(it))
+                && disk.marks.iter().all(|mark| mark.fits(path))
+        };
+        let sealed = self.disks.values().filter(|disk| is_on_path(disk)).map(|disk| disk.sealed);
+        let seen =
+            sealed.chain(self.marks().filter(|mark| mark.fits(path)).map(|mark| (mark.branch, 0))).max()?;
+        let is_level = |disk: &Holdings| !disk.is_damaged && disk.newest_final == Some(path.tip);
+        let (voter, log) = (self.disks.iter().filter(|(_, disk)| is_level(disk)))
+            .filter_map(|(name, disk)| Some((name, disk.log.as_ref().filter(|log| log.has_served)?)))
+            .max_by_key(|(_, log)| log.sealed)?;
+        let can_join = |other: &VoterLog| other.id == log.id || other.id == 0 && !other.has_served;
+        let fits = |disk: &Holdings| is_on_path(disk) && disk.log.as_ref().is_none_or(can_join);
+        let is_left =
+            |frame| self.disks.values().any(|it| it.frames.contains(frame) && !it.is_damaged && fits(it));
+        let is_intact =
+            log.sealed >= seen && path.tip.slot >= self.newest_of(path) && log.needs.iter().all(is_left);
+        is_intact.then(|| Choice {
+            end: path.tip,
+            tip: path.tip,
+            intact: Some(voter.clone()),
+            bases: Bases { needed_from: path.tip.slot + 1, snapshots: Vec::new(), is_complete: true },
+            misfits: self.nodes_where(|disk| !fits(disk)),
+            losses: Vec::new(),
+        })
+    }
+
+    /// The newest slot that may have been final in this history. A damaged record that is past every tip may be anyone's.
+    fn newest_of(&self, path: &Path) -> Slot {
+        let is_past_all = self.tree.tips().all(|tip| tip.slot < self.newest_archived);
+        if is_past_all { self.newest_archived } else { path.tip.slot }
+    }
+
+    /// Goes on from the newest run of whole records within which every shard can get its state.
+    fn rebuild(&self, path: &Path) -> Option<Choice> {
+        let with_bases = |(first, end): (Slot, Point)| Some((first, end, self.bases(path, first, end.slot)?));
+        let (first, end, bases) = path.runs().into_iter().rev().find_map(with_bases)?;
+        let (mut losses, newest) = (Vec::new(), self.newest_of(path));
+        if newest > end.slot {
+            losses.push(format!(
+                "slots {} to {newest} were final, but the archive lacks this history's slot {0}, and no disk has all of it",
+                end.slot + 1
+            ));
+        }
+        if !bases.is_complete {
+            losses.push(format!(
+                "{} records before slot {first} are missing. Their effects stay, but they cannot be read, and a chain \
+                 node that loses its disk may be unable to rebuild it",
+                missing_before(path, first)
+            ));
+        }
+        for node in self.nodes_where(|disk| disk.hides_finals) {
+            losses
+                .push(format!("the data of {node} is damaged, and may have final slots after {}", end.slot));
+        }
+        let is_kept = |point: Point| (first..=end.slot).contains(&point.slot) && path.contains(point);
+        let misfits = self.nodes_where(|disk| disk.is_damaged || !disk.newest_final.is_none_or(is_kept));
+        Some(Choice { end, tip: path.tip, intact: None, bases, misfits, losses })
+    }
+
+    /// `None` if some shard has no way to its state within these slots.
+    fn bases(&self, path: &Path, first: Slot, last: Slot) -> Option<Bases> {
+        let is_within = |point: &Point| (first..=last).contains(&point.slot) && path.contains(*point);
+        let (mut stored, mut bases) =
+            (Vec::new(), Bases { needed_from: last, snapshots: Vec::new(), is_complete: true });
+        for disk in self.disks.values() {
+            if let Some(head) = disk.newest_final.filter(is_within) {
+                stored.extend(&disk.shards);
+                bases.needed_from = bases.needed_from.min(head.slot);
+            }
+        }
+        let is_usable = |it: &Snapshot| {
+            is_within(&it.record) && it.from >= first && it.soundness != Some(Soundness::Useless)
+        };
+        let newest_of = |source| Some((source, self.snapshots.get(&source)?.iter().rposition(is_usable)?));
+        for &shard in &self.shards {
+            let place = snapshot_sources(shard).find_map(newest_of);
+            bases.snapshots.extend(place);
+            match place.map(|(source, index)| &self.snapshots[&source][index]) {
+                Some(whole) if whole.soundness != Some(Soundness::StateOnly) => {
+                    bases.needed_from = bases.needed_from.min(whole.from)
+                }
+                None if first > 1 && !shard.is_covered_by(&stored) => return None,
+                _ => (bases.needed_from, bases.is_complete) = (first, first == 1),
+            }
+        }
+        Some(bases)
+    }
+
+    fn describe(&self, path: &Path, consent: Consent) -> String {
+        let choice = self.choice(path, consent);
+        let mut text = match &choice {
+            Some(choice) => format!("\n  --to {}", choice.end),
+            None if path.is_ours => "\n  (too little is left of this one to restore it)".into(),
+            None => "\n  (this one may be another cluster's: nothing ties it to this network)".into(),
+        };
+        let mut line = |line: String| text += &format!("\n      {line}");
+        line(format!("its newest final record is {}", path.tip));
+        if let Some(header) = path.at(path.tip.slot).and_then(|span| span.header.as_ref()) {
+            line(format!("that is on branch {}, with timestamp {}", header.branch, header.timestamp));
+        }
+        if let Some(span) = path.spans().rfind(|span| span.sources.archives != 0) {
+            line(format!("the archive has it up to slot {}", span.last.slot));
+        }
+        let holders =
+            Vec::from_iter(self.nodes_where(|disk| disk.newest_final.is_some_and(|it| path.contains(it))));
+        if !holders.is_empty() {
+            line(format!("it is on the disks of {}", holders.join(", ")));
+        }
+        let named =
+            |fits| self.marks().filter(move |mark| mark.fits(path) == fits).filter_map(|mark| mark.history);
+        if let Some(own) = named(true).max_by_key(|history| (history.branch, history.fork)) {
+            line(format!(
+                "it is history {}, which followed {} after slot {}",
+                own.id, own.parent, own.fork.0
+            ));
+        }
+        if !self.restores.is_empty() && !self.restores.iter().any(|mark| mark.fits(path)) {
+            line("the last restore did not keep it".into());
+        }
+        choice.iter().flat_map(|choice| &choice.losses).for_each(|loss| line(loss.clone()));
+        text
+    }
+}
+
+/// How many records before `slot` nobody has whole.
+pub fn missing_before(path: &Path, slot: Slot) -> u64 {
+    let whole = path.runs().into_iter().map(|(first, last)| (last.slot + 1).min(slot).saturating_sub(first));
+    slot - 1 - whole.sum::<u64>()
+}

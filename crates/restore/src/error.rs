@@ -1,0 +1,34 @@
+//! Why a restore stops.
+
+use crate::decide::Refusal;
+use flotilla_archive::ArchiveError;
+use flotilla_protocol::{Slot, codec::DecodeError};
+use std::path::PathBuf;
+
+pub type Result<T> = std::result::Result<T, Error>;
+pub type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+/// Only [`Error::Write`] can come after a node's data has changed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot read {}. Stop {node} if it is running, or move that aside if it is of no use: {cause}", .data_dir.display())]
+    Read { node: String, data_dir: PathBuf, cause: Cause },
+    #[error(
+        "the data of {} is not gathered yet. Run `flotilla restore gather` on every machine that has log or chain \
+         nodes, and then this again. If a node's machine is gone for good, add --without NODE",
+        .0.join(", ")
+    )]
+    NotGathered(Vec<String>),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("cannot read the archived record of slot {0}, which may be needed: {1}")]
+    Unreadable(Slot, String),
+    #[error("{0}, and no disk has all of it. Put back a copy, or move it away to make it a gap")]
+    Damaged(ArchiveError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("cannot decode what was gathered; run the same release on every machine: {0}")]
+    Format(#[from] DecodeError),
+    #[error("cannot restore {node}; run this again once that is mended: {cause}")]
+    Write { node: String, cause: Cause },
+}

@@ -1,0 +1,72 @@
+//! Rebuilds a stopped cluster's log from its archive and whatever its disks still hold, in three steps.
+//!
+//! 1. Each machine [gathers](round) what its disks have into the archive, beside the records. It judges nothing.
+//! 2. One run [reads](survey) all of that into a [tree] of final records, and [decides](decide) which path to keep.
+//!    With several histories, or any loss, only the operator decides. The run then writes a [plan].
+//! 3. Each machine applies the plan. Data that does not fit it is renamed, and never deleted.
+
+mod decide;
+mod disk;
+mod error;
+mod holdings;
+mod owed;
+mod plan;
+mod remains;
+mod round;
+mod survey;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+pub use decide::Consent;
+pub use disk::Disk;
+pub use error::Error;
+pub use tree::Point;
+
+use error::Result;
+use flotilla_archive::Archive;
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use plan::Plan;
+use round::Round;
+
+/// The nodes whose disks can have part of the history.
+pub fn storing_nodes(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
+    cluster.nodes.iter().filter(|node| matches!(node.role, Role::Log | Role::Chain))
+}
+
+/// The first step alone.
+pub async fn gather(archive: &Archive, disks: &[Disk<'_>]) -> Result<()> {
+    let mut round = Round::open(archive).await?;
+    for disk in disks {
+        round.gather(disk).await?;
+    }
+    Ok(())
+}
+
+/// Takes `disks` through the steps that they have not had, and gives a report. The nodes in `without` count as lost.
+pub async fn restore(
+    cluster: &Cluster,
+    archive: &Archive,
+    disks: Vec<Disk<'_>>,
+    without: &[String],
+    consent: Consent,
+) -> Result<String> {
+    let mut round = Round::open(archive).await?;
+    let has_every_disk = storing_nodes(cluster).count() == disks.len();
+    let is_due = |plan: &&Plan| !has_every_disk && plan.is_for(&disks, consent);
+    if let Some(plan) = round.standing_plan().filter(is_due) {
+        return plan.apply(cluster, archive, disks).await;
+    }
+    for disk in &disks {
+        if has_every_disk || !round.has(disk) {
+            round.gather(disk).await?;
+        }
+    }
+    round.inventories.retain(|node, _| !without.contains(node));
+    let is_awaited = |name: &String| !without.contains(name) && !round.inventories.contains_key(name);
+    let awaited = Vec::from_iter(storing_nodes(cluster).map(|node| node.name.clone()).filter(is_awaited));
+    if !awaited.is_empty() {
+        return Err(Error::NotGathered(awaited));
+    }
+    Plan::make(cluster, &round, consent).await?.apply(cluster, archive, disks).await
+}

@@ -1,0 +1,252 @@
+//! What one run decides for every machine, and how each applies that.
+
+use crate::{
+    decide::{Choice, Consent, missing_before},
+    disk::{Disk, newest_final},
+    error::{Cause, Error, Result},
+    holdings::{Holdings, Mark},
+    owed::LastLedger,
+    remains::{Framed, Remains},
+    round::{PIECES, Round},
+    survey::Survey,
+    tree::Path,
+};
+use alloy_primitives::B256;
+use flotilla_archive::Archive;
+use flotilla_log::{
+    ledger::{History, HistoryId, Ledger},
+    server::offline::{NewVoter, restored_ledger},
+};
+use flotilla_protocol::{RecordHeader, Slot, SlotInfo, Split, cluster::Cluster, codec};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    /// Of the history that goes on. Its base is the newest final record.
+    pub mark: Mark,
+    pub newest_archived: Slot,
+    /// By node, a digest of the holdings that the decision rests on.
+    gathered: BTreeMap<String, B256>,
+    misfits: BTreeSet<String>,
+    /// `None` if the voters keep their logs.
+    log: Option<NewLog>,
+    report: String,
+}
+
+/// What every voter starts from.
+#[derive(Serialize, Deserialize)]
+struct NewLog {
+    ledger: Vec<u8>,
+    /// The names of the remains that have its frames.
+    pieces: Vec<String>,
+}
+
+fn digest(holdings: &Holdings) -> B256 {
+    codec::digest("holdings", holdings)
+}
+
+impl Plan {
+    /// Decides, makes the archive hold that history alone, and leaves the plan there.
+    pub async fn make(cluster: &Cluster, round: &Round<'_>, consent: Consent) -> Result<Self> {
+        let mut survey = Survey::of(cluster, round).await?;
+        let choice = survey.decide(consent).await?;
+        let (path, end) = (survey.evidence.tree.path(choice.end), choice.end.slot);
+        let mut report = String::from_iter(choice.losses.iter().map(|loss| format!("LOST: {loss}\n")));
+        if let count @ 1.. = survey.keep_only(&path).await? {
+            report +=
+                &format!("{count} archived records are damaged or not of this history, and are set aside\n");
+        }
+        if let count @ 1.. = survey.unreadable.len() {
+            report += &format!("{count} old records are out of reach, and were not checked\n");
+        }
+        let (history, log) = match &choice.intact {
+            Some(voter) => {
+                report += &format!("{voter} is not behind, and has slot {end} as final, so its log goes on");
+                let mut marks = survey.evidence.disks[voter].marks.iter();
+                (marks.find_map(|mark| mark.history).unwrap_or_default(), None)
+            }
+            None => {
+                let (ledger, pieces, redone) = new_log(cluster, round, &survey, &choice).await?;
+                report += &summary(&path, choice.bases.needed_from, &ledger, redone);
+                (ledger.history(), Some(NewLog { ledger: ledger.encode(), pieces }))
+            }
+        };
+        let gathered = survey.evidence.disks.iter().map(|(node, it)| (node.clone(), digest(it))).collect();
+        let mark = Mark::of(history, Some(choice.end));
+        let mut plan = Self { mark, newest_archived: end, gathered, misfits: choice.misfits, log, report };
+        round.close(&mut plan).await?;
+        Ok(plan)
+    }
+
+    /// Whether these disks have nothing that the decision did not weigh, and the operator asks for no other.
+    pub fn is_for(&self, disks: &[Disk], consent: Consent) -> bool {
+        let is_weighed = |disk: &Disk| {
+            self.gathered.get(&disk.node.name) == Some(&digest(&disk.holdings))
+                || disk.holdings.is_blank()
+                || self.is_applied(disk)
+        };
+        let is_as_asked = self.log.is_some() || !consent.force && !consent.replace_log;
+        is_as_asked && consent.to.is_none_or(|to| Some(to) == self.mark.base) && disks.iter().all(is_weighed)
+    }
+
+    fn is_applied(&self, disk: &Disk) -> bool {
+        self.log.as_ref().zip(disk.ledger()).is_some_and(|(log, ledger)| log.ledger == ledger.encode())
+    }
+
+    /// It may be repeated. Gives a report whose last line is the same on every machine.
+    pub async fn apply(&self, cluster: &Cluster, archive: &Archive, disks: Vec<Disk<'_>>) -> Result<String> {
+        let mut report = String::new();
+        for disk in disks.into_iter().filter(|disk| !self.is_applied(disk)) {
+            let (node, data_dir) = (disk.node, disk.data_dir.clone());
+            let log = self.log.as_ref().filter(|_| node.voter);
+            let change = async {
+                if (log.is_some() || self.misfits.contains(&node.name))
+                    && let Some(kept) = disk.set_aside()?
+                {
+                    report += &format!("{}: its earlier data is kept in {}\n", node.name, kept.display());
+                }
+                if let Some(NewLog { ledger, pieces }) = log {
+                    let voter = NewVoter::create(&data_dir).await?;
+                    for name in pieces {
+                        voter.add(archive.take::<Remains>(PIECES, name).await?.frames.values()).await?;
+                    }
+                    voter.finish(cluster, &Ledger::decode(ledger)?).await?;
+                }
+                Ok::<_, Cause>(())
+            };
+            change.await.map_err(|cause| Error::Write { node: node.name.clone(), cause })?;
+        }
+        Ok(report + &self.report)
+    }
+}
+
+/// The restored ledger, the names of its frames in the archive, and how many transactions it redoes.
+async fn new_log(
+    cluster: &Cluster,
+    round: &Round<'_>,
+    survey: &Survey<'_>,
+    choice: &Choice,
+) -> Result<(Ledger, Vec<String>, u64)> {
+    let (path, newest) = (survey.evidence.tree.path(choice.end), round.archive.info(choice.end.slot).await?);
+    assert_eq!(newest.header.hash(), choice.end.hash, "the archive has the kept history alone");
+    let marks = Vec::from_iter(survey.evidence.marks().filter(|mark| mark.fits(&path)));
+    let parent = marks
+        .iter()
+        .filter_map(|mark| mark.history)
+        .max_by_key(|it| (it.branch, it.fork))
+        .unwrap_or_default();
+    let ledgers = ledgers_of(round, &path, &parent)?;
+    // What follows a lost final record is given up with it.
+    let unfinal = match choice.end == choice.tip {
+        true => sealed_after(cluster, survey, &newest.header, &marks, &ledgers).await?,
+        false => Vec::new(),
+    };
+    let last = unfinal.last().map_or(&newest, |framed| &framed.listing.info).header.clone();
+
+    let (mut listings, mut pieces) = (Vec::new(), Vec::new());
+    for Framed { listing, frames } in unfinal {
+        pieces.push(round.archive.leave(PIECES, listing.info.header.slot(), &frames).await?);
+        listings.push(listing);
+    }
+    let mut owed = LastLedger::owed_after(&ledgers, &last);
+    if let Some(owed) = &mut owed {
+        let mut remains = Remains::default();
+        for slot in BTreeSet::from_iter(owed.slots()) {
+            remains.merge(survey.remains(slot).await?);
+        }
+        pieces.push(round.archive.leave(PIECES, last.slot() + 1, &owed.limit_to(cluster, remains)).await?);
+    }
+    let redone = owed.as_ref().map_or(0, |owed| owed.reorg.redo.transactions());
+    let owed = owed.filter(|_| redone > 0).map(|owed| (owed.reorg, owed.frames));
+
+    let drawn = Vec::from_iter(round.inventories.values().map(|inventory| inventory.unused_branch));
+    let used = survey.evidence.marks().map(|mark| mark.branch).fold(survey.highest_branch, Ord::max);
+    let (fork, branch) = ((last.slot(), last.hash()), drawn.iter().copied().fold(used + 1, Ord::max));
+    let history = History { id: HistoryId::of(&(&drawn, fork)), parent: parent.id, fork, branch };
+    Ok((restored_ledger(cluster, history, newest, listings, owed, splits(cluster, &path)), pieces, redone))
+}
+
+/// The voters' ledgers, and the one that the last restore wrote, that are of the path and not from before `history`.
+fn ledgers_of(round: &Round, path: &Path, history: &History) -> Result<Vec<LastLedger>> {
+    let of_voters =
+        round.inventories.values().filter_map(|it| Some((it.ledger.as_ref()?, it.holdings.log.as_ref()?)));
+    let of_voters = of_voters.map(|(ledger, log)| (ledger, log.id, log.last));
+    let planned = round.last_plans.iter().filter(|plan| plan.mark.base == Some(path.tip));
+    let planned = planned.filter_map(|plan| Some((&plan.log.as_ref()?.ledger, u64::MAX, (0, 0))));
+    let mut ledgers = Vec::new();
+    for (ledger, log, last) in of_voters.chain(planned) {
+        let it = LastLedger { ledger: Ledger::decode(ledger)?, log, last };
+        if it.branch() >= history.branch && Mark::of(it.ledger.history(), newest_final(&it.ledger)).fits(path)
+        {
+            ledgers.push(it);
+        }
+    }
+    Ok(ledgers)
+}
+
+/// The whole records that follow the newest final one, and that no reorg or restore dropped. Verifiers judge them again.
+async fn sealed_after(
+    cluster: &Cluster,
+    survey: &Survey<'_>,
+    newest: &RecordHeader,
+    marks: &[&Mark],
+    ledgers: &[LastLedger],
+) -> Result<Vec<Framed>> {
+    let (mut sealed, mut headers) = (Vec::new(), vec![newest.clone()]);
+    for slot in (newest.slot() + 1..).take(cluster.params.max_unfinal_slots as usize) {
+        let (remains, parent) = (survey.remains(slot).await?, headers[sealed.len()].hash());
+        let candidates = remains.headers.iter().map(|info| &info.header).filter(|header| {
+            header.env.parent == parent && marks.iter().all(|mark| mark.allows(slot, header.env.branch))
+        });
+        let framed = candidates.max_by_key(|header| header.env.branch).and_then(|header| {
+            let info = SlotInfo { header: header.clone(), roots: None, is_final: false };
+            Framed::new(cluster, info, remains.record(header)?)
+        });
+        let Some(framed) = framed else { break };
+        headers.push(RecordHeader::clone(&framed.listing.info.header));
+        sealed.push(framed);
+    }
+    let is_dropped = |pair: &[RecordHeader]| {
+        LastLedger::owed_after(ledgers, &pair[0])
+            .is_some_and(|owed| owed.gives_up(&pair[1], &headers[sealed.len()]))
+    };
+    sealed.truncate(headers.windows(2).position(is_dropped).unwrap_or(sealed.len()));
+    Ok(sealed)
+}
+
+/// When chains were split into the config's shards, oldest first.
+fn splits(cluster: &Cluster, path: &Path) -> Vec<Split> {
+    let chains = cluster.params.all_chains();
+    let now = Vec::from_iter(chains.iter().map(|chain| cluster.shard_bits(chain)));
+    let known =
+        path.spans().filter_map(|span| Some((span.first, span.header.as_ref()?.shard_bits.as_ref()?)));
+    let (starts, mut splits) = (Vec::from_iter(known.chain([(path.tip.slot + 1, &now)])), Vec::new());
+    for ((_, before), (changed, after)) in starts.iter().zip(&starts[1..]) {
+        for (chain, &bits) in chains.iter().zip(*before) {
+            let is_split = bits < after[chain.index()].min(now[chain.index()]);
+            splits.extend(is_split.then(|| Split { chain, bits, through: changed - 1 }));
+        }
+    }
+    splits
+}
+
+fn summary(path: &Path, first: Slot, ledger: &Ledger, redone: u64) -> String {
+    let (last, sealed, history) = (path.tip.slot, ledger.sealed_slot(), ledger.history());
+    let timestamp = path.at(last).and_then(|span| span.header.as_ref()).map_or(0, |header| header.timestamp);
+    let mut text =
+        format!("slots {first} to {last} are whole and final; the last has timestamp {timestamp}\n");
+    if first > 1 {
+        let missing = missing_before(path, first);
+        text += &format!(
+            "of the records before, only the headers were read; the archive lacks {missing} of those\n"
+        );
+    }
+    text + &format!(
+        "transactions from after slot {sealed} are redone if a disk had them, as after a reorg. The others' receipts \
+         are void, and they can be sent again\n\
+         restored to slot {last}, with {} more that are sealed and {redone} transactions to redo, as history {}",
+        sealed - last,
+        history.id
+    )
+}

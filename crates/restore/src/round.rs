@@ -1,0 +1,114 @@
+//! Gathering: what the machines leave for each other in the archive.
+//!
+//! | Folder | Holds |
+//! |---|---|
+//! | `disks-<plans so far>-<newest archived slot>` | An [`Inventory`] for each node. A new plan or record ends that round. |
+//! | `pieces` | The [`Remains`] that inventories name. |
+//! | `plans` | Each restore's [`Plan`]. |
+
+use crate::{disk::Disk, error::Result, holdings::Holdings, plan::Plan, remains::Remains};
+use flotilla_archive::Archive;
+use flotilla_log::{ledger::Ledger, server::offline::unused_branch};
+use flotilla_protocol::{Branch, Slot};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+pub const PIECES: &str = "pieces";
+const PLANS: &str = "plans";
+/// How many whole records are in memory at once.
+pub const RECORDS_AT_ONCE: usize = 8;
+
+/// All that one disk has and the archive's records do not.
+#[derive(Serialize, Deserialize)]
+pub struct Inventory {
+    node: String,
+    pub holdings: Holdings,
+    /// A voter's, encoded.
+    pub ledger: Option<Vec<u8>>,
+    /// The name of its remains of each slot.
+    pub pieces: BTreeMap<Slot, String>,
+    /// No log has had this branch. It is drawn here so that the same inventories always give the same plan.
+    pub unused_branch: Branch,
+}
+
+pub struct Round<'a> {
+    pub archive: &'a Archive,
+    /// The newest of each node.
+    pub inventories: BTreeMap<String, Inventory>,
+    /// The plans with the highest number.
+    pub last_plans: Vec<Plan>,
+    pub newest_archived: Slot,
+    plans: u64,
+    gatherings: u64,
+}
+
+async fn newest_archived(archive: &Archive) -> Result<Slot> {
+    Ok(archive.slots().await?.last().copied().unwrap_or(0))
+}
+
+impl<'a> Round<'a> {
+    pub async fn open(archive: &'a Archive) -> Result<Self> {
+        let (all, newest_archived) = (archive.left(PLANS).await?, newest_archived(archive).await?);
+        let (plans, inventories) = (all.last().map_or(0, |(number, _)| *number), BTreeMap::new());
+        let mut round =
+            Self { archive, inventories, last_plans: Vec::new(), newest_archived, plans, gatherings: 0 };
+        for (_, name) in all.iter().filter(|(number, _)| *number == plans) {
+            round.last_plans.push(archive.take(PLANS, name).await?);
+        }
+        for (number, name) in archive.left(&round.folder()).await? {
+            let inventory: Inventory = archive.take(&round.folder(), &name).await?;
+            round.inventories.insert(inventory.node.clone(), inventory);
+            round.gatherings = number;
+        }
+        Ok(round)
+    }
+
+    fn folder(&self) -> String {
+        format!("disks-{}-{}", self.plans, self.newest_archived)
+    }
+
+    /// The last plan, if nothing has been archived or gathered since.
+    pub fn standing_plan(&self) -> Option<&Plan> {
+        let [plan] = &self.last_plans[..] else { return None };
+        (self.inventories.is_empty() && plan.newest_archived == self.newest_archived).then_some(plan)
+    }
+
+    pub fn has(&self, disk: &Disk) -> bool {
+        self.inventories.get(&disk.node.name).is_some_and(|inventory| inventory.holdings == disk.holdings)
+    }
+
+    pub async fn gather(&mut self, disk: &Disk<'_>) -> Result<()> {
+        let archive = self.archive;
+        let leave = async |slot| {
+            let mut remains: Remains = disk.remains(slot).await;
+            if let Ok(archived) = archive.check_whole(slot).await {
+                remains.leave_out(&archived.header);
+            }
+            match remains.is_empty() {
+                true => Ok(None),
+                false => archive.leave(PIECES, slot, &remains).await.map(|name| Some((slot, name))),
+            }
+        };
+        let pieces: Vec<_> =
+            stream::iter(disk.slots()).map(leave).buffered(RECORDS_AT_ONCE).try_collect().await?;
+        let inventory = Inventory {
+            node: disk.node.name.clone(),
+            holdings: disk.holdings.clone(),
+            ledger: disk.ledger().map(Ledger::encode),
+            pieces: pieces.into_iter().flatten().collect(),
+            unused_branch: unused_branch(),
+        };
+        self.gatherings += 1;
+        archive.leave(&self.folder(), self.gatherings, &inventory).await?;
+        self.inventories.insert(inventory.node.clone(), inventory);
+        Ok(())
+    }
+
+    /// Ends the round. The archive's records must be as the plan leaves them.
+    pub async fn close(&self, plan: &mut Plan) -> Result<()> {
+        plan.newest_archived = newest_archived(self.archive).await?;
+        self.archive.leave(PLANS, self.plans + 1, plan).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,251 @@
+//! Reads every archived header and all that was gathered into [`Evidence`], and then makes the archives hold one history.
+
+use crate::{
+    decide::{Choice, Consent, Evidence, Snapshot},
+    error::{Error, Result},
+    holdings::Mark,
+    remains::Remains,
+    round::{PIECES, RECORDS_AT_ONCE, Round},
+    tree::{Path, Point, Sources, Tree},
+};
+use flotilla_archive::ArchiveError;
+use flotilla_chain::{
+    check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
+};
+use flotilla_protocol::{Branch, RecordHeader, Shard, Slot, SlotInfo, cluster::Cluster};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use indicatif::ProgressBar;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+const HEADERS_AT_ONCE: usize = 32;
+
+pub struct Survey<'a> {
+    round: &'a Round<'a>,
+    pub evidence: Evidence,
+    /// The highest of any record, of any history.
+    pub highest_branch: Branch,
+    /// For each archive, the slots that it has an object for.
+    listed: Vec<BTreeSet<Slot>>,
+    /// By slot and archive, the objects that are out of reach, as in cold storage.
+    pub unreadable: BTreeMap<(Slot, usize), ArchiveError>,
+    /// The headers that had to be made again.
+    reheaded: BTreeMap<Slot, Vec<SlotInfo>>,
+}
+
+impl<'a> Survey<'a> {
+    /// Only reads.
+    pub async fn of(cluster: &Cluster, round: &'a Round<'a>) -> Result<Self> {
+        let (archives, mut listed) = (round.archive.copies(), Vec::new());
+        for archive in archives.iter() {
+            listed.push(archive.slots().await?);
+        }
+        let (slots, evidence) = outline(cluster, round, &listed);
+        let mut snapshots = list_snapshots(round, &evidence.shards).await?;
+        let (unreadable, reheaded) = Default::default();
+        let mut survey =
+            Self { round, evidence, highest_branch: 0, listed: Vec::new(), unreadable, reheaded };
+
+        let read = async |&slot: &Slot| {
+            let holders = archives.iter().enumerate().filter(|(index, _)| listed[*index].contains(&slot));
+            (slot, join_all(holders.map(async |(index, archive)| (index, archive.info(slot).await))).await)
+        };
+        let mut archived = stream::iter(&slots).map(read).buffered(HEADERS_AT_ONCE);
+        let mut parents = vec![Arc::new(RecordHeader::genesis(&cluster.params))];
+        let bar = ProgressBar::new(slots.len() as u64);
+        while let Some((slot, headers)) = archived.next().await {
+            let mut known = survey.add_archived(slot, headers);
+            known.extend(survey.add_gathered(cluster, slot, &parents).await?);
+            for (shard, name, from) in snapshots.remove(&slot).unwrap_or_default() {
+                if let Some(info) =
+                    known.iter().find(|it| it.is_final && snapshot_belongs_to(&name, &it.header))
+                {
+                    let snapshot = Snapshot { name, record: Point::of(&info.header), from, soundness: None };
+                    survey.evidence.snapshots.entry(shard).or_default().push(snapshot);
+                }
+            }
+            parents = known.into_iter().map(|info| info.header).collect();
+            parents.dedup();
+            bar.inc(1);
+        }
+        bar.finish_and_clear();
+        drop(archived);
+        Ok(Self { listed, ..survey })
+    }
+
+    fn add_archived(
+        &mut self,
+        slot: Slot,
+        headers: Vec<(usize, std::result::Result<SlotInfo, ArchiveError>)>,
+    ) -> Vec<SlotInfo> {
+        let mut known = Vec::new();
+        for (index, header) in headers {
+            match header {
+                Ok(info) => {
+                    self.highest_branch = self.highest_branch.max(info.header.env.branch);
+                    self.evidence.tree.add(&info, Sources::archive(index), true);
+                    known.push(info);
+                }
+                Err(error) if error.is_loss() => {}
+                Err(error) => _ = self.unreadable.insert((slot, index), error),
+            }
+        }
+        known
+    }
+
+    /// Gives the disks' headers of the slot, final or not.
+    async fn add_gathered(
+        &mut self,
+        cluster: &Cluster,
+        slot: Slot,
+        parents: &[Arc<RecordHeader>],
+    ) -> Result<Vec<SlotInfo>> {
+        let mut remains = self.remains(slot).await?;
+        let made = remains.rehead(&cluster.params, parents.iter().filter(|parent| parent.slot() + 1 == slot));
+        if !made.is_empty() {
+            remains.headers.extend(made.iter().cloned());
+            self.reheaded.insert(slot, made);
+        }
+        let Evidence { tree, disks, restores, .. } = &mut self.evidence;
+        for info in &remains.headers {
+            self.highest_branch = self.highest_branch.max(info.header.env.branch);
+            if info.is_final {
+                tree.add(info, Sources { archives: 0, disks: remains.record(&info.header).is_some() }, false);
+            }
+        }
+        let heads = disks.values().map(|disk| (disk.newest_final, disk.is_labelled));
+        for (point, is_labelled) in heads.chain(restores.iter().map(|mark| (mark.base, true))) {
+            if let Some(point) = point.filter(|point| point.slot == slot) {
+                tree.add_point(point, is_labelled);
+            }
+        }
+        Ok(remains.headers)
+    }
+
+    /// What all disks have of a slot.
+    pub async fn remains(&self, slot: Slot) -> Result<Remains> {
+        let mut remains =
+            Remains { headers: self.reheaded.get(&slot).cloned().unwrap_or_default(), ..Remains::default() };
+        for name in BTreeSet::from_iter(self.round.inventories.values().filter_map(|it| it.pieces.get(&slot)))
+        {
+            remains.merge(self.round.archive.take(PIECES, name).await?);
+        }
+        Ok(remains)
+    }
+
+    /// Decides, having read all of each snapshot and record that the choice depends on. It writes nothing.
+    pub async fn decide(&mut self, consent: Consent) -> Result<Choice> {
+        let mut is_read = false;
+        while !std::mem::replace(&mut is_read, true) {
+            for (shard, index) in self.evidence.choices(consent).into_iter().flat_map(|it| it.bases.snapshots)
+            {
+                let snapshot =
+                    &mut self.evidence.snapshots.get_mut(&shard).expect("a choice names it")[index];
+                if snapshot.soundness.is_none() {
+                    snapshot.soundness =
+                        Some(check_snapshot(self.round.archive, shard, &snapshot.name).await?);
+                    is_read = false;
+                }
+            }
+        }
+        let needed_from =
+            self.evidence.choices(consent).into_iter().filter(|it| consent.to.is_none_or(|to| to == it.end));
+        let needed_from = needed_from.map(|choice| choice.bases.needed_from).max().unwrap_or(0);
+        if let Some(((slot, _), cause)) = self.unreadable.range((needed_from, 0)..).next() {
+            return Err(Error::Unreadable(*slot, cause.to_string()));
+        }
+        let choice = self.evidence.decide(consent)?;
+        let path = self.evidence.tree.path(choice.end);
+        let needed = stream::iter(choice.bases.needed_from..=choice.end.slot);
+        needed.map(|slot| self.check(&path, slot)).buffered(RECORDS_AT_ONCE).try_collect::<()>().await?;
+        Ok(choice)
+    }
+
+    /// Fails unless the disks or some archive have the path's record undamaged.
+    async fn check(&self, path: &Path<'_>, slot: Slot) -> Result<()> {
+        let (sources, mut outcome) = (path.at(slot).expect("a run has no gap").sources, Ok(()));
+        for (index, archive) in self.round.archive.copies().iter().enumerate() {
+            if !sources.disks && sources.has_archive(index) {
+                outcome = match archive.check_whole(slot).await {
+                    Ok(_) => return Ok(()),
+                    Err(error) => Err(if error.is_loss() { Error::Damaged(error) } else { error.into() }),
+                };
+            }
+        }
+        outcome
+    }
+
+    /// Sets aside each archived record that is not on the path, and archives the path's records from the disks. Gives
+    /// how many it set aside.
+    pub async fn keep_only(&self, path: &Path<'_>) -> Result<usize> {
+        let mut count = 0;
+        for (index, archive) in self.round.archive.copies().iter().enumerate() {
+            let is_readable = |slot: &Slot| !self.unreadable.contains_key(&(*slot, index));
+            let is_other = |slot: &Slot| path.at(*slot).is_none_or(|span| !span.sources.has_archive(index));
+            // Oldest first, so that a run which is cut short leaves the newest to show what was final.
+            for slot in self.listed[index].iter().copied().filter(is_readable).filter(is_other) {
+                archive.set_aside(slot).await?;
+                count += 1;
+            }
+            for span in path.spans().filter(|span| span.sources.disks) {
+                for slot in (span.first..=span.last.slot).filter(is_readable) {
+                    if span.sources.has_archive(index) {
+                        match archive.check_whole(slot).await {
+                            Ok(_) => continue,
+                            Err(error) if error.is_loss() => archive.set_aside(slot).await?,
+                            Err(error) => return Err(error.into()),
+                        }
+                    }
+                    let remains = self.remains(slot).await?;
+                    let is_kept = |info: &&SlotInfo| info.is_final && path.contains(Point::of(&info.header));
+                    let info =
+                        remains.headers.iter().find(is_kept).expect("the tree had it from these pieces");
+                    archive
+                        .write(info.clone(), remains.record(&info.header).expect("they had all of it"))
+                        .await?;
+                }
+            }
+        }
+        Ok(count)
+    }
+}
+
+/// The slots that anything is known of, and the evidence that needs no record read.
+fn outline(cluster: &Cluster, round: &Round, listed: &[BTreeSet<Slot>]) -> (BTreeSet<Slot>, Evidence) {
+    let disks =
+        BTreeMap::from_iter(round.inventories.iter().map(|(node, it)| (node.clone(), it.holdings.clone())));
+    let mut slots = BTreeSet::from_iter(listed.iter().flatten().copied());
+    slots.extend(round.inventories.values().flat_map(|inventory| inventory.pieces.keys()));
+    slots.extend(disks.values().filter_map(|disk| Some(disk.newest_final?.slot)));
+    // The record that an old restore ended at may have been moved off since, and then tells nothing.
+    let is_telling = |base: &Point| slots.contains(&base.slot) || base.slot > round.newest_archived;
+    let telling = |mark: Mark| Mark { base: mark.base.filter(is_telling), ..mark };
+    let restores = Vec::from_iter(round.last_plans.iter().map(|plan| telling(plan.mark)));
+    slots.extend(restores.iter().filter_map(|mark| Some(mark.base?.slot)));
+
+    let ends =
+        disks.values().flat_map(|disk| &disk.marks).chain(&restores).map(|mark| mark.from - 1).collect();
+    let tree = Tree::new(RecordHeader::genesis(&cluster.params), ends);
+    let chains = cluster.params.all_chains().iter();
+    let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();
+    let (snapshots, newest_archived) = (BTreeMap::new(), round.newest_archived);
+    (slots, Evidence { tree, disks, restores, snapshots, shards, newest_archived })
+}
+
+/// By slot, each snapshot's shard and name, and the first record that it needs.
+async fn list_snapshots(
+    round: &Round<'_>,
+    shards: &[Shard],
+) -> Result<BTreeMap<Slot, BTreeSet<(Shard, String, Slot)>>> {
+    let mut snapshots = BTreeMap::<_, BTreeSet<_>>::new();
+    for shard in BTreeSet::from_iter(shards.iter().copied().flat_map(snapshot_sources)) {
+        for name in round.archive.list_objects(&snapshot_folder(shard)).await? {
+            if let Some((slot, indexed)) = snapshot_slots(&name) {
+                snapshots.entry(slot).or_default().insert((shard, name, indexed.max(1)));
+            }
+        }
+    }
+    Ok(snapshots)
+}

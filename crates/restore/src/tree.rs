@@ -1,0 +1,239 @@
+//! Every final record that anyone knows of, joined by hashes alone. There is no I/O here.
+//!
+//! A record's parent is the one that its header names. Across a gap, it is the newest whose block hash the header
+//! lists among its ancestors. Records that neither joins are on different paths, whatever their slots and branches.
+
+use alloy_primitives::B256;
+use flotilla_protocol::{
+    BLOCK_HASH_WINDOW, Branch, Chain, RecordHash, RecordHeader, Slot, SlotEnv, SlotInfo,
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    str::FromStr,
+};
+
+const WINDOW: Slot = BLOCK_HASH_WINDOW as Slot;
+const FIRST_CHAIN: Chain = Chain::new(1).unwrap();
+
+/// Names a record, and so all before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Point {
+    pub slot: Slot,
+    pub hash: RecordHash,
+}
+
+impl Point {
+    pub fn of(header: &RecordHeader) -> Self {
+        Self { slot: header.slot(), hash: header.hash() }
+    }
+}
+
+impl fmt::Display for Point {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.slot, self.hash)
+    }
+}
+
+impl FromStr for Point {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse =
+            |(slot, hash): (&str, &str)| Some(Self { slot: slot.parse().ok()?, hash: hash.parse().ok()? });
+        text.split_once(':').and_then(parse).ok_or("expected a slot, a colon and a record's hash of 32 bytes")
+    }
+}
+
+/// Where all of a record is.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Sources {
+    /// A bit for each archive.
+    pub archives: u8,
+    pub disks: bool,
+}
+
+impl Sources {
+    pub fn archive(index: usize) -> Self {
+        Self { archives: 1 << index, disks: false }
+    }
+
+    pub fn has_archive(self, index: usize) -> bool {
+        self.archives & Self::archive(index).archives != 0
+    }
+
+    pub fn any(self) -> bool {
+        self != Self::default()
+    }
+}
+
+/// What a restore needs of a header.
+pub struct Outline {
+    pub branch: Branch,
+    pub timestamp: u64,
+    /// For each chain, if the roots are known.
+    pub shard_bits: Option<Vec<u8>>,
+    block: B256,
+}
+
+/// Consecutive records with the same sources, branch and shards. No other record shares a slot with any but the last.
+pub struct Span {
+    pub first: Slot,
+    pub last: Point,
+    /// That of the last. `None` if only its hash is known.
+    pub header: Option<Outline>,
+    pub sources: Sources,
+    parent: Option<Point>,
+    children: usize,
+    /// Whether something that names this network has it.
+    is_labelled: bool,
+}
+
+/// Takes records in the order of their slots, and merges old ones into spans, so its size does not grow with their number.
+pub struct Tree {
+    genesis: Point,
+    spans: BTreeMap<Point, Span>,
+    /// Slots at which a span must end.
+    ends: BTreeSet<Slot>,
+}
+
+impl Tree {
+    pub fn new(genesis: RecordHeader, ends: BTreeSet<Slot>) -> Self {
+        let mut tree = Self { genesis: Point::of(&genesis), spans: BTreeMap::new(), ends };
+        tree.add(&SlotInfo { header: genesis.into(), roots: None, is_final: true }, Sources::default(), true);
+        tree
+    }
+
+    /// Adds a final record that is known by its hash.
+    pub fn add_point(&mut self, point: Point, is_labelled: bool) -> &mut Span {
+        let (header, sources, parent) = Default::default();
+        let new = Span { first: point.slot, last: point, header, sources, parent, children: 0, is_labelled };
+        let span = self.spans.entry(point).or_insert(new);
+        span.is_labelled |= is_labelled;
+        span
+    }
+
+    pub fn add(&mut self, SlotInfo { header, roots, .. }: &SlotInfo, sources: Sources, is_labelled: bool) {
+        let (env, point) = (&header.env, Point::of(header));
+        assert!(
+            self.spans.keys().next_back().is_none_or(|newest| newest.slot <= env.slot),
+            "slots out of order"
+        );
+        let span = self.add_point(point, is_labelled);
+        span.sources.archives |= sources.archives;
+        span.sources.disks |= sources.disks;
+        if span.header.is_some() {
+            return;
+        }
+        let shard_bits =
+            roots.as_ref().map(|all| all.iter().map(|it| it.shards.len().max(1).ilog2() as u8).collect());
+        let block = env.block_hash(FIRST_CHAIN);
+        span.header = Some(Outline { branch: env.branch, timestamp: env.timestamp, shard_bits, block });
+        let Some(slot) = env.slot.checked_sub(1) else { return };
+        let parent = Point { slot, hash: env.parent };
+        let is_loose = matches!(self.add_point(parent, false), Span { header: None, parent: None, .. });
+        self.link(point, parent);
+        if is_loose && let Some(ancestor) = self.ancestor_before(slot, env) {
+            self.link(parent, ancestor);
+        }
+        self.merge_into(slot.saturating_sub(WINDOW));
+    }
+
+    fn link(&mut self, child: Point, parent: Point) {
+        self.add_point(child, false).parent = Some(parent);
+        self.add_point(parent, false).children += 1;
+    }
+
+    fn at(&self, slot: Slot) -> impl Iterator<Item = &Span> {
+        let [start, end] = [slot, slot + 1].map(|slot| Point { slot, hash: B256::ZERO });
+        self.spans.range(start..end).map(|(_, span)| span)
+    }
+
+    fn ancestor_before(&self, slot: Slot, env: &SlotEnv) -> Option<Point> {
+        (env.slot.saturating_sub(WINDOW)..slot).rev().find_map(|slot| {
+            let block = env.ancestor_hash(FIRST_CHAIN, slot);
+            let listed =
+                self.at(slot).filter(|span| span.header.as_ref().is_some_and(|it| it.block == block));
+            Some(only(listed)?.last)
+        })
+    }
+
+    /// No later header can name a record before `slot`.
+    fn merge_into(&mut self, slot: Slot) -> Option<()> {
+        let (old, new) = (only(self.at(slot.checked_sub(1)?))?, only(self.at(slot))?);
+        let (before, after) = (old.header.as_ref()?, new.header.as_ref()?);
+        let are_alike = (old.sources, before.branch, &before.shard_bits)
+            == (new.sources, after.branch, &after.shard_bits);
+        if are_alike
+            && new.parent == Some(old.last)
+            && old.children == 1
+            && old.first > 0
+            && !self.ends.contains(&old.last.slot)
+        {
+            let (old, new) = (old.last, new.last);
+            let old = self.spans.remove(&old)?;
+            let new = self.add_point(new, old.is_labelled);
+            (new.first, new.parent) = (old.first, old.parent);
+        }
+        Some(())
+    }
+
+    /// The records after genesis that nothing descends from.
+    pub fn tips(&self) -> impl Iterator<Item = Point> {
+        self.spans.values().filter(|span| span.children == 0 && span.first > 0).map(|span| span.last)
+    }
+
+    /// `tip` must end a span.
+    pub fn path(&self, tip: Point) -> Path<'_> {
+        let back = std::iter::successors(Some(&self.spans[&tip]), |span| Some(&self.spans[&span.parent?]));
+        let mut spans = Vec::from_iter(back);
+        spans.reverse();
+        let is_ours = match spans[0].first {
+            0 => spans[0].last == self.genesis,
+            _ => spans.iter().any(|span| span.is_labelled),
+        };
+        Path { spans, tip, is_ours }
+    }
+}
+
+/// A record and its known ancestors.
+pub struct Path<'a> {
+    spans: Vec<&'a Span>,
+    pub tip: Point,
+    /// Whether it is shown to be of this network.
+    pub is_ours: bool,
+}
+
+impl<'a> Path<'a> {
+    /// Oldest first.
+    pub fn spans(&self) -> impl DoubleEndedIterator<Item = &'a Span> {
+        self.spans.iter().copied()
+    }
+
+    pub fn at(&self, slot: Slot) -> Option<&'a Span> {
+        let span = *self.spans.get(self.spans.partition_point(|span| span.last.slot < slot))?;
+        (span.first <= slot).then_some(span)
+    }
+
+    /// `point` must have been added to the tree.
+    pub fn contains(&self, point: Point) -> bool {
+        self.at(point.slot).is_some_and(|span| point.slot < span.last.slot || point == span.last)
+    }
+
+    /// The first slot and the last record of each unbroken run of whole records, oldest first.
+    pub fn runs(&self) -> Vec<(Slot, Point)> {
+        let mut runs = Vec::<(Slot, Point)>::new();
+        for span in self.spans().filter(|span| span.sources.any()) {
+            match runs.last_mut() {
+                Some((_, last)) if last.slot + 1 == span.first => *last = span.last,
+                _ => runs.push((span.first, span.last)),
+            }
+        }
+        runs
+    }
+}
+
+fn only<T>(mut items: impl Iterator<Item = T>) -> Option<T> {
+    items.next().filter(|_| items.next().is_none())
+}
