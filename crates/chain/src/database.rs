@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
     let (dir, mut older) = (store.history(), Vec::new());
+    check_version_file(&dir)?;
     check_table_lists(&dir)?;
     for path in journals(&dir)?.into_iter().rev().skip(1) {
         // The database may remove it once it is open.
@@ -36,6 +37,13 @@ pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> 
         }
     }
     opened
+}
+
+/// The database gives the same error for a damaged file as for a version that it does not know.
+fn check_version_file(dir: &Path) -> Result<()> {
+    let path = dir.join("version");
+    let is_damaged = fs::read(&path).is_ok_and(|bytes| !matches!(bytes[..], [b'F', b'J', b'L', _, ..]));
+    if is_damaged { Err(Error::corrupt(&path)) } else { Ok(()) }
 }
 
 fn check_table_lists(dir: &Path) -> Result<()> {
