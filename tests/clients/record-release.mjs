@@ -1,6 +1,7 @@
 // Makes a fixture for crates/cli/tests/cluster/upgrade.rs, in about ten minutes:
-//   FLOTILLA_GATEWAY=http://127.0.0.1:8545 node record-release.mjs RELEASED_BINARY OUT.tar.zst
+//   FLOTILLA_GATEWAY=http://127.0.0.1:8545 node record-release.mjs RELEASED_BINARY OUT.tar.zst [--restored]
 // It holds a stopped cluster without its keys, its archive, a load's history, an export, and what its gateway answered.
+// With `--restored`, the cluster splits a chain and loses its log early on, and the release restores it.
 // @ts-check
 
 import assert from "node:assert/strict";
@@ -9,13 +10,20 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
-import { encodeFunctionData, parseAbi, toHex } from "viem";
+import { concat, encodeFunctionData, keccak256, parseAbi, slice, toHex } from "viem";
 import { FAUCET, GATEWAY, SYSTEM, chainId, rpc } from "./support.mjs";
 
 /** @typedef {import("viem").Hex} Hex */
 
 const HISTORY = "0x0000F90827F1C53a10cb7A02335B175320002935";
 const IDENTITY = "0x0000000000000000000000000000000000000004";
+const ABI = parseAbi([
+  "function run((uint256 chainId, address to, uint256 value, bytes data)[] legs)",
+  "function callOn(uint256 chainId, address to, bytes data)",
+  "function readOn(uint256 chainId, address to, bytes data)",
+  "function open(uint256 chainId, address target)",
+  "function remoteOf(address proxy)",
+]);
 const CHAINS = [1, 2, 3];
 const WORKLOAD = `name = "upgrade"
 seed = 1
@@ -32,7 +40,7 @@ mix = [
   { kind = "deploy", share = 0.1 },
 ]`;
 
-const [binary, out] = process.argv.slice(2);
+const [binary, out, variant] = process.argv.slice(2);
 const dir = mkdtempSync(`${tmpdir()}/flotilla-`);
 const flotilla = (/** @type {string[]} */ ...args) => execFileSync(binary, [...args, "--dir", dir], { encoding: "utf8" });
 const status = () => JSON.parse(flotilla("status", "--json"));
@@ -42,25 +50,39 @@ async function until(holds) {
   while (!holds()) await sleep(50);
 }
 
+/** @type {(functionName: (typeof ABI)[number]["name"], ...args: any) => { to: Hex, data: Hex }} */
+const system = (functionName, ...args) => ({ to: SYSTEM, data: encodeFunctionData({ abi: ABI, functionName, args }) });
+
 let nonce = 0;
 
 /** Sends what later rules may treat differently, at the start of a slot, and gives that slot. */
 async function sendEdgeCases() {
   const sealed = status().sealed_slot;
   await until(() => status().sealed_slot > sealed);
-  const abi = parseAbi(["function run((uint256 chainId, address to, uint256 value, bytes data)[] legs)"]);
+  const id = (/** @type {number} */ chain) => toHex(chainId(chain), { size: 32 });
+  const proxyOf = (/** @type {number} */ chain, /** @type {Hex} */ target) => slice(keccak256(concat([toHex("flotilla.proxy"), id(chain), target])), 12);
+  const codeless = toHex(0xc0de0000 + nonce, { size: 20 });
   const leg = (/** @type {number} */ chain, /** @type {Hex} */ to, /** @type {Hex} */ data) => ({ chainId: BigInt(chainId(chain)), to, value: 1n, data });
   const legs = [leg(2, HISTORY, toHex(sealed, { size: 32 })), leg(3, IDENTITY, `0x${"07".repeat(20_000)}`)];
-  /** @type {{ to?: Hex, data: Hex }[]} */
+  /** @type {{ to?: Hex, data?: Hex, value?: bigint }[]} */
   const calls = [
     { to: HISTORY, data: toHex(sealed, { size: 32 }) },
-    { to: SYSTEM, data: encodeFunctionData({ abi, args: [legs] }) },
+    system("run", legs),
     { data: "0x620100005ffd" }, // Reverts with 64 KiB.
+    { data: "0x4460014303405f5fa2" }, // Logs PREVRANDAO and the last BLOCKHASH.
+    system("run", [leg(2, codeless, "0x"), leg(3, codeless, "0x12345678")]),
+    { ...system("callOn", chainId(2), codeless, "0x12345678"), value: 2n },
+    system("readOn", chainId(3), SYSTEM, system("remoteOf", proxyOf(1, FAUCET.address)).data),
+    // Coins wait at a proxy, until it is open and gets an empty call.
+    { to: proxyOf(2, codeless), value: 5n },
+    system("open", chainId(2), codeless),
+    { to: proxyOf(2, codeless) },
   ];
+  const accessList = [{ address: SYSTEM, storageKeys: CHAINS.map(id) }];
   const slots = new Set();
   for (const call of calls) {
     const fees = { gas: 2_000_000n, maxFeePerGas: 10_000_000n, maxPriorityFeePerGas: 1_000n };
-    const raw = await FAUCET.signTransaction({ chainId: chainId(1), nonce: nonce++, ...fees, ...call });
+    const raw = await FAUCET.signTransaction({ chainId: chainId(1), nonce: nonce++, accessList, ...fees, ...call });
     slots.add(Number((await rpc(1, "eth_sendRawTransactionSync", raw)).blockNumber));
   }
   assert.equal(slots.size, 1);
@@ -79,6 +101,11 @@ async function recordAnswers(exported) {
   await note(1, "flotilla_getSlot", toHex(exported));
   const open = status().sealed_slot + 1;
   for (const chain of CHAINS) {
+    await note(chain, "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(exported) });
+    for (const hash of (await note(chain, "eth_getBlockByNumber", toHex(exported), false)).transactions) {
+      await note(chain, "eth_getTransactionByHash", hash);
+      if (chain === 1) await note(chain, "flotilla_getJournal", hash);
+    }
     for (let slot = 1; slot <= open; slot++) {
       for (const hash of (await rpc(chain, "eth_getBlockByNumber", slot === open ? "pending" : toHex(slot), false)).transactions) {
         const { from } = await note(chain, "eth_getTransactionReceipt", hash);
@@ -92,11 +119,25 @@ async function recordAnswers(exported) {
 writeFileSync(`${dir}/workload.toml`, WORKLOAD);
 const size = ["--chain-nodes", "2", "--verifiers", "2", "--gateways", "1", "--builders", "1", "--builder-threads", "2"];
 const flags = ["--dir", dir, "--port", new URL(GATEWAY).port, "--workload", `${dir}/workload.toml`, "--slot-ms", "1500"];
-const up = spawn(binary, ["up", ...flags, ...size], { stdio: ["ignore", "pipe", "inherit"] });
+const start = (/** @type {string[]} */ ...args) => spawn(binary, ["up", ...args], { stdio: ["ignore", "pipe", "inherit"] });
+let up = start(...flags, ...size);
 try {
   await once(up.stdout, "data");
   // These reach the archived index.
-  await sendEdgeCases();
+  const first = await sendEdgeCases();
+  if (variant === "--restored") {
+    flotilla("shards", "split", "2", "2");
+    await until(() => status().archived_slot >= first);
+    await sendEdgeCases();
+    up.kill();
+    await once(up, "exit");
+    for (const voter of [0, 1, 2]) rmSync(`${dir}/data/log-${voter}`, { recursive: true });
+    flotilla("restore");
+    up = start("--dir", dir);
+    await once(up.stdout, "data");
+    nonce = Number(await rpc(1, "eth_getTransactionCount", FAUCET.address, "latest"));
+    await sendEdgeCases();
+  }
   await until(() => readdirSync(`${dir}/archive`, { recursive: true }).some((name) => name.includes("shards/index/")));
   // Raft's first snapshot begins a new segment. The entries of all that follows come after it.
   await until(() => !readdirSync(`${dir}/data/log-0/log`).includes("raft-0000000001"));

@@ -1,8 +1,9 @@
 //! What a released version stored opens whole, and the network goes on under the newest rules.
 //!
 //! `tests/clients/record-release.mjs` made each fixture with the released binary. It has a Raft snapshot and later entries,
-//! archived slots, reorgs, slots that nobody has verified, and an open one with transactions. That of 0.2.0 also has
-//! an archived index and snapshots of shards. Never make one again.
+//! archived slots, reorgs, slots that nobody has verified, and an open one with transactions. From 0.2.0 on it also has
+//! an archived index and snapshots of shards. In a restored one, that release split a chain and then restored the log.
+//! Never make one again.
 
 use crate::harness::{Cluster, Gateway, exits, flotilla, read_json, slot_of, until};
 use alloy_primitives::Address;
@@ -16,11 +17,20 @@ struct Release {
     rules: Rules,
     /// The newest slot in its archive.
     archived: u64,
+    /// The branch of its open slot.
+    branch: u64,
 }
 
-const RELEASES: [Release; 2] = [
-    Release { fixture: include_bytes!("releases/0.1.0.tar.zst"), rules: Rules::V1, archived: 155 },
-    Release { fixture: include_bytes!("releases/0.2.0.tar.zst"), rules: Rules::V2, archived: 312 },
+const RELEASES: [Release; 4] = [
+    Release { fixture: include_bytes!("releases/0.1.0.tar.zst"), rules: Rules::V1, archived: 155, branch: 2 },
+    Release { fixture: include_bytes!("releases/0.2.0.tar.zst"), rules: Rules::V2, archived: 312, branch: 2 },
+    Release { fixture: include_bytes!("releases/0.3.0.tar.zst"), rules: Rules::V3, archived: 312, branch: 2 },
+    Release {
+        fixture: include_bytes!("releases/0.3.0-restored.tar.zst"),
+        rules: Rules::V3,
+        archived: 312,
+        branch: 0x6648aacb2c167,
+    },
 ];
 const HOME: Chain = Chain::new(1).unwrap();
 
@@ -100,7 +110,7 @@ fn resume(release: &Release) {
     assert_eq!(&gateway.call(HOME, "eth_call", json!([call, "latest"])), hash);
 
     gateway.reaches("final", &payment);
-    assert_eq!(cluster.status()["branch"], 2, "an old slot was rejected");
+    assert_eq!(cluster.status()["branch"], release.branch, "an old slot was rejected");
     for (slot, rules) in [(old, release.rules), (new, Rules::NEWEST)] {
         let out = dir.join(format!("export-{slot}"));
         exits(0, cluster.command(&["export", "--slot", &slot.to_string()]).arg("--out").arg(&out));
