@@ -120,10 +120,10 @@ fn resume(release: &Release) {
             json!(rules)
         );
     }
-    assert_eq!(
-        read_json(&dir.join(format!("export-{old}/roots.json"))),
-        read_json(&dir.join("export/roots.json"))
-    );
+    // Up to 0.3.0, every network had these ids and no export named them.
+    let mut roots = read_json(&dir.join("export/roots.json"));
+    roots["params"]["chain_id_base"] = json!(7_350_000);
+    assert_eq!(read_json(&dir.join(format!("export-{old}/roots.json"))), roots);
     until("the new slot is archived", || {
         (cluster.status()["archived_slot"].as_u64() >= Some(new)).then_some(())
     });
