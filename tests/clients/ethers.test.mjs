@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Contract, ContractFactory, JsonRpcProvider, Wallet, WebSocketProvider, parseEther } from "ethers";
-import { Counter, FAUCET, SYSTEM, chainId, eventually, httpUrl, newCounter, newUser, reached, socketUrl } from "./support.mjs";
+import { Contract, ContractFactory, JsonRpcProvider, Wallet, WebSocketProvider, keccak256, parseEther } from "ethers";
+import { Counter, FAUCET, SYSTEM, chainId, eventually, httpUrl, newCounter, newUser, rpc, reached, socketUrl } from "./support.mjs";
 
 const abi = /** @type {any} */ (Counter.abi);
 
@@ -44,8 +44,11 @@ test("ethers recognises each error", async (t) => {
   await assert.rejects(wallet.sendTransaction({ to, nonce: 0, value: 1 }), { code: "NONCE_EXPIRED" });
   await assert.rejects(wallet.sendTransaction({ to, value: parseEther("2") }), { code: "INSUFFICIENT_FUNDS" });
   await assert.rejects(wallet.sendTransaction({ to, value: parseEther("2"), gasLimit: 21_000 }), { code: "INSUFFICIENT_FUNDS" });
-  await wallet.sendTransaction({ to, nonce: 5 });
+  const early = await wallet.signTransaction(await wallet.populateTransaction({ to, nonce: 5 }));
+  const refused = assert.rejects(rpc(2, "eth_sendRawTransaction", early), /nonce too high/);
+  await eventually(() => rpc(2, "eth_getTransactionByHash", keccak256(early)));
   await assert.rejects(wallet.sendTransaction({ to, nonce: 5, value: 1 }), { code: "REPLACEMENT_UNDERPRICED" });
+  await refused;
 });
 
 test("ethers reads a transaction on a chain that is not its home", async (t) => {

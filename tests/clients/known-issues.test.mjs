@@ -2,43 +2,23 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
+import { execFile } from "node:child_process";
 import { createConnection } from "node:net";
 import { promisify } from "node:util";
-import { encodeFunctionData, keccak256, parseAbi } from "viem";
+import { encodeFunctionData, parseAbi } from "viem";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 const otherNetwork = process.env.FLOTILLA_GATEWAY;
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
 const { GATEWAY, SYSTEM, ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
-const { paused, pidsOf, skip, urlAt, within } = await import("./tools/operator.mjs");
+const { paused, skip, urlAt, within } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
 /** The command's error, if it fails. @param {string[]} args @returns {Promise<string>} */
 const complaint = (...args) => promisify(execFile)(binary, args).then(() => "", (error) => error.stderr);
 
 if (!skip) {
-  known("K13", "a send that had its hash is still known after its gateway restarts", async (t) => {
-    const early = await (await newUser(1)).sign(1);
-    const state = async () => (await ask(urlAt(1, 1), "flotilla_getTransactionStatus", keccak256(early)).catch(() => undefined))?.result?.state;
-    await eventually(async () => (await ask(urlAt(1, 1), "eth_sendRawTransaction", early)).result);
-    assert.equal(await state(), "pending");
-
-    const [pid] = pidsOf("gateway-1");
-    process.kill(pid, "SIGKILL");
-    await eventually(() => {
-      try {
-        process.kill(pid, 0);
-      } catch {
-        return true;
-      }
-    });
-    const gateway = spawn(binary, ["node", "--dir", dir, "--name", "gateway-1"], { stdio: "ignore" });
-    t.after(() => gateway.kill("SIGKILL"));
-    assert.notEqual(await eventually(state), "unknown", "K13: it is forgotten");
-  });
-
   known("N18", "a filter does not skip a reply that reached its client's machine but was never read", async () => {
     const { client, address } = await newUser(1);
     const filter = await rpc(1, "eth_newBlockFilter");

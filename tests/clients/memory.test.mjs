@@ -75,10 +75,11 @@ test("a message counts from its header on", { skip }, async (t) => {
 
 test("a pending transaction is not copied for each call that waits to read it", { skip }, async () => {
   const user = await newUser(1);
-  const raw = await user.sign(5, { to: FAUCET.address, gas: 6_000_000n, data: `0x${"ab".repeat(120_000)}` });
-  assert.equal((await ask(urlAt(1, 1), "eth_sendRawTransaction", raw)).result, keccak256(raw));
   await within(500, async () => {
-    for (const method of ["eth_getTransactionByHash", "eth_getRawTransactionByHash"]) {
+    for (const [nth, method] of ["eth_getTransactionByHash", "eth_getRawTransactionByHash"].entries()) {
+      const raw = await user.sign(5 + nth, { to: FAUCET.address, gas: 6_000_000n, data: `0x${"ab".repeat(120_000)}` });
+      assert.equal((await ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw, 100)).error?.code, 4);
+      await eventually(async () => (await ask(urlAt(1, 1), method, keccak256(raw))).result);
       const replies = await postAlone(1, calls(6_000, method, [keccak256(raw)]));
       assert.ok(replies.some((/** @type {any} */ { result }) => result === raw || result?.hash === keccak256(raw)));
     }
@@ -141,7 +142,6 @@ test("batches that there is no memory for are refused before they start, and the
   const { sign } = await newUser(1);
   const raw = await sign(1);
   // The send waits for an earlier nonce, and keeps its batch's room until the first batch has been answered.
-  assert.equal((await ask(urlAt(1, 1), "eth_sendRawTransaction", raw)).result, keccak256(raw));
   const batch = [...calls(1, "eth_sendRawTransactionSync", [raw, 30_000]), ...Array(9_997).fill({ method: "eth_chainId" }), { id: 1, method: "eth_chainId" }];
   // Each batch also has a send that the gateway has never seen.
   const unseen = await Promise.all(Array.from({ length: 60 }, (_, nth) => sign(3 + nth)));

@@ -4,14 +4,12 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { JsonRpcProvider, Wallet } from "ethers";
-import { http, keccak256, parseEther } from "viem";
+import { keccak256, parseEther } from "viem";
 import WebSocket from "ws";
-import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "700");
-const { ask, chainId, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { ask, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 
 /** @param {number} gateway @param {import("viem").Hex} raw */
@@ -19,107 +17,24 @@ const status = async (gateway, raw) => (await ask(urlAt(gateway, 1), "flotilla_g
 /** @param {number} gateway @param {import("viem").Hex} raw */
 const sendSync = (gateway, raw, ms = 30_000) => ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw, ms);
 
-test("a sync send that timed out shows its refusal", { skip }, async () => {
-  const early = await (await newUser(1)).sign(1);
-  await Promise.all([0, 2].map(async (gateway) => {
-    assert.equal((await sendSync(gateway, early, 200)).error?.code, 4);
-    await eventually(async () => (await status(gateway, early)).state !== "pending");
-    assert.match((await status(gateway, early)).reason ?? "none", /nonce too high/);
-  }));
-});
-
-/** Waits until a gateway has let go of a send, and does not ask why. @param {number} gateway @param {import("viem").Hex} raw */
-const letGo = (gateway, raw) => eventually(async () => (await ask(urlAt(gateway, 1), "eth_getTransactionByHash", keccak256(raw))).result === null);
 /** @param {number} gateway @param {string} address */
 const nextNonce = (gateway, address) => ask(urlAt(gateway, 1), "eth_getTransactionCount", address, "pending");
 /** @param {number} gateway @param {import("viem").Hex} raw */
 const receiptOf = (gateway, raw) => eventually(async () => (await sendSync(gateway, raw)).result);
-/** @param {number} gateway @param {import("viem").Hex} raw */
-const refusedForFunds = (gateway, raw) => eventually(async () => (await sendSync(gateway, raw)).error?.message.includes("insufficient funds"));
 /** A new user, once the builders serve again. */
 const nextUser = () => eventually(() => newUser(1).catch(() => undefined));
 
-test("stock clients do not reuse the nonce of a send that was refused after its hash, whoever asks its status or resends it", { skip }, async (t) => {
+test("an early send that proves unaffordable gets that error and no hash, and leaves its nonce free", { skip }, async () => {
   for (const gateway of [0, 2]) {
-    const { account, address, key, sign } = await newUser(1);
+    const { address, sign } = await newUser(1);
     const unaffordable = await sign(1, { value: parseEther("2") });
-    await eventually(async () => (await ask(urlAt(gateway, 1), "eth_sendRawTransaction", unaffordable)).result);
-    await receiptOf(gateway, await sign(0));
-    await letGo(gateway, unaffordable);
-
-    const provider = new JsonRpcProvider(urlAt(gateway, 1));
-    t.after(() => provider.destroy());
-    for (const wallet of [connect(1, account, http(urlAt(gateway, 1))), new Wallet(key, provider)]) {
-      await assert.rejects(async () => wallet.sendTransaction({ to: address }), new RegExp(`${keccak256(unaffordable)} has the next nonce`));
-    }
-    assert.equal((await status(gateway, unaffordable)).state, "refused");
-    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(unaffordable));
-    await refusedForFunds(gateway, unaffordable);
-    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(unaffordable));
-    await receiptOf(gateway, await sign(1));
-    assert.equal((await nextNonce(gateway, address)).result, "0x2");
+    const reply = ask(urlAt(gateway, 1), "eth_sendRawTransaction", unaffordable);
+    await eventually(async () => (await status(gateway, unaffordable)).state === "pending");
+    await receiptOf(1, await sign(0));
+    assert.match((await reply).error?.message ?? "a hash", /^insufficient funds/);
+    assert.equal((await nextNonce(gateway, address)).result, "0x1");
   }
 });
-
-test("nor is a nonce given out after code 4 and a refusal, until a resend executes", { skip }, async () => {
-  const users = [await newUser(1), await newUser(1)];
-  await Promise.all(users.map(async ({ address, sign }, value) => {
-    const early = await sign(1, { value: parseEther(`${2 * value}`) });
-    await eventually(async () => (await sendSync(0, early, 1)).error?.code === 4);
-    await nextNonce(0, address);
-    await letGo(0, early);
-    await receiptOf(0, await sign(0));
-    assert.equal((await nextNonce(0, address)).error?.data, keccak256(early));
-    await eventually(async () => sendSync(0, early).then(({ result, error }) => result ?? error?.message.includes("insufficient funds")));
-    const { result, error } = await nextNonce(0, address);
-    assert.equal(result ?? error?.data, value ? keccak256(early) : "0x2");
-  }));
-});
-
-test("nor is the nonce of a send that a reorg dropped after its hash, until it is used", { skip }, async () => {
-  const value = parseEther("0.6");
-  /** Says whether the reorg came before the sends were final. @param {number} gateway */
-  const check = async (gateway) => {
-    const { address, sign } = await nextUser();
-    const [first, dropped, rival] = [await sign(0), await sign(1, { value }), await sign(0, { value })];
-    // The rival runs first, so the reorg must leave its funds.
-    await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
-    await receiptOf(gateway, first);
-    await eventually(async () => (await ask(urlAt(gateway, 1), "eth_sendRawTransaction", dropped)).result || (await status(1, dropped)).state !== "unknown");
-    await eventually(() => rpc(1, "eth_getTransactionReceipt", keccak256(dropped)));
-    if (!(await reorg(4, rival).catch(() => false))) return false;
-    const state = await eventually(async () => (await status(1, dropped))?.state.match(/dropped|final/)?.[0]);
-    if (state === "final") return false;
-
-    const held = await eventually(() => nextNonce(gateway, address).then((reply) => (reply.error?.code === -32002 ? undefined : reply)));
-    assert.equal(held?.error?.data, keccak256(dropped));
-    assert.equal((await status(gateway, dropped)).state, "dropped");
-    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(dropped));
-    await refusedForFunds(gateway, dropped);
-    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(dropped));
-    await receiptOf(gateway, await sign(1));
-    assert.equal((await nextNonce(gateway, address)).result, "0x2");
-    return true;
-  };
-  for (const gateway of [0, 2]) await eventually(() => check(gateway));
-});
-
-if (!skip) {
-  known("N237", "nor is the nonce of a sync send that a reorg dropped after its receipt", async () => {
-    const value = parseEther("0.6");
-    const address = await eventually(async () => {
-      const { address, sign } = await nextUser();
-      const [first, dropped, rival] = [await sign(0), await sign(1, { value }), await sign(0, { value })];
-      await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
-      for (const raw of [first, dropped]) await receiptOf(0, raw);
-      if (!(await reorg(4, rival).catch(() => false))) return undefined;
-      const state = await eventually(async () => (await status(1, dropped))?.state.match(/dropped|final/)?.[0]);
-      return state === "dropped" ? address : undefined;
-    });
-    const reply = await eventually(() => nextNonce(0, address).then((reply) => (reply.error?.code === -32002 ? undefined : reply)));
-    assert.notEqual(reply.result, "0x1", "N237: it is given out");
-  });
-}
 
 test("with no builder, a dropped transaction is not already known, and an old resend is not refused", { skip }, async () => {
   const [alice, bob, prober] = [await newUser(1), await newUser(1), await newUser(1)];
@@ -163,8 +78,9 @@ test("a pending nonce waits for a sponsor's send that carries its authorization,
     const [{ account, address }, sponsor] = [await nextUser(), await nextUser()];
     const authorizationList = [await account.signAuthorization({ chainId: chainId(1), address: sponsor.address, nonce: 0 })];
     const [due, early] = [await sponsor.sign(0, { authorizationList }), await sponsor.sign(5, { authorizationList })];
-    await eventually(async () => (await ask(urlAt(gateway, 1), "eth_sendRawTransaction", early)).result);
+    await eventually(async () => (await sendSync(gateway, early, 100)).error?.code === 4);
     assert.equal(await eventually(async () => (await nextNonce(gateway, address)).result), "0x0");
+    if ((await status(gateway, early))?.state !== "pending") return false;
 
     const [{ error }, held] = await paused("builder", async () => {
       await sendSync(gateway, due, 100);
@@ -186,7 +102,7 @@ test("it also waits if the sponsor has an earlier send in flight", { skip }, asy
     const authorizationList = [await account.signAuthorization({ chainId: chainId(1), address: sponsor.address, nonce: 0 })];
     const [first, carrier] = [await sponsor.sign(0), await sponsor.sign(1, { authorizationList })];
     const [{ error }, ...held] = await paused("builder", async () => {
-      for (const raw of [first, carrier]) await ask(urlAt(gateway, 1), "eth_sendRawTransaction", raw);
+      for (const raw of [first, carrier]) await sendSync(gateway, raw, 100);
       return [await nextNonce(gateway, address), await status(gateway, first), await status(gateway, carrier)];
     });
     for (const raw of [first, carrier]) await receiptOf(gateway, raw);

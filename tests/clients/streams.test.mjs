@@ -71,7 +71,8 @@ test("a poll stops within a block that does not fit a reply that viem takes", { 
   const { signed, filter } = await newLogger();
   const [id, raws] = [await filter(0), await Promise.all(Array.from({ length: 24 }, () => signed(10_000)))];
   // The last nonces wait for the first, so they execute together.
-  for (const raw of raws.toReversed()) await rpc(1, "eth_sendRawTransaction", raw);
+  const send = (/** @type {string} */ raw) => ask(urlAt(0, 1), "eth_sendRawTransaction", raw).then(({ result }) => result);
+  await Promise.all(raws.toReversed().map((raw) => eventually(() => send(raw))));
   /** @type {string[]} */
   let seen = [];
   await eventually(async () => {

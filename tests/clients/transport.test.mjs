@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keccak256, parseEther, toHex } from "viem";
 import { openSocket } from "./socket.mjs";
-import { GATEWAY, ask, calldata, chainId, failure, httpUrl, newCounter, newUser, post, rpc, socketUrl } from "./support.mjs";
+import { GATEWAY, ask, calldata, chainId, eventually, failure, httpUrl, newCounter, newUser, post, rpc, socketUrl } from "./support.mjs";
 
 /** @param {unknown} body */
 const answer = async (body) => (await post(httpUrl(1), body)).json();
@@ -64,23 +64,18 @@ test("refusals are in geth's words", async () => {
   }
 });
 
-test("behind a gap, a sync send gets code 6 with the expected nonce, while one that has its hash stays pending", async () => {
+test("behind a gap, a send is pending, and then gets code 6 with the expected nonce", async () => {
   const { sign, address } = await newUser(1);
-  const raw = await sign(3);
-  assert.equal(await rpc(1, "eth_sendRawTransaction", raw), keccak256(raw));
-  assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(raw))).state, "pending");
-  assert.equal((await rpc(1, "eth_getTransactionByHash", keccak256(raw))).blockNumber, null);
+  const raws = [await sign(3), await sign(4)];
+  const states = () => Promise.all(raws.map(async (raw) => (await rpc(1, "flotilla_getTransactionStatus", keccak256(raw))).state));
+  const errors = Promise.all([failure(1, "eth_sendRawTransaction", raws[0]), failure(1, "eth_sendRawTransactionSync", raws[1])]);
+  for (const raw of raws) assert.equal((await eventually(() => rpc(1, "eth_getTransactionByHash", keccak256(raw)))).blockNumber, null);
+  assert.deepEqual(await states(), ["pending", "pending"]);
   assert.equal(await rpc(1, "eth_getTransactionCount", address, "pending"), "0x0");
+  for (const raw of raws) assert.equal((await failure(1, "eth_sendRawTransaction", raw)).message, "already known");
 
-  const unhashed = await sign(4);
-  const [{ code, data }, resent] = await Promise.all([
-    failure(1, "eth_sendRawTransactionSync", unhashed),
-    failure(1, "eth_sendRawTransactionSync", raw, 8_000),
-  ]);
-
-  assert.deepEqual([code, data, resent.code], [6, "0x0", 4]);
-  assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(unhashed))).state, "unknown");
-  assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(raw))).state, "pending");
+  assert.deepEqual((await errors).map(({ code, data }) => [code, data]), [[6, "0x0"], [6, "0x0"]]);
+  assert.deepEqual(await states(), ["unknown", "unknown"]);
 });
 
 test("4,096 early nonces wait on one socket, and hold up no other call", async (t) => {

@@ -76,11 +76,6 @@ pub enum RpcError {
     NonceOwed,
     #[error("unavailable: the next nonce is not known yet: an authorization in transaction {0} may use it")]
     NonceCarried(TxHash),
-    #[error(
-        "transaction {hash} has the next nonce, {nonce}, and was refused, dropped or given up after it was accepted: \
-         send it again, or stop waiting for it and sign with that nonce"
-    )]
-    NonceUntold { nonce: u64, hash: TxHash },
     #[error("internal error: {0}")]
     Internal(String),
     /// The error object that a full gateway gave.
@@ -148,9 +143,7 @@ impl RpcError {
         }
         let data = match &self {
             Self::Reverted(output) => Some(Data::Output(output)),
-            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) | Self::NonceUntold { hash, .. } => {
-                Some(Data::Hash(hash))
-            }
+            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),
             &Self::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
                 Some(Data::Retry { retry_after_ms, reason: reason.name() })

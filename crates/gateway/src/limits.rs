@@ -47,17 +47,14 @@ pub const PENDING_BYTES: usize = 256 << 20;
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
 /// One that has gone to no builder after this long is refused.
 pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(9);
-/// How long the nonce of one that ended unknown to its sender is kept out of `pending`. viem waits 180 s for a receipt.
-pub const UNTOLD_LIFETIME: Duration = Duration::from_secs(300);
 /// New ones are refused once no builder has kept up for this long. A takeover is shorter.
 pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
 /// They are also refused while the gateway is this far behind the log. Receipts then wait until it has caught up.
 pub const FOLLOWER_LAG: Duration = Duration::from_secs(1);
-/// How often the gateway itself retries after a builder's "overloaded". Without a bound, retries feed the overload.
-pub const DEFERRALS: u8 = 2;
 /// Requests that may wait for one transaction.
 pub const WAITERS_PER_TRANSACTION: usize = 64;
-pub const DEFAULT_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a send waits for its outcome, unless it names a timeout.
+pub const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// What the gateway's own overload refusals ask clients to wait.
 pub const RETRY_AFTER_MS: u32 = 200;
 /// Builders send heartbeats through the log, so this much silence means that nothing would execute.

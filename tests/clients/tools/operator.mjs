@@ -19,10 +19,13 @@ export const urlAt = (gateway, chain) =>
 export const reorg = (depth, ...competing) =>
   promisify(execFile)(binary, ["reorg", "--dir", dir, "--depth", `${depth}`, ...competing.flatMap((raw) => ["--first", raw])]);
 
+/** The processes that `restart` began, by their nodes' names. @type {Map<string, number | undefined>} */
+const restarted = new Map();
+
 /** The processes of the nodes whose names start so. @param {string} prefix @returns {number[]} */
 export const pidsOf = (prefix) =>
   JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8")).nodes.flatMap((/** @type {{ name: string, pid: number }} */ node) =>
-    node.name.startsWith(prefix) ? [node.pid] : [],
+    node.name.startsWith(prefix) ? [restarted.get(node.name) ?? node.pid] : [],
   );
 
 /** Pauses those nodes while `run` runs. @template T @param {string} prefix @param {() => Promise<T>} run */
@@ -37,6 +40,7 @@ export async function restart(name) {
   process.kill(pid, "SIGKILL");
   while (existsSync(`/proc/${pid}`)) await sleep(50);
   const node = spawn(binary, ["node", "--dir", dir, "--name", name], { stdio: "ignore" });
+  restarted.set(name, node.pid);
   return () => void node.kill("SIGKILL");
 }
 

@@ -108,7 +108,7 @@ pub struct History {
     pub refusals: Vec<(u32, Micros, GatewayId)>,
     /// The sends that a gateway was left with, or answered with no outcome. It may have refused them unheard.
     pub unheard: HashSet<(u32, GatewayId)>,
-    /// The sends that a gateway gave a hash. Their refusals are heard only by asking.
+    /// The sends that a gateway gave a hash.
     pub hashed: HashSet<(u32, GatewayId)>,
     /// The other answers that were no outcome, ordered by attempt and then by time.
     pub setbacks: Vec<Setback>,
@@ -287,6 +287,18 @@ impl Loader<'_> {
                 }
             }
             Outcome::Unknown(_) if is_hash => tally.compared("plain sends' hashes", 1),
+            Outcome::Unknown(cause) if cause == history::NO_RECEIPT => {
+                let was_redone =
+                    send.fate().is_some_and(|fate| ledger.revisions(&send.hash, &ledger.fates[fate]) > 0);
+                if !was_redone && !ledger.dropped.contains_key(&send.hash) {
+                    report!(
+                        tally,
+                        ReceiptChanged,
+                        "{} had its hash, and no receipt on gateway {gateway}",
+                        send.hash
+                    );
+                }
+            }
             Outcome::Unknown(cause) if cause != history::NOT_SENT => {
                 let ends_wait = cause != history::LOST_EARLIER;
                 let lost = (cause == history::LOST || !ends_wait).then_some(gateway);

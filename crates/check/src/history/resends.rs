@@ -2,12 +2,14 @@
 
 use super::{Case, SECOND, index::History, reorgs::Forks};
 use crate::findings::report;
-use flotilla_load::history::{Asked, Micros, Outcome, POLL_DELAY_BEHIND_A_GAP, Resend, TxState};
+use flotilla_load::history::{Asked, Micros, Outcome, Resend, TxState};
 
 /// A refusal that was given before a resend came may reach its own client this long after the resend left.
 const IN_FLIGHT: Micros = SECOND / 10;
 /// Two answers that arrive this close together come from one decision.
 const TOGETHER: Micros = SECOND / 50;
+/// In histories from 0.3.0 a send could be refused after its hash, which its client heard up to this much later.
+const LEGACY_POLL_DELAY: Micros = SECOND;
 
 pub fn check(case: Case<'_>, forks: &Forks) {
     let Case { history, ledger, tally, .. } = case;
@@ -63,7 +65,7 @@ fn was_refused_before(history: &History, send: u32, resend: &Asked) -> bool {
     let heard = |by| of_send.iter().take_while(move |(refused, at, _)| *refused == send && *at <= by);
     let shown = last_shown(history, send as usize, resend);
     let is_polled = history.hashed.contains(&(send, resend.gateway));
-    let own_heard_by = heard_by + if is_polled { POLL_DELAY_BEHIND_A_GAP } else { 0 };
+    let own_heard_by = heard_by + if is_polled { LEGACY_POLL_DELAY } else { 0 };
     heard(heard_by).last().is_some_and(|(_, at, _)| *at <= given_before)
         && (heard(own_heard_by).any(|&(_, at, gateway)| gateway == resend.gateway && shown <= at)
             || history.unheard.contains(&(send, resend.gateway)))

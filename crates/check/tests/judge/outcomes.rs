@@ -210,6 +210,16 @@ fn a_refusal_that_ends_a_doubt_is_timed_and_binding() {
 }
 
 #[test]
+fn a_null_receipt_after_a_hash_is_found_even_if_one_follows_in_time() {
+    let mut run = Run::new();
+    let (id, transaction) = run.send(0, Cross);
+    [HASH_ONLY, NO_RECEIPT].into_iter().for_each(|cause| run.answer(id, Outcome::Unknown(cause.into())));
+    let receipt = run.execute(&transaction);
+    run.answer(id, receipt);
+    assert_finds(&run.judge(), &[ReceiptChanged]);
+}
+
+#[test]
 fn a_hash_is_no_outcome() {
     let refused = || Some(Outcome::Refused(OVERLOADED.into()));
     for (wait, outcome, executes, expected) in [

@@ -207,26 +207,6 @@ fn a_gateway_that_was_cut_off_across_a_reorg_gives_no_abandoned_receipt() {
 }
 
 #[test]
-fn early_nonces_outlast_the_builders_wait_and_a_late_refusal_shows() {
-    let cluster = Cluster::up(&[]);
-    let gateway = cluster.gateway(0);
-    let (early, unaffordable) = (payment(0, 1, 1, 1), payment(0, 2, 1, u128::MAX));
-    for signed in [&early, &unaffordable] {
-        assert_eq!(gateway.submit(signed), json!(signed.hash));
-    }
-    std::thread::sleep(Duration::from_secs(6));
-    assert_eq!(
-        gateway.call(SWAP_ON, "flotilla_getTransactionStatus", json!([early.hash]))["state"],
-        "pending"
-    );
-
-    cluster.gateway(1).send(&payment(0, 0, 1, 1));
-    let refused = gateway.reaches("refused", &unaffordable);
-    assert!(refused["reason"].as_str().unwrap().starts_with("insufficient funds"), "{refused}");
-    assert_eq!(gateway.receipt(SWAP_ON, &early)["status"], "0x1");
-}
-
-#[test]
 fn a_gateway_that_takes_nothing_does_not_refuse_what_it_gave_a_receipt_long_ago() {
     let cluster = Cluster::up(&["--slot-ms", "250"]);
     let old = payment(0, 0, 1, 1);

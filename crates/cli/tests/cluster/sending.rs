@@ -65,26 +65,14 @@ fn a_false_receipt_from_the_builder_is_revoked() {
 fn it_adds_what_it_holds_to_a_full_gateways_answers() {
     let cluster = cluster(&[]);
     let (gateway, early, sender) = (cluster.gateway(2), payment(0, 1, 1, 1), dev_accounts()[0].address);
-    let unaffordable = payment(0, 2, 1, u128::MAX);
-    for signed in [&early, &unaffordable] {
-        assert_eq!(gateway.submit(signed), json!(signed.hash));
-    }
+    assert_eq!(gateway.offer(&early), None);
     gateway.reaches("pending", &early);
     assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionByHash", json!([early.hash]))["nonce"], "0x1");
     assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionCount", json!([sender, "pending"])), "0x0");
 
     cluster.gateway(1).send(&payment(0, 0, 1, 1));
-    gateway.reaches("refused", &unaffordable);
-    let http = Http::new(&cluster.url(2), Duration::from_secs(60));
-    let refusal = |method, params| http.call::<Value>(Some(SWAP_ON), method, params).unwrap_err().to_string();
-    let (next, hash) = (json!([sender, "pending"]), unaffordable.hash.to_string());
-    let guarded = refusal("eth_getTransactionCount", next.clone());
-    assert!(guarded.contains(&hash), "a refusal does not free its nonce: {guarded}");
-    let again = refusal("eth_sendRawTransactionSync", json!([unaffordable.raw]));
-    assert!(again.contains("insufficient funds"), "{again}");
-    assert_eq!(refusal("eth_getTransactionCount", next.clone()), guarded, "nor does that of a resend");
-    gateway.send(&payment(0, 2, 1, 1));
-    assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionCount", next), "0x3");
+    gateway.send(&early);
+    assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionCount", json!([sender, "pending"])), "0x2");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The `pending` nonce: the next one to sign, given what this gateway holds or has lately given up.
+//! The `pending` nonce: the next one to sign, given what this gateway holds.
 
 use super::{Client, Polling, Reply, reads::REDO_WAIT};
 use crate::{error::RpcError, message::Params, render::Json, send::Nonce};
@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub const METHOD: &str = "eth_getTransactionCount";
-/// How often a sponsor's nonce is read while its send waits behind its earlier ones.
-const SPONSOR_CHECK: Duration = Duration::from_millis(100);
+/// How often a sponsor's nonce is read while its send is pending.
+const SPONSOR_CHECK: Duration = Duration::from_millis(50);
 
 /// The account that [`METHOD`] asks about, if it does so at `pending`.
 pub fn next_nonce_of(params: &Params) -> Option<Address> {
@@ -33,22 +33,11 @@ impl Client {
         if !carriers.is_empty() {
             charge.try_grow(carriers.capacity() * size_of::<(u64, TxHash)>())?;
         }
-        // A nonce that a send had used before the next read.
-        let mut used = None;
         loop {
             let reply = self.read(Some(home), METHOD, params, polling).await?;
             let nonce = nonce_in(&reply)?;
             if carriers.iter().all(|(carried, _)| *carried != nonce) {
-                let next = Nonce { home, signer, nonce };
-                if let Some(hash) = sender.executed_with(next) {
-                    // It may have executed after the read.
-                    if used.replace((next, hash)) != Some((next, hash)) {
-                        continue;
-                    }
-                    sender.note_dropped(hash, next);
-                }
-                let untold = sender.untold(next);
-                return untold.map_or(Ok(reply), |hash| Err(RpcError::NonceUntold { nonce, hash }));
+                return Ok(reply);
             }
             for (_, hash) in carriers.extract_if(.., |(carried, _)| *carried == nonce) {
                 timeout_at(deadline, Box::pin(self.await_carrier(hash, polling)))
@@ -62,7 +51,6 @@ impl Client {
     async fn await_carrier(&self, hash: TxHash, polling: Polling) -> Result<(), RpcError> {
         let sender = &self.api.sender;
         loop {
-            sender.await_outcome(&hash).await;
             let Some((_, Nonce { home, signer, nonce })) = sender.get(&hash) else { return Ok(()) };
             let params = format!(r#"["{signer}","pending"]"#);
             if nonce_in(&self.read(Some(home), METHOD, Some(&params), polling).await?)? <= nonce {

@@ -6,7 +6,7 @@ use crate::{
     render::{self, Json},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64};
-use flotilla_protocol::{Chain, ChainIds, Refusal, Transaction};
+use flotilla_protocol::{Chain, ChainIds, Transaction};
 use serde_json::{Value, json};
 
 pub(super) enum Amendment {
@@ -16,7 +16,6 @@ pub(super) enum Amendment {
     Transaction(Bytes, Address),
     Raw(Bytes),
     Pending(Chain),
-    Refused(Chain, Refusal),
 }
 
 impl Api {
@@ -38,12 +37,7 @@ impl Api {
                 pending().map(|(raw, nonce)| Amendment::Transaction(raw, nonce.signer))
             }
             "eth_getRawTransactionByHash" | "debug_getRawTransaction" => Some(Amendment::Raw(pending()?.0)),
-            "flotilla_getTransactionStatus" => {
-                let hash = hash()?;
-                let refused =
-                    || self.sender.refusal(&hash).map(|(home, refusal)| Amendment::Refused(home, refusal));
-                self.sender.home_of(&hash).map(Amendment::Pending).or_else(refused)
-            }
+            "flotilla_getTransactionStatus" => self.sender.home_of(&hash()?).map(Amendment::Pending),
             _ => None,
         }
     }
@@ -80,56 +74,18 @@ impl Amendment {
             Self::Transaction(raw, signer) => Transaction::with_signer(raw, signer, ids)
                 .map_or(result, |pending| render::signed_transaction(pending.envelope, signer)),
             Self::Raw(raw) => Json::of(&raw),
-            Self::Pending(home) => restate(
-                result,
-                &["unknown", "dropped"],
-                json!({ "state": "pending", "chains": [home.id(ids)] }),
-            ),
-            Self::Refused(home, refusal) => {
-                let mut fields =
-                    json!({ "state": "refused", "chains": [home.id(ids)], "reason": refusal.to_string() });
-                if let Refusal::Overloaded { reason, retry_after_ms } = refusal {
-                    fields["reason"] = format!("overloaded: {}", reason.name()).into();
-                    fields["retryAfterMs"] = retry_after_ms.into();
+            Self::Pending(home) => {
+                let mut status = value(&result);
+                if !matches!(status["state"].as_str(), Some("unknown" | "dropped")) {
+                    return result;
                 }
-                restate(result, &["unknown"], fields)
+                (status["state"], status["chains"]) = (json!("pending"), json!([home.id(ids)]));
+                Json::of(&status)
             }
         }
     }
 }
 
-/// Sets `fields` in a status that has one of these states.
-fn restate(result: Json, states: &[&str], fields: Value) -> Json {
-    match (value(&result), fields) {
-        (Value::Object(mut status), Value::Object(fields))
-            if states.iter().any(|state| status["state"] == *state) =>
-        {
-            status.extend(fields);
-            Json::of(&status)
-        }
-        _ => result,
-    }
-}
-
 fn value(result: &Json) -> Value {
     serde_json::from_str(&result.to_string()).unwrap_or_default()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use flotilla_protocol::Overload;
-    use std::time::Duration;
-
-    #[test]
-    fn a_status_that_was_refused_for_load_says_when_to_retry() {
-        let refusal = Overload::Execution.retry_in(Duration::from_millis(200));
-        let status = Amendment::Refused(Chain::new(1).unwrap(), refusal)
-            .apply(Json::of(&json!({"state": "unknown"})), ChainIds::TEST);
-        let status = value(&status);
-        assert_eq!(
-            (&status["reason"], &status["retryAfterMs"]),
-            (&json!("overloaded: execution"), &json!(200))
-        );
-    }
 }

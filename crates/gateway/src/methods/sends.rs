@@ -1,4 +1,6 @@
 //! `eth_sendRawTransaction` and `eth_sendRawTransactionSync`.
+//!
+//! Neither succeeds before the log has committed the transaction, so a gateway's memory holds no promise to a client.
 
 use super::{
     Api, Client, Reply,
@@ -12,20 +14,13 @@ use crate::{
     limits,
     message::{Call, Params, only_bytes},
     render::Json,
-    send::{Nonce, Outcome, Sent},
+    send::{Outcome, Sent},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::timeout;
-
-/// How long `eth_sendRawTransaction` waits for the builder's word before it answers with the hash alone.
-const VERDICT_WAIT: Duration = Duration::from_secs(1);
-/// How often, meanwhile, it checks whether the transaction is only waiting for an earlier nonce.
-const EARLY_CHECK: Duration = Duration::from_millis(5);
-/// A gateway that only sends must ask a full one, so it lets most transactions have their outcome first.
-const REMOTE_EARLY_CHECK: Duration = Duration::from_millis(50);
 
 impl Client {
     /// The answer to a send that is given up at any point.
@@ -50,7 +45,7 @@ impl Api {
         is_backlogged: bool,
     ) -> Result<impl Future<Output = Reply> + use<'a>, RpcError> {
         let (raw, wait) = match only_bytes(params) {
-            Some(raw) => (raw, limits::DEFAULT_SYNC_TIMEOUT),
+            Some(raw) => (raw, limits::SEND_TIMEOUT),
             None => {
                 let params = Params::parse(params)?;
                 (params.at_most(2).and(params.required(0))?, sync_timeout(&params))
@@ -65,15 +60,10 @@ impl Api {
                 self.send_for_entry(connection, transaction, is_backlogged).map_err(fail)?.right_future()
             }
         };
-        let late =
-            move |_| Err(Failure::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
-        Ok(timeout(wait, entry).then(move |entry| match entry.unwrap_or_else(late) {
+        Ok(timeout(wait, entry).then(move |entry| match entry.unwrap_or_else(|_| Err(timed_out(wait))) {
             Ok(entry) => self
                 .render_receipt(connection, entry.clone())
-                .map_err(move |error| {
-                    self.sender.note_unheard(&entry);
-                    fail(not_found_out(error))
-                })
+                .map_err(move |error| fail(not_found_out(error)))
                 .left_future(),
             Err(failure) => ready(Err(fail(failure))).right_future(),
         }))
@@ -114,18 +104,24 @@ impl Api {
         transaction: Transaction,
         is_backlogged: bool,
     ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
-        let Sent { outcome, is_repeat } =
-            self.sender.send(transaction, is_backlogged, false).map_err(Failure::Refused)?;
+        let sent = self.sender.send(transaction, is_backlogged, Instant::now()).map_err(Failure::Refused)?;
+        Ok(self.await_entry(connection, sent))
+    }
+
+    fn await_entry<'a>(
+        &'a self,
+        connection: &'a Connection,
+        Sent { outcome, is_repeat, .. }: Sent,
+    ) -> impl Future<Output = Result<Placed, Failure>> + use<'a> {
         let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
-        Ok(outcome.then(move |outcome| match outcome {
+        outcome.then(move |outcome| match outcome {
             Outcome::Executed(entry) => ready(Ok(*entry)).right_future(),
             Outcome::ExecutedEarlier(entry) => Box::pin(self.confirm(connection, *entry)).left_future(),
             failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
-        }))
+        })
     }
 
-    /// Only the builder can check nonces and funds, and clients expect those errors from this call. So it waits
-    /// for the outcome too, but briefly, and not at all for a nonce that is ahead of its turn.
+    /// Answers with the hash.
     pub(super) async fn send(
         &self,
         connection: &Connection,
@@ -134,36 +130,51 @@ impl Api {
     ) -> Reply {
         params.at_most(1)?;
         let transaction = self.decode(url, params.required(0)?)?;
-        let hash = transaction.hash;
-        let fail = |failure| self.fail(Method::Plain, hash, failure);
+        let (hash, wait) = (transaction.hash, limits::SEND_TIMEOUT);
+        let is_new = timeout(wait, self.commit_if_new(connection, transaction)).await;
+        match is_new.unwrap_or_else(|_| Err(timed_out(wait))) {
+            Ok(true) => Ok(Json::of(&hash)),
+            Ok(false) => Err(RpcError::AlreadyKnown),
+            Err(failure) => Err(self.fail(Method::Plain, hash, failure)),
+        }
+    }
+
+    /// False if the transaction was pending here, or had executed, when this copy came.
+    ///
+    /// A wallet with a stale nonce signs two equal payments as the same bytes, and takes each hash for a payment.
+    /// Another gateway may have just given the first, so this one catches up with the log before it looks.
+    async fn commit_if_new(
+        &self,
+        connection: &Connection,
+        transaction: Transaction,
+    ) -> Result<bool, Failure> {
+        let (arrived, home, hash) = (Instant::now(), transaction.home, transaction.hash);
+        if self.sender.home_of(&hash).is_some() {
+            return Ok(false);
+        }
+        // The redo is asked about first, since what leaves it has executed by the next question.
+        let before = self.sender.catch_up(hash).await.and_then(|()| {
+            let ledger = self.mirror.ledger().or(Err(RpcError::NotReady(hash)))?;
+            Ok((ledger.heights().finalized, ledger.awaits_redo(&hash)))
+        });
         if self.sender.has_likely_executed(&hash) {
-            let (sender, home) = (self.sender.clone(), transaction.home);
+            let sender = self.sender.clone();
             let search = look_up(connection, async move { sender.has_executed(home, hash).await }, |_| 0);
-            if search.await.map_err(not_found_out).map_err(fail)? {
-                return Err(RpcError::AlreadyKnown);
+            if search.await.map_err(not_found_out)? {
+                return Ok(false);
             }
         }
-        let mut sent = self.sender.send(transaction, false, true).map_err(Failure::Refused).map_err(fail)?;
-        let early = async {
-            if !sent.is_repeat {
-                self.found_early(connection, hash).await;
-            }
+        let (finalized, was_revoked) = match before {
+            Err(_) if self.sender.home_of(&hash).is_some() => return Ok(false),
+            before => before.map_err(Failure::Refused)?,
         };
-        let outcome = tokio::select! {
-            biased;
-            outcome = &mut sent.outcome => outcome.ok(),
-            // If it is refused later, its nonce must be known.
-            () = timeout(VERDICT_WAIT, early).then(|_| self.sender.await_signer(&hash)) => {
-                self.sender.acknowledge(&hash);
-                // A refusal that came just before that has not been kept for its status.
-                sent.outcome.try_recv().ok()
-            }
-        };
-        match outcome.and_then(|outcome| Failure::of(outcome, sent.is_repeat)) {
-            Some(failure) => Err(fail(failure)),
-            None if sent.is_repeat => Err(RpcError::AlreadyKnown),
-            None => Ok(Json::of(&hash)),
+        let sent = self.sender.send(transaction, false, arrived).map_err(Failure::Refused)?;
+        if sent.is_repeat {
+            return Ok(false);
         }
+        let was_unseen = !was_revoked && !sent.was_known;
+        // One that is older than the held slots is found only once the builder has refused its nonce.
+        Ok(self.await_entry(connection, sent).await?.block().slot > finalized && was_unseen)
     }
 
     fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {
@@ -175,23 +186,6 @@ impl Api {
         });
         let earlier = || if self.sender.may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
         verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier))
-    }
-
-    /// Returns only if the pending transaction's nonce is ahead of its sender's.
-    async fn found_early(&self, connection: &Connection, hash: TxHash) {
-        let Nonce { home, signer, nonce } = loop {
-            tokio::time::sleep(if self.sender.upstream.is_some() { REMOTE_EARLY_CHECK } else { EARLY_CHECK })
-                .await;
-            if let Some((_, nonce)) = self.sender.get(&hash) {
-                break nonce;
-            }
-        };
-        let sender = self.sender.clone();
-        let next = look_up(connection, async move { sender.nonce(home, signer).await }, |_| 0);
-        if !next.await.is_ok_and(|next| next < nonce) {
-            std::future::pending().await
-        }
-        self.sender.note_early(&hash);
     }
 
     fn decode(&self, url: Option<Chain>, raw: Bytes) -> Result<Transaction, RpcError> {
@@ -211,6 +205,10 @@ fn bytes_of(entry: &Option<Placed>) -> usize {
     entry.as_ref().map_or(0, Placed::bytes)
 }
 
+fn timed_out(wait: Duration) -> Failure {
+    Failure::Unknown(format!("it was not processed within {} ms", wait.as_millis()))
+}
+
 fn not_found_out(error: RpcError) -> Failure {
     Failure::Unknown(error.to_string())
 }
@@ -219,7 +217,7 @@ fn not_found_out(error: RpcError) -> Failure {
 fn sync_timeout(params: &Params) -> Duration {
     let asked = params.optional::<U64>(1).ok().flatten().map(|ms| Duration::from_millis(ms.to()));
     let valid = asked.filter(|wait| !wait.is_zero() && *wait <= limits::PENDING_LIFETIME);
-    valid.unwrap_or(limits::DEFAULT_SYNC_TIMEOUT)
+    valid.unwrap_or(limits::SEND_TIMEOUT)
 }
 
 #[cfg(test)]
@@ -239,7 +237,7 @@ mod tests {
         assert_eq!(["200", r#""0xc8""#].map(given), [Duration::from_millis(200); 2]);
         assert_eq!(given("300000"), limits::PENDING_LIFETIME);
         for json in ["null", "0", "-1", "1.5", r#""soon""#, "300001"] {
-            assert_eq!(given(json), limits::DEFAULT_SYNC_TIMEOUT, "{json}");
+            assert_eq!(given(json), limits::SEND_TIMEOUT, "{json}");
         }
     }
 }

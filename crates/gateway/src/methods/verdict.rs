@@ -65,7 +65,7 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
         (Known::Earlier, _) if is_blind => {
             unknown("it was sent before, and the gateway cannot look it up now")
         }
-        (_, RpcError::Refused(Refusal::NonceTooHigh { expected, got })) if method == Method::Sync => {
+        (_, RpcError::Refused(Refusal::NonceTooHigh { expected, got })) => {
             RpcError::NonceGap { expected, got }
         }
         (_, refusal) => refusal,
@@ -89,7 +89,7 @@ mod tests {
             (&|| refused(&load), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
             (&|| Failure::Refused(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
             (&|| refused(&Refusal::NonceTaken), [-32000, -32000, 4, KNOWN], [-32000, -32000, 4, 4]),
-            (&|| refused(&gap), [-32000, -32000, 4, KNOWN], [6, 6, 4, 4]),
+            (&|| refused(&gap), [6, 6, 4, KNOWN], [6, 6, 4, 4]),
             (&|| Failure::JoinedRefused(load.clone()), [4, 4, 4, KNOWN], [4; 4]),
             (&|| Failure::JoinedRefused(gap.clone()), [4, 4, 4, KNOWN], [4; 4]),
             (

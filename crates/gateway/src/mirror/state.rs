@@ -55,11 +55,6 @@ impl Mirror {
         Ok(state)
     }
 
-    /// An account's nonce, as far as the gateway has followed the log.
-    pub async fn nonce(&self, chain: Chain, address: Address) -> Result<u64, RpcError> {
-        Ok(self.state_after(None)?.account(chain, address).await?.nonce)
-    }
-
     /// A key's newest value, if that is in memory.
     pub fn held(&self, chain: Chain, key: &Key) -> Option<Value> {
         let view = self.view.read();

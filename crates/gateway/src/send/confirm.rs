@@ -31,11 +31,9 @@ impl Unconfirmed {
     }
 
     /// `ask` asks the log for its branch. An answer counts only for the receipts that were here before the question.
-    /// `note_unheard` is first shown each receipt in place of which a request may get code 4.
     pub async fn release<Asked: Future<Output = Option<Branch>>>(
         &self,
         ask: impl Fn() -> Asked,
-        note_unheard: impl Fn(&Placed),
     ) -> Infallible {
         loop {
             let frames = std::mem::take(&mut *self.frames.lock());
@@ -50,9 +48,6 @@ impl Unconfirmed {
             // Waking all waiters at once lets each connection send its receipts in one write.
             for (waiters, receipt) in frames.into_iter().flatten() {
                 let stands = branch == Some(receipt.block().branch);
-                if !stands || !waiters.would_all_hear() {
-                    note_unheard(&receipt);
-                }
                 let outcome = if stands { Outcome::Executed } else { Outcome::ExecutedEarlier };
                 waiters.tell(outcome(receipt.into()));
             }
@@ -67,7 +62,6 @@ mod tests {
         block::PlacedPart,
         fixtures::{Story, crossing},
     };
-    use alloy_consensus::Transaction as _;
     use futures::FutureExt;
     use std::pin::pin;
     use tokio::sync::mpsc;
@@ -76,9 +70,7 @@ mod tests {
     async fn a_receipt_stands_only_if_a_later_question_finds_its_branch() {
         let (unconfirmed, (answer, answers)) = (Unconfirmed::default(), mpsc::unbounded_channel());
         let answers = tokio::sync::Mutex::new(answers);
-        let unheard = Mutex::new(Vec::new());
-        let note = |receipt: &Placed| unheard.lock().push(receipt.envelope().unwrap().nonce());
-        let mut release = pin!(unconfirmed.release(|| async { answers.lock().await.recv().await }, note));
+        let mut release = pin!(unconfirmed.release(|| async { answers.lock().await.recv().await }));
         let mut story = Story::new(0);
         let mut execute = |nonce| {
             let parts = story.execute(vec![crossing(nonce, true)]);
@@ -106,12 +98,7 @@ mod tests {
         _ = timeout(2 * limits::FOLLOWER_LAG, &mut release).await;
         assert!(matches!(unanswered.try_recv(), Ok(Outcome::ExecutedEarlier(_))));
 
-        drop(execute(3));
-        answer.send(0).unwrap();
-        (&mut release).now_or_never();
-        assert_eq!(*unheard.lock(), [1, 2, 3]);
-
-        let mut paused = execute(4);
+        let mut paused = execute(3);
         (&mut release).now_or_never();
         answer.send(0).unwrap();
         tokio::time::advance(2 * limits::FOLLOWER_LAG).await;

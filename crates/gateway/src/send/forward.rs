@@ -115,13 +115,11 @@ impl Sender {
                 // If another copy of one of these executed, its frame resolves it first.
                 self.mirror.reach(refused.through).await;
                 for (hash, refusal) in refused.refusals {
-                    let used = self.pending().refused(epoch, hash, refusal.clone(), Instant::now());
+                    let used = self.pending().refused(epoch, hash, refusal.clone());
                     if let Some(nonce) = used {
                         _ = lookups.send((nonce.home, hash, refusal)).await;
                     }
                 }
-                // Early nonces may be back in the outbox.
-                self.queued.notify_one();
             }
         };
         let look_up = async {

@@ -1,8 +1,8 @@
 //! What the send path needs to know of the past. A full gateway has it, and one that only sends asks a full one.
 
 use super::Sender;
-use crate::{block::Placed, error::RpcError, upstream::GetNonce};
-use alloy_primitives::{Address, TxHash};
+use crate::{block::Placed, error::RpcError};
+use alloy_primitives::TxHash;
 use flotilla_protocol::Chain;
 
 impl Sender {
@@ -46,13 +46,6 @@ impl Sender {
         match self.mirror.standing_entry(entry).await? {
             None => self.find(home, hash).await,
             standing => Ok(standing),
-        }
-    }
-
-    pub async fn nonce(&self, home: Chain, signer: Address) -> Result<u64, RpcError> {
-        match &self.upstream {
-            Some(upstream) => upstream.look_up(GetNonce(home, signer)).await,
-            None => self.mirror.nonce(home, signer).await,
         }
     }
 }

@@ -23,19 +23,12 @@ mod steady;
 pub use outcome::Outcome;
 pub use pending::Nonce;
 
-use crate::{
-    block::{Placed, PlacedPart},
-    error::RpcError,
-    limits,
-    mirror::Mirror,
-    upstream::Upstream,
-};
-use alloy_consensus::Transaction as _;
+use crate::{block::PlacedPart, error::RpcError, limits, mirror::Mirror, upstream::Upstream};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::Tuning;
 use flotilla_net::{Directory, Node};
-use flotilla_protocol::{Chain, Event, Lease, Overload, Refusal, Transaction, TxContext};
+use flotilla_protocol::{Chain, Event, Lease, Overload, Transaction};
 use label::Marks;
 use lag::Lag;
 use parking_lot::Mutex;
@@ -57,7 +50,6 @@ use tokio::{
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 const SIGNERS_CHECK: Duration = Duration::from_millis(2);
-const OUTCOME_CHECK: Duration = Duration::from_millis(20);
 
 pub struct Sender {
     node: Node,
@@ -91,6 +83,8 @@ pub struct Sent {
     pub outcome: oneshot::Receiver<Outcome>,
     /// It was pending here already.
     pub is_repeat: bool,
+    /// It [may have executed](Sender::may_have_executed) already.
+    pub was_known: bool,
 }
 
 impl Sender {
@@ -132,36 +126,45 @@ impl Sender {
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     /// `is_backlogged` says that the connection has no room for its receipt.
-    /// `wants_hash` says that the sender is given only the hash, even if it executes at once.
+    /// Its deadlines count from `arrived`.
     pub fn send(
         self: &Arc<Self>,
         transaction: Transaction,
         is_backlogged: bool,
-        wants_hash: bool,
+        arrived: Instant,
     ) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending();
+        let was_known = pending.may_have_executed(&hash);
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
         if let Some(outcome) = pending.watch(&hash) {
-            return Ok(Sent { outcome, is_repeat: true });
+            return Ok(Sent { outcome, is_repeat: true, was_known });
         }
-        if !self.is_ready() {
-            return Err(RpcError::NotReady(hash));
-        }
+        self.check_service(hash)?;
         if is_backlogged {
             return Err(RpcError::overloaded(Overload::SlowConnection));
         }
-        if self.lag.is_long() {
-            return Err(RpcError::overloaded(Overload::GatewayBehind));
-        }
-        let outcome = pending.admit(transaction, &marks, Instant::now()).map_err(RpcError::overloaded)?;
-        if wants_hash {
-            pending.note_wants_hash(&hash);
-        }
+        let outcome = pending.admit(transaction, &marks, arrived).map_err(RpcError::overloaded)?;
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
-        Ok(Sent { outcome, is_repeat: false })
+        Ok(Sent { outcome, is_repeat: false, was_known })
+    }
+
+    /// Waits until the gateway has every frame that the log has committed. An error refuses the send of `hash`.
+    pub async fn catch_up(&self, hash: TxHash) -> Result<(), RpcError> {
+        self.check_service(hash)?;
+        self.mirror.catch_up().await.or(Err(RpcError::overloaded(Overload::GatewayBehind)))
+    }
+
+    fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {
+        if !self.is_ready() {
+            Err(RpcError::NotReady(hash))
+        } else if self.lag.is_long() {
+            Err(RpcError::overloaded(Overload::GatewayBehind))
+        } else {
+            Ok(())
+        }
     }
 
     /// Gives receipts for a committed frame.
@@ -223,7 +226,7 @@ impl Sender {
 
     async fn confirm(self: Arc<Self>) -> Infallible {
         let ask = || async { Some(self.mirror.log().status().await.ok()?.branch) };
-        self.unconfirmed.release(ask, |receipt| self.note_unheard(receipt)).await
+        self.unconfirmed.release(ask).await
     }
 
     async fn sweep(self: Arc<Self>) -> Infallible {
@@ -268,16 +271,6 @@ impl Sender {
         self.pending().get(hash)
     }
 
-    /// Notes that the sender was told the hash.
-    pub fn acknowledge(&self, hash: &TxHash) {
-        self.pending().acknowledge(hash, Instant::now());
-    }
-
-    /// Notes that its nonce is ahead of its sender's.
-    pub fn note_early(&self, hash: &TxHash) {
-        self.pending().note_early(hash);
-    }
-
     /// Whether this gateway lately gave or showed a receipt for the transaction, or gave up waiting for one.
     pub fn may_have_executed(&self, hash: &TxHash) -> bool {
         self.pending().may_have_executed(hash)
@@ -288,11 +281,6 @@ impl Sender {
         self.pending().note_known(hash);
     }
 
-    /// The home chain of a transaction that was refused after its sender was told the hash, and why it was.
-    pub fn refusal(&self, hash: &TxHash) -> Option<(Chain, Refusal)> {
-        self.pending().refusal(hash)
-    }
-
     /// Waits until the signers of all that is pending now are known.
     pub async fn await_signers(&self) {
         let asked = Instant::now();
@@ -301,45 +289,9 @@ impl Sender {
         }
     }
 
-    /// Waits while the transaction is pending and its signer is not known.
-    pub async fn await_signer(&self, hash: &TxHash) {
-        while self.pending().is_recovering(hash) {
-            tokio::time::sleep(SIGNERS_CHECK).await;
-        }
-    }
-
-    /// Waits while the transaction is pending, unless it is found to wait for an earlier nonce.
-    pub async fn await_outcome(&self, hash: &TxHash) {
-        while self.pending().is_due(hash) {
-            tokio::time::sleep(OUTCOME_CHECK).await;
-        }
-    }
-
     /// Other senders' pending transactions that carry this account's authorizations, after the nonces of those.
     pub fn carriers(&self, home: Chain, authority: Address) -> Vec<(u64, TxHash)> {
         self.pending().carriers(home, authority)
-    }
-
-    /// A transaction with this nonce that has ended, and whose sender has only its hash or code 4.
-    pub fn untold(&self, nonce: Nonce) -> Option<TxHash> {
-        self.pending().untold.with_nonce(nonce)
-    }
-
-    /// Notes that a request may get code 4 in place of this receipt.
-    pub fn note_unheard(&self, receipt: &Placed) {
-        let Some(envelope) = receipt.envelope() else { return };
-        let TxContext { hash, home, signer, .. } = receipt.entry().context;
-        self.pending().untold.executed(&hash, Nonce { home, signer, nonce: envelope.nonce() });
-    }
-
-    /// A transaction that used this nonce, and whose sender has only its hash or code 4.
-    pub fn executed_with(&self, nonce: Nonce) -> Option<TxHash> {
-        self.pending().untold.executed_with(nonce)
-    }
-
-    /// Notes that the nonce was found free after [`Self::executed_with`] gave this hash.
-    pub fn note_dropped(&self, hash: TxHash, nonce: Nonce) {
-        self.pending().untold.dropped(hash, nonce, Instant::now());
     }
 
     pub fn pending_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {

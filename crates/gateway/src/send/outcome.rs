@@ -21,13 +21,11 @@ pub enum Outcome {
 #[derive(Default)]
 pub struct Waiters {
     waiting: Vec<oneshot::Sender<Outcome>>,
-    has_repeats: bool,
 }
 
 impl Waiters {
     pub fn add(&mut self) -> oneshot::Receiver<Outcome> {
         let (sender, receiver) = oneshot::channel();
-        self.has_repeats = !self.waiting.is_empty();
         self.waiting.retain(|waiter| !waiter.is_closed());
         if self.waiting.len() < crate::limits::WAITERS_PER_TRANSACTION {
             self.waiting.reserve_exact(1);
@@ -36,11 +34,6 @@ impl Waiters {
             _ = sender.send(Outcome::Unknown("too many requests are waiting for it".into()));
         }
         receiver
-    }
-
-    /// Whether a refusal would reach every request as such. One that has left, or is a repeat, is told to ask the status.
-    pub fn would_all_hear(&self) -> bool {
-        !self.has_repeats && !self.waiting.iter().any(oneshot::Sender::is_closed)
     }
 
     pub fn tell(self, outcome: Outcome) {

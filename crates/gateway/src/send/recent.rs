@@ -1,34 +1,30 @@
-//! A map that forgets its oldest entries.
+//! A set that forgets its oldest entries.
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashSet, HashSetExt};
 use std::hash::Hash;
 
 /// Keeps at least the newest `least` entries, and at most twice as many. It never rehashes, which would stall sends.
-pub struct Recent<K, V> {
+pub struct Recent<K> {
     /// The newer is first.
-    generations: [HashMap<K, V>; 2],
+    generations: [HashSet<K>; 2],
     least: usize,
 }
 
-impl<K: Hash + Eq, V> Recent<K, V> {
+impl<K: Hash + Eq> Recent<K> {
     pub fn new(least: usize) -> Self {
-        Self { generations: [least; 2].map(HashMap::with_capacity), least }
+        Self { generations: [least; 2].map(HashSet::with_capacity), least }
     }
 
-    pub fn insert(&mut self, key: K, value: V) {
+    pub fn insert(&mut self, key: K) {
         if self.generations[0].len() >= self.least {
             self.generations.swap(0, 1);
             self.generations[0].clear();
         }
-        self.generations[0].insert(key, value);
+        self.generations[0].insert(key);
     }
 
-    pub fn get(&self, key: &K) -> Option<&V> {
-        self.generations.iter().find_map(|generation| generation.get(key))
-    }
-
-    pub fn remove(&mut self, key: &K) {
-        self.generations.iter_mut().filter(|map| !map.is_empty()).for_each(|map| _ = map.remove(key));
+    pub fn contains(&self, key: &K) -> bool {
+        self.generations.iter().any(|generation| generation.contains(key))
     }
 }
 
@@ -39,8 +35,7 @@ mod tests {
     #[test]
     fn the_newest_stay_and_the_oldest_go() {
         let mut recent = Recent::new(10);
-        (0..31).for_each(|key| recent.insert(key, ()));
-        recent.remove(&25);
-        assert!((0..31).filter(|key| recent.get(key).is_some()).eq((20..31).filter(|key| *key != 25)));
+        (0..31).for_each(|key| recent.insert(key));
+        assert!((0..31).filter(|key| recent.contains(key)).eq(20..31));
     }
 }

@@ -1,7 +1,7 @@
 //! What a gateway that only sends asks of a full one for itself, and the answers.
 
 use crate::{block::Placed, error::RpcError, mirror::Mirror};
-use alloy_primitives::{Address, TxHash};
+use alloy_primitives::TxHash;
 use flotilla_net::Router;
 use flotilla_protocol::{Chain, cluster::Role, request};
 use serde::{Deserialize, Serialize};
@@ -41,13 +41,8 @@ pub(super) enum Found {
     TooLarge(usize),
 }
 
-/// An account's nonce, as far as the gateway has followed the log.
-#[derive(Serialize, Deserialize)]
-pub struct GetNonce(pub Chain, pub Address);
-request!(GetNonce, "gateway.nonce", Result<u64, String>);
-
 pub fn answer_senders(router: Router, mirror: &Arc<Mirror>) -> Router {
-    let [probed, searched, read] = [(); 3].map(|()| mirror.clone());
+    let [probed, searched] = [(); 2].map(|()| mirror.clone());
     router
         .route_role(Role::Gateway, move |_, Probe| {
             let mirror = probed.clone();
@@ -66,10 +61,6 @@ pub fn answer_senders(router: Router, mirror: &Arc<Mirror>) -> Router {
                 _ => Found::Entry(entry),
             };
             async move { Ok(find(&mirror, home, hash).await.map_err(cause)?.map(fit)) }
-        })
-        .route_role(Role::Gateway, move |_, GetNonce(home, signer)| {
-            let mirror = read.clone();
-            async move { mirror.nonce(home, signer).await.map_err(cause) }
         })
 }
 

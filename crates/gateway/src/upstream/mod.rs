@@ -8,7 +8,7 @@ mod link;
 mod messages;
 
 pub use link::{Call, Links};
-pub use messages::{GetNonce, Opening, answer_senders};
+pub use messages::{Opening, answer_senders};
 
 use crate::{block::Placed, error::RpcError, limits};
 use alloy_primitives::TxHash;

@@ -78,8 +78,6 @@ pub enum Item {
 pub const HEAVY_GAS: u64 = 1_000_000;
 /// A send is sent again this long after an answer that leaves it in doubt.
 pub const RETRY_DELAY: Micros = 200_000;
-/// How often a send that has its hash is asked after while an earlier nonce is missing.
-pub const POLL_DELAY_BEHIND_A_GAP: Micros = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sent {
@@ -183,8 +181,11 @@ pub struct Resend {
 /// The cause in an [`Outcome::Unknown`] for a transaction that the generator held back, and so cannot execute.
 pub const NOT_SENT: &str = "not sent: too many sends have no answer";
 
-/// The cause in an [`Outcome::Unknown`] for the hash that `eth_sendRawTransaction` gives, which is no outcome.
+/// The cause in an [`Outcome::Unknown`] for the hash that `eth_sendRawTransaction` gives. Its receipt is the outcome.
 pub const HASH_ONLY: &str = "it has its hash";
+
+/// The same for a `null` receipt after that hash, which only a reorg excuses.
+pub const NO_RECEIPT: &str = "it has its hash, and no receipt";
 
 /// The cause in an [`Outcome::Unknown`] when the connection to the gateway that is waited for ends.
 pub const LOST: &str = "the connection was lost";
@@ -294,6 +295,7 @@ pub enum TxState {
     Revoked,
     Dropped,
     Final,
+    /// Only in histories from 0.3.0 and before.
     Refused,
 }
 

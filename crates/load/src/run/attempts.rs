@@ -34,11 +34,6 @@ impl Attempts {
         self.current.is_some_and(|(current, _)| current == gateway)
     }
 
-    /// The current gateway, if it has given the hash and is now asked for the outcome.
-    pub fn polled(&self) -> Option<GatewayId> {
-        self.current.filter(|(_, owes)| *owes == Owes::Outcome).map(|(gateway, _)| gateway)
-    }
-
     pub fn owed_by(&self, gateway: GatewayId) -> Option<Owes> {
         self.current.iter().chain(&self.others).find(|(other, _)| *other == gateway).map(|(_, owes)| *owes)
     }

@@ -99,10 +99,7 @@ fn send_due(shared: &Shared, session: &mut Session, now: Micros) {
         if generated.id % sample_every == 0 {
             shared.samples.push(generated.id, &generated.signed);
         }
-        let is_plain = generated.id % plain_every == 0
-            && (shared.traffic.workload.early_plain_sends
-                || !session.awaits((generated.user, generated.signed.home)));
-        let method = if is_plain { Method::Plain } else { Method::Sync };
+        let method = if generated.id % plain_every == 0 { Method::Plain } else { Method::Sync };
         session.send(now, generated, method);
         sent += 1;
     }

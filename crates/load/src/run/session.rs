@@ -17,10 +17,10 @@ use super::{
 };
 use crate::{
     history::{
-        Answer, Asked, GatewayId, HASH_ONLY, HEAVY_GAS, InDoubt, Item, LOST, LOST_EARLIER, Micros, Outcome,
-        POLL_DELAY_BEHIND_A_GAP, RETRY_DELAY, ReorgNotice, SendId, TxState,
+        Answer, Asked, GatewayId, HASH_ONLY, HEAVY_GAS, InDoubt, Item, LOST, LOST_EARLIER, Micros,
+        NO_RECEIPT, Outcome, RETRY_DELAY, ReorgNotice, SendId, TxState,
     },
-    traffic::{Account, Generated, Lane},
+    traffic::{Generated, Lane},
 };
 use alloy_primitives::{Bytes, TxHash, hex, map::HashMap};
 use serde::de::DeserializeOwned;
@@ -37,8 +37,6 @@ const MAX_IN_FLIGHT: usize = 1 << 20;
 const DOUBT_PATIENCE: Micros = 10_000_000;
 /// Every so many misses, a revoked transaction's status is asked for, in case it was dropped.
 const MISSES_PER_STATUS: u32 = 4;
-/// How often a send that has its hash is asked after.
-const POLL_DELAY: Micros = 50_000;
 
 /// A request's id is a send's id with one of these in its low two bits.
 const SEND: u64 = 0;
@@ -52,7 +50,8 @@ const SUBSCRIBE: u64 = 1 << 2 | OWN;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Method {
     Sync,
-    /// As a stock wallet does: `eth_sendRawTransaction`, and then asking by hash.
+    /// As a stock wallet does: `eth_sendRawTransaction`, and then asking for the receipt. The hash is a promise, so
+    /// any gateway is asked, and the transaction is never sent again.
     Plain,
 }
 
@@ -63,20 +62,6 @@ struct InFlight {
     attempts: Attempts,
 }
 
-impl InFlight {
-    /// A gateway keeps such a send for a minute.
-    fn waits_behind_a_gap(&self, lane: &Lane) -> bool {
-        self.attempts.polled().is_some() && lane.has_gap_before(self.tracked.account, self.tracked.nonce)
-    }
-}
-
-struct Poll {
-    id: SendId,
-    due: Micros,
-    /// When its gateway last had no outcome for it.
-    missed: Micros,
-}
-
 pub struct Session {
     pub lane: Lane,
     /// What is yet to be written to the history.
@@ -85,9 +70,10 @@ pub struct Session {
     gateways: Gateways,
     in_flight: HashMap<SendId, InFlight>,
     retries: VecDeque<(Micros, SendId)>,
-    polls: VecDeque<Poll>,
     unsettled: Unsettled,
-    seeker: Seeker,
+    revoked: Seeker,
+    /// The plain sends that have their hash. They do not wait behind the revoked ones.
+    hashed: Seeker,
     records_reorgs: bool,
     /// The connected gateways that refused the subscription to reorgs, as one does while it cannot reach the log.
     unsubscribed: Vec<GatewayId>,
@@ -105,24 +91,20 @@ impl Session {
             shared,
             in_flight: HashMap::default(),
             retries: VecDeque::new(),
-            polls: VecDeque::new(),
             unsettled: Unsettled::default(),
-            seeker: Seeker::default(),
+            revoked: Seeker::default(),
+            hashed: Seeker::default(),
             records_reorgs,
             unsubscribed: Vec::new(),
         }
     }
 
-    /// Whether every transaction so far has a lasting outcome, or has its hash and cannot run unless more are sent.
+    /// Whether every transaction so far has a lasting outcome.
     pub fn is_settled(&self) -> bool {
-        self.in_flight.values().all(|send| send.waits_behind_a_gap(&self.lane))
+        self.in_flight.is_empty()
+            && self.hashed.is_empty()
             && self.unsettled.is_empty()
-            && self.seeker.is_empty()
-    }
-
-    /// Whether a send of this account has no outcome yet. It looks at every send in flight.
-    pub fn awaits(&self, account: Account) -> bool {
-        self.in_flight.values().any(|send| send.tracked.account == account)
+            && self.revoked.is_empty()
     }
 
     pub fn send(
@@ -160,40 +142,14 @@ impl Session {
         }
     }
 
-    /// Sends again what is due, and asks after revoked transactions. Cheap enough for every turn of the loop.
+    /// Sends again what is due, and asks for receipts. Cheap enough for every turn of the loop.
     pub fn pursue(&mut self, now: Micros) {
         while let Some((_, id)) = self.retries.pop_front_if(|(due, _)| *due <= now) {
             self.attempt(now, id);
         }
-        while let Some(poll @ Poll { id, missed, .. }) = self.polls.pop_front_if(|poll| poll.due <= now) {
-            let is_early = |send: &InFlight| send.waits_behind_a_gap(&self.lane);
-            if now < missed + POLL_DELAY_BEHIND_A_GAP && self.in_flight.get(&id).is_some_and(is_early) {
-                self.polls.push_back(Poll { due: now + POLL_DELAY, ..poll });
-            } else {
-                self.poll(now, id, RECEIPT);
-            }
-        }
         let gateways = &self.gateways;
-        self.seeker.poll(now, |Sought { tracked, misses, .. }| {
-            let kind = if (misses + 1) % MISSES_PER_STATUS == 0 { STATUS } else { RECEIPT };
-            gateways.route(tracked.account.0).filter(|gateway| ask_after(gateways, *gateway, tracked, kind))
-        });
-    }
-
-    /// Asks the gateway that gave a send its hash, unless the send has moved on.
-    fn poll(&mut self, now: Micros, id: SendId, kind: u64) {
-        let Some(send) = self.in_flight.get(&id) else { return };
-        if send
-            .attempts
-            .polled()
-            .is_some_and(|gateway| !ask_after(&self.gateways, gateway, &send.tracked, kind))
-        {
-            self.poll_later(now, id);
-        }
-    }
-
-    fn poll_later(&mut self, now: Micros, id: SendId) {
-        self.polls.push_back(Poll { id, due: now + POLL_DELAY, missed: now });
+        self.hashed.poll(now, |sought| ask_after(gateways, sought.tracked.id as u32 ^ sought.misses, sought));
+        self.revoked.poll(now, |sought| ask_after(gateways, sought.tracked.account.0, sought));
     }
 
     /// Checks on the gateways and on finality. Call it about ten times a second.
@@ -251,11 +207,7 @@ impl Session {
         }
         let Some(request) = reply.id else { return };
         let id = request >> 2;
-        if matches!(request & 3, RECEIPT | STATUS) && self.in_flight.contains_key(&id) {
-            return self.polled(at, gateway, id, request & 3, reply.result);
-        }
-        // A gateway gives a hash after a second, even if it reaches nobody.
-        if reply.error.is_none() && request != SUBSCRIBE && request & 3 != SEND {
+        if reply.error.is_none() && request != SUBSCRIBE {
             self.gateways.heard(gateway, at);
         }
         match (request & 3, reply.error) {
@@ -269,45 +221,22 @@ impl Session {
                 self.items.extend(lapse.map(Item::Lapse));
             }
             (OWN, _) => {}
-            (kind, _) => self.sought(at, gateway, id, kind, reply.result),
+            (kind, error) => self.sought(at, gateway, id, kind, error.map_or(Ok(reply.result), Err)),
         }
     }
 
     /// A send's result that is no receipt.
     fn acknowledged(&mut self, at: Micros, gateway: GatewayId, id: SendId, result: Option<&RawValue>) {
-        let Some(send) = self.in_flight.get_mut(&id) else { return };
+        let Some(send) = self.in_flight.get(&id) else { return };
         if send.method == Method::Sync || parse::<TxHash>(result) != Some(send.tracked.hash) {
             let error =
                 ReplyError { code: 0, message: "not a receipt, nor its hash".into(), data: Value::Null };
             return self.failed(at, gateway, id, error);
         }
-        send.attempts.hold(gateway);
+        self.hashed.seek(send.tracked);
+        self.in_flight.remove(&id);
         self.answer(id, at, gateway, Outcome::Unknown(HASH_ONLY.into()));
-        self.poll(at, id, RECEIPT);
-    }
-
-    fn polled(&mut self, at: Micros, gateway: GatewayId, id: SendId, kind: u64, result: Option<&RawValue>) {
-        let InFlight { tracked, attempts, .. } = &self.in_flight[&id];
-        // After a resend, an earlier status says nothing of what the gateway holds.
-        if attempts.polled() != Some(gateway) {
-            return;
-        }
-        if kind == RECEIPT {
-            return match self.standing_receipt(result) {
-                Some(receipt) => self.executed(at, gateway, id, &receipt),
-                None => self.poll(at, id, STATUS),
-            };
-        }
-        match parse::<TxStatus>(result) {
-            Some(status) if status.state == TxState::Refused => {
-                self.failed(at, gateway, id, status.refusal())
-            }
-            Some(status) if status.state == TxState::Dropped => {
-                self.dropped(at, gateway, *tracked);
-                self.in_flight.remove(&id);
-            }
-            _ => self.poll_later(at, id),
-        }
+        self.pursue(at);
     }
 
     fn executed(&mut self, at: Micros, gateway: GatewayId, id: SendId, receipt: &WireReceipt) {
@@ -391,18 +320,32 @@ impl Session {
         );
     }
 
-    fn sought(&mut self, at: Micros, gateway: GatewayId, id: SendId, kind: u64, result: Option<&RawValue>) {
-        let Some(sought @ Sought { tracked, .. }) = self.seeker.answered(id) else { return };
-        if kind == STATUS {
-            match parse::<TxStatus>(result).map(|status| status.state) {
-                Some(TxState::Dropped) => self.dropped(at, gateway, tracked),
-                _ => self.seeker.missed(at, sought),
-            }
+    fn sought(
+        &mut self,
+        at: Micros,
+        gateway: GatewayId,
+        id: SendId,
+        kind: u64,
+        reply: Result<Option<&RawValue>, ReplyError>,
+    ) {
+        let hashed = self.hashed.answered(id);
+        let is_hashed = hashed.is_some();
+        let Some(sought @ Sought { tracked, .. }) = hashed.or_else(|| self.revoked.answered(id)) else {
             return;
+        };
+        if is_hashed && kind == RECEIPT && matches!(reply, Ok(None)) {
+            self.answer(id, at, gateway, Outcome::Unknown(NO_RECEIPT.into()));
         }
-        match self.standing_receipt(result) {
-            Some(receipt) => self.received(at, gateway, tracked, &receipt),
-            None => self.seeker.missed(at, sought),
+        let result = reply.ok().flatten();
+        if kind == STATUS && parse(result).is_some_and(|it: TxStatus| it.state == TxState::Dropped) {
+            self.dropped(at, gateway, tracked);
+        } else if kind == RECEIPT
+            && let Some(receipt) = self.standing_receipt(result)
+        {
+            self.shared.progress.receipts.fetch_add(is_hashed.into(), Relaxed);
+            self.received(at, gateway, tracked, &receipt);
+        } else {
+            if is_hashed { &mut self.hashed } else { &mut self.revoked }.missed(at, sought);
         }
     }
 
@@ -424,13 +367,14 @@ impl Session {
         self.shared.progress.revoked.fetch_add(revoked.len() as u64, Relaxed);
         for tracked in revoked {
             self.answer(tracked.id, now, gateway, Outcome::Revoked);
-            self.seeker.seek(tracked);
+            self.revoked.seek(tracked);
         }
     }
 
     /// Moves everything that waits on `gateway` elsewhere, in the order first sent, and gives those.
     fn leave(&mut self, now: Micros, gateway: GatewayId, cause: &str) -> Vec<SendId> {
-        self.seeker.leave(gateway);
+        self.revoked.leave(gateway);
+        self.hashed.leave(gateway);
         let mut moved = Vec::new();
         for send in self.in_flight.values_mut().filter(|send| send.attempts.is_at(gateway)) {
             send.attempts.leave(now);
@@ -449,9 +393,16 @@ impl Session {
     }
 }
 
-fn ask_after(gateways: &Gateways, gateway: GatewayId, tracked: &Tracked, kind: u64) -> bool {
-    let method = if kind == STATUS { "flotilla_getTransactionStatus" } else { "eth_getTransactionReceipt" };
-    gateways.ask(gateway, tracked.id << 2 | kind, method, format_args!(r#""{}""#, tracked.hash))
+/// Asks the gateway of `user`, and gives that if it could.
+fn ask_after(gateways: &Gateways, user: u32, Sought { tracked, misses, .. }: &Sought) -> Option<GatewayId> {
+    let (kind, method) = match (misses + 1) % MISSES_PER_STATUS {
+        0 => (STATUS, "flotilla_getTransactionStatus"),
+        _ => (RECEIPT, "eth_getTransactionReceipt"),
+    };
+    let (request, hash) = (tracked.id << 2 | kind, tracked.hash);
+    gateways
+        .route(user)
+        .filter(|gateway| gateways.ask(*gateway, request, method, format_args!(r#""{hash}""#)))
 }
 
 fn parse<T: DeserializeOwned>(result: Option<&RawValue>) -> Option<T> {

@@ -10,8 +10,8 @@ use super::{
 use crate::{
     Population, Traffic, Workload,
     history::{
-        Answer, Asked, GatewayId, Header, InDoubt, Item, LOST_EARLIER, Micros, Outcome, Overload, SendId,
-        Writer,
+        Answer, Asked, GatewayId, Header, InDoubt, Item, LOST_EARLIER, Micros, NO_RECEIPT, Outcome, Overload,
+        SendId, Writer,
     },
 };
 use alloy_primitives::B256;
@@ -66,21 +66,12 @@ impl Script {
     }
 
     /// Sends the next transaction as a stock wallet does, and answers with its hash.
-    fn send_plain(&mut self) -> GatewayId {
+    fn send_plain(&mut self) {
         let generated = self.session.lane.next().unwrap();
         let hash = generated.signed.hash;
         self.session.send(self.now, generated, Method::Plain);
         let request = self.only("eth_sendRawTransaction");
         self.answer(&request, json!(hash));
-        request.gateway
-    }
-
-    /// Answers one round of asking by hash, with no receipt and this status.
-    fn show(&mut self, state: &str, reason: Option<&str>) {
-        let request = self.only("eth_getTransactionReceipt");
-        self.answer(&request, Value::Null);
-        let request = self.only("flotilla_getTransactionStatus");
-        self.answer(&request, json!({"state": state, "chains": [], "revisions": 0, "reason": reason}));
     }
 
     fn requests(&mut self, method: &str) -> Vec<Request> {
@@ -374,76 +365,39 @@ fn a_refused_subscription_to_reorgs_is_asked_for_again() {
 }
 
 #[test]
-fn a_hash_is_no_outcome_so_its_gateway_is_asked_until_there_is_one() {
-    for outcome in ["receipt", "refused", "dropped"] {
-        let mut script = Script::new();
-        script.send_plain();
-        for state in ["pending", "unknown"] {
-            script.show(state, None);
-            script.wait(SECOND / 20);
-            assert!(!script.session.is_settled());
-        }
-        if outcome == "receipt" {
-            let request = script.only("eth_getTransactionReceipt");
-            script.answer(&request, receipt(1, 0));
-        } else {
-            script.show(outcome, Some("overloaded: execution"));
-        }
-        assert_eq!(script.outcomes(0), ["unknown", outcome]);
-        assert_eq!(script.send().0, u64::from(outcome == "receipt"));
-    }
-}
-
-#[test]
-fn a_refusal_after_a_hash_is_recorded_as_any_other_for_load() {
-    for retry_after_ms in [None, Some(200)] {
-        let mut script = Script::new();
-        script.send_plain();
-        let request = script.only("eth_getTransactionReceipt");
-        script.answer(&request, Value::Null);
-        let request = script.only("flotilla_getTransactionStatus");
-        let mut status = json!({"state": "refused", "chains": [], "revisions": 0});
-        (status["reason"], status["retryAfterMs"]) = (json!("overloaded: execution"), json!(retry_after_ms));
-        script.answer(&request, status);
-        let Some(Item::Answer(Answer { outcome: Outcome::Refused(cause), .. })) = script.session.items.last()
-        else {
-            panic!("it is refused")
-        };
-        assert_eq!(
-            Overload::parse(cause),
-            Some(Overload { retry_after_ms, reason: Some("execution".into()) })
-        );
-    }
-}
-
-#[test]
-fn a_gateway_that_gave_a_hash_and_fell_silent_still_owes_the_outcome() {
+fn after_a_hash_each_null_receipt_is_recorded_and_an_error_is_not() {
     let mut script = Script::new();
-    let holder = script.send_plain();
-    script.show("pending", None);
-    script.hear_only(1 - holder);
-    for gateway in [1 - holder, holder] {
-        let again = script.only(SEND);
-        assert_eq!(again.gateway, gateway);
-        script.fail(&again, -32005, "overloaded: retry in 200 ms");
-        script.deliver(holder, json!({"id": 3, "result": {}}));
-        script.wait(SECOND);
-    }
-    assert_eq!(script.outcomes(0), ["unknown", "unknown", "unknown", "refused"]);
-}
-
-#[test]
-fn a_hash_behind_a_refused_nonce_is_awaited_only_once_that_is_sent_again() {
-    let mut script = Script::new();
-    let (_, first) = script.send();
     script.send_plain();
-    script.show("pending", None);
-    script.fail(&first, -32005, "overloaded: retry in 200 ms");
-    script.wait(SECOND / 2);
-    assert!(script.session.is_settled() && script.requests("eth_getTransactionReceipt").is_empty());
-    script.wait(SECOND / 2);
-    script.show("pending", None);
-    script.send();
+    let request = script.only("eth_getTransactionReceipt");
+    script.fail(&request, -32002, "unavailable");
+    for result in [Value::Null, receipt(1, 0)] {
+        script.wait(SECOND / 20);
+        assert!(!script.session.is_settled());
+        let request = script.only("eth_getTransactionReceipt");
+        script.answer(&request, result);
+    }
+    assert_eq!(script.outcomes(0), ["unknown", "unknown", "receipt"]);
+    let is_null =
+        |item: &Item| matches!(item, Item::Answer(it) if it.outcome == Outcome::Unknown(NO_RECEIPT.into()));
+    assert!(script.session.items.iter().any(is_null));
+}
+
+#[test]
+fn a_send_that_has_its_hash_is_never_sent_again_and_may_be_dropped() {
+    let mut script = Script::new();
+    script.send_plain();
+    let silent = script.only("eth_getTransactionReceipt").gateway;
+    script.hear_only(1 - silent);
+    assert!(script.requests(SEND).is_empty());
+    for _ in 0..3 {
+        script.wait(SECOND / 20);
+        let request = script.only("eth_getTransactionReceipt");
+        assert_ne!(request.gateway, silent);
+        script.fail(&request, -32002, "unavailable");
+    }
     script.wait(SECOND / 20);
-    script.show("pending", None);
+    let request = script.only("flotilla_getTransactionStatus");
+    script.answer(&request, json!({"state": "dropped", "chains": [], "revisions": 1}));
+    assert_eq!(script.outcomes(0), ["unknown", "dropped"]);
+    assert_eq!(script.send().0, 0);
 }

@@ -4,7 +4,7 @@ use crate::history::{LogsDigest, Overload, Receipt, TxState};
 use alloy_primitives::{Address, B256, Bytes, U8, U32, U64};
 use flotilla_protocol::{Branch, RecordHash, Slot};
 use serde::Deserialize;
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, value::RawValue};
 
 /// The usual reply, which is worth parsing in one pass.
 #[derive(Deserialize)]
@@ -129,18 +129,6 @@ pub struct TxStatus {
     pub slot: Option<Slot>,
     pub chains: Vec<u64>,
     pub revisions: u16,
-    pub reason: Option<String>,
-    pub retry_after_ms: Option<u32>,
-}
-
-impl TxStatus {
-    /// The refusal that a `refused` status stands for.
-    pub fn refusal(self) -> ReplyError {
-        let message = self.reason.unwrap_or_default();
-        let data =
-            json!({"retryAfterMs": self.retry_after_ms, "reason": message.strip_prefix("overloaded: ")});
-        ReplyError { code: -32000, message, data }
-    }
 }
 
 /// What an error says of one attempt to send.

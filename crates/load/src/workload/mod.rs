@@ -26,8 +26,7 @@ pub struct Workload {
     pub users: u32,
     /// Cold keys on each chain. Omitted: enough that `cold_share` never touches one twice.
     pub cold_keys: Option<u64>,
-    /// Plain sends may follow one of their sender's that has no outcome yet. That also judges early nonces, but under
-    /// overload their outcomes are known to be late (journal/bugs/N270-deferred-past-the-limit.md).
+    /// It has no effect: a plain send may always follow one of its sender's that has no outcome yet.
     #[serde(default)]
     pub early_plain_sends: bool,
     #[serde(rename = "phase")]

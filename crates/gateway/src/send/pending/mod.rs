@@ -11,7 +11,6 @@ mod ending;
 mod flow;
 #[cfg(test)]
 mod tests;
-mod untold;
 
 use super::{
     label::{Labeller, Marks},
@@ -33,12 +32,9 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::sync::oneshot;
-use untold::Untold;
 
 /// How many transactions that it has finished with a gateway [knows](Pending::may_have_executed) at least: 18 MiB.
 const KNOWN_TRANSACTIONS: usize = 900_000;
-/// Likewise for the refusals that came after it gave a hash.
-const KEPT_REFUSALS: usize = 50_000;
 
 /// A place in one sender's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -68,21 +64,16 @@ pub struct Pending {
     outbox: FairQueue<TxHash>,
     /// When a sweep found the outbox in use, if it has not emptied since.
     backed_up_since: Option<Instant>,
-    /// What the next sweep offers again.
-    deferred: Vec<TxHash>,
     /// When a sweep must next look at each transaction.
     deadlines: BTreeSet<(Instant, TxHash)>,
     /// Those whose signers are known. Two may have the same nonce.
     by_nonce: BTreeSet<(Nonce, TxHash)>,
     /// The authorizations that they carry for other accounts.
     by_authorization: BTreeSet<(Nonce, TxHash)>,
-    pub untold: Untold,
     /// In order of admission, from the oldest whose signer may be unknown.
     admitted: VecDeque<TxHash>,
-    /// Why those that are gone were refused.
-    refused: Recent<TxHash, (Chain, Refusal)>,
     /// By the start of its hash, each transaction that has executed or was left with a builder.
-    known: Recent<B64, ()>,
+    known: Recent<B64>,
     epoch: Epoch,
     /// The longest that a receipt has taken since [`Self::take_longest_wait`].
     longest_wait: Duration,
@@ -100,25 +91,10 @@ struct Waiting {
     stage: Stage,
     since: Instant,
     deadline: Instant,
-    /// What the builder's deadlines count from: `since`, or when the gateway offered it again.
-    offered: Instant,
     /// The last epoch in which it was forwarded.
     forwarded_in: Option<Epoch>,
     /// The follower has skipped frames since it was forwarded, so only the history can show that it has not executed.
     may_be_in_history: bool,
-    deferrals: u8,
-    /// When its sender was first told the hash.
-    acknowledged: Option<Instant>,
-    /// It came by `eth_sendRawTransaction`, which gives no receipt.
-    wants_hash: bool,
-    /// Its nonce has been found ahead of its sender's.
-    is_early: bool,
-    /// When this gateway saw the nonce before it execute.
-    due_since: Option<Instant>,
-    /// The latest such time that it has learned of its sender's earlier nonces. Those may have been refused since.
-    earlier_due_since: Option<Instant>,
-    /// Its status was `refused` when it was sent again.
-    was_refused: bool,
     waiters: Waiters,
 }
 
@@ -129,8 +105,6 @@ enum Stage {
     Forwarded,
     /// A builder has refused it, and the history is being searched for it.
     Suspended,
-    /// A builder had no room for it, and its sender cannot be told so. The gateway will offer it again.
-    Deferred,
 }
 
 #[cfg(test)]
@@ -151,13 +125,10 @@ impl Pending {
             recoverers: 0,
             outbox: FairQueue::new(tuning),
             backed_up_since: None,
-            deferred: Vec::new(),
             deadlines: BTreeSet::new(),
             by_nonce: BTreeSet::new(),
             by_authorization: BTreeSet::new(),
-            untold: Untold::default(),
             admitted: VecDeque::new(),
-            refused: Recent::new(KEPT_REFUSALS),
             known: Recent::new(KNOWN_TRANSACTIONS),
             epoch: 0,
             longest_wait: Duration::ZERO,
@@ -194,22 +165,13 @@ impl Pending {
             stage: Stage::Recovering,
             since: now,
             deadline,
-            offered: now,
             forwarded_in: None,
             may_be_in_history: false,
-            deferrals: 0,
-            acknowledged: None,
-            wants_hash: false,
-            is_early: false,
-            due_since: None,
-            earlier_due_since: None,
-            was_refused: self.refused.get(&transaction.hash).is_some(),
             waiters,
         };
         self.bytes += waiting.raw.len();
         self.waiting.insert(transaction.hash, waiting);
         self.deadlines.insert((deadline, transaction.hash));
-        self.refused.remove(&transaction.hash);
         self.admitted.push_back(transaction.hash);
         self.intake.push(lane, gas_limit, transaction);
         Ok(receiver)
@@ -276,7 +238,7 @@ impl Pending {
             let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
                 return true;
             };
-            let waited = now.saturating_duration_since(waiting.offered).min(most_waited);
+            let waited = now.saturating_duration_since(waiting.since).min(most_waited);
             (waiting.stage, waiting.forwarded_in) = (Stage::Forwarded, Some(epoch));
             oldest = Some(oldest.map_or(waiting.since, |oldest| waiting.since.min(oldest)));
             bytes += waiting.raw.len();
@@ -298,8 +260,7 @@ impl Pending {
     pub fn reroute(&mut self, epoch: Epoch) -> bool {
         let is_new = std::mem::replace(&mut self.epoch, epoch) != epoch;
         if is_new {
-            self.outbox = FairQueue::new(self.flow.tuning);
-            self.requeue(self.waiting.keys().copied().collect(), |stage| stage != Stage::Recovering);
+            self.requeue();
         }
         is_new
     }
@@ -315,22 +276,19 @@ impl Pending {
         forwarded.map(|(hash, waiting)| (waiting.nonce.home, *hash)).collect()
     }
 
-    fn requeue(&mut self, hashes: Vec<TxHash>, chosen: impl Fn(Stage) -> bool) {
+    fn requeue(&mut self) {
+        self.outbox = FairQueue::new(self.flow.tuning);
         let mut queued = Vec::new();
-        for hash in hashes {
-            if let Some(waiting) = self.waiting.get_mut(&hash).filter(|waiting| chosen(waiting.stage)) {
-                waiting.stage = Stage::Queued;
-                queued.push((waiting.since, waiting.lane, waiting.gas_limit, hash));
-            }
+        for (hash, waiting) in self.waiting.iter_mut().filter(|(_, it)| it.stage != Stage::Recovering) {
+            waiting.stage = Stage::Queued;
+            queued.push((waiting.since, waiting.lane, waiting.gas_limit, *hash));
         }
         queued.sort_unstable_by_key(|(since, ..)| *since);
         queued.into_iter().for_each(|(_, lane, gas_limit, hash)| self.outbox.push(lane, gas_limit, hash));
     }
 
-    /// Offers deferred transactions again, and gives up on those that have waited too long.
+    /// Gives up on the transactions that have waited too long.
     pub fn sweep(&mut self, now: Instant) {
-        let deferred = std::mem::take(&mut self.deferred);
-        self.requeue(deferred, |stage| stage == Stage::Deferred);
         if self.outbox.is_empty() {
             self.backed_up_since = None;
         } else {
@@ -338,7 +296,6 @@ impl Pending {
         }
         self.refuse_late(now);
         self.expire(now);
-        self.untold.expire(now);
     }
 
     pub fn take_longest_wait(&mut self) -> Duration {
@@ -355,21 +312,6 @@ impl Pending {
         Some((waiting.raw.clone(), waiting.nonce))
     }
 
-    /// Notes that the sender is told the hash. Then it waits longer if its nonce is early, and a refusal is kept.
-    pub fn acknowledge(&mut self, hash: &TxHash, now: Instant) {
-        if let Some(waiting) = self.waiting.get_mut(hash) {
-            waiting.acknowledged.get_or_insert(now);
-        }
-    }
-
-    pub fn note_wants_hash(&mut self, hash: &TxHash) {
-        self.waiting.get_mut(hash).into_iter().for_each(|waiting| waiting.wants_hash = true);
-    }
-
-    pub fn note_early(&mut self, hash: &TxHash) {
-        self.waiting.get_mut(hash).into_iter().for_each(|waiting| waiting.is_early = true);
-    }
-
     /// The nonces of one sender's transactions, in order, each with those of its own authorizations.
     pub fn nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
         let used = |(held, hash): &(Nonce, TxHash)| {
@@ -382,15 +324,6 @@ impl Pending {
     pub fn carriers(&self, home: Chain, authority: Address) -> Vec<(u64, TxHash)> {
         let carried = self.by_authorization.range(all_of(home, authority));
         carried.map(|(carried, hash)| (carried.nonce, *hash)).collect()
-    }
-
-    pub fn is_recovering(&self, hash: &TxHash) -> bool {
-        self.waiting.get(hash).is_some_and(|waiting| waiting.stage == Stage::Recovering)
-    }
-
-    /// Whether it is here, and has not been found ahead of its sender's nonce.
-    pub fn is_due(&self, hash: &TxHash) -> bool {
-        self.waiting.get(hash).is_some_and(|waiting| !waiting.is_early)
     }
 }
 
