@@ -43,17 +43,6 @@ if (!skip) {
     assert.equal(waiting, "0x2", "N176: it gives the nonce that the contract uses");
   });
 
-  known("K14", "a block does not change under its hash", async () => {
-    const { sign } = await newUser(1);
-    const before = await paused("verifier", async () => {
-      const { blockHash } = await rpc(1, "eth_sendRawTransactionSync", await sign(0));
-      return rpc(1, "eth_getBlockByHash", blockHash, false);
-    });
-    await reached("finalized", before.number);
-    const after = await rpc(1, "eth_getBlockByHash", before.hash, false);
-    assert.equal(after.stateRoot, before.stateRoot, "K14: its stateRoot changed");
-  });
-
   known("K30", "coins sent to a proxy before it is opened reach its target", async () => {
     const abi = parseAbi(["function proxyOf(uint256, address) view returns (address)", "function open(uint256, address) returns (address)"]);
     const [{ client, sign }, target] = [await newUser(1), (await newUser(1)).address];

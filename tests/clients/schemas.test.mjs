@@ -9,7 +9,7 @@ import { toHex } from "viem";
 import { FAUCET, SYSTEM, calldata, chainId, newCounter, newUser, reached, rpc } from "./support.mjs";
 
 /** Flotilla's additions, and fields that Ethereum gained after the package's copy was taken. */
-const NEWER_FIELDS = ["branch", "frame", "rank", "revisions", "homeChainId", "signer", "blockTimestamp", "requestsHash"];
+const NEWER_FIELDS = ["branch", "frame", "rank", "revisions", "homeChainId", "signer", "evmHash", "stateRootBlock", "blockTimestamp", "requestsHash"];
 
 const { methods, components } = createRequire(import.meta.url)("@metamask/api-specs/dist/build/openrpc.json");
 const ajv = new Ajv({ strict: false });

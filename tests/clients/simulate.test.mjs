@@ -76,14 +76,18 @@ test("a state override replaces what earlier blocks wrote too", async () => {
   assert.deepEqual(blocks.map((/** @type {any} */ block) => Number(block.calls[0].returnData)), [0, 42, 0]);
 });
 
-test("BLOCKHASH gives the parent's hash in simulated blocks, and in a call with the next number", async () => {
+test("BLOCKHASH gives the parent's evmHash in simulated blocks, and in a call with the next number", async () => {
   const [stateOverrides, calls] = [{ [SCRATCH]: { code: "0x60014303405f5260205ff3" } }, [{ to: SCRATCH }]];
-  const { number, hash } = await rpc(1, "eth_getBlockByNumber", "finalized", false);
+  const { number, evmHash } = await rpc(1, "eth_getBlockByNumber", "finalized", false);
   for (const base of [number, "latest"]) {
     const blocks = await rpc(1, "eth_simulateV1", { blockStateCalls: [{ stateOverrides, calls }, { calls }, { calls }] }, base);
-    for (const { parentHash, calls } of blocks) assert.equal(calls[0].returnData, parentHash);
+    let parent = await rpc(1, "eth_getBlockByHash", blocks[0].parentHash, false);
+    for (const block of blocks) {
+      assert.deepEqual([block.parentHash, block.calls[0].returnData], [parent.hash, parent.evmHash]);
+      parent = block;
+    }
   }
-  assert.equal(await rpc(1, "eth_call", calls[0], number, stateOverrides, { number: toHex(BigInt(number) + 1n) }), hash);
+  assert.equal(await rpc(1, "eth_call", calls[0], number, stateOverrides, { number: toHex(BigInt(number) + 1n) }), evmHash);
 });
 
 test("a call may find each of thousands of cold keys only from the one before", async () => {

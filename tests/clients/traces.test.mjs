@@ -131,8 +131,8 @@ test("overridden code runs in place of a precompile or the system contract", asy
 
 test("EIP-2935's contract shows the code that it runs, which cannot be overridden", async () => {
   const history = "0x0000F90827F1C53a10cb7A02335B175320002935";
-  const [code, { number, hash }] = [await rpc(1, "eth_getCode", history, "latest"), await rpc(1, "eth_getBlockByNumber", "latest", false)];
-  assert.equal(await rpc(1, "eth_call", { to: HEIR, data: word(BigInt(number)) }, "latest", { [HEIR]: { code } }), hash);
+  const [code, { number, evmHash }] = [await rpc(1, "eth_getCode", history, "latest"), await rpc(1, "eth_getBlockByNumber", "latest", false)];
+  assert.equal(await rpc(1, "eth_call", { to: HEIR, data: word(BigInt(number)) }, "latest", { [HEIR]: { code } }), evmHash);
   assert.equal((await failure(1, "eth_call", { to: history }, "latest", { [history]: { code: "0x00" } })).code, -32602);
 });
 

@@ -59,7 +59,7 @@ test("a proof gives the values and the root of its own slot", async () => {
     assert.deepEqual(proof.storage.map((/** @type {any} */ item) => item.value), [count, "0x0"]);
     assert.deepEqual(openProof(proof), { stateRoot: proof.stateRoot, values: [count, "0x0"] });
     assert.equal(proof.nonce, "0x1");
-    assert.equal(proof.stateRoot, (await rpc(2, "eth_getBlockByNumber", slot, false)).stateRoot);
+    assert.equal(proof.stateRoot, (await rpc(2, "flotilla_getSlot", slot)).blocks[1].stateRoot);
   }
   const twice = await rpc(2, "flotilla_getProof", far, ["0x0", "0x1", "0x0"], first);
   assert.deepEqual(openProof(twice), { stateRoot: twice.stateRoot, values: ["0x2", "0x0", "0x2"] });

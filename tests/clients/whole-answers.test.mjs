@@ -23,7 +23,7 @@ test("what is read by a fresh receipt's block number or hash is what the sealed 
       ...[blockNumber, blockHash].flatMap((block) => {
         const by = block === blockHash ? "Hash" : "Number";
         return [
-          rpc(1, `eth_getBlockBy${by}`, block, true).then((found) => ({ ...found, stateRoot: "set once verified" })),
+          rpc(1, `eth_getBlockBy${by}`, block, true),
           rpc(1, `eth_getBlockTransactionCountBy${by}`, block),
           rpc(1, `eth_getTransactionByBlock${by}AndIndex`, block, "0x1"),
           rpc(1, "eth_getBlockReceipts", block),

@@ -4,10 +4,8 @@
 //! [`Share::encode`], runs for several frames at once.
 
 use crate::faults::Faults;
-use alloy_primitives::B256;
 use flotilla_protocol::{
-    Batch, Chain, ChainSet, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Position,
-    Rules, SlotEnv, Tip,
+    Batch, Chain, ChainSet, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Tip,
 };
 use foldhash::HashSet;
 use std::{
@@ -117,12 +115,5 @@ impl Linker {
         let header = FrameHeader { epoch: self.epoch, position: self.tip.position(), redo_cursor, parts };
         self.tip.extend(&header).expect("the frame was made for this tip");
         Frame { header, body }
-    }
-
-    /// Returns the seal's place, and the slot that it opens under `rules`, if those are newer, with `salt`.
-    pub fn seal(&mut self, timestamp: u64, rules: Rules, salt: B256) -> (Position, SlotEnv) {
-        let position = self.tip.position();
-        self.tip.seal_and_upgrade(timestamp, rules, salt);
-        (position, self.tip.env().clone())
     }
 }

@@ -37,5 +37,5 @@ pub struct RunStart {
 
 pub enum Job {
     Frame { id: StepId, batch: Batch, redo_cursor: u64, redo_ahead: Places },
-    Seal { id: StepId, next_timestamp: u64 },
+    Seal { id: StepId, next_timestamp: u64, verified: Slot },
 }

@@ -8,7 +8,7 @@ use crate::{
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
     Chain, Changes, Event, FrameHeader, LogIndex, Params, Places, RecordHeader, Redo, RedoSource, Rules,
-    SlotEnv, Tip,
+    Slot, SlotEnv, Tip,
 };
 use flotilla_view::View;
 use std::{
@@ -25,6 +25,8 @@ pub struct Head {
     pub pace: Pace,
     /// As committed.
     pub tip: Tip,
+    /// The newest verified slot of the tip's branch.
+    pub verified: Slot,
     /// When the tip's slot was seen to open.
     pub opened: Instant,
     /// It is set before the first event comes.
@@ -64,6 +66,7 @@ impl Head {
             tuning: Tuning::default(),
             pace: Pace::new(Tuning::default()),
             tip,
+            verified: 0,
             opened: now,
             clock: Clock { time: Duration::ZERO, read_at: now },
             index: 0,
@@ -98,9 +101,13 @@ impl Head {
     pub fn advance(&mut self, event: &Event, now: Instant) {
         let was_redoing = self.redo.is_some();
         match event {
-            Event::Start { open, .. } => self.branch(open, None, now),
+            Event::Start { base, open } => {
+                self.verified = base.slot();
+                self.branch(open, None, now)
+            }
             Event::Reorg(reorg) => {
                 self.reorged_at = Some(now);
+                self.verified = self.verified.min(reorg.fork.slot());
                 self.branch(&reorg.open, Some(&reorg.redo), now)
             }
             Event::CaughtUp { redo, redo_cursor, .. } => {
@@ -123,7 +130,10 @@ impl Head {
                 );
                 self.open(next, now);
             }
-            Event::Verified { slot, .. } => return self.pace.verified(*slot, now),
+            Event::Verified { slot, .. } => {
+                self.verified = *slot;
+                return self.pace.verified(*slot, now);
+            }
             Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } => return,
         }
         self.redo_may_be_old &= was_redoing;

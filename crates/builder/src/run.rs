@@ -11,7 +11,7 @@ use crate::{
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_net::Alarm;
-use flotilla_protocol::Places;
+use flotilla_protocol::{Places, Seal, Sealing, Slot};
 use futures::{
     FutureExt, StreamExt,
     future::{join_all, ready},
@@ -61,7 +61,7 @@ pub struct Surveying {
 /// A [`Job`] whose encoding is done.
 enum Step {
     Frame { body: Body, redo_cursor: u64, redo_ahead: Places },
-    Seal { next_timestamp: u64 },
+    Seal { next_timestamp: u64, verified: Slot },
 }
 
 impl Runner {
@@ -125,9 +125,9 @@ impl Runner {
                     .map(move |body| (id, Step::Frame { body, redo_cursor, redo_ahead }))
                     .left_future()
             }
-            Job::Seal { id, next_timestamp } => {
+            Job::Seal { id, next_timestamp, verified } => {
                 lister.next_slot();
-                ready((id, Step::Seal { next_timestamp })).right_future()
+                ready((id, Step::Seal { next_timestamp, verified })).right_future()
             }
         };
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
@@ -141,16 +141,19 @@ impl Runner {
                         .increment(frame.header.body_bytes());
                     appender.frame_ahead(frame.into(), redo_ahead).await?;
                 }
-                Step::Seal { next_timestamp } => {
+                Step::Seal { next_timestamp, verified } => {
                     let old_rules = linker.tip.env().rules;
-                    let salt = rand::random::<[u8; 32]>().into();
-                    let (position, next) = linker.seal(next_timestamp, *agreed_rules.borrow(), salt);
+                    let sealing = Sealing { salt: rand::random::<[u8; 32]>().into(), verified };
+                    let (position, rules) = (linker.tip.position(), *agreed_rules.borrow());
+                    let seal = Seal { position, next_timestamp, rules, sealing };
+                    linker.tip.apply_seal(seal);
+                    let next = linker.tip.env().clone();
                     if next.rules != old_rules {
                         tracing::info!(slot = next.slot, rules = %next.rules, "moving to newer execution rules");
                     }
                     _ = id.set(seal_id(&next));
-                    _ = reporter.send(RunNews::SlotOpened(next.clone())).await;
-                    appender.seal_into(position, &next).await?;
+                    _ = reporter.send(RunNews::SlotOpened(next)).await;
+                    appender.seal(seal).await?;
                 }
             }
         }

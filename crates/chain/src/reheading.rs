@@ -49,7 +49,7 @@ pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[&Unheaded]) -> O
         Some((chain, &parts[..]))
     };
     let blocks: Vec<_> = params.all_chains().iter().map(block_of).collect::<Option<_>>()?;
-    let mut header = RecordHeader { env: parent.child(parent.env.branch, 0), frames: 0, blocks: Vec::new() };
+    let mut header = RecordHeader::empty(parent.child(parent.env.branch, 0), 0);
     for &(chain, parts) in &blocks {
         let mut summary = BlockSummary::default();
         for part in parts {
@@ -81,7 +81,7 @@ fn variants<'a>(params: &Params, least: &'a RecordHeader) -> impl Iterator<Item 
     });
     envs.flat_map(move |env| {
         let frames = least.frames..=least.frames.saturating_add(EMPTY_FRAMES);
-        frames.map(move |frames| RecordHeader { env: env.clone(), frames, blocks: least.blocks.clone() })
+        frames.map(move |frames| RecordHeader { env: env.clone(), frames, ..least.clone() })
     })
 }
 

@@ -5,7 +5,7 @@ use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{
     Branch, Call, Chain, ChainIds, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash,
-    RecordHeader, Slot, SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
+    RecordHeader, Rules, Slot, SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -42,6 +42,16 @@ impl SlotHeader {
 
     pub fn block(&self, chain: Chain) -> BlockRef {
         BlockRef::new(&self.record.env, chain, self.ids)
+    }
+
+    /// What BLOCKHASH gives for the block, if that is decided yet.
+    pub fn evm_hash(&self, chain: Chain) -> Option<B256> {
+        (self.stage != Stage::Open).then(|| self.record.evm_hash(chain))
+    }
+
+    /// Whether its blocks' state roots are still to come, as they were before version 4 of the rules.
+    pub fn awaits_own_roots(&self) -> bool {
+        self.record.env.rules < Rules::V4 && self.roots.is_none()
     }
 
     pub fn totals(&self, chain: Chain) -> Totals {
@@ -82,6 +92,8 @@ impl BlockRef {
 pub struct Block {
     pub chain: Chain,
     pub header: SlotHeader,
+    /// That of its [`RecordHeader::state_root_slot`], once it has been looked up.
+    pub state_root: Option<B256>,
     pub parts: Vec<StoredPart>,
 }
 

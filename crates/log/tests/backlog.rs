@@ -14,10 +14,7 @@ fn known_n48_a_follower_can_load_fifteen_thousand_unfinal_slots() {
     };
     apply(Command::TakeEpoch { current: 0, nonce: 7 });
     for _ in 0..15_000 {
-        apply(Command::Append {
-            epoch: 1,
-            items: vec![Item::Seal { position: tip.position(), next_timestamp: 0 }],
-        });
+        apply(Command::Append { epoch: 1, items: vec![Item::Seal(tip.plain_seal(0))] });
         tip.seal(0);
     }
     assert_eq!(ledger.status(String::new()).sealed, 15_000);

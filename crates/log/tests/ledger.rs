@@ -6,8 +6,8 @@ use flotilla_log::{
     testing::{made_up_frame, made_up_verdicts},
 };
 use flotilla_protocol::{
-    Chain, Event, ExtendError, FrameHeader, Params, RecordHeader, RedoSource, Reorg, Slot, Tip, Totals,
-    Verdict, codec,
+    Chain, Event, ExtendError, FrameHeader, Params, RecordHeader, RedoSource, Reorg, Rules, Seal, Sealing,
+    Slot, Tip, Totals, Verdict, codec,
 };
 use proptest::prelude::*;
 use std::sync::Arc;
@@ -59,9 +59,12 @@ impl Bench {
     }
 
     fn seal(&mut self) -> Item {
-        let position = self.tip.position();
-        self.tip.seal(0);
-        Item::Seal { position, next_timestamp: 0 }
+        self.seal_with(self.tip.plain_seal(0))
+    }
+
+    fn seal_with(&mut self, seal: Seal) -> Item {
+        self.tip.apply_seal(seal);
+        Item::Seal(seal)
     }
 
     fn append(&mut self, items: &[Item]) -> (usize, Option<Rejection>) {
@@ -256,9 +259,8 @@ fn a_frame_that_only_lists_dropped_transactions_is_redone() {
 fn a_branch_opens_at_its_first_old_timestamp_and_the_redo_names_the_later_ones() {
     let mut bench = Bench::new();
     for next_timestamp in [10, 12, 12, 15] {
-        let (frame, position) = (bench.frame(0), bench.tip.position());
-        bench.tip.seal(next_timestamp);
-        bench.append(&[frame, Item::Seal { position, next_timestamp }]);
+        let items = [bench.frame(0), bench.seal_with(bench.tip.plain_seal(next_timestamp))];
+        bench.append(&items);
     }
     let frame = bench.frame(0);
     bench.append(&[frame]);
@@ -374,13 +376,47 @@ proptest! {
 }
 
 #[test]
+fn a_seal_may_name_only_a_verified_slot() {
+    let mut bench = Bench::new();
+    bench.slots(2);
+    bench.verify(1);
+    let plain = bench.tip.plain_seal(0);
+    let naming = |verified| [Item::Seal(Seal { sealing: Sealing { verified, salt: B256::ZERO }, ..plain })];
+    for unverified in [2, 3, Slot::MAX] {
+        assert!(matches!(bench.append(&naming(unverified)), (0, Some(Rejection::Invalid(_)))));
+    }
+    assert_eq!(bench.append(&naming(1)), (1, None));
+    assert_eq!(bench.ledger.listing(3).unwrap().info.header.state_root_slot(), 1);
+}
+
+#[test]
+fn the_stored_seals_of_each_release_still_apply() {
+    let params = Params { chains: CHAINS, rules: Rules::V1, ..Params::default() };
+    let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), CHAINS);
+    let mut bench = Bench { ledger: Ledger::genesis(params, Vec::new()), tip, ..Bench::new() };
+    bench.apply("builder", Command::TakeEpoch { current: 0, nonce: 7 }).unwrap();
+    let salt = B256::repeat_byte(7);
+    for expected in [(11, Rules::V1, B256::ZERO), (12, Rules::V2, B256::ZERO), (13, Rules::V3, salt)] {
+        let ((time, rules, _), position) = (expected, bench.tip.position());
+        let stored = match rules {
+            Rules::V1 => codec::encode(&(1u8, position, time)),
+            Rules::V2 => codec::encode(&(2u8, position, time, rules)),
+            _ => codec::encode(&(4u8, position, time, rules, salt)),
+        };
+        assert_eq!(bench.append(&[codec::decode(&stored).unwrap()]), (1, None));
+        let Some(Event::Sealed { next, .. }) = bench.events.pop() else { panic!("nothing was sealed") };
+        assert_eq!((next.timestamp, next.rules, next.salt), expected);
+        bench.tip = Tip::open(next, CHAINS);
+    }
+}
+
+#[test]
 fn the_rules_change_at_a_seal_and_never_go_back() {
     let mut bench = Bench::new();
     let (old, new) = (bench.tip.env().rules, bench.tip.env().rules.next());
     bench.slots(1);
     for rules in [new, old] {
-        let upgrade = Item::Upgrade { position: bench.tip.position(), next_timestamp: 0, rules };
-        bench.tip.seal_and_upgrade(0, rules, Default::default());
+        let upgrade = bench.seal_with(Seal { rules, ..bench.tip.plain_seal(0) });
         assert_eq!(bench.append(&[upgrade.clone(), upgrade]), (2, None));
     }
     bench.slots(1);

@@ -2,6 +2,8 @@
 //!
 //! Before version 3 of the rules the number is the last six bytes, which anyone can foresee. From then on, eight zero
 //! bytes and the number are masked by a digest of the rest. The zeros tell the two forms apart.
+//!
+//! Receipts show a block's hash while it is open. So from version 4 BLOCKHASH gives another, which the seal decides.
 
 use crate::{Chain, Slot, codec};
 use alloy_primitives::B256;
@@ -12,7 +14,7 @@ const ZEROS_AT: usize = 18;
 const NUMBER_AT: usize = 26;
 const ZEROS: [u8; NUMBER_AT - ZEROS_AT] = [0; _];
 
-/// Marks a slot's seed as one whose hashes are masked.
+/// Marks a source as one whose hashes are masked.
 pub(crate) fn masking(mut seed: B256) -> B256 {
     seed[ZEROS_AT..NUMBER_AT].copy_from_slice(&ZEROS);
     seed

@@ -1,6 +1,6 @@
 //! The end of the canonical chain. Builders, the log and its followers all advance it with this code.
 
-use crate::{BlockSummary, FrameHeader, Position, RecordHeader, Rules, SlotEnv};
+use crate::{FrameHeader, Position, RecordHeader, Rules, Sealing, SlotEnv};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,17 @@ use serde::{Deserialize, Serialize};
 pub struct Tip {
     open: RecordHeader,
     previous: B256,
+}
+
+/// Closes the slot that ends at `position`, and opens the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub position: Position,
+    pub next_timestamp: u64,
+    /// The next slot's, if they are newer.
+    pub rules: Rules,
+    /// Its salt is the next slot's too.
+    pub sealing: Sealing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -22,8 +33,7 @@ pub enum ExtendError {
 impl Tip {
     /// A slot with no frames yet, in a network of `chains` chains.
     pub fn open(env: SlotEnv, chains: u8) -> Self {
-        let blocks = vec![BlockSummary::default(); chains.into()];
-        Self { previous: env.parent, open: RecordHeader { env, frames: 0, blocks } }
+        Self { previous: env.parent, open: RecordHeader::empty(env, chains) }
     }
 
     pub fn env(&self) -> &SlotEnv {
@@ -62,14 +72,28 @@ impl Tip {
         Ok(())
     }
 
-    /// Turns the open slot into a record, and opens the next at `timestamp`.
-    pub fn seal(&mut self, timestamp: u64) -> RecordHeader {
-        self.seal_and_upgrade(timestamp, self.open.env.rules, B256::ZERO)
+    /// A seal for this tip that keeps the rules, has no salt, and names only genesis as verified.
+    pub fn plain_seal(&self, next_timestamp: u64) -> Seal {
+        Seal {
+            position: self.position(),
+            next_timestamp,
+            rules: self.open.env.rules,
+            sealing: Sealing::default(),
+        }
     }
 
-    /// The same, but the next slot has `rules` if those are newer, and `salt`.
-    pub fn seal_and_upgrade(&mut self, timestamp: u64, rules: Rules, salt: B256) -> RecordHeader {
-        let next = self.open.child(self.open.env.branch, timestamp).upgraded(rules).salted(salt);
+    /// Applies a [plain seal](Self::plain_seal).
+    pub fn seal(&mut self, next_timestamp: u64) -> RecordHeader {
+        self.apply_seal(self.plain_seal(next_timestamp))
+    }
+
+    /// Turns the open slot into a record, and opens the next.
+    pub fn apply_seal(&mut self, Seal { position, next_timestamp, rules, sealing }: Seal) -> RecordHeader {
+        assert_eq!(position, self.position(), "the seal is for another tip");
+        if self.open.env.rules >= Rules::V4 {
+            self.open.sealing = sealing;
+        }
+        let next = self.open.child(position.branch, next_timestamp).upgraded(rules).salted(sealing.salt);
         let chains = self.open.blocks.len() as u8;
         std::mem::replace(self, Self::open(next, chains)).open
     }

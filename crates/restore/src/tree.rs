@@ -128,7 +128,7 @@ impl Tree {
         }
         let shard_bits =
             roots.as_ref().map(|all| all.iter().map(|it| it.shards.len().max(1).ilog2() as u8).collect());
-        let block = env.block_hash(FIRST_CHAIN);
+        let block = header.evm_hash(FIRST_CHAIN);
         span.header = Some(Outline { branch: env.branch, timestamp: env.timestamp, shard_bits, block });
         let Some(slot) = env.slot.checked_sub(1) else { return };
         let parent = Point { slot, hash: env.parent };

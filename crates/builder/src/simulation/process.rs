@@ -17,7 +17,7 @@ use crate::{
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
-use flotilla_protocol::{ChainIds, Event, Lease, RedoSource, Slot};
+use flotilla_protocol::{ChainIds, Event, Lease, RedoSource, Seal, Sealing, Slot};
 use flotilla_view::{ChainKey, Fetched};
 use rand::{RngExt, rngs::StdRng};
 use std::{
@@ -209,13 +209,17 @@ impl Run {
                 log.bodies.insert(header.hash(), frame.into());
                 Item::frame(header, vec![0], redo_ahead)
             }
-            Job::Seal { id, next_timestamp } => {
+            Job::Seal { id, next_timestamp, verified } => {
                 self.lister.next_slot();
-                let (rules, salt) = (flotilla_protocol::Rules::NEWEST, self.linker.tip.position().previous);
-                let (position, next) = self.linker.seal(next_timestamp, rules, salt);
+                let position = self.linker.tip.position();
+                let sealing = Sealing { salt: position.previous, verified };
+                let seal =
+                    Seal { position, next_timestamp, rules: flotilla_protocol::Rules::NEWEST, sealing };
+                self.linker.tip.apply_seal(seal);
+                let next = self.linker.tip.env().clone();
                 id.set(seal_id(&next)).unwrap();
                 self.news.push_back(RunNews::SlotOpened(next));
-                Item::SaltedSeal { position, next_timestamp, rules, salt }
+                Item::Seal(seal)
             }
         };
         log.wires[self.wire].items.push_back(item);

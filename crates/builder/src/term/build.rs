@@ -177,6 +177,7 @@ impl Term {
         effects.push(Effect::Publish(Job::Seal {
             id: self.outbox.issue(Vec::new(), now),
             next_timestamp: self.next_timestamp(head, now),
+            verified: head.verified,
         }));
     }
 

@@ -167,7 +167,7 @@ impl Rig {
             self.tip.extend(&header).unwrap();
             self.appender.frame(Frame { header, body }.into()).await.unwrap();
         }
-        self.appender.seal(self.tip.position(), 0).await.unwrap();
+        self.appender.seal(self.tip.plain_seal(0)).await.unwrap();
         self.appender.flush().await.unwrap();
         self.records.push(self.tip.seal(0).hash());
     }

@@ -196,7 +196,7 @@ impl Network {
 
     fn open_after(parent: &RecordHeader) -> Record {
         let env = parent.child(parent.env.branch, parent.env.timestamp + 2);
-        let header = RecordHeader { env, frames: 0, blocks: vec![Default::default(); CHAINS.into()] };
+        let header = RecordHeader::empty(env, CHAINS);
         Record {
             header: header.into(),
             blocks: (1..=CHAINS).map(|number| (chain(number), Vec::new())).collect(),

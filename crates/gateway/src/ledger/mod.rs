@@ -261,13 +261,16 @@ impl Ledger {
     }
 
     pub fn block(&self, chain: Chain, slot: Slot) -> Option<Block> {
-        self.slot(slot).map(|(header, held)| Block { chain, header, parts: held.parts(chain) })
+        let (header, held) = self.slot(slot)?;
+        let shown = self.slot(header.record.state_root_slot());
+        let state_root = shown.and_then(|(shown, _)| Some(shown.roots_of(chain)?.after));
+        Some(Block { chain, header, state_root, parts: held.parts(chain) })
     }
 
     /// One chain's block in a record that a reorg dropped.
     pub fn abandoned_block(&self, record: &RecordHash, chain: Chain) -> Option<Block> {
         let gone = self.abandoned.iter().find(|gone| gone.header.hash == *record)?;
-        Some(Block { chain, header: gone.header.clone(), parts: gone.held.parts(chain) })
+        Some(Block { chain, header: gone.header.clone(), state_root: None, parts: gone.held.parts(chain) })
     }
 
     /// Where the current branch executed a transaction, if in a slot that is held.

@@ -21,7 +21,7 @@ const MOST_PERCENTILES: usize = 100;
 /// A fee history fetches its headers in this many rounds at most.
 const HEADER_ROUNDS: u64 = 16;
 
-/// Sealed blocks as JSON, by hash, whether the state root is known, and how much is shown. Wallets ask for the
+/// Sealed blocks as JSON, by hash, whether the state root is still to come, and how much is shown. Wallets ask for the
 /// latest block before every send, and a busy one takes milliseconds.
 pub type Rendered = SizedCache<(B256, bool, Contents), Arc<Json>>;
 
@@ -63,11 +63,13 @@ impl Api {
 
     pub(super) async fn render_block(&self, block: Block, contents: Contents) -> Reply {
         let (header, params) = (&block.header, self.mirror.params.clone());
-        let (key, stage) = ((header.block(block.chain).hash, header.roots.is_some(), contents), header.stage);
+        let (key, stage) =
+            ((header.block(block.chain).hash, header.awaits_own_roots(), contents), header.stage);
         let (cache, mut charge) = (self.rendered.clone(), Connection::current().charge(0));
         if let Some((json, _)) = cache.get(&key).filter(|_| stage != Stage::Open) {
             return copy_of(&json, &mut charge);
         }
+        let block = self.mirror.with_state_root(block).await?;
         let render = move || {
             let mut render = || render::block(&block, &params, contents, |bytes| charge.try_grow(bytes));
             if stage == Stage::Open {

@@ -71,12 +71,14 @@ impl Api {
         Ok((call, env, state))
     }
 
-    /// A slot's environment, which also has the slot's own hashes, since a call may be given a later number.
+    /// A slot's environment, which also has the slot's own hashes, since a call may be given a later number. Those
+    /// of the open slot are zero.
     pub(super) async fn env_on(&self, slot: Slot) -> Result<Env, RpcError> {
-        let real = self.mirror.env(slot).await?;
+        let (real, sealed) = self.mirror.env_and_record(slot).await?;
         let mut env = Env::new(&self.mirror.params, &real);
+        let next = sealed.map(|record| record.child(real.branch, 0));
         env.ancestor_hash = Arc::new(move |chain, number| match number == slot {
-            true => real.block_hash(chain),
+            true => next.as_ref().map(|next| next.ancestor_hash(chain, slot)).unwrap_or_default(),
             false => real.ancestor_hash(chain, number),
         });
         Ok(env)

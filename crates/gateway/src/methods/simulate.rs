@@ -116,7 +116,7 @@ impl Api {
             let (real_hash, made_up, base) = (real_hash.clone(), hashes.clone(), parent.slot);
             env.ancestor_hash = Arc::new(move |chain, number| match number.checked_sub(base) {
                 None | Some(0) => real_hash(chain, number),
-                Some(later) => made_up.get(later as usize).copied().unwrap_or_default(),
+                Some(later) => made_up.get(later as usize).map(evm_hash).unwrap_or_default(),
             });
             let (shared, mut ran) = (Arc::new(env.clone()), Vec::new());
             for call in calls {
@@ -185,6 +185,11 @@ impl Api {
         hold(bytes)?;
         Ok((Ran { call, nonce, outcome }, state))
     }
+}
+
+/// What BLOCKHASH gives for a made-up block. As for a real one, that is not its hash.
+fn evm_hash(hash: &B256) -> B256 {
+    keccak256(hash)
 }
 
 fn beyond_limit(most: u64, what: &str) -> RpcError {
@@ -266,6 +271,7 @@ fn render(MadeUp { header, ran }: MadeUp, in_full: bool, ids: ChainIds) -> Json 
         calls.push(call);
     }
     let mut block = json!(header);
+    block["evmHash"] = json!(evm_hash(&header.hash));
     (block["transactions"], block["calls"], block["uncles"]) = (transactions.into(), calls.into(), json!([]));
     Json::of(&block)
 }

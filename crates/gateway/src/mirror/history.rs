@@ -9,9 +9,11 @@ use crate::{
     limits::BLOCKS_FETCHED_AT_ONCE,
 };
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use flotilla_protocol::{Chain, ChainRoots, ChainSet, Record, Slot, SlotEnv, slot_of_block_hash};
+use flotilla_protocol::{
+    Chain, ChainRoots, ChainSet, Record, RecordHeader, Slot, SlotEnv, slot_of_block_hash,
+};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, sync::Arc};
 
 /// Checks an `id` that has led to the open slot. That slot still grows, so it is served under no lasting name.
 pub(super) fn only_as_pending(id: BlockId, open: Slot) -> Result<(), RpcError> {
@@ -88,11 +90,17 @@ impl Mirror {
     }
 
     pub async fn env(&self, slot: Slot) -> Result<SlotEnv, RpcError> {
+        Ok(self.env_and_record(slot).await?.0)
+    }
+
+    /// The open slot has no record.
+    pub async fn env_and_record(&self, slot: Slot) -> Result<(SlotEnv, Option<Arc<RecordHeader>>), RpcError> {
         let open = self.ledger()?.open_env().clone();
         if open.slot == slot {
-            return Ok(open);
+            return Ok((open, None));
         }
-        Ok(self.header(slot).await?.ok_or(RpcError::Superseded)?.record.env.clone())
+        let record = self.header(slot).await?.ok_or(RpcError::Superseded)?.record;
+        Ok((record.env.clone(), Some(record)))
     }
 
     pub(super) async fn final_header(&self, slot: Slot) -> Result<SlotHeader, RpcError> {
@@ -156,7 +164,7 @@ impl Mirror {
                 self.view.shards().parts(chain, slot, None).await?
             }
         };
-        checked(Block { chain, header, parts }).map(Some)
+        checked(Block { chain, header, state_root: None, parts }).map(Some)
     }
 
     /// A range of sealed blocks, all on one branch, in order. Empty ones may be left out.
@@ -179,7 +187,8 @@ impl Mirror {
             if parts.is_empty() {
                 return Ok(None);
             }
-            checked(Block { chain, header: self.final_header(slot).await?, parts }).map(Some)
+            checked(Block { chain, header: self.final_header(slot).await?, state_root: None, parts })
+                .map(Some)
         };
         let fetched = stream::iter(first..=last.min(stored)).map(fetch).buffered(BLOCKS_FETCHED_AT_ONCE);
         Ok(fetched.try_filter_map(async |block| Ok(block)).chain(stream::iter(held).map(Ok)))

@@ -8,6 +8,7 @@ mod history;
 mod parts;
 mod position;
 mod revised;
+mod roots;
 mod state;
 mod transactions;
 

@@ -39,20 +39,23 @@ pub fn block<E: From<DecodeError>>(
     })?;
 
     let (chain, env) = (block.chain, &block.header.record.env);
+    let is_sealed = block.header.stage != Stage::Open;
     let summary = &block.header.record.blocks[chain.index()];
     // One digest commits to a block's transactions and its receipts. Clients expect the empty root for none.
     let contents_root = if summary.totals.listed == 0 { EMPTY_ROOT_HASH } else { summary.digest };
     let header = Json::of(&json!({
         "number": U64::from(env.slot),
         // As in geth, so that nobody stores a block that is still growing under its hash.
-        "hash": (block.header.stage != Stage::Open).then(|| env.block_hash(chain)),
-        "parentHash": env.slot.checked_sub(1).map_or(B256::ZERO, |parent| env.ancestor_hash(chain, parent)),
+        "hash": is_sealed.then(|| env.block_hash(chain)),
+        "parentHash": env.parent_block_hash(chain),
+        "evmHash": block.header.evm_hash(chain),
         "timestamp": U64::from(env.timestamp),
         "miner": params.coinbase,
         "gasLimit": U64::from(params.slot_gas_limit),
         "gasUsed": U64::from(summary.totals.gas_used),
         "baseFeePerGas": U64::from(params.base_fee),
-        "stateRoot": block.header.roots_of(chain).map_or(B256::ZERO, |roots| roots.after),
+        "stateRoot": block.state_root.unwrap_or_default(),
+        "stateRootBlock": is_sealed.then(|| U64::from(block.header.record.state_root_slot())),
         "transactionsRoot": contents_root,
         "receiptsRoot": contents_root,
         "logsBloom": bloom,

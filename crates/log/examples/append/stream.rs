@@ -80,7 +80,7 @@ async fn build(log: LogClient, options: Options, start: Instant) -> Tip {
     for number in 0..options.frames() {
         sleep_until(options.due(start, number)).await;
         if number > 0 && number % (SLOT_MS / options.interval_ms) == 0 {
-            appender.seal(tip.position(), 0).await.expect("a seal");
+            appender.seal(tip.plain_seal(0)).await.expect("a seal");
             tip.seal(0);
         }
         let share = |rank: usize| (noise.len() as f64 / 4.744 / rank as f64) as usize;

@@ -9,7 +9,7 @@ use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
-use flotilla_protocol::{Branch, Epoch, Frame, Lease, Places, Position, SlotEnv};
+use flotilla_protocol::{Branch, Epoch, Frame, Lease, Places, Seal};
 use futures::{
     StreamExt, TryStreamExt,
     future::join_all,
@@ -134,16 +134,9 @@ impl Appender {
         self.queue(Input::Append(Unstored::Frame(frame, ahead))).await
     }
 
-    /// Queues the seal of the slot that ends at `position`. The next slot opens at `next_timestamp`.
-    pub async fn seal(&self, position: Position, next_timestamp: u64) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Seal(Item::Seal { position, next_timestamp }))).await
-    }
-
-    /// The same, and the next slot opens with the timestamp, rules and salt of `next`.
-    pub async fn seal_into(&self, position: Position, next: &SlotEnv) -> Result<(), AppendError> {
-        let &SlotEnv { timestamp: next_timestamp, rules, salt, .. } = next;
-        self.queue(Input::Append(Unstored::Seal(Item::SaltedSeal { position, next_timestamp, rules, salt })))
-            .await
+    /// Queues a seal.
+    pub async fn seal(&self, seal: Seal) -> Result<(), AppendError> {
+        self.queue(Input::Append(Unstored::Seal(Item::Seal(seal)))).await
     }
 
     /// Tells the log that the builder is alive, ahead of anything queued.

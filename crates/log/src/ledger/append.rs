@@ -1,8 +1,7 @@
 //! Epochs, frames and seals.
 
 use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
-use alloy_primitives::B256;
-use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Places, Position, Rules};
+use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Places, Position, Seal, Sealing};
 use std::sync::Arc;
 
 impl Ledger {
@@ -64,25 +63,26 @@ impl Ledger {
             _ if item.position() != tip => Err(Rejection::Extend(ExtendError::NotAtTip)),
             Item::Frame { header, holders } => self.add_frame(&header, holders, Vec::new(), out),
             Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, holders, ahead, out),
-            Item::Seal { next_timestamp, .. } => {
-                self.seal(next_timestamp, self.tip.env().rules, B256::ZERO, out)
+            Item::Seal(seal) => self.seal(seal, out),
+            Item::SealV1 { next_timestamp, .. } => self.seal(self.tip.plain_seal(next_timestamp), out),
+            Item::SealV2 { next_timestamp, rules, .. } => {
+                self.seal(Seal { rules, ..self.tip.plain_seal(next_timestamp) }, out)
             }
-            Item::Upgrade { next_timestamp, rules, .. } => self.seal(next_timestamp, rules, B256::ZERO, out),
-            Item::SaltedSeal { next_timestamp, rules, salt, .. } => {
-                self.seal(next_timestamp, rules, salt, out)
+            Item::SealV3 { position, next_timestamp, rules, salt } => {
+                let sealing = Sealing { salt, verified: 0 };
+                self.seal(Seal { position, next_timestamp, rules, sealing }, out)
             }
         }
     }
 
     /// It takes rules that this release does not know, because voters of all releases must reach the same state.
-    fn seal(
-        &mut self,
-        next_timestamp: u64,
-        rules: Rules,
-        salt: B256,
-        out: &mut Effects,
-    ) -> Result<(), Rejection> {
-        let record = Arc::new(self.tip.seal_and_upgrade(next_timestamp, rules, salt));
+    fn seal(&mut self, seal: Seal, out: &mut Effects) -> Result<(), Rejection> {
+        // A restored slot may have its roots before it is verified again.
+        let named = seal.sealing.verified;
+        if named > self.verified && self.listing(named).is_none_or(|listing| listing.info.roots.is_none()) {
+            return Err(Rejection::Invalid(format!("the seal names slot {named}, which is not verified")));
+        }
+        let record = Arc::new(self.tip.apply_seal(seal));
         self.sealed.push_back(Sealed::new(record.clone(), std::mem::take(&mut self.open_frames)));
         self.work_version += 1;
         self.emit(Notice::Other(Event::Sealed { record, next: self.tip.env().clone() }), out);
@@ -98,12 +98,11 @@ impl Ledger {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }
-            Item::Seal { .. } | Item::Upgrade { .. } | Item::SaltedSeal { .. } => {
-                sealed.is_some_and(|sealed| {
+            Item::Seal(_) | Item::SealV1 { .. } | Item::SealV2 { .. } | Item::SealV3 { .. } => sealed
+                .is_some_and(|sealed| {
                     previous
                         == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
-                })
-            }
+                }),
         }
     }
 

@@ -4,7 +4,7 @@ use super::{Clearings, FrameRef, StoreAddress, StoreId};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
     Branch, Epoch, ExtendError, FrameHeader, Lease, Placement, Places, Position, RecordHash, Reorg, Rules,
-    Slot, Verdict,
+    Seal, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
@@ -89,12 +89,13 @@ pub enum Item {
         header: Arc<FrameHeader>,
         holders: Vec<StoreId>,
     },
-    Seal {
+    /// How release 0.1.0 sealed a slot. Only stored entries have the seals of earlier releases.
+    SealV1 {
         position: Position,
         next_timestamp: u64,
     },
     /// How release 0.2.0 sealed a slot after which the network runs under `rules`, if those are newer.
-    Upgrade {
+    SealV2 {
         position: Position,
         next_timestamp: u64,
         rules: Rules,
@@ -105,13 +106,14 @@ pub enum Item {
         holders: Vec<StoreId>,
         ahead: Places,
     },
-    /// A seal after which the next slot has `salt`, and `rules` if those are newer.
-    SaltedSeal {
+    /// How release 0.3.0 sealed a slot after which the next has `salt`, and `rules` if those are newer.
+    SealV3 {
         position: Position,
         next_timestamp: u64,
         rules: Rules,
         salt: B256,
     },
+    Seal(Seal),
 }
 
 impl Item {
@@ -125,9 +127,10 @@ impl Item {
     pub fn position(&self) -> Position {
         match self {
             Self::Frame { header, .. } | Self::FrameAhead { header, .. } => header.position,
-            Self::Seal { position, .. }
-            | Self::Upgrade { position, .. }
-            | Self::SaltedSeal { position, .. } => *position,
+            Self::Seal(Seal { position, .. })
+            | Self::SealV1 { position, .. }
+            | Self::SealV2 { position, .. }
+            | Self::SealV3 { position, .. } => *position,
         }
     }
 }

@@ -8,6 +8,7 @@ use crate::{
     ledger::{Item, Ledger, Rejection},
     messages::NotLeader,
 };
+use flotilla_protocol::Seal;
 use std::time::Duration;
 
 /// How far a timestamp may be ahead of the network's time.
@@ -17,13 +18,13 @@ pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Reje
     for item in items {
         let timestamp = match *item {
             Item::Frame { .. } | Item::FrameAhead { .. } => continue,
-            Item::Seal { next_timestamp, .. } => next_timestamp,
-            Item::Upgrade { next_timestamp, rules, .. } | Item::SaltedSeal { next_timestamp, rules, .. } => {
-                match rules.check() {
-                    Ok(()) => next_timestamp,
-                    Err(unknown) => return Ok(Err(Rejection::Invalid(unknown.to_string()))),
-                }
+            Item::SealV1 { .. } | Item::SealV2 { .. } | Item::SealV3 { .. } => {
+                return Ok(Err(Rejection::Invalid("the seal is in an earlier release's form".into())));
             }
+            Item::Seal(Seal { next_timestamp, rules, .. }) => match rules.check() {
+                Ok(()) => next_timestamp,
+                Err(unknown) => return Ok(Err(Rejection::Invalid(unknown.to_string()))),
+            },
         };
         if timestamp > voter.feed.read(Ledger::latest_timestamp) && !has_come(voter, timestamp).await? {
             return Ok(Err(Rejection::Invalid(format!(

@@ -179,12 +179,11 @@ async fn a_seal_into_the_future_or_into_unknown_rules_is_refused() {
     let seals = [(now + 3_600, Rules::NEWEST), (u64::MAX, Rules::NEWEST), (now, Rules::NEWEST.next())];
     for (timestamp, rules) in seals {
         let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;
-        let next = flotilla_protocol::SlotEnv { timestamp, rules, ..tip.env().clone() };
-        appender.seal_into(tip.position(), &next).await.unwrap();
+        appender.seal(flotilla_protocol::Seal { rules, ..tip.plain_seal(timestamp) }).await.unwrap();
         assert!(matches!(appender.flush().await, Err(AppendError::Invalid(_))), "{timestamp}, {rules}");
     }
     let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;
-    appender.seal(tip.position(), now).await.unwrap();
+    appender.seal(tip.plain_seal(now)).await.unwrap();
     assert_eq!((tip.env().slot, appender.flush().await), (1, Ok(())));
 }
 

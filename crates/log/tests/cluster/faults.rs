@@ -409,7 +409,7 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
     builder.appender.flush().await.unwrap();
 
     free.send_replace(0);
-    builder.appender.seal(builder.tip.position(), 1).await.unwrap();
+    builder.appender.seal(builder.tip.plain_seal(1)).await.unwrap();
     assert!(
         matches!(running.await.unwrap(), Err(Error::Disk(error)) if error.kind() == io::ErrorKind::StorageFull)
     );
@@ -421,7 +421,7 @@ async fn a_frame_that_full_disks_refuse_is_given_up_so_that_seals_go_on() {
     builder.slot(0).await;
     let frame = builder.make_frame();
     builder.appender.frame(frame).await.unwrap();
-    builder.appender.seal(builder.tip.position(), 1).await.unwrap();
+    builder.appender.seal(builder.tip.plain_seal(1)).await.unwrap();
     let ended = tokio::time::timeout(Duration::from_secs(5), builder.appender.flush()).await;
     assert!(ended.expect("its end").unwrap_err().to_string().contains("have room"));
     assert_eq!(Builder::take_over(builder.log).await.slot(0).await, 2);

@@ -94,7 +94,7 @@ impl Builder {
             let frame = self.make_frame();
             self.appender.frame(frame).await.unwrap();
         }
-        self.appender.seal(self.tip.position(), 1).await.unwrap();
+        self.appender.seal(self.tip.plain_seal(1)).await.unwrap();
         self.records.push(self.tip.seal(1));
         tokio::time::timeout(FOREVER, self.appender.flush()).await.expect("a commit").unwrap();
         self.tip.env().slot - 1

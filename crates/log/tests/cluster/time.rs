@@ -17,7 +17,7 @@ fn ahead(seconds: u64) -> Duration {
 /// Whether the log takes a timestamp that is this far ahead.
 async fn seals(log: &TestLog, seconds: u64) -> bool {
     let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;
-    appender.seal(tip.position(), ahead(seconds).as_secs()).await.unwrap();
+    appender.seal(tip.plain_seal(ahead(seconds).as_secs())).await.unwrap();
     match appender.flush().await {
         Err(AppendError::Invalid(_)) => false,
         sealed => sealed.map(|()| true).unwrap(),

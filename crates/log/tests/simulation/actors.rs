@@ -116,7 +116,7 @@ impl Actor {
         let mut opened = Instant::now();
         loop {
             if opened.elapsed() >= SLOT {
-                appender.seal(tip.position(), 0).await.ok()?;
+                appender.seal(tip.plain_seal(0)).await.ok()?;
                 tip.seal(0);
                 opened = Instant::now();
             }

@@ -92,6 +92,7 @@ impl Network {
             parent: B256::repeat_byte(2),
             salt: B256::repeat_byte(3),
             ancestors,
+            parent_source: B256::repeat_byte(1),
         };
         let mut network =
             Self { env: Env::new(&params, &slot), state: MemoryState::default(), machine: Machine::new() };
