@@ -61,7 +61,16 @@ groups:
         expr: increase(flotilla_log_archive_failures_total[5m]) > 0 or increase(flotilla_chain_archive_failures_total[5m]) > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot write to the archive, so disks are filling."}
+        annotations: {summary: "{{ $labels.instance }} cannot use an archive, so disks are filling. See `flotilla status`."}
+      - alert: FlotillaArchiveLacksRecords
+        expr: flotilla_log_archive_unmended_records > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "An archive lacks records that {{ $labels.instance }} cannot write again. Its log names the slots."}
+      - alert: FlotillaArchiveMended
+        expr: increase(flotilla_log_archive_mended_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "An archive lost or damaged objects, which were written again. Unless it is new, check its disk."}
       - alert: FlotillaDiskFilling
         expr: flotilla_node_disk_free_bytes / flotilla_node_disk_size_bytes < 0.15
         for: 10m

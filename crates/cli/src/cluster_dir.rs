@@ -181,9 +181,11 @@ impl ClusterDir {
         let own = self.own_archive_url()?;
         // On other machines the directory is elsewhere, and the archive is not in it.
         let is_local = cluster.nodes.iter().all(|node| node.host == LOOPBACK);
-        let archive =
-            cluster.archive.clone().map(|url| if is_local && url == own { OWN_ARCHIVE.into() } else { url });
-        Ok(Cluster { archive, ..cluster.clone() })
+        let store = |url: &String| match split_options(url) {
+            (place, options) if is_local && place == own => format!("{OWN_ARCHIVE}{options}"),
+            _ => url.clone(),
+        };
+        Ok(Cluster { archives: cluster.archives.iter().map(store).collect(), ..cluster.clone() })
     }
 
     pub fn own_archive(&self) -> PathBuf {
@@ -228,10 +230,11 @@ impl ClusterDir {
         let mut cluster: Cluster = files::read_toml(&config)?;
         check_version(&config, cluster.version, CONFIG_VERSION)?;
         cluster.validate().with_context(|| config.display().to_string())?;
-        if let Some(url) = &mut cluster.archive
-            && self.is_own_archive(url)?
-        {
-            *url = self.own_archive_url()?;
+        for url in &mut cluster.archives {
+            let (place, options) = split_options(url);
+            if self.is_own_archive(place)? {
+                *url = self.own_archive_url()? + options;
+            }
         }
         Ok(cluster)
     }
@@ -271,6 +274,10 @@ impl ClusterDir {
             None => Arc::new(genesis),
         })
     }
+}
+
+fn split_options(url: &str) -> (&str, &str) {
+    url.split_at(url.find('?').unwrap_or(url.len()))
 }
 
 pub fn read_revocations(path: &Path) -> Result<Revocations> {

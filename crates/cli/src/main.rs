@@ -6,6 +6,7 @@
 extern crate anstream;
 
 mod alloc;
+mod archives;
 mod cluster_dir;
 mod commands;
 mod export_dir;
@@ -38,6 +39,8 @@ enum Command {
     Up(up::Args),
     /// Lay a cluster out over a list of machines
     Plan(plan::Args),
+    /// Give an archive its id
+    Archive(archive::Args),
     /// Run one node of a cluster
     Node(node::Args),
     /// Show who leads and how far the slots have come
@@ -80,7 +83,8 @@ fn main() {
     let outcome = match command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => block_on(up::run(args)),
-        Command::Plan(args) => plan::run(args),
+        Command::Plan(args) => block_on(plan::run(args)),
+        Command::Archive(args) => block_on(archive::run(args)),
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Shards(args) => block_on(shards::run(args)),

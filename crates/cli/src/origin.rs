@@ -1,6 +1,6 @@
 //! The flags that say what a new network starts from, and turning them into its directory.
 
-use crate::{alloc, cluster_dir::ClusterDir, commands::plan::check_archive, files, well_known};
+use crate::{alloc, cluster_dir::ClusterDir, files, well_known};
 use anyhow::{Context, Result, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
@@ -124,7 +124,7 @@ impl Origin {
 
 impl Blueprint<'_> {
     /// Writes a new cluster's config, keys and genesis.
-    pub fn create(&self, dir: &ClusterDir, mut nodes: Vec<NodeSpec>, archive: Option<String>) -> Result<()> {
+    pub fn create(&self, dir: &ClusterDir, mut nodes: Vec<NodeSpec>, archives: Vec<String>) -> Result<()> {
         let Self { chains, population, origin } = self;
         let defaults = Params::default();
         let params = Params {
@@ -138,9 +138,8 @@ impl Blueprint<'_> {
             .filter(|node| !node.shards.is_empty())
             .for_each(|node| node.state_slots = origin.state_slots);
         let fault_injection = origin.fault_injection;
-        let cluster = Cluster { version: CONFIG_VERSION, params, archive, fault_injection, nodes };
+        let cluster = Cluster { version: CONFIG_VERSION, params, archives, fault_injection, nodes };
         cluster.validate()?;
-        cluster.archive.iter().try_for_each(|url| check_archive(url, &cluster.params))?;
 
         let mut genesis = match population {
             Some(population) => {

@@ -21,7 +21,8 @@ pub use client::{AppendError, Appender, Follower, LogClient, LogError, OtherHist
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{
-    AnswerFor, GetFinalHeader, GetFinalSlot, GetProgress, Progress, Release, Releases, Vouch, Work,
+    AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, Progress, Release, Releases, Vouch,
+    Work,
 };
 pub use server::{CLOCK_TOLERANCE, Error, run};
 pub use time::{NetworkTime, date};

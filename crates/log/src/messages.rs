@@ -381,20 +381,37 @@ pub struct ReadArchive {
     pub slot: Slot,
     pub chains: ChainSet,
     pub offset: u64,
+    pub source: Source,
 }
 request!(ReadArchive, "log.archive_page", Result<Vec<Bytes>, StoreError>);
 
-/// Answered once the node has read all of this record from the archive.
+/// Which archive a read goes to. The reader checks the bytes, so only it can ask for another's.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    Any,
+    First,
+    Second,
+}
+
+/// Answered once the node has read all of this record from every archive.
 #[derive(Serialize, Deserialize)]
-pub struct CheckArchived(pub Slot, pub RecordHash, pub Token);
+pub struct CheckArchived(pub Slot, pub RecordHash);
 request!(CheckArchived, "log.check_archived", Result<(), StoreError>);
 
-/// Names a file that a writer has left in the archive's directory. A reader that is given one fails unless it sees that.
-pub type Token = Option<u128>;
-
+/// Answered once the node has seen every archive's id, with the number of records that its scrub could not mend.
 #[derive(Serialize, Deserialize)]
-pub struct LeaveToken;
-request!(LeaveToken, "log.leave_token", Result<Token, StoreError>);
+pub struct CheckArchives {
+    pub within: Duration,
+}
+request!(CheckArchives, "log.check_archives", Result<u64, StoreError>);
+
+/// Reads all of a chain node's object from every archive.
+#[derive(Serialize, Deserialize)]
+pub struct CheckObject {
+    pub name: String,
+    pub hash: alloy_primitives::B256,
+}
+request!(CheckObject, "log.check_object", Result<flotilla_archive::ObjectState, StoreError>);
 
 /// Adds a chain node's object to the archive, unless one has that name.
 #[derive(Serialize, Deserialize)]
@@ -408,7 +425,7 @@ request!(PutObject, "log.put_object", Result<(), StoreError>);
 pub struct GetObject {
     pub name: String,
     pub range: Option<Range<u64>>,
-    pub token: Token,
+    pub source: Source,
 }
 request!(GetObject, "log.object", Result<Option<Bytes>, StoreError>);
 
@@ -424,4 +441,6 @@ pub enum StoreError {
     Invalid(String),
     #[error("the node failed: {0}")]
     Failed(String),
+    #[error("there is no second archive")]
+    NoSuchArchive,
 }

@@ -150,6 +150,12 @@ impl Drop for TestLog {
     }
 }
 
+/// The archives in these directories, each of which gets an id unless it has one.
+pub fn archive_in(directories: &[&Path], params: &Params) -> Archive {
+    let urls = directories.iter().map(|path| flotilla_archive::init_directory(path).expect("a directory"));
+    Archive::open(&Vec::from_iter(urls), None, params).expect("usable URLs")
+}
+
 /// Verdicts for every chain that join up from record to record, with roots that mean nothing.
 pub fn made_up_verdicts(header: &RecordHeader) -> Vec<Verdict> {
     let record = header.hash();

@@ -6,14 +6,16 @@ use std::{collections::HashSet, fmt};
 
 /// The version of a cluster's config file.
 pub const CONFIG_VERSION: u32 = 1;
+pub const MAX_ARCHIVES: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
     pub version: u32,
     pub params: Params,
-    /// Where final records go: a `file://` or `s3://` URL that every log node can reach.
-    pub archive: Option<String>,
+    /// Where final records go: `file://` or `s3://` URLs that every log node can reach, each with its archive's id.
+    #[serde(rename = "archive", default, with = "one_or_many", skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
     /// Lets the operator cut nodes off and make builders misbehave. For tests only.
     #[serde(default)]
     pub fault_injection: bool,
@@ -96,6 +98,10 @@ pub enum ConfigError {
     NoFullGateway,
     #[error("no node holds {0}")]
     Unheld(Shard),
+    #[error(
+        "a network has at most {MAX_ARCHIVES} archives; to move or replace one, edit `archive` in config.toml"
+    )]
+    Archives,
 }
 
 impl Cluster {
@@ -124,6 +130,9 @@ impl Cluster {
         }
         if self.full_gateways().next().is_none() {
             return Err(ConfigError::NoFullGateway);
+        }
+        if self.archives.len() > MAX_ARCHIVES {
+            return Err(ConfigError::Archives);
         }
         self.validate_nodes()
     }
@@ -187,5 +196,31 @@ impl Cluster {
     pub fn gateway_urls(&self) -> Vec<String> {
         let url = |node: &NodeSpec| Some(format!("http://{}:{}", node.host, node.rpc_port?));
         self.with_role(Role::Gateway).filter_map(url).collect()
+    }
+}
+
+/// A list of one is written as its item.
+mod one_or_many {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a URL or a list of URLs")]
+    enum Written {
+        One(String),
+        Many(Vec<String>),
+    }
+
+    pub fn serialize<S: Serializer>(items: &[String], serializer: S) -> Result<S::Ok, S::Error> {
+        match items {
+            [one] => one.serialize(serializer),
+            many => many.serialize(serializer),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+        Ok(match Written::deserialize(deserializer)? {
+            Written::One(one) => vec![one],
+            Written::Many(many) => many,
+        })
     }
 }

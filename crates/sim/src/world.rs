@@ -60,7 +60,7 @@ impl World {
         let mut cluster = flotilla_net::testing::cluster(params, nodes);
         if scenario.has_archive {
             fs::create_dir("archive")?;
-            cluster.archive = Some(format!("file://{}", std::path::absolute("archive")?.display()));
+            cluster.archives.push(flotilla_archive::init_directory(&std::path::absolute("archive")?)?);
         }
         cluster.validate()?;
         flotilla_net::write_keys(KEYS.as_ref(), &cluster)?;

@@ -7,10 +7,10 @@ use crate::{
     history::{History, IndexKey},
 };
 use alloy_primitives::B256;
-use flotilla_log::{server::Archive, testing::TestLog};
+use flotilla_log::testing::{TestLog, archive_in};
 use flotilla_net::testing::{TestCluster, specs};
 use flotilla_protocol::{
-    Chain, Params, RecordHeader, Shard,
+    Chain, Params, Shard,
     cluster::Role,
     rpc::shard::{Location, Sighting, Sought},
 };
@@ -20,10 +20,8 @@ async fn log_with_archive(archive: &tempfile::TempDir) -> TestLog {
     let params = Params::default();
     let nodes = TestCluster::new(params.clone(), [specs(Role::Log, 3), specs(Role::Chain, 1)].concat());
     let mut cluster = TestLog::stopped(nodes, Default::default());
-    cluster.archive = Archive::open(&format!("file://{}", archive.path().display()), None, &params).ok();
+    cluster.archive = Some(archive_in(&[archive.path()], &params));
     cluster.start_all().await;
-    // The first record would make it.
-    fs::create_dir(archive.path().join(format!("{:x}", RecordHeader::genesis(&params).hash()))).unwrap();
     cluster
 }
 

@@ -8,7 +8,10 @@ mod moves;
 mod support;
 
 use flotilla_chain::{Error, MAX_READ_KEYS};
-use flotilla_log::{Appender, GetFinalSlot, LogClient, OtherHistory, server::Archive, testing::TestLog};
+use flotilla_log::{
+    Appender, GetFinalSlot, LogClient, OtherHistory,
+    testing::{TestLog, archive_in},
+};
 use flotilla_net::{
     Ready,
     testing::{TestCluster, spec, specs},
@@ -64,8 +67,7 @@ impl Rig {
         let nodes = [&specs(Role::Log, 3)[..], &holders, &[spec("builder", Role::Builder)]].concat();
         let mut log = TestLog::stopped(TestCluster::new(params(), nodes), Default::default());
         let archive = tempfile::tempdir().unwrap();
-        let url = format!("file://{}", archive.path().display());
-        log.archive = index_slots.map(|_| Archive::open(&url, None, &params()).unwrap());
+        log.archive = index_slots.map(|_| archive_in(&[archive.path()], &params()));
         log.start_all().await;
         let index_slots = index_slots.unwrap_or(flotilla_chain::INDEX_SLOTS);
         let builder = log.client("builder");

@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
 
     let started = Instant::now();
     let (mut local, cluster) =
-        up::start(up::Args { dir: dir.clone(), port: Some(port), origin, size: args.size })?;
+        up::start(up::Args { dir: dir.clone(), port: Some(port), origin, size: args.size }).await?;
     let bench = async {
         local.ready().await?;
         eprintln!(

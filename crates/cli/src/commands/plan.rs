@@ -1,16 +1,13 @@
 //! `flotilla plan`: from a list of machines to config, keys, genesis and shard placement.
 
 use crate::{
+    archives,
     cluster_dir::ClusterDir,
     layout::{self, Sharding},
     origin::Origin,
 };
 use anyhow::{Result, ensure};
-use flotilla_log::server::{Archive, S3Keys};
-use flotilla_protocol::{
-    Params,
-    cluster::{Cluster, NodeSpec, Role},
-};
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 use std::{collections::BTreeMap, path::PathBuf};
 
 #[derive(clap::Args)]
@@ -23,10 +20,10 @@ pub struct Args {
     /// Each machine's ports lie in PORT..PORT+999, and gateways start at PORT
     #[arg(long, default_value_t = 8545)]
     port: u16,
-    /// Where final records go: an s3:// or file:// URL that every log node can reach
+    /// Where final records go: an s3:// or file:// URL that every log node can reach. Give two, and each is mended from the other. Outside test networks, a lone directory needs ?redundant=true
     #[arg(long, value_name = "URL")]
-    archive: Option<String>,
-    /// Add the listed machines to the cluster in DIR, or an --archive if it has none
+    archive: Vec<String>,
+    /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two
     #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding"])]
     add: bool,
     /// This many gateways follow whole frames and serve reads. The rest only send, and pass reads on to them
@@ -38,7 +35,9 @@ pub struct Args {
     origin: Origin,
 }
 
-pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, origin }: Args) -> Result<()> {
+pub async fn run(
+    Args { machines, dir, port, archive, add, full_gateways, sharding, origin }: Args,
+) -> Result<()> {
     let mut machines = machines.as_deref().map(layout::read_machines).transpose()?.unwrap_or_default();
     if add {
         let mut cluster = dir.cluster()?;
@@ -55,7 +54,14 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
         let port = layout::first_port(&cluster.nodes).unwrap_or(port);
         layout::assign_ports(&mut cluster.nodes, first, port)?;
-        let adds_archive = add_archive(&mut cluster, archive)?;
+        let earlier = cluster.archives.clone();
+        archives::add(&mut cluster.archives, &archive, dir.population()?.is_some())?;
+        let kept = cluster.archives.iter().take_while(|url| earlier.contains(url)).count();
+        let adds_archive = kept < cluster.archives.len();
+        if adds_archive {
+            archives::identify_reachable(&mut cluster.archives[kept..]).await?;
+            archives::check_pair(&cluster).await?;
+        }
         dir.save(&cluster)?;
         if adds_archive {
             eprintln!("Copy config.toml to every machine, and restart the log's nodes one at a time.");
@@ -71,29 +77,12 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
         layout::choose_sending_gateways(&mut nodes, 0, full_gateways.into());
         layout::check_voters_apart(&nodes)?;
         check_zones(&nodes)?;
-        blueprint.create(&dir, nodes, archive)?;
+        let mut urls = Vec::new();
+        archives::add(&mut urls, &archive, origin.dev_accounts || origin.has_users())?;
+        archives::identify_reachable(&mut urls).await?;
+        blueprint.create(&dir, nodes, urls)?;
     }
     print_plan(&dir.cluster()?);
-    Ok(())
-}
-
-/// Says whether that changed the config. The log's nodes move their records there from slot 1 on, once they restart.
-pub fn add_archive(cluster: &mut Cluster, url: Option<String>) -> Result<bool> {
-    let Some(url) = url.filter(|url| cluster.archive.as_ref() != Some(url)) else { return Ok(false) };
-    ensure!(
-        cluster.archive.as_ref().is_none_or(|old| check_archive(old, &cluster.params).is_err()),
-        "this cluster has another archive; to move it, stop the log's nodes, copy its objects, edit `archive` in \
-         config.toml and start them again"
-    );
-    check_archive(&url, &cluster.params)?;
-    cluster.archive = Some(url);
-    Ok(true)
-}
-
-/// Looks at the URL alone, and contacts nothing.
-pub fn check_archive(url: &str, params: &Params) -> Result<()> {
-    let no_keys = S3Keys { id: String::new(), secret: String::new(), token: None };
-    Archive::open(url, Some(no_keys), params)?;
     Ok(())
 }
 
@@ -129,7 +118,7 @@ fn print_plan(cluster: &Cluster) {
     }
     eprintln!("On each machine, run `flotilla node --dir DIR --name NAME` for each of its nodes.");
     print_zones(&cluster.nodes);
-    if cluster.archive.is_none() {
+    if cluster.archives.is_empty() {
         eprintln!("With no --archive, the log keeps every record, and refuses new work once it is full.");
     }
 }

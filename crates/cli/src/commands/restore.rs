@@ -1,6 +1,6 @@
 //! `flotilla restore`: finds this machine's disks, and hands them to [`flotilla_restore`].
 
-use crate::{cluster_dir::ClusterDir, local, node_lock};
+use crate::{archives, cluster_dir::ClusterDir, local, node_lock};
 use anyhow::{Context, Result, ensure};
 use flotilla_archive::Archive;
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
@@ -71,6 +71,7 @@ pub async fn run(Args { step, dir, name, data_dir, without, to, replace_log, for
         disks.push(disk);
     }
 
+    let cluster = archives::upgraded_config(&dir).await?;
     let archiving = with_an_archive(&dir, &cluster, has_every_disk)?;
     let archive = Archive::of(&archiving)?.expect("it has one");
     if let Some(Step::Gather) = step {
@@ -101,14 +102,14 @@ pub async fn run(Args { step, dir, name, data_dir, without, to, replace_log, for
 /// A restored log reads its final records from an archive. A cluster on one machine that has none gets `DIR/archive`.
 fn with_an_archive(dir: &ClusterDir, cluster: &Cluster, has_every_disk: bool) -> Result<Cluster> {
     let mut cluster = cluster.clone();
-    if cluster.archive.is_none() {
+    if cluster.archives.is_empty() {
         ensure!(
             has_every_disk,
             "config.toml here names no archive, and machines restore through one. Copy the newest config.toml to every \
              machine. If the cluster has no archive, first give it an empty one with `flotilla plan --add --archive`"
         );
         fs::create_dir_all(dir.own_archive())?;
-        cluster.archive = Some(dir.own_archive_url()?);
+        cluster.archives.push(flotilla_archive::init_directory(&dir.own_archive())?);
     }
     Ok(cluster)
 }

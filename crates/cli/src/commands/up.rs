@@ -1,6 +1,7 @@
 //! `flotilla up`: a whole cluster on this machine, in the foreground.
 
 use crate::{
+    archives,
     cluster_dir::ClusterDir,
     layout::{self, Machine, Sharding},
     local::{self, LOOPBACK, LocalCluster},
@@ -10,13 +11,13 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use flotilla_archive::{Location, S3Keys};
 use flotilla_chain::{ChainDisk, Settings};
 use flotilla_log::AnswerFor;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 use futures::future::join_all;
 use std::{path::Path, time::Duration};
 use tokio::time::{sleep, timeout};
-use url::Url;
 
 const DEFAULT_PORT: u16 = 8545;
 const ANSWER_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,9 +64,9 @@ pub struct Size {
     /// They replay each record; at least 2
     #[arg(long, value_name = "N", default_value_t = 3)]
     verifiers: usize,
-    /// Where the log nodes move final records: an s3:// or file:// URL [default: DIR/archive]
+    /// Where the log nodes move final records: an s3:// or file:// URL. Give two, and each is mended from the other [default: DIR/archive]
     #[arg(long, value_name = "URL")]
-    archive: Option<String>,
+    archive: Vec<String>,
     #[command(flatten)]
     sharding: Sharding,
 }
@@ -73,7 +74,7 @@ pub struct Size {
 pub async fn run(args: Args) -> Result<()> {
     let interrupted = local::interrupted()?;
     let dir = args.dir.path().display().to_string();
-    let (mut local, cluster) = start(args)?;
+    let (mut local, cluster) = start(args).await?;
     let serve = async {
         local.ready().await?;
         let gateway = &cluster.gateway_urls()[0];
@@ -89,7 +90,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Creates the cluster unless the directory has one, and starts the nodes that are not revoked.
-pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
+pub async fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
     let (resumes, mut start_lock) = (dir.holds_cluster(), None);
     if !resumes {
         let state_slots = origin.state_slots.or((!origin.has_users()).then_some(DEVELOPMENT_STATE_SLOTS));
@@ -97,12 +98,16 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         let blueprint = origin.blueprint()?;
         let nodes = size.lay_out(blueprint.chains, port.unwrap_or(DEFAULT_PORT))?;
         start_lock = Some(local::lock_start(&dir)?);
-        let archive = size.archive.clone().map_or_else(|| own_archive(&dir), Ok)?;
-        blueprint.create(&dir, nodes, Some(archive))?;
+        let mut urls = if size.archive.is_empty() { vec![own_archive(&dir)?] } else { Vec::new() };
+        archives::add(&mut urls, &size.archive, true)?;
+        for url in &mut urls {
+            *url = flotilla_archive::init(url, S3Keys::from_env()).await?;
+        }
+        blueprint.create(&dir, nodes, urls)?;
     }
     let mut cluster = dir.cluster()?;
     origin.check_matches(&dir, &cluster)?;
-    super::plan::add_archive(&mut cluster, size.archive.clone())?;
+    archives::add(&mut cluster.archives, &size.archive, true)?;
     ensure!(
         cluster.nodes.iter().all(|node| node.host == LOOPBACK),
         "this cluster is planned for other machines; start its nodes there with `flotilla node`"
@@ -110,9 +115,12 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
     if let Some(port) = port.filter(|port| Some(*port) != layout::first_port(&cluster.nodes)) {
         layout::assign_ports(&mut cluster.nodes, 0, port)?;
     }
-    check_stands_alone(&dir, &cluster)?;
+    for archive in Location::parse_all(&cluster.archives)? {
+        check_stands_alone(&dir, &cluster, &archive)?;
+    }
     let start_lock = start_lock.map_or_else(|| local::lock_start(&dir), Ok)?;
     local::check_stopped(&dir, &cluster)?;
+    archives::identify_local(&dir, &mut cluster).await?;
     dir.update_config(&cluster)?;
     for node in cluster.nodes.clone() {
         let name = node.name.clone();
@@ -164,18 +172,18 @@ fn own_archive(dir: &ClusterDir) -> Result<String> {
 }
 
 /// Refuses a copy of a directory that would write into its original's archive.
-fn check_stands_alone(dir: &ClusterDir, cluster: &Cluster) -> Result<()> {
-    let Some(url) = &cluster.archive else { return Ok(()) };
+fn check_stands_alone(dir: &ClusterDir, cluster: &Cluster, archive: &Location) -> Result<()> {
+    let url = &archive.name;
     // An earlier release may already have run the copy, which leaves only the archive's place to go by.
-    let around = Url::parse(url).ok().and_then(|url| url.to_file_path().ok());
-    let around = around.as_deref().and_then(Path::parent).map(ClusterDir::new).transpose()?;
+    let around = archive.directory().and_then(Path::parent).map(ClusterDir::new).transpose()?;
     for other in dir.last_place()?.into_iter().chain(around).filter(ClusterDir::holds_cluster) {
         if other.path().canonicalize()? == dir.path().canonicalize()? {
             continue;
         }
         let theirs = other.cluster()?;
         ensure!(
-            theirs.params != cluster.params || theirs.archive != cluster.archive,
+            theirs.params != cluster.params
+                || !Location::parse_all(&theirs.archives)?.iter().any(|it| it.is_same_place(archive)),
             "{} is a copy of {}, and would write into its archive, {url}. Copy that too, and set `archive` in the \
              copy's config.toml",
             dir.path().display(),

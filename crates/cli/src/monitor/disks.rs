@@ -1,18 +1,21 @@
 //! The room on each disk that a node writes to.
 
+use flotilla_archive::Location;
 use flotilla_net::Node;
 use flotilla_protocol::cluster::Role;
 use std::{io, path::PathBuf, thread, time::Duration};
-use url::Url;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 
 /// Each disk has a thread of its own, because a network file system may hang.
 pub fn watch(node: &Node) -> io::Result<()> {
-    let archive = node.cluster.archive.as_deref().filter(|_| node.spec.role == Role::Log);
-    let archive = archive
-        .and_then(|url| Url::parse(url).ok().filter(|url| url.scheme() == "file")?.to_file_path().ok());
-    for (disk, path) in [("data", Some(node.data_dir.clone())), ("archive", archive)] {
+    let archive = |place: usize| {
+        let url = node.cluster.archives.get(place).filter(|_| node.spec.role == Role::Log)?;
+        Location::parse(url).ok()?.directory().map(PathBuf::from)
+    };
+    for (disk, path) in
+        [("data", Some(node.data_dir.clone())), ("archive", archive(0)), ("archive-2", archive(1))]
+    {
         if let Some(path) = path {
             thread::Builder::new().name("disks".into()).spawn(move || measure(disk, path))?;
         }

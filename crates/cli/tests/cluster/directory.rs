@@ -17,7 +17,7 @@ use std::{
 };
 use tempfile::TempDir;
 
-const SMALL: [&str; 8] = ["--slot-ms", "200", "--chain-nodes", "2", "--gateways", "1", "--builders", "1"];
+pub const SMALL: [&str; 8] = ["--slot-ms", "200", "--chain-nodes", "2", "--gateways", "1", "--builders", "1"];
 
 /// A folder with a list of machines, and the cluster that is planned from it.
 pub struct Plan(TempDir);
@@ -80,7 +80,7 @@ fn copy_of(original: &TempDir) -> TempDir {
     copy
 }
 
-fn set_archive(cluster: &Cluster, folder: &Path) {
+pub fn set_archive(cluster: &Cluster, folder: &Path) {
     let path = cluster.dir.path().join("config.toml");
     let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
     config["archive"] = format!("file://{}", folder.display()).into();
@@ -88,7 +88,7 @@ fn set_archive(cluster: &Cluster, folder: &Path) {
 }
 
 /// Makes a trade, and waits until the log has let go of its slot.
-fn trade_and_archive(cluster: &Cluster, nonce: u64) {
+pub fn trade_and_archive(cluster: &Cluster, nonce: u64) {
     let slot = slot_of(&cluster.gateway(0).send(&trade(0, nonce, 1)));
     until("it is archived", || (cluster.status()["archived_slot"].as_u64()? > slot + 8).then_some(()));
 }
@@ -201,17 +201,18 @@ fn an_unusable_archive_is_refused_and_can_be_corrected() {
     let plan = Plan::new();
     assert!(exits(1, &mut plan.first(&["--archive", "/some/path"])).contains("/some/path"));
     exits(0, &mut plan.first(&["--chains", "2"]));
-    plan.edit(|config| config.archive = Some("/some/path".into()));
-    exits(0, flotilla(&["plan", "--add", "--archive", "file:///some/path", "--dir"]).arg(plan.path("net")));
-    assert_eq!(plan.config().archive.unwrap(), "file:///some/path");
+    plan.edit(|config| config.archives = vec!["/some/path".into()]);
+    let url = format!("file://{}?redundant=true", plan.path("elsewhere").display());
+    exits(0, flotilla(&["plan", "--add", "--archive", &url, "--dir"]).arg(plan.path("net")));
+    assert_eq!(plan.config().archives, [url]);
 }
 
 #[test]
 fn an_archive_that_other_machines_share_keeps_its_url_though_it_is_in_the_directory() {
     let plan = Plan::new();
     let url = format!("file://{}", plan.path("net/archive").display());
-    exits(0, &mut plan.first(&["--chains", "2", "--archive", &url]));
-    assert_eq!(plan.config().archive.unwrap(), url);
+    exits(0, &mut plan.first(&["--chains", "2", "--dev-accounts", "--archive", &url]));
+    assert_eq!(plan.config().archives, [url]);
 }
 
 /// The manual's one block of shell commands that has `text`.

@@ -1,5 +1,6 @@
 //! The binary, end to end, on clusters of separate processes.
 
+mod archives;
 mod budgets;
 mod clocks;
 mod commands;

@@ -214,6 +214,7 @@ fn a_network_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
     fs::write(dir.join("config.toml"), config.to_string()).unwrap();
     ["data", "archive", "run"].iter().for_each(|folder| fs::remove_dir_all(dir.join(folder)).unwrap());
     fs::create_dir(dir.join("archive")).unwrap();
+    exits(0, &mut cluster.command(&["archive", "init", &format!("file://{}/archive", dir.display())]));
     let old =
         |node: crate::harness::Node| (node.name.clone(), start(&cluster, &node.name, &["--rules", "1"]));
     let mut running = BTreeMap::from_iter(cluster.nodes().into_iter().map(old));

@@ -202,9 +202,6 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
     assert_eq!(slot(&cluster, "archived_slot"), 0);
 
     exits(0, &mut cluster.command(&["plan", "--add", "--archive", &format!("file://{}", archive.display())]));
-    assert!(
-        exits(1, &mut cluster.command(&["plan", "--add", "--archive", "file:///other"])).contains("another")
-    );
     let is_ready = |listed: &Value| listed["state"] == "ready";
     let restarted = ["log-0", "log-1", "log-2"].map(|name| {
         cluster.node(name).kill();
@@ -216,7 +213,7 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
         restarted
     });
     until("the backlog is archived", || (slot(&cluster, "archived_slot") > slot_of(&receipt)).then_some(()));
-    let folder = fs::read_dir(&archive).unwrap().next().unwrap().unwrap().path();
+    let folder = fs::read_dir(&archive).unwrap().map(|it| it.unwrap().path()).find(|it| it.is_dir()).unwrap();
     let snapshots = || fs::read_dir(folder.join("shards/snapshots")).map_or(0, Iterator::count);
     until("every chain has a snapshot", || (snapshots() == 4).then_some(()));
     let taken = slot(&cluster, "final_slot");

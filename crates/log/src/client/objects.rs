@@ -1,22 +1,20 @@
 //! Chain nodes' objects in the archive. Log nodes read and write them, so nobody else needs the archive's keys.
-//!
-//! An object is never replaced. If its name holds damaged bytes, it goes under a spare name, where readers look next.
 
 use super::{LogClient, LogError, stores::Store};
-use crate::messages::{GetObject, LeaveToken, ListObjects, PutObject, StoreError};
+use crate::messages::{CheckObject, GetObject, ListObjects, PutObject, Source, StoreError};
 use bytes::Bytes;
-use flotilla_archive::object_names;
-use flotilla_protocol::rpc::Request;
+use flotilla_archive::{ObjectState, object_names};
+use flotilla_protocol::{codec, rpc::Request};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 impl LogClient {
-    /// Returns once the archive has these bytes, which the name must identify. As for a record, no one node's word is
+    /// Returns once every archive has these bytes, which the name must identify. As for a record, no one node's word is
     /// enough: another machine reads all of them back, whoever wrote them.
     pub async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), LogError> {
         for name in object_names(name) {
-            if self.create_object(&name, &bytes).await? == bytes {
+            if self.create_object(&name, &bytes).await? == ObjectState::Whole {
                 return Ok(());
             }
             tracing::warn!("shards/{name} in the archive is damaged, and may be removed");
@@ -24,23 +22,18 @@ impl LogClient {
         Err(LogError::Archive(format!("shards/{name} and its spares are damaged: remove them")))
     }
 
-    /// Writes the object unless there is one, and gives what another machine then reads.
-    async fn create_object(&self, name: &str, bytes: &Bytes) -> Result<Bytes, LogError> {
-        let (stores, get) =
-            (self.in_turn(name), |range, token| GetObject { name: name.into(), range, token });
+    /// Writes the object wherever there is none, and says what another machine then finds.
+    async fn create_object(&self, name: &str, bytes: &Bytes) -> Result<ObjectState, LogError> {
+        let (stores, check) =
+            (self.in_turn(name), CheckObject { name: name.into(), hash: codec::hash_bytes(bytes) });
+        let exists = |state: &ObjectState| *state != ObjectState::Absent;
         let mut failure = LogError::Unavailable;
         for writer in &stores {
             let attempt = async {
-                let exists = match ask(writer, &get(Some(0..1), None)).await {
-                    Err(LogError::Unavailable) => return Err(LogError::Unavailable),
-                    // An object that is cut short may have no first byte.
-                    found => found.is_ok_and(|found| found.is_some()),
-                };
-                if !exists {
+                if !exists(&ask(writer, &check).await?) {
                     ask(writer, &PutObject { name: name.into(), bytes: bytes.clone() }).await?;
                 }
-                let token = ask(writer, &LeaveToken).await?;
-                let stored = find(&apart_from(writer, &stores), &get(None, token), Option::is_some).await?;
+                let stored = Some(find(&apart_from(writer, &stores), &check, exists).await?).filter(exists);
                 stored.ok_or_else(|| LogError::Archive(format!("{} does not share it", writer.peer.name())))
             };
             match attempt.await {
@@ -60,14 +53,19 @@ impl LogClient {
     ) -> Result<Bytes, LogError> {
         let mut failure = LogError::ObjectLost(name.into());
         for name in object_names(name) {
-            let (stores, request) =
-                (self.in_turn(&name), GetObject { name, range: range.clone(), token: None });
-            match find(&stores, &request, Option::is_some).await {
-                Ok(Some(bytes)) if is_whole(&bytes) => return Ok(bytes),
-                Ok(_) => {}
-                // The range may be past the end of a damaged object.
-                Err(error @ LogError::Archive(_)) if range.is_some() => failure = error,
-                Err(error) => return Err(error),
+            for source in [Source::Any, Source::First, Source::Second] {
+                let request = GetObject { name: name.clone(), range: range.clone(), source };
+                match find(&self.in_turn(&name), &request, Option::is_some).await {
+                    Ok(Some(bytes)) if is_whole(&bytes) => return Ok(bytes),
+                    Ok(Some(_)) => continue,
+                    Ok(None) => {}
+                    // The other archive may have a spare.
+                    Err(error @ LogError::Archive(_)) => failure = error,
+                    Err(error) => return Err(error),
+                }
+                if source == Source::Any {
+                    break;
+                }
             }
         }
         Err(failure)
@@ -98,7 +96,7 @@ fn apart_from(one: &Store, stores: &[Arc<Store>]) -> Vec<Arc<Store>> {
         .collect()
 }
 
-/// The first answer that `is_found`. One machine may lack the archive's mount, so it alone cannot say that there is none.
+/// The first answer that `is_found`. One machine may have an old copy of the archive, so it alone cannot say that there is none.
 async fn find<T, R>(stores: &[Arc<Store>], request: &R, is_found: fn(&T) -> bool) -> Result<T, LogError>
 where
     R: Request<Response = Result<T, StoreError>>,

@@ -6,7 +6,7 @@ use crate::{
     ledger::{FrameRef, Listing, SlotInfo},
     messages::{
         ARCHIVE_PAGE_BYTES, Found, GetBody, GetParts, ListUnfinal, Lookup, MAX_FRAMES_ASKED, ReadArchive,
-        StoreError,
+        Source, StoreError,
     },
 };
 use bytes::Bytes;
@@ -197,8 +197,20 @@ impl LogClient {
                 blocks => return checked(header, chains, blocks?).await,
             }
         }
-        let blocks = self.read_archived(&header, chains).await?;
-        checked(header, chains, blocks).await
+        let header = &header;
+        let read = |source| async move {
+            checked(header.clone(), chains, self.read_archived(header, chains, source).await?).await
+        };
+        match read(Source::Any).await {
+            Err(LogError::Corrupt) => {}
+            outcome => return outcome,
+        }
+        for source in [Source::Second, Source::First] {
+            if let Ok(record) = read(source).await {
+                return Ok(record);
+            }
+        }
+        Err(LogError::Corrupt)
     }
 
     async fn read_striped(
@@ -241,7 +253,12 @@ impl LogClient {
     }
 
     /// Log nodes read the archive on a client's behalf, each a few chains.
-    async fn read_archived(&self, header: &RecordHeader, chains: ChainSet) -> Result<Blocks, LogError> {
+    async fn read_archived(
+        &self,
+        header: &RecordHeader,
+        chains: ChainSet,
+        source: Source,
+    ) -> Result<Blocks, LogError> {
         let (mut groups, mut bytes) = (Vec::<ChainSet>::new(), 0);
         for chain in chains.iter() {
             match groups.last_mut() {
@@ -260,8 +277,9 @@ impl LogClient {
                 ARCHIVE_TIMEOUT + Duration::from_secs(bytes.min(ARCHIVE_PAGE_BYTES) / SLOW_ARCHIVE_RATE);
             let mut blocks = vec![Vec::new(); chains.len()];
             for offset in (0..).step_by(ARCHIVE_PAGE_BYTES as usize) {
-                let pieces =
-                    self.read_archive_page(ReadArchive { slot, chains, offset }, turn, timeout).await?;
+                let pieces = self
+                    .read_archive_page(ReadArchive { slot, chains, offset, source }, turn, timeout)
+                    .await?;
                 blocks.iter_mut().zip(&pieces).for_each(|(block, piece)| block.extend_from_slice(piece));
                 if pieces.iter().map(|piece| piece.len() as u64).sum::<u64>() < ARCHIVE_PAGE_BYTES {
                     break;
@@ -289,6 +307,8 @@ impl LogClient {
         for store in stores {
             match store.peer.call(&request, timeout).await {
                 Ok(Ok(pieces)) => return Ok(pieces),
+                // One archive's fault is not the node's.
+                Ok(Err(_)) if request.source != Source::Any => {}
                 _ => store.shun(),
             }
         }

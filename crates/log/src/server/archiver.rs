@@ -1,7 +1,7 @@
 //! Takes one final record to the archive.
 //!
-//! The writer's word is not enough: its archive may be a local folder where a mount should be. So the log lets go of
-//! a record only once another machine has read all of it back from the same place.
+//! The writer's word is not enough: a store may lose a write, and a machine may have its own copy of a directory. So a
+//! record counts as archived only once another machine has read all of it back from every archive.
 
 use super::{Archive, ArchiveError};
 use crate::{
@@ -41,12 +41,7 @@ impl Archiver<'_> {
         let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
         let header = info.header.clone();
         let record = self.log.read_record(slot, header.hash(), self.node.cluster.params.all_chains()).await?;
-        if duties.archived > 0 {
-            self.archive.check_mounted().await?;
-        } else {
-            self.archive.make_folder().await?;
-        }
-        let write = tokio::time::timeout(self.patience(&header, duties), self.archive.add(info, record));
+        let write = tokio::time::timeout(self.patience(&header, duties), self.archive.write(info, record));
         write.await.or(Err(ArchiveError::Silent))??;
         self.confirm(&header, duties).await?;
         self.log.propose(Command::Archived(slot)).await?;
@@ -67,7 +62,7 @@ impl Archiver<'_> {
         let stores = self.log.0.stores.all();
         let mut refusals = Vec::new();
         for store in readers(duties).filter_map(|id| stores.get(id)) {
-            let request = CheckArchived(header.slot(), header.hash(), self.archive.leave_token().await?);
+            let request = CheckArchived(header.slot(), header.hash());
             let cause = match store.peer.call(&request, timeout).await {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(error)) => error.to_string(),

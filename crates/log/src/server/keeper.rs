@@ -13,7 +13,7 @@ use super::{
     ArchiveError, Error, Voter,
     archiver::{Archiver, Failure},
     debts::{Debt, Debts},
-    mender::Mender,
+    mend::Mender,
     roster::STORE_TIMEOUT,
     routes::Shelves,
     trimmer::Trimmer,
@@ -184,9 +184,8 @@ impl Keeper {
     }
 
     async fn trim(&self) -> Result<(), Error> {
-        let mender = |archive| Mender { node: self.node.clone(), log: self.log.clone(), archive };
-        let trimmer =
-            Trimmer { store: &self.shelves.store, mender: self.shelves.archive.clone().map(mender) };
+        let mender = Mender { node: self.node.clone(), log: self.log.clone() };
+        let trimmer = Trimmer { store: &self.shelves.store, archive: self.shelves.archive.as_ref(), mender };
         trimmer.run(|| self.fresh_duties()).await
     }
 

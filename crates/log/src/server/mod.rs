@@ -10,13 +10,14 @@ mod debts;
 mod feed;
 mod guard;
 mod keeper;
-mod mender;
+mod mend;
 mod pacer;
 mod pieces;
 mod raft;
 mod reach;
 mod roster;
 mod routes;
+mod scrub;
 mod seals;
 mod store;
 mod time;
@@ -173,6 +174,7 @@ where
     let shelves = Arc::new(Shelves {
         store: store.clone(),
         archive: host.archive.clone(),
+        unmended: Default::default(),
         arrivals: Default::default(),
         pieces: Default::default(),
         pacer: pacer::Pacer::new(),
@@ -188,7 +190,8 @@ where
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);
         if let Some(archive) = host.archive.clone() {
-            tasks.spawn(mender::Mender { node: node.clone(), log: shelves.log.clone(), archive }.run());
+            let mender = mend::Mender { node: node.clone(), log: shelves.log.clone() };
+            tasks.spawn(scrub::run(archive, mender, shelves.clone()));
         }
     }
     tasks.spawn(Keeper::new(node.clone(), shelves, own_voter, hangs).run());

@@ -22,7 +22,13 @@ use bytes::Bytes;
 use flotilla_archive::ARCHIVE_AHEAD;
 use flotilla_net::{Caller, Revocations, Router};
 use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, Rules, cluster::Role, rpc::Request};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::time::timeout;
 
 /// How many records verifiers are shown.
@@ -53,6 +59,8 @@ impl<S: Send + Sync + 'static> Routes<S> {
 pub(super) struct Shelves {
     pub store: Arc<Store>,
     pub archive: Option<Archive>,
+    /// How many archived records the scrub could not mend.
+    pub unmended: AtomicU64,
     pub arrivals: Arrivals,
     pub pieces: Pieces,
     pub pacer: Pacer,
@@ -63,6 +71,15 @@ pub(super) struct Shelves {
 impl Shelves {
     fn archive(&self) -> Result<&Archive, StoreError> {
         self.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))
+    }
+
+    fn source(&self, source: Source) -> Result<Archive, StoreError> {
+        let place = match source {
+            Source::Any => return self.archive().cloned(),
+            Source::First => 0,
+            Source::Second => 1,
+        };
+        self.archive()?.copies().into_iter().nth(place).ok_or(StoreError::NoSuchArchive)
     }
 }
 
@@ -94,24 +111,31 @@ pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
             node.pacer.pace(bytes_of(parts.iter().flatten())).await;
             Ok(parts)
         })
-        .add(None, |node, _, ReadArchive { slot, chains, offset }| async move {
+        .add(None, |node, _, ReadArchive { slot, chains, offset, source }| async move {
             let page = offset..offset.saturating_add(ARCHIVE_PAGE_BYTES);
-            let pieces = node.archive()?.read(slot, chains, page).await?;
+            let pieces = node.source(source)?.read(slot, chains, page).await?;
             node.pacer.pace(pieces.iter().map(Bytes::len).sum()).await;
             Ok(pieces)
         })
-        .add(Some(Role::Log), |node, _, CheckArchived(slot, hash, token)| async move {
-            let archive = node.archive()?;
-            Ok(archive.read_back(token, archive.check(slot, hash)).await?)
+        .add(Some(Role::Log), |node, _, CheckArchived(slot, hash)| async move {
+            Ok(node.archive()?.check(slot, hash).await?)
         })
-        .add(Some(Role::Chain), |node, _, LeaveToken| async move { Ok(node.archive()?.leave_token().await?) })
+        .add(None, |node, _, CheckArchives { within }| async move {
+            timeout(within, node.archive()?.check_id()).await.or(Err(ArchiveError::Silent))??;
+            Ok(node.unmended.load(Relaxed))
+        })
+        .add(Some(Role::Chain), |node, _, CheckObject { name, hash }| async move {
+            Ok(node.archive()?.check_object(&name, &format!("{hash:x}")).await?)
+        })
         .add(Some(Role::Chain), |node, _, PutObject { name, bytes }| async move {
             node.pacer.pace(bytes.len()).await;
             Ok(node.archive()?.put_object(&name, bytes).await?)
         })
-        .add(Some(Role::Chain), |node, _, GetObject { name, range, token }| async move {
-            let archive = node.archive()?;
-            let found = archive.read_back(token, archive.get_object(&name, range)).await?;
+        .add(Some(Role::Chain), |node, _, GetObject { name, range, source }| async move {
+            let found = match node.source(source) {
+                Err(StoreError::NoSuchArchive) => None,
+                archive => archive?.get_object(&name, range).await?,
+            };
             node.pacer.pace(found.as_ref().map_or(0, Bytes::len)).await;
             Ok(found)
         })

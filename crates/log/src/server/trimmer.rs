@@ -1,15 +1,25 @@
 //! Deletes a node's copies of archived slots, but only if their records have just been read back whole.
 //!
-//! On a busy network the archiver's check is recent enough. Otherwise, and after a start, they are read again.
+//! On a busy network the archiver's check is recent enough, as long as every archive still has its id. Otherwise, and
+//! after a start, they are read again.
 
-use super::{Error, mender::Mender, store::Store};
-use crate::messages::{CheckArchived, Duties};
+use super::{
+    Archive, Error,
+    mend::{Mender, Outcome},
+    store::Store,
+};
+use crate::messages::{CheckArchived, CheckArchives, Duties};
 use flotilla_archive::ARCHIVE_AHEAD;
 use flotilla_protocol::Slot;
-use futures::future::try_join;
+use futures::{
+    StreamExt,
+    future::{ready, try_join3},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -37,8 +47,8 @@ impl Checks {
 
 pub(super) struct Trimmer<'a> {
     pub store: &'a Store,
-    /// If there is an archive.
-    pub mender: Option<Mender>,
+    pub archive: Option<&'a Archive>,
+    pub mender: Mender,
 }
 
 impl Trimmer<'_> {
@@ -52,7 +62,17 @@ impl Trimmer<'_> {
             let duties = fresh_duties().await;
             (duties.keep_from, checks.lock().stale_through(&duties))
         };
-        try_join(self.trim_fresh(&limits), self.trim_stale(&limits)).await.map(drop)
+        try_join3(self.trim_fresh(&limits), self.trim_stale(&limits), self.measure_room(&limits))
+            .await
+            .map(drop)
+    }
+
+    /// This never waits for the archive, so it also keeps the [`Checks`] current.
+    async fn measure_room<F: Future>(&self, limits: impl Fn() -> F) -> Result<(), Error> {
+        loop {
+            limits().await;
+            self.store.measure_room().await?;
+        }
     }
 
     async fn trim_fresh<F: Future<Output = (Slot, Slot)>>(
@@ -61,16 +81,28 @@ impl Trimmer<'_> {
     ) -> Result<(), Error> {
         loop {
             let (keep_from, stale) = limits().await;
-            self.store.trim(keep_from, |slots| self.mender.is_none() || *slots.start() > stale).await?;
-            self.store.measure_room().await?;
+            let is_fresh = |slots: &RangeInclusive<Slot>| self.archive.is_none() || *slots.start() > stale;
+            if self.store.expired(keep_from).iter().any(is_fresh) && self.are_archives_there().await {
+                self.store.trim(keep_from, is_fresh).await?;
+            }
         }
+    }
+
+    /// Any log node's word will do, since this one may lack a mount.
+    async fn are_archives_there(&self) -> bool {
+        let stores = self.mender.log.0.stores.all();
+        let calls = FuturesUnordered::from_iter(
+            stores.iter().map(|store| store.peer.call(&CheckArchives { within: CALL_TIMEOUT }, CALL_TIMEOUT)),
+        );
+        self.archive.is_none() || calls.any(|answer| ready(matches!(answer, Ok(Ok(_))))).await
     }
 
     async fn trim_stale<F: Future<Output = (Slot, Slot)>>(
         &self,
         limits: impl Fn() -> F,
     ) -> Result<(), Error> {
-        let Some(mender) = &self.mender else { return Ok(()) };
+        let Some(copies) = self.archive.map(Archive::copies) else { return Ok(()) };
+        let mender = &self.mender;
         let mut reader = mender
             .log
             .0
@@ -90,7 +122,9 @@ impl Trimmer<'_> {
                 // One that has failed goes first, so the rest are not read in vain. Genesis has no record.
                 let suspects = Vec::from_iter(earlier.range(slots.clone()).copied());
                 for slot in suspects.into_iter().chain(*slots.start().max(&1)..=*slots.end()) {
-                    if !is_read_back(mender, &mut reader, slot).await && !mender.ensure_whole(slot).await {
+                    if !is_read_back(mender, &mut reader, slot).await
+                        && mender.ensure_whole(&copies, slot).await == Outcome::Failed
+                    {
                         failed.insert(slot);
                         continue 'segments;
                     }
@@ -107,7 +141,7 @@ impl Trimmer<'_> {
 /// Whether some log node reads all of the record, since this one may lack the mount. `reader` stays with one that does.
 async fn is_read_back(mender: &Mender, reader: &mut usize, slot: Slot) -> bool {
     let Ok(Some(info)) = mender.log.header(slot).await else { return false };
-    let (request, stores) = (CheckArchived(slot, info.header.hash(), None), mender.log.0.stores.all());
+    let (request, stores) = (CheckArchived(slot, info.header.hash()), mender.log.0.stores.all());
     for _ in 0..stores.len() {
         if let Ok(Ok(())) = stores[*reader % stores.len()].peer.call(&request, CALL_TIMEOUT).await {
             return true;

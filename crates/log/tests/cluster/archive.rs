@@ -1,11 +1,12 @@
 use crate::support::*;
+use flotilla_archive::{init, init_directory};
 use flotilla_log::{
     Error, LogClient, LogError, Select, SlotInfo, Vouch,
     server::{
         Archive, ArchiveError, S3Keys, Tuning,
         offline::{NewVoter, restored_ledger},
     },
-    testing::{S3Server, TestLog, made_up_frame},
+    testing::{S3Server, TestLog, archive_in, made_up_frame},
 };
 use flotilla_net::{Caller, control::Probe, testing::TestCluster};
 use flotilla_protocol::{
@@ -56,7 +57,7 @@ async fn records_move_and_stay_readable(log: &TestLog, mut builder: Builder) {
 #[tokio::test(flavor = "multi_thread")]
 async fn records_stay_on_the_log_until_a_directory_has_them() {
     let (dir, mut config) = (tempfile::tempdir().unwrap(), config(3));
-    config.archive = Some(format!("file://{}", dir.path().display()));
+    config.archives.push(init_directory(dir.path()).unwrap());
     // A file where the records' directory should be makes every write fail.
     let obstacle = dir.path().join(format!("{:x}", RecordHeader::genesis(&config.params).hash()));
     let log = start(config).await;
@@ -73,9 +74,17 @@ async fn records_stay_on_the_log_until_a_directory_has_them() {
 
 #[test]
 fn unusable_urls_are_named() {
-    let open = |url, keys| Archive::open(url, keys, &Params::default()).err();
-    assert!(matches!(open("s3://bucket", None), Some(ArchiveError::Credentials)));
-    for url in ["archive", "ftp://host/x", "file://host/x", "s3://bucket?colour=red"] {
+    let open = |url: &str, keys| Archive::open(&[url.into()], keys, &Params::default()).err();
+    assert!(matches!(open(&format!("s3://bucket?id={:032}", 1), None), Some(ArchiveError::Credentials)));
+    for url in [
+        "archive",
+        "ftp://host/x",
+        "file://host/x",
+        "s3://bucket?colour=red",
+        "file:///x?redundant=yes",
+        "file:///x?id=1",
+        "s3://bucket?endpoint=x",
+    ] {
         assert!(
             matches!(open(url, Some(S3Server::keys())), Some(ArchiveError::Url(message)) if message.contains(url))
         );
@@ -85,8 +94,8 @@ fn unusable_urls_are_named() {
 #[tokio::test(flavor = "multi_thread")]
 async fn records_move_to_an_s3_server() {
     let (server, config) = (S3Server::start(), config(3));
-    let archive =
-        Archive::open(&server.url("under/my%20records"), Some(S3Server::keys()), &config.params).unwrap();
+    let url = init(&server.url("under/my%20records"), Some(S3Server::keys())).await.unwrap();
+    let archive = Archive::open(&[url], Some(S3Server::keys()), &config.params).unwrap();
     let first =
         format!("under/my records/{:x}/000000000001.record", RecordHeader::genesis(&config.params).hash());
     let mut log =
@@ -108,9 +117,9 @@ async fn records_move_to_an_s3_server() {
 #[tokio::test]
 async fn a_session_token_goes_with_requests() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("s3://records?endpoint=http://{}", listener.local_addr().unwrap());
+    let url = format!("s3://records?endpoint=http://{}&id={:032}", listener.local_addr().unwrap(), 1);
     let keys = S3Keys { token: Some("for-an-hour".into()), ..S3Server::keys() };
-    let archive = Archive::open(&url, Some(keys), &Params::default()).unwrap();
+    let archive = Archive::open(&[url], Some(keys), &Params::default()).unwrap();
     tokio::spawn(async move { archive.hash_of(1).await });
     let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
     while let Some(line) =
@@ -131,7 +140,7 @@ async fn records_are_written_once(log: &TestLog, archive: &Archive) {
     assert_eq!(reader.read_record(1, info.header.hash(), ALL).await.unwrap(), record);
 }
 
-fn chain_node(log: &TestLog) -> LogClient {
+pub fn chain_node(log: &TestLog) -> LogClient {
     let network = log.nodes.network(&Caller { name: "chain-0".into(), role: Some(Role::Chain) });
     LogClient::new(&network, log.nodes.cluster.clone())
 }
@@ -160,7 +169,7 @@ async fn chain_nodes_keep_objects(log: &TestLog) {
 }
 
 fn in_folder(path: &Path, config: &Cluster) -> Archive {
-    Archive::open(&format!("file://{}", path.display()), None, &config.params).unwrap()
+    archive_in(&[path], &config.params)
 }
 
 fn stopped_with_archive(path: &Path, config: Cluster) -> TestLog {
@@ -240,12 +249,14 @@ async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
 async fn a_missing_directory_is_not_created_and_stops_only_a_new_log() {
     let dir = tempfile::tempdir().unwrap();
     let (mount, away) = (dir.path().join("mount"), dir.path().join("away"));
+    std::fs::create_dir(&mount).unwrap();
     let mut log = stopped_with_archive(&mount, config(3));
+    std::fs::rename(&mount, &away).unwrap();
     VOTERS.iter().for_each(|voter| log.start_node(voter));
     for _ in VOTERS {
         assert!(matches!(log.first_failure().await.1, Error::Unchecked(ArchiveError::NoDirectory(_))));
     }
-    std::fs::create_dir(&mount).unwrap();
+    std::fs::rename(&away, &mount).unwrap();
     log.start_all().await;
     let mut builder = Builder::take_over(log.client("builder-0")).await;
     let archived = archive_slots(&log, &mut builder, 6).await;
@@ -356,8 +367,14 @@ pub async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
 /// The end of the archive's records, which must be whole and follow each other from genesis.
 async fn newest_in(archive: &Archive) -> SlotInfo {
     let slots = archive.slots().await.unwrap();
-    let unbroken = (1..).take_while(|slot| slots.contains(slot)).last().unwrap();
-    archive.survey(1..=unbroken, |_| ()).await.unwrap().unwrap()
+    let mut newest = archive.check_whole(1).await.unwrap();
+    assert_eq!(newest.header.env.parent, RecordHeader::genesis(&config(3).params).hash());
+    for slot in (2..).take_while(|slot| slots.contains(slot)) {
+        let next = archive.check_whole(slot).await.unwrap();
+        assert_eq!(next.header.env.parent, newest.header.hash());
+        newest = next;
+    }
+    newest
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -488,7 +505,31 @@ async fn two_restores_at_one_slot_open_different_blocks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one_another() {
+async fn nodes_under_bare_mount_points_write_nothing_and_do_not_confirm_one_another() {
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let mut log = stopped_with_archive(dirs[0].path(), config(3));
+    for (voter, dir) in VOTERS.iter().zip(&dirs) {
+        log.archive = Some(in_folder(dir.path(), &log.nodes.cluster));
+        log.start_node(voter);
+    }
+    for voter in VOTERS {
+        log.ready(voter).await;
+    }
+    dirs.iter().for_each(|dir| std::fs::remove_file(dir.path().join("id")).unwrap());
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    // Each node has its turn at the first record.
+    for _ in 0..32 {
+        builder.verified_slots(&log, 1).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(builder.log.status().await.unwrap().archived, 0);
+    }
+    assert!(chain_node(&log).put_object("a/0", "contents".into()).await.is_err());
+    assert!(chain_node(&log).list_objects("a").await.is_err());
+    assert!(dirs.iter().all(|dir| dir.path().read_dir().unwrap().count() == 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn if_each_machine_has_a_copy_of_the_directory_a_record_counts_only_once_two_have_it() {
     let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let mut log = stopped_with_archive(dirs[0].path(), config(3));
     for (voter, dir) in VOTERS.iter().zip(&dirs) {
@@ -496,13 +537,13 @@ async fn nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one
         log.start_node(voter);
     }
     let mut builder = Builder::take_over(log.client("builder-0")).await;
-    let first = format!("{:x}/000000000001.record", RecordHeader::genesis(&log.nodes.cluster.params).hash());
-    while !dirs.iter().all(|dir| dir.path().join(&first).exists()) {
+    while builder.log.status().await.unwrap().archived == 0 {
+        assert!(builder.records.len() < 600, "no second node wrote it");
         builder.verified_slots(&log, 1).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
-        assert_eq!(builder.log.status().await.unwrap().archived, 0);
     }
-    assert!(chain_node(&log).put_object("a/0", "contents".into()).await.is_err());
+    let first = format!("{:x}/000000000001.record", RecordHeader::genesis(&log.nodes.cluster.params).hash());
+    assert!(dirs.iter().filter(|dir| dir.path().join(&first).exists()).count() >= 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -523,7 +564,7 @@ async fn a_mount_that_hangs_leaves_threads_for_the_nodes_own_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_archive_that_is_emptied_is_written_again() {
+async fn an_archive_that_keeps_its_id_but_loses_its_records_is_written_again() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = stopped_with_archive(dir.path(), config(3));
     log.start_all().await;
@@ -538,53 +579,4 @@ async fn an_archive_that_is_emptied_is_written_again() {
     assert!(folder.join(format!("{newest:012}.record")).exists());
     let is_whole = || (1..=newest).all(|slot| folder.join(format!("{slot:012}.record")).exists());
     eventually("every record", async || is_whole().then_some(())).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_directory_that_a_mount_has_left_bare_is_not_written() {
-    let dir = tempfile::tempdir().unwrap();
-    let (mount, away) = (dir.path().join("mount"), dir.path().join("away"));
-    std::fs::create_dir(&mount).unwrap();
-    let mut log = stopped_with_archive(&mount, config(3));
-    log.start_all().await;
-    let mut builder = Builder::take_over(log.client("builder-0")).await;
-    let archived = archive_slots(&log, &mut builder, 6).await;
-    std::fs::rename(&mount, &away).unwrap();
-    std::fs::create_dir(&mount).unwrap();
-    builder.verified_slots(&log, 4).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(builder.log.status().await.unwrap().archived, archived);
-    assert_eq!(std::fs::read_dir(&mount).unwrap().count(), 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N102:")]
-async fn known_n102_a_new_log_on_one_machine_archives_nothing_under_a_bare_mount_point() {
-    let bare = tempfile::tempdir().unwrap();
-    let mut log = stopped_with_archive(bare.path(), config(3));
-    log.start_all().await;
-    let mut builder = Builder::take_over(log.client("builder-0")).await;
-    assert_eq!(archive_slots(&log, &mut builder, 6).await, 0, "N102: it is taken for a plain directory");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N244:")]
-async fn known_n244_a_folder_that_an_earlier_release_left_in_a_bare_mount_point_is_not_written() {
-    let dir = tempfile::tempdir().unwrap();
-    let [mount, bare, away] = ["mount", "bare", "away"].map(|name| dir.path().join(name));
-    std::fs::create_dir(&mount).unwrap();
-    let mut log = stopped_with_archive(&mount, config(3));
-    let folder = format!("{:x}", RecordHeader::genesis(&log.nodes.cluster.params).hash());
-    std::fs::create_dir_all(bare.join(&folder)).unwrap();
-    log.start_all().await;
-    let mut builder = Builder::take_over(log.client("builder-0")).await;
-    archive_slots(&log, &mut builder, 6).await;
-    std::fs::rename(&mount, away).unwrap();
-    std::fs::rename(bare, &mount).unwrap();
-    archive_slots(&log, &mut builder, 4).await;
-    assert_eq!(
-        std::fs::read_dir(mount.join(folder)).unwrap().count(),
-        0,
-        "N244: it is taken for the archive"
-    );
 }

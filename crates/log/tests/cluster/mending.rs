@@ -1,36 +1,79 @@
-//! Archived records that are lost or damaged while the log has copies.
+//! Archives that lose or damage what they hold, or whose mount is swapped.
 
-use crate::support::*;
+use crate::{archive::chain_node, support::*};
 use flotilla_log::{
-    server::{Archive, Tuning},
-    testing::TestLog,
+    server::Tuning,
+    testing::{TestLog, archive_in, made_up_frame},
 };
 use flotilla_net::testing::TestCluster;
 use flotilla_protocol::{RecordHeader, Slot};
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 use tempfile::TempDir;
 
-async fn with_archived_slots(tuning: Tuning) -> (TestLog, Builder, TempDir) {
-    let (dir, config) = (tempfile::tempdir().unwrap(), config(3));
-    let archive = Archive::open(&format!("file://{}", dir.path().display()), None, &config.params).unwrap();
+const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
+
+fn small_segments() -> Tuning {
+    Tuning { segment_bytes: 8 << 10, ..Tuning::default() }
+}
+
+async fn with_archived_slots<const N: usize>(tuning: Tuning) -> (TestLog, Builder, [TempDir; N]) {
+    let (dirs, config) = ([(); N].map(|()| tempfile::tempdir().unwrap()), config(3));
+    let archive = archive_in(&dirs.each_ref().map(TempDir::path), &config.params);
     let mut log = TestLog::stopped(TestCluster::of(config), tuning);
     log.archive = Some(archive);
     log.start_all().await;
     let mut builder = Builder::take_over(log.client("builder-0")).await;
     builder.verified_slots(&log, 14).await;
+    caught_up(&builder).await;
+    (log, builder, dirs)
+}
+
+async fn caught_up(builder: &Builder) -> Slot {
     let caught_up = async || builder.log.status().await.ok().filter(|it| it.archived == it.finalized);
-    eventually("the archive catch up", caught_up).await;
-    (log, builder, dir)
+    eventually("the archive catch up", caught_up).await.archived
+}
+
+fn folder(log: &TestLog, archive: &TempDir) -> PathBuf {
+    archive.path().join(format!("{:x}", RecordHeader::genesis(&log.nodes.cluster.params).hash()))
 }
 
 fn record(log: &TestLog, archive: &TempDir, slot: Slot) -> PathBuf {
-    let genesis = RecordHeader::genesis(&log.nodes.cluster.params).hash();
-    archive.path().join(format!("{genesis:x}/{slot:012}.record"))
+    folder(log, archive).join(format!("{slot:012}.record"))
+}
+
+fn copies_on_log(log: &TestLog, builder: &Builder, slot: Slot) -> usize {
+    let frames =
+        Vec::from_iter(builder.frames.iter().filter(|frame| frame.header.position.slot == slot).cloned());
+    VOTERS.iter().map(|voter| stored(log, voter, &frames)).sum()
+}
+
+/// Leaves the log stopped, so that no node has the slot on its disk or in memory.
+async fn drop_from_every_node(log: &mut TestLog, builder: &mut Builder, slot: Slot) {
+    builder.verified_slots(log, 24).await;
+    eventually("its frames deleted", async || (copies_on_log(log, builder, slot) == 0).then_some(())).await;
+    for voter in VOTERS {
+        log.stop_node(voter).await;
+    }
+}
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+async fn expect_file(path: &Path, whole: &[u8]) {
+    eventually("it written again", async || fs::read(path).ok().filter(|now| now == whole)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn old_records_that_are_removed_cut_or_changed_are_written_again() {
-    let (log, _builder, dir) = with_archived_slots(Tuning::default()).await;
+    let (log, _builder, [dir]) = with_archived_slots(Tuning::default()).await;
     let paths = [2, 4, 5, 7].map(|slot| record(&log, &dir, slot));
     let whole = paths.each_ref().map(|path| fs::read(path).unwrap());
     // By then each voter has found them once.
@@ -42,16 +85,15 @@ async fn old_records_that_are_removed_cut_or_changed_are_written_again() {
     fs::write(&paths[2], &whole[2][..whole[2].len() - 1]).unwrap();
     fs::write(&paths[3], changed).unwrap();
     for (path, whole) in paths.iter().zip(&whole) {
-        eventually("the record written again", async || fs::read(path).ok().filter(|now| now == whole)).await;
+        expect_file(path, whole).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_log_keeps_its_copy_of_a_record_that_it_can_no_longer_read_back() {
     let tuning = Tuning { segment_bytes: 1 << 20, ..Tuning::default() };
-    let (mut log, mut builder, dir) = with_archived_slots(tuning).await;
-    let voters = ["log-0", "log-1", "log-2"];
-    for voter in voters {
+    let (mut log, mut builder, [dir]) = with_archived_slots(tuning).await;
+    for voter in VOTERS {
         log.stop_node(voter).await;
     }
     // Nothing can be read or written in its place.
@@ -62,7 +104,7 @@ async fn the_log_keeps_its_copy_of_a_record_that_it_can_no_longer_read_back() {
     log.start_all().await;
     let restart = builder.frames.len();
     builder.verified_slots(&log, 24).await;
-    let copies = |frames: &[_]| voters.iter().map(|voter| stored(&log, voter, frames)).sum::<usize>();
+    let copies = |frames: &[_]| VOTERS.iter().map(|voter| stored(&log, voter, frames)).sum::<usize>();
     let later = &builder.frames[restart + 15..restart + 20];
     eventually("later frames deleted", async || (copies(later) == 0).then_some(())).await;
     let of_lost = builder.frames.iter().filter(|frame| frame.header.position.slot == 2);
@@ -75,23 +117,110 @@ async fn the_log_keeps_its_copy_of_a_record_that_it_can_no_longer_read_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N298:")]
-async fn known_n298_a_record_that_is_removed_as_its_last_copy_expires_is_written_again() {
-    let tuning = Tuning { segment_bytes: 8 << 10, ..Tuning::default() };
-    let (mut log, mut builder, dir) = with_archived_slots(tuning).await;
-    builder.verified_slots(&log, 24).await;
-    let frames = builder.frames.iter().filter(|frame| frame.header.position.slot == 2);
-    let frames = Vec::from_iter(frames.cloned());
-    let is_expired = || ["log-0", "log-1", "log-2"].iter().all(|voter| stored(&log, voter, &frames) == 0);
-    eventually("its frames deleted", async || is_expired().then_some(())).await;
-    // A node that has just started has no copy in memory.
-    for voter in ["log-0", "log-1", "log-2"] {
-        log.stop_node(voter).await;
+async fn an_old_large_record_that_either_archive_loses_or_changes_is_read_and_mended_from_the_other() {
+    let (mut log, mut builder, dirs) = with_archived_slots::<2>(small_segments()).await;
+    let parts = ALL.iter().map(|chain| (chain, vec![chain.number(); 1 << 18].into()));
+    let frame = made_up_frame(&mut builder.tip, builder.epoch, 0, parts);
+    builder.frames.push(frame.clone());
+    builder.appender.frame(frame).await.unwrap();
+    let large = builder.slot(1).await;
+    log.verify_all(large).await;
+    for dir in &dirs {
+        drop_from_every_node(&mut log, &mut builder, large).await;
+        let [lost, changed] = [2, large].map(|slot| record(&log, dir, slot));
+        let whole = [&lost, &changed].map(|path| fs::read(path).unwrap());
+        assert!(whole[1].len() > 1 << 20);
+        fs::remove_file(&lost).unwrap();
+        flip_a_bit(&changed);
+        // Nothing can be mended while its damaged bytes cannot be set aside.
+        let hash = flotilla_protocol::codec::hash_bytes(&fs::read(&changed).unwrap());
+        let aside = changed.with_extension(format!("stranded-{hash:x}"));
+        fs::create_dir(&aside).unwrap();
+        log.start_all().await;
+        let reader = log.client("gateway-0");
+        reader.read_record(large, builder.records[large as usize - 1].hash(), ALL).await.unwrap();
+        builder.assert_readable(&reader, ALL).await;
+        expect_file(&lost, &whole[0]).await;
+        assert!(fs::read(&changed).unwrap() != whole[1]);
+        fs::remove_dir(aside).unwrap();
+        expect_file(&changed, &whole[1]).await;
     }
-    let lost = record(&log, &dir, 2);
-    fs::remove_file(&lost).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_nodes_object_that_either_archive_changes_is_read_from_the_other() {
+    let (log, _builder, dirs) = with_archived_slots::<2>(Tuning::default()).await;
+    let chain = chain_node(&log);
+    for (name, dir) in ["a/0", "a/1"].into_iter().zip(&dirs) {
+        chain.put_object(name, "contents".into()).await.unwrap();
+        flip_a_bit(&folder(&log, dir).join("shards").join(name));
+        chain.get_object(name, None, |bytes| bytes == b"contents").await.unwrap();
+        chain.get_object(name, Some(3..6), |bytes| bytes == b"ten").await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_is_added_later_gets_everything_and_can_stand_alone() {
+    let (mut log, mut builder, [first]) = with_archived_slots(small_segments()).await;
+    chain_node(&log).put_object("a/0", "contents".into()).await.unwrap();
+    drop_from_every_node(&mut log, &mut builder, 2).await;
+    let (second, params) = (tempfile::tempdir().unwrap(), log.nodes.cluster.params.clone());
+    log.archive = Some(archive_in(&[first.path(), second.path()], &params));
     log.start_all().await;
-    builder.verified_slots(&log, 1).await;
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    assert!(lost.exists(), "N298: no copy is left to write it from");
+    for slot in 1..=caught_up(&builder).await {
+        expect_file(&record(&log, &second, slot), &fs::read(record(&log, &first, slot)).unwrap()).await;
+    }
+    expect_file(&folder(&log, &second).join("shards/a/0"), b"contents").await;
+
+    first.close().unwrap();
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+    assert_eq!(chain_node(&log).list_objects("a").await.unwrap(), ["0"]);
+    assert_eq!(chain_node(&log).get_object("a/0", None, |_| true).await.unwrap(), "contents");
+}
+
+/// Another directory, which `fill` prepares, takes the place of the last archive for a while.
+async fn the_log_deletes_nothing_during_a_swap<const N: usize>(fill: fn(&Path, &Path)) {
+    let (log, mut builder, dirs) = with_archived_slots::<N>(small_segments()).await;
+    let (archived, spare, mount) = (caught_up(&builder).await, tempfile::tempdir().unwrap(), &dirs[N - 1]);
+    let (away, records) = (spare.path().join("away"), folder(&log, mount));
+    fs::rename(mount, &away).unwrap();
+    fs::create_dir(mount).unwrap();
+    fill(mount.path(), &records);
+    let contents = || [mount.path(), &records].map(|path| path.read_dir().ok().map(Iterator::count));
+    let untouched = contents();
+    // A deletion may have been under way.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let segments = Vec::from_iter(VOTERS.iter().flat_map(|voter| files(&log, voter, "bodies")));
+
+    builder.verified_slots(&log, 24).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(builder.log.status().await.unwrap().archived, archived);
+    assert!(segments.iter().all(|segment| segment.exists()), "a segment was deleted");
+    assert!((archived + 1..archived + 24).all(|slot| copies_on_log(&log, &builder, slot) > 0));
+    assert!(chain_node(&log).put_object("a/0", "contents".into()).await.is_err());
+    assert_eq!(contents(), untouched);
+
+    fs::remove_dir_all(mount).unwrap();
+    fs::rename(away, mount).unwrap();
+    assert_eq!(caught_up(&builder).await, archived + 24);
+    eventually("deletions", async || (copies_on_log(&log, &builder, archived) == 0).then_some(())).await;
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_deletes_nothing_more_once_an_empty_mount_comes_or_the_right_one_goes() {
+    the_log_deletes_nothing_during_a_swap::<1>(|_, _| ()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_an_earlier_release_left_in_a_bare_mount_point_is_not_written() {
+    the_log_deletes_nothing_during_a_swap::<1>(|_, records| fs::create_dir(records).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_deletes_nothing_more_while_another_archive_has_the_seconds_place() {
+    the_log_deletes_nothing_during_a_swap::<2>(|root, _| {
+        drop(flotilla_archive::init_directory(root).unwrap())
+    })
+    .await;
 }

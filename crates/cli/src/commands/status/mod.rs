@@ -1,5 +1,6 @@
 //! `flotilla status`: who leads, how far the slots have come, which nodes answer, and what holds finality up.
 
+mod archives;
 mod releases;
 mod stall;
 
@@ -36,13 +37,14 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         answer => answer.ok().and_then(Result::ok),
     };
     placement.iter().for_each(|placement| placement.impose_on(Arc::make_mut(&mut operator.cluster)));
-    let (status, time, full, releases, mut states, reports) = tokio::join!(
+    let (status, time, full, releases, mut states, reports, archive_faults) = tokio::join!(
         log.status(),
         log.time(),
         log.full_nodes(),
         log.releases(),
         operator.node_states(),
-        reports(&operator)
+        reports(&operator),
+        archives::faults(&operator)
     );
     ensure!(
         states.iter().any(|(_, state)| *state != NodeState::Unreachable),
@@ -101,6 +103,8 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "verified_slot": status.verified,
             "final_slot": status.finalized,
             "archived_slot": status.archived,
+            "archives": cluster.archives,
+            "archive_faults": archive_faults,
             "full_log_nodes": full,
             "shards_moving": is_moving,
             "stall": stall,
@@ -124,6 +128,10 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         "slots       {} sealed, {} verified, {} final",
         status.sealed, status.verified, status.finalized
     );
+    if !cluster.archives.is_empty() {
+        println!("archived    up to slot {}", status.archived);
+        archive_faults.iter().for_each(|(node, fault)| println!("            {node}: {fault}"));
+    }
     println!("branch      {}", status.branch);
     releases::print(&releases);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());

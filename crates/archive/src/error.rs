@@ -1,0 +1,73 @@
+use flotilla_protocol::{Slot, codec::DecodeError};
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("the archive's URL is not usable: {0}")]
+    Url(String),
+    #[error("an s3:// archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")]
+    Credentials,
+    #[error(
+        "config.toml has no id for the archive {0}; run `flotilla archive init '{0}' --dir DIR` on one machine that \
+         reaches it, and copy config.toml to the others"
+    )]
+    NoIdInConfig(String),
+    #[error("the archive's directory {} does not exist; mount it, or create it if the archive is new", .0.display())]
+    NoDirectory(PathBuf),
+    #[error(
+        "{0} lacks the id that config.toml has for it, so it is not this network's archive; mount the right one. \
+         If it replaces one that is lost, run `flotilla archive init '{0}' --dir DIR`"
+    )]
+    WrongId(String),
+    #[error("{0} and {1} are one archive. If the second is a copy, remove its `id` object")]
+    SameArchive(String, String),
+    #[error("the archive has no {0}")]
+    NotFound(String),
+    #[error("the archive failed: {0}")]
+    Store(#[from] object_store::Error),
+    #[error("the archive's directory failed: {0}")]
+    Directory(#[from] std::io::Error),
+    #[error("a task failed: {0}")]
+    Task(#[from] tokio::task::JoinError),
+    #[error("the archive does not answer")]
+    Silent,
+    #[error("the archive does not give back {0} as it was written")]
+    NotStored(String),
+    #[error("the archived record of slot {slot} is damaged: {cause}")]
+    Damaged { slot: Slot, cause: DecodeError },
+    #[error("{0} and its spares are damaged: remove them")]
+    DamagedObject(String),
+    #[error(
+        "the archive has another record for slot {0} than the log, whose disks must be old copies; \
+         stop every node and run `flotilla restore`"
+    )]
+    OtherRecord(Slot),
+    #[error("the two archives have different records for slot {0}; empty the one whose history was given up")]
+    Diverged(Slot),
+    #[error(
+        "the archive holds the records of another network, in {0}; give a new cluster an empty archive, or \
+         run `flotilla restore` with that network's config and genesis"
+    )]
+    OtherNetwork(String),
+    #[error("{0} is damaged; remove it, and run `flotilla restore` again on every machine")]
+    DamagedSalvage(String),
+}
+
+impl ArchiveError {
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::NotFound(_))
+    }
+
+    /// The archive answered with its id, and has no whole record.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::NotFound(_) | Self::Damaged { .. })
+    }
+}
+
+/// `None` for an object that is not there.
+pub(crate) fn optional<T>(outcome: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match outcome {
+        Err(ArchiveError::NotFound(_)) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

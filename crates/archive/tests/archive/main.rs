@@ -1,0 +1,4 @@
+mod mock;
+mod pairs;
+mod s3_faults;
+mod support;

@@ -1,0 +1,97 @@
+//! A small S3 server on loopback, whose answers a test can replace.
+
+use flotilla_archive::S3Keys;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, io, sync::Arc};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+};
+
+pub enum Fault {
+    Hang,
+    /// Answers with this status, and does nothing.
+    Status(u16),
+}
+
+/// Takes a request's method and key.
+type Faults = fn(&str, &str) -> Option<Fault>;
+
+pub struct MockS3 {
+    pub url: String,
+    pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
+    pub faults: Mutex<Faults>,
+}
+
+pub fn keys() -> Option<S3Keys> {
+    Some(S3Keys { id: "none".into(), secret: "none".into(), token: None })
+}
+
+impl MockS3 {
+    pub async fn start() -> Arc<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("s3://bucket?endpoint=http://{}&region=none", listener.local_addr().unwrap());
+        let mock = Arc::new(Self { url, objects: Mutex::default(), faults: Mutex::new(|_, _| None) });
+        let server = mock.clone();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(server.clone().serve(BufReader::new(socket)));
+            }
+        });
+        mock
+    }
+
+    async fn serve(self: Arc<Self>, mut socket: BufReader<TcpStream>) -> io::Result<()> {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            if socket.read_line(&mut head).await? == 0 {
+                return Ok(());
+            }
+        }
+        let header = |name| head.lines().find_map(|line| line.strip_prefix(name));
+        let mut body = vec![0; header("content-length: ").map_or(0, |length| length.parse().unwrap())];
+        socket.read_exact(&mut body).await?;
+        let [method, path, ..] = Vec::from_iter(head.split(' '))[..] else { panic!("{head}") };
+        let key = path.trim_start_matches("/bucket/");
+        let fault = self.faults.lock()(method, key);
+        let (status, headers, body) = match fault {
+            Some(Fault::Hang) => return socket.read_u8().await.map(drop),
+            Some(Fault::Status(status)) => (status, String::new(), Vec::new()),
+            None => self.answer(method, key, header("range: bytes="), body),
+        };
+        let head = format!(
+            "HTTP/1.1 {status} -\r\n{headers}Content-Length: {}\r\nConnection: close\r\nETag: \"1\"\r\n\
+             Last-Modified: Thu, 01 Jan 1970 00:00:00 GMT\r\n\r\n",
+            body.len()
+        );
+        socket.write_all(&[head.as_bytes(), if method == "HEAD" { &[] } else { &body }].concat()).await
+    }
+
+    fn answer(&self, method: &str, key: &str, range: Option<&str>, body: Vec<u8>) -> (u16, String, Vec<u8>) {
+        let mut objects = self.objects.lock();
+        let plain = |status, body: &[u8]| (status, String::new(), body.to_vec());
+        match (method, objects.get(key), range.and_then(|range| range.split_once('-'))) {
+            ("PUT", ..) => {
+                objects.insert(key.into(), body);
+                plain(200, b"")
+            }
+            ("POST", ..) => {
+                let body = String::from_utf8(body).unwrap();
+                let key = body.split_once("<Key>").unwrap().1.split_once("</Key>").unwrap().0;
+                objects.remove(key);
+                let result = format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>");
+                plain(200, result.as_bytes())
+            }
+            (_, None, _) => plain(404, b""),
+            (_, Some(found), None) => plain(200, found),
+            (_, Some(found), Some((from, to))) => {
+                let (from, to) = (from.parse().unwrap(), to.parse::<usize>().unwrap().min(found.len() - 1));
+                (
+                    206,
+                    format!("Content-Range: bytes {from}-{to}/{}\r\n", found.len()),
+                    found[from..=to].into(),
+                )
+            }
+        }
+    }
+}

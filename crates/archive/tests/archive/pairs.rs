@@ -1,0 +1,70 @@
+//! Two archives in directories.
+
+use crate::support::*;
+use flotilla_archive::{Archive, ArchiveError, ObjectScrub, init_directory};
+use flotilla_protocol::codec;
+use tempfile::TempDir;
+
+fn pair() -> (Archive, [TempDir; 2]) {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let urls = dirs.each_ref().map(|dir| init_directory(dir.path()).unwrap());
+    (Archive::open(&urls, None, &params()).unwrap(), dirs)
+}
+
+/// Gives the number of writes.
+async fn scrub(archive: &Archive) -> u64 {
+    let (mut pass, mut writes) = (ObjectScrub::default(), 0);
+    while let Some((_, more)) = pass.step(archive).await.unwrap() {
+        writes += more;
+    }
+    writes
+}
+
+#[tokio::test]
+async fn a_scrub_leaves_each_archive_with_every_object_whole() {
+    let (both, _dirs) = pair();
+    let (copies, hash, mut names) = (both.copies(), codec::hash_bytes(b"contents"), Vec::new());
+    for (good, bad) in [(0, 1), (1, 0)] {
+        let [absent, named, opaque] =
+            [format!("absent/{good}"), format!("state/{good}-{hash:x}"), format!("index/{good}")];
+        for name in [&named, &opaque] {
+            copies[bad].put_object(name, "cont".into()).await.unwrap();
+        }
+        for name in [absent, named, opaque] {
+            copies[good].put_object(&name, "contents".into()).await.unwrap();
+            names.push(name);
+        }
+        copies[good].leave("notes", good as u64, &7).await.unwrap();
+    }
+    // Both archives get a spare of an object that its name cannot judge.
+    assert_eq!(scrub(&both).await, 10);
+    for copy in &copies {
+        for name in &names {
+            assert!(copy.whole_object(name, |bytes| bytes == b"contents").await.unwrap().is_some(), "{name}");
+        }
+        assert_eq!(copy.left("notes").await.unwrap().len(), 2);
+    }
+    assert_eq!(scrub(&both).await, 0);
+}
+
+#[tokio::test]
+async fn neither_archive_gets_a_record_that_the_other_contradicts() {
+    let ((both, _dirs), ours, theirs) = (pair(), record(vec![1]), record(vec![2]));
+    let copies = both.copies();
+    copies[1].write(theirs.0, theirs.1).await.unwrap();
+    assert_eq!(both.later_than(0).await.unwrap(), Some(1));
+    assert!(matches!(both.write(ours.0.clone(), ours.1.clone()).await, Err(ArchiveError::OtherRecord(1))));
+    assert!(copies[0].slots().await.unwrap().is_empty());
+
+    copies[0].write(ours.0, ours.1).await.unwrap();
+    assert!(matches!(both.hash_of(1).await, Err(ArchiveError::Diverged(1))));
+}
+
+#[test]
+fn one_archive_does_not_pass_for_two() {
+    let (_, [dir, elsewhere]) = pair();
+    let link = elsewhere.path().join("link");
+    std::os::unix::fs::symlink(&dir, &link).unwrap();
+    let urls = [dir.path(), &link].map(|path| init_directory(path).unwrap());
+    assert!(matches!(Archive::open(&urls, None, &params()), Err(ArchiveError::SameArchive(..))));
+}

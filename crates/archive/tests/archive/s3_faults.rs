@@ -1,0 +1,122 @@
+use crate::{mock::*, support::*};
+use bytes::Bytes;
+use flotilla_archive::{Archive, ArchiveError, init};
+use futures::future::join_all;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+async fn on_mock() -> (Archive, Arc<MockS3>) {
+    let mock = MockS3::start().await;
+    let url = init(&mock.url, keys()).await.unwrap();
+    (Archive::open(&[url], keys(), &params()).unwrap(), mock)
+}
+
+/// Starts more large uploads than the runtime has blocking threads. None is answered.
+fn a_thread_is_left_by_uploads_that_wait(patience: Duration) -> bool {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(2).max_blocking_threads(200).enable_all().build().unwrap();
+    let is_left = runtime.block_on(async {
+        let ((archive, mock), bytes) = (on_mock().await, Bytes::from(vec![0; 300 << 10]));
+        *mock.faults.lock() = |method, _| (method == "PUT").then_some(Fault::Hang);
+        for _ in 0..25 {
+            let (archive, bytes) = (archive.clone(), bytes.clone());
+            tokio::spawn(async move {
+                join_all((0..10).map(|_| timeout(patience, archive.put_object("a", bytes.clone())))).await
+            });
+            sleep(Duration::from_millis(100)).await;
+        }
+        timeout(Duration::from_secs(10), spawn_blocking(|| ())).await.is_ok()
+    });
+    runtime.shutdown_background();
+    is_left
+}
+
+#[test]
+fn uploads_that_hang_leave_threads_for_the_nodes_own_disk() {
+    assert!(a_thread_is_left_by_uploads_that_wait(Duration::from_secs(3600)));
+}
+
+#[test]
+fn uploads_that_were_given_up_leave_threads_for_the_nodes_own_disk() {
+    assert!(a_thread_is_left_by_uploads_that_wait(Duration::from_millis(100)));
+}
+
+async fn record_survives_setting_aside(faults: fn(&str, &str) -> Option<Fault>) {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    archive.write(info, record.clone()).await.unwrap();
+    *mock.faults.lock() = faults;
+    let outcome = archive.set_aside(1).await;
+    assert_eq!(archive.record(1).await.expect("the only copy was deleted").1, record);
+    assert!(outcome.is_err());
+
+    *mock.faults.lock() = |_, _| None;
+    archive.set_aside(1).await.unwrap();
+    assert_eq!(archive.hash_of(1).await.unwrap(), None);
+    assert!(mock.objects.lock().keys().any(|key| key.contains(".stranded-")));
+}
+
+#[tokio::test]
+async fn a_conflict_does_not_delete_a_record_that_is_being_set_aside() {
+    record_survives_setting_aside(|method, _| (method == "PUT").then_some(Fault::Status(409))).await;
+}
+
+#[tokio::test]
+async fn a_lost_write_does_not_delete_a_record_that_is_being_set_aside() {
+    record_survives_setting_aside(|method, _| (method == "PUT").then_some(Fault::Status(200))).await;
+}
+
+#[tokio::test]
+async fn a_conflict_never_counts_as_a_write() {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    *mock.faults.lock() = |method, _| (method == "PUT").then_some(Fault::Status(409));
+    assert!(archive.write(info, record).await.is_err());
+    assert!(archive.leave("remains", 1, &7).await.is_err());
+    assert!(archive.put_object("a", "contents".into()).await.is_err());
+}
+
+#[tokio::test]
+async fn mending_never_leaves_a_slot_empty() {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    archive.write(info.clone(), record.clone()).await.unwrap();
+    mock.objects.lock().iter_mut().find(|(key, _)| key.ends_with(".record")).unwrap().1.pop();
+    *mock.faults.lock() =
+        |method, key| (method == "PUT" && key.ends_with(".record")).then_some(Fault::Status(409));
+    assert!(archive.write(info.clone(), record.clone()).await.is_err());
+    assert_eq!(archive.info(1).await.unwrap(), info);
+    *mock.faults.lock() = |_, _| None;
+    archive.write(info, record.clone()).await.unwrap();
+    assert_eq!(archive.record(1).await.unwrap().1, record);
+}
+
+#[tokio::test]
+async fn a_bucket_that_is_emptied_is_not_written_and_proves_no_absence() {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    archive.write(info.clone(), record.clone()).await.unwrap();
+    mock.objects.lock().clear();
+    assert!(matches!(archive.hash_of(1).await, Err(ArchiveError::WrongId(_))));
+    assert!(matches!(archive.write(info, record).await, Err(ArchiveError::WrongId(_))));
+    assert!(matches!(archive.put_object("a", "b".into()).await, Err(ArchiveError::WrongId(_))));
+    assert!(mock.objects.lock().is_empty());
+}
+
+#[tokio::test]
+async fn reads_go_on_while_either_archive_hangs() {
+    let (mocks, (info, record)) = ([MockS3::start().await, MockS3::start().await], record(vec![7; 100]));
+    let urls = join_all(mocks.iter().map(async |mock| init(&mock.url, keys()).await.unwrap())).await;
+    let archive = Archive::open(&urls, keys(), &params()).unwrap();
+    archive.write(info, record.clone()).await.unwrap();
+    for mock in mocks {
+        *mock.faults.lock() = |_, _| Some(Fault::Hang);
+        // Only the first of these waits a second.
+        let reads = async {
+            for _ in 0..30 {
+                assert_eq!(archive.record(1).await.unwrap().1, record);
+            }
+        };
+        timeout(Duration::from_secs(20), reads).await.unwrap();
+        *mock.faults.lock() = |_, _| None;
+    }
+}

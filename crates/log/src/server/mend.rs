@@ -1,0 +1,136 @@
+//! Writes a record again to an archive that has lost or damaged it.
+//!
+//! The copy comes from the log's disks, the other archive or the chain nodes, and is checked against the log's hash.
+
+use super::{Archive, ArchiveError};
+use crate::{LogClient, LogError, SlotInfo, messages::GetFinalHeader};
+use flotilla_net::{Node, Peer};
+use flotilla_protocol::{
+    BlockSummary, Chain, EncodedPart, Holder, Record, RecordHash, Shard, Slot, rpc::shard::Parts,
+};
+use futures::future::join_all;
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("no archive or node that answers has a copy; put it back from a backup")]
+    NoCopy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Outcome {
+    Whole,
+    Mended,
+    Failed,
+}
+
+pub(super) struct Mender {
+    pub node: Node,
+    pub log: LogClient,
+}
+
+impl Mender {
+    /// Reads all of an archived record in each of the `copies`, and writes it again where need be. A failure is counted.
+    pub async fn ensure_whole(&self, copies: &[Archive], slot: Slot) -> Outcome {
+        self.mend(copies, slot).await.unwrap_or_else(|error| {
+            metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+            tracing::error!(slot, %error, "the archive lacks a record");
+            Outcome::Failed
+        })
+    }
+
+    async fn mend(&self, copies: &[Archive], slot: Slot) -> Result<Outcome, Failure> {
+        let (mut hashes, mut lacking) = (Vec::new(), Vec::new());
+        let checks = join_all(Vec::from_iter(copies.iter().map(|copy| copy.check_whole(slot)))).await;
+        for (copy, check) in copies.iter().zip(checks) {
+            match check {
+                Err(error) if error.is_loss() => lacking.push(copy),
+                whole => hashes.push(whole?.header.hash()),
+            }
+        }
+        if !lacking.is_empty() {
+            let (info, record) = self.find_copy(slot).await?;
+            hashes.push(info.header.hash());
+            for archive in &lacking {
+                archive.write(info.clone(), record.clone()).await?;
+                metrics::counter!("flotilla_log_archive_mended_total").increment(1);
+                tracing::warn!(slot, %archive, "the archive lacked a record, which has been written again");
+            }
+        }
+        if hashes.iter().any(|hash| *hash != hashes[0]) {
+            return Err(ArchiveError::Diverged(slot).into());
+        }
+        Ok(if lacking.is_empty() { Outcome::Whole } else { Outcome::Mended })
+    }
+
+    async fn find_copy(&self, slot: Slot) -> Result<(SlotInfo, Record), Failure> {
+        // An old slot's own header comes from an archive, so its child is the better witness.
+        let hash = match self.log.header(slot + 1).await {
+            Ok(Some(child)) => child.header.env.parent,
+            _ => self.log.header(slot).await?.ok_or(LogError::NotFound)?.header.hash(),
+        };
+        if let Some(copy) = self.copy_on_log(slot, hash).await {
+            return Ok(copy);
+        }
+        let holders = self.log.placement().await?.addressed_by(&self.node.cluster).holders;
+        self.copy_on_chain_nodes(&holders, slot, hash).await.ok_or(Failure::NoCopy)
+    }
+
+    /// From the log's disks, or any archive.
+    async fn copy_on_log(&self, slot: Slot, hash: RecordHash) -> Option<(SlotInfo, Record)> {
+        let record = self.log.read_record(slot, hash, self.node.cluster.params.all_chains()).await.ok()?;
+        Some((self.log.header(slot).await.ok()?.filter(|info| info.header == record.header)?, record))
+    }
+
+    async fn copy_on_chain_nodes(
+        &self,
+        holders: &[Holder],
+        slot: Slot,
+        hash: RecordHash,
+    ) -> Option<(SlotInfo, Record)> {
+        let peer = |holder: &Holder| self.node.net.peer(&holder.spec());
+        let header = async |holder| {
+            let info = peer(holder).call(&GetFinalHeader(slot), CALL_TIMEOUT).await.ok()??;
+            (info.header.hash() == hash).then_some(info)
+        };
+        let info = first_of(holders.iter().map(header)).await?;
+        let mut record = Record { header: info.header.clone(), blocks: Default::default() };
+        for (chain, summary) in self.node.cluster.params.all_chains().iter().zip(&info.header.blocks) {
+            let stores = |shard: &Shard| *shard == Shard::of_block(chain, shard.bits, slot);
+            let keepers = holders.iter().filter(|holder| holder.shards.iter().any(stores));
+            let parts = match summary.commits_to(&[]) {
+                true => Vec::new(),
+                false => first_of(keepers.map(|holder| block(peer(holder), chain, slot, summary))).await?,
+            };
+            record.blocks.insert(chain, parts);
+        }
+        Some((info, record))
+    }
+}
+
+/// Makes one attempt after another, until one gives something.
+async fn first_of<T>(attempts: impl Iterator<Item = impl Future<Output = Option<T>>>) -> Option<T> {
+    for attempt in attempts {
+        if let found @ Some(_) = attempt.await {
+            return found;
+        }
+    }
+    None
+}
+
+async fn block(peer: Peer, chain: Chain, slot: Slot, summary: &BlockSummary) -> Option<Vec<EncodedPart>> {
+    let (mut parts, mut next) = (Vec::new(), Some(0));
+    while let Some(from) = next {
+        let page =
+            peer.call(&Parts { chain, slot, frames: from..=u32::MAX }, CALL_TIMEOUT).await.ok()?.ok()?;
+        parts.extend(page.parts.into_iter().map(|stored| stored.part));
+        next = page.next.filter(|next| *next > from);
+    }
+    summary.commits_to(&parts).then_some(parts)
+}
