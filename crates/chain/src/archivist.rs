@@ -1,4 +1,4 @@
-//! Sends what is old to the archive, one shard at a time, and mends the index that the archive has.
+//! Sends what is old to the archive, one shard at a time, and rebuilds what is not proved of the index.
 
 use crate::{
     READ_WINDOW,
@@ -9,7 +9,11 @@ use crate::{
     snapshot,
 };
 use flotilla_protocol::{Placement, Shard, Slot};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use tokio::time::Instant;
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// After a failure of the archive, or while the log has not archived the slots in question.
@@ -19,18 +23,32 @@ const ARCHIVE_PAUSE: Duration = Duration::from_secs(10);
 pub struct Archivist<'a> {
     keeper: &'a Keeper,
     is_cache_due: bool,
-    /// The shards whose manifests are doubted or name a lost chunk, each with as much of a new one as is made.
+    /// The shards whose manifests are unproved or name a lost chunk, each with as much of a new one as is made.
     rebuilding: BTreeMap<Shard, Manifest>,
+    /// Those of them that name a lost chunk. No run can be added to these.
+    damaged: BTreeSet<Shard>,
     /// Those that keep failing go last, so that they hold up no other.
     failures: BTreeMap<Shard, u64>,
+    /// When each kind of work is next due, so that a failure of one does not hold up the others.
+    due: [(Work, Instant); 3],
+}
+
+#[derive(Clone, Copy)]
+enum Work {
+    RebuildRecent,
+    RebuildArchived,
+    Archive,
 }
 
 impl<'a> Archivist<'a> {
     pub fn new(keeper: &'a Keeper) -> Self {
-        Self { keeper, is_cache_due: true, rebuilding: BTreeMap::new(), failures: BTreeMap::new() }
+        let due =
+            [Work::RebuildRecent, Work::RebuildArchived, Work::Archive].map(|work| (work, Instant::now()));
+        let (rebuilding, damaged, failures) = Default::default();
+        Self { keeper, is_cache_due: true, rebuilding, damaged, failures, due }
     }
 
-    /// Sees to one shard that is due. Returns how long to wait before the next.
+    /// Does a step of each kind of work that is due. Returns how long to wait before the next.
     pub async fn tend(&mut self, placement: &Placement) -> crate::error::Result<Duration> {
         let stored = self.keeper.stored();
         let (history, dir, slot) = (stored.history.clone(), stored.dir.clone(), stored.slot);
@@ -39,37 +57,43 @@ impl<'a> Archivist<'a> {
         let wholes = stored.shards.iter().filter(|shard| !is_part(shard));
         let shards = Vec::from_iter(wholes.flat_map(|&shard| history.archived_parts(shard)));
         drop(stored);
-        for &shard in shards.iter().filter(|&&shard| history.manifest(shard).is_doubted) {
-            self.rebuilding.entry(shard).or_default();
-        }
         let archiver =
             Archiver { log: &self.keeper.log, history: &history, dir: &dir, chunk_rows: CHUNK_ROWS };
-        let failure = match self.step(&archiver, placement, &shards, slot).await {
-            Ok(pause) => return Ok(pause),
-            Err(failure) => failure,
-        };
-        let is_news =
-            matches!(&failure, Failure::LostChunk(chunk) if self.note_loss(&archiver, &shards, chunk));
-        metrics::counter!("flotilla_chain_archive_failures_total").increment(1);
-        failure.report("cannot use the archive")?;
-        Ok(if is_news { Duration::ZERO } else { ARCHIVE_PAUSE })
+        let began = Instant::now();
+        for (place, (work, _)) in self.due.into_iter().enumerate().filter(|(_, (_, due))| *due <= began) {
+            let (step, trouble) = match work {
+                Work::RebuildRecent => {
+                    (self.rebuild_recent(&archiver, &shards).await, "cannot rebuild the index")
+                }
+                Work::RebuildArchived => (
+                    self.rebuild_archived(&archiver, placement, &shards).await,
+                    "cannot rebuild the archived index",
+                ),
+                Work::Archive => {
+                    (self.archive(&archiver, placement, &shards, slot).await, "cannot use the archive")
+                }
+            };
+            let pause = step.or_else(|failure| {
+                let is_news = matches!(&failure, Failure::LostChunk(chunk) if self.note_loss(&archiver, &shards, chunk));
+                metrics::counter!("flotilla_chain_archive_failures_total").increment(1);
+                failure.report(trouble).map(|()| if is_news { Duration::ZERO } else { ARCHIVE_PAUSE })
+            })?;
+            self.due[place].1 = Instant::now() + pause;
+        }
+        Ok(self.due.iter().map(|(_, due)| *due - Instant::now()).fold(PAUSE, Duration::min))
     }
 
     /// Starts to rebuild what names the chunk, and says whether any shard was not at that already.
     fn note_loss(&mut self, archiver: &Archiver, shards: &[Shard], chunk: &Chunk) -> bool {
-        let before = self.rebuilding.len();
-        for draft in self.rebuilding.values_mut().filter(|draft| draft.has(chunk)) {
-            *draft = Manifest::default();
-        }
-        for &shard in
-            shards.iter().filter(|&&shard| archiver.history.manifest(shard).within(shard).has(chunk))
-        {
-            self.rebuilding.entry(shard).or_default();
-        }
-        self.rebuilding.len() > before
+        let before = self.damaged.len();
+        self.rebuilding.retain(|_, draft| !draft.has(chunk));
+        self.damaged.extend(
+            shards.iter().filter(|&&shard| archiver.history.manifest(shard).within(shard).has(chunk)),
+        );
+        self.damaged.len() > before
     }
 
-    async fn step(
+    async fn archive(
         &mut self,
         archiver: &Archiver<'_>,
         placement: &Placement,
@@ -77,8 +101,7 @@ impl<'a> Archivist<'a> {
         slot: Slot,
     ) -> Result<Duration, Failure> {
         let (keeper, history) = (self.keeper, archiver.history);
-        let whole =
-            Vec::from_iter(shards.iter().copied().filter(|shard| !self.rebuilding.contains_key(shard)));
+        let whole = Vec::from_iter(shards.iter().copied().filter(|shard| !self.damaged.contains(shard)));
         let suspect = keeper.suspect.lock().take();
         if let Some(chunk) = suspect
             .filter(|chunk| whole.iter().any(|&shard| history.manifest(shard).within(shard).has(chunk)))
@@ -88,20 +111,15 @@ impl<'a> Archivist<'a> {
         if std::mem::take(&mut self.is_cache_due) {
             keeper.unless_moved(placement, archiver.tend_cache(&whole, keeper.settings.block_bytes)).await?;
         }
-        let is_due = |shard: &Shard| {
-            self.rebuilding.contains_key(shard)
-                || self.goal(placement, *shard, slot, Slot::MAX) > history.manifest(*shard).through
+        let is_due =
+            |shard: &Shard| self.goal(placement, *shard, slot, Slot::MAX) > history.manifest(*shard).through;
+        let urgency = |shard: &Shard| (self.failures.get(shard).copied(), history.manifest(*shard).through);
+        let is_sound = |shard: &Shard| !history.index.needs_rebuild(*shard, history.manifest(*shard).through);
+        let Some(shard) = whole.into_iter().filter(is_due).filter(is_sound).min_by_key(urgency) else {
+            return Ok(PAUSE);
         };
-        let urgency = |shard: &Shard| {
-            let archived = self.rebuilding.get(shard).map(|_| 0).unwrap_or(history.manifest(*shard).through);
-            (self.failures.get(shard).copied(), archived)
-        };
-        let Some(shard) = shards.iter().copied().filter(is_due).min_by_key(urgency) else { return Ok(PAUSE) };
         *self.failures.entry(shard).or_default() += 1;
-        let pause = match self.rebuilding.get(&shard).cloned() {
-            Some(draft) => self.rebuild(archiver, placement, shard, draft).await?,
-            None => self.extend(archiver, placement, shard, slot).await?,
-        };
+        let pause = self.extend(archiver, placement, shard, slot).await?;
         self.failures.remove(&shard);
         Ok(pause)
     }
@@ -135,35 +153,74 @@ impl<'a> Archivist<'a> {
             return Ok(ARCHIVE_PAUSE);
         }
         self.is_cache_due = true;
-        if let Some(manifest) = keeper.unless_moved(placement, archiver.extend(shard, through)).await? {
-            let history = archiver.history.clone();
-            in_thread(move || history.set_manifest(shard, manifest).and_then(|()| history.prune(shard)))
-                .await?;
-            tracing::debug!(%shard, through, "archived the index");
-            let (epoch, patience) = (keeper.settings.index_slots, 1 + self.rank(placement, shard));
-            let snapshot = snapshot::take_if_due(&keeper.log, keeper.stored(), shard, epoch, patience);
-            keeper.unless_moved(placement, snapshot).await?;
+        let Some(manifest) = keeper.unless_moved(placement, archiver.extend(shard, through)).await?.flatten()
+        else {
+            return Ok(PAUSE);
+        };
+        let history = archiver.history.clone();
+        in_thread(move || {
+            history.set_manifest(shard, manifest).and_then(|()| history.index.prune(shard, through))
+        })
+        .await?;
+        tracing::debug!(%shard, through, "archived the index");
+        let (epoch, patience) = (keeper.settings.index_slots, 1 + self.rank(placement, shard));
+        let snapshot = snapshot::take_if_due(&keeper.log, keeper.stored(), shard, epoch, patience);
+        keeper.unless_moved(placement, snapshot).await?;
+        Ok(Duration::ZERO)
+    }
+
+    /// It writes to the database, so a new placement does not cut it short.
+    async fn rebuild_recent(&self, archiver: &Archiver<'_>, shards: &[Shard]) -> Result<Duration, Failure> {
+        let history = archiver.history;
+        let is_lacking =
+            |shard: &Shard| history.index.needs_rebuild(*shard, history.manifest(*shard).through);
+        let lacking = Vec::from_iter(shards.iter().copied().filter(is_lacking));
+        if lacking.is_empty() {
+            return Ok(PAUSE);
+        }
+        archiver.rebuild_recent(lacking).await?;
+        if !shards.iter().any(is_lacking) {
+            tracing::info!("rebuilt the recent index from the records");
         }
         Ok(Duration::ZERO)
     }
 
-    /// The old manifest answers what it can until the new one is whole.
-    async fn rebuild(
+    /// The old manifests answer what they can until the new ones are whole.
+    async fn rebuild_archived(
         &mut self,
         archiver: &Archiver<'_>,
         placement: &Placement,
-        shard: Shard,
-        draft: Manifest,
+        shards: &[Shard],
     ) -> Result<Duration, Failure> {
-        let (history, last) = (archiver.history.clone(), archiver.history.manifest(shard).through);
-        match self.keeper.unless_moved(placement, archiver.rebuild(shard, draft, last)).await? {
-            Some(manifest) if manifest.through == last => {
-                in_thread(move || history.set_manifest(shard, manifest)).await?;
-                tracing::info!(%shard, through = last, "rebuilt the archived index from the records");
-                self.rebuilding.remove(&shard);
-                self.is_cache_due = true;
+        let old = |shard: &Shard| archiver.history.manifest(*shard);
+        for &shard in shards.iter().filter(|shard| old(shard).is_unproved || self.damaged.contains(shard)) {
+            self.rebuilding.entry(shard).or_default();
+        }
+        let left = self
+            .rebuilding
+            .iter()
+            .map(|(shard, draft)| old(shard).through.saturating_sub(draft.through))
+            .max();
+        metrics::gauge!("flotilla_chain_index_slots_to_rebuild").set(left.unwrap_or(0) as f64);
+        let Some(after) = self.rebuilding.values().map(|draft| draft.through).min() else { return Ok(PAUSE) };
+        // Those that are furthest behind go on until one is whole, or they meet another.
+        let stops = self.rebuilding.iter().flat_map(|(shard, draft)| [old(shard).through, draft.through]);
+        let last = stops.filter(|stop| *stop > after).min().unwrap_or(after);
+        let mut drafts = self.rebuilding.clone();
+        drafts.retain(|_, draft| draft.through == after);
+        let drafts =
+            self.keeper.unless_moved(placement, archiver.rebuild_archived(drafts, after, last)).await?;
+        for (shard, draft) in drafts.into_iter().flatten() {
+            if draft.through < old(&shard).through {
+                self.rebuilding.insert(shard, draft);
+                continue;
             }
-            draft => self.rebuilding.extend(draft.map(|draft| (shard, draft))),
+            let (history, through) = (archiver.history.clone(), draft.through);
+            in_thread(move || history.set_manifest(shard, draft)).await?;
+            tracing::info!(%shard, through, "rebuilt the archived index from the records");
+            self.rebuilding.remove(&shard);
+            self.damaged.remove(&shard);
+            self.is_cache_due = true;
         }
         Ok(Duration::ZERO)
     }

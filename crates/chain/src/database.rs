@@ -4,11 +4,12 @@
 //! was synced, so the second is made to look like the first. Damage to an earlier batch is corruption.
 //!
 //! It also cuts a journal at an entry that does not decode, and goes on with the next. That hole is corruption too.
-//! And it records a checksum of each keyspace's list of tables, but never checks it.
+//! And it records a checksum of each keyspace's list of tables, but never checks it. The index needs neither check, as it has
+//! tallies. State does: roots do not show the loss of writes that undid each other.
 
 use crate::{
     error::{At, Error, Result},
-    files::StoreDir,
+    files::{StoreDir, sync},
 };
 use fjall::Database;
 use std::{
@@ -27,14 +28,16 @@ pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> 
         // The database may remove it once it is open.
         older.push((File::open(&path).at(&path)?, last_byte(&path)?, path));
     }
-    let opened = open_despite_tear(&dir, open);
+    let (opened, mark) = (open_despite_tear(&dir, open), store.journal_cut());
     for (file, last, path) in older {
         let length = file.metadata().at(&path)?.len();
         if last.is_some_and(|(place, _)| length <= place) {
-            // The cut leaves no trace. No database reaches this count, so later starts fail too.
-            store.set_prunings(u64::MAX)?;
-            return Err(Error::corrupt(&dir));
+            // The cut leaves no trace, and later starts must fail too.
+            File::create(&mark).at(&mark).and_then(|_| sync(store.path()))?;
         }
+    }
+    if mark.try_exists().at(&mark)? {
+        return Err(Error::corrupt(&dir));
     }
     opened
 }

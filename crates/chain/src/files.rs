@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! store/history/     the newest final slot, recent writes and the recent transaction index
-//! store/prunings     a count that the history must have reached
+//! store/tallies      the count and checksum of that index
+//! store/journal-cut  there once the database has lost part of an older journal
 //! store/has-archive  there once the log has been seen to archive
 //! store/tables/      one table for each tablet
 //! store/index/       some chunks of the archived index
@@ -73,23 +74,12 @@ impl StoreDir {
         self.0.join("history")
     }
 
-    pub fn prunings_file(&self) -> PathBuf {
-        self.0.join("prunings")
+    pub fn tallies(&self) -> PathBuf {
+        self.0.join("tallies")
     }
 
-    pub fn prunings(&self) -> Result<u64> {
-        let path = self.prunings_file();
-        match File::open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
-            file => read_footer(&file.at(&path)?, &path),
-        }
-    }
-
-    pub fn set_prunings(&self, count: u64) -> Result<()> {
-        let draft = self.0.join("prunings.draft");
-        let write = |mut file: File| write_footer(&mut file, 0, &count).and_then(|()| file.sync_all());
-        File::create(&draft).and_then(write).at(&draft)?;
-        replace(&draft, &draft.with_extension(""))
+    pub fn journal_cut(&self) -> PathBuf {
+        self.0.join("journal-cut")
     }
 
     pub fn leftovers(&self) -> Self {

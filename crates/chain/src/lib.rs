@@ -163,7 +163,6 @@ async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publis
         Ledger::open(settings)
     })
     .await?;
-    index::clear_doubts(&keeper.log, ledger.stored().history).await?;
     keeper.learn_placement().await;
     let (caught_up, progress) = watch::channel(false);
     tokio::select! {

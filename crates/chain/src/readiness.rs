@@ -1,11 +1,18 @@
 //! A node is ready when its shards' other copies may be taken away.
 
-use crate::service::Published;
+use crate::{Stored, service::Published};
 use flotilla_log::{LogClient, Status};
 use flotilla_net::Node;
 use flotilla_protocol::Placement;
-use std::{convert::Infallible, sync::Arc};
-use tokio::sync::watch;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+/// A start waits this long for a rebuild of the index. A longer one goes on while the node serves.
+const REBUILD_WAIT: Duration = Duration::from_secs(10);
+const REBUILD_POLL: Duration = Duration::from_millis(20);
 
 /// Keeps the node's flag true while it keeps up with every shard that readers ask it for. A node with no shards
 /// follows nothing, and is ready unless some are on their way.
@@ -16,6 +23,7 @@ pub async fn report(
     published: Published,
     caught_up: watch::Receiver<bool>,
 ) -> Infallible {
+    _ = timeout(REBUILD_WAIT, index_is_proved(&published)).await;
     let (is_behind, stores) = (watch::Sender::new(false), published.clone());
     let reach = |Status { finalized, .. }| {
         let mut stores = stores.clone();
@@ -25,6 +33,15 @@ pub async fn report(
         biased;
         never = tell(node, placements, published, caught_up, is_behind.subscribe()) => never,
         never = log.watch_lag(&is_behind, reach) => never,
+    }
+}
+
+async fn index_is_proved(published: &Published) {
+    let is_unproved =
+        |stored: Arc<Stored>| stored.shards.iter().any(|&shard| stored.history.is_unproved(shard));
+    let newest = || published.borrow().clone();
+    while newest().is_none_or(is_unproved) {
+        sleep(REBUILD_POLL).await;
     }
 }
 

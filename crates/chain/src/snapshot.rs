@@ -3,7 +3,7 @@
 //! | Object | Holds |
 //! |---|---|
 //! | `state/<hash>` | the leaves of one slice of a shard, or a piece of them |
-//! | `snapshots/<chain>-<bits>-<index>/<slot>-<last slot of its index>-<the slot's record>-<hash>` | a [`Snapshot`], which is written last |
+//! | `snapshots/<chain>-<bits>-<index>/<slot>-<last slot of its index>-<the slot's record>-<hash>` | a [`Snapshot`] and whether its index is unproved. It is written last |
 //!
 //! A restore may give up the history that a snapshot is of. Another can have the same root, but not the same index.
 
@@ -33,7 +33,7 @@ const ENTRY_COST: u64 = 256;
 /// and replaying [`INDEX_SLOTS`](crate::INDEX_SLOTS) empty slots.
 const EMPTY_COST: u64 = 1 << 20;
 /// No restored log is on an earlier branch.
-pub const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
+const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
 
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
@@ -118,7 +118,11 @@ impl Snapshot {
     pub fn decode(shard: Shard, bytes: &[u8]) -> Option<Self> {
         let is_sound =
             |read: &Self| read.slices.shard == shard && read.slices.buckets() == read.objects.len();
-        codec::decode(bytes).ok().filter(is_sound)
+        // Before release 0.4.0, no flag followed it.
+        let legacy = |_| codec::decode(bytes).map(|snapshot| (snapshot, true));
+        let (mut snapshot, is_unproved): (Self, _) = codec::decode(bytes).or_else(legacy).ok()?;
+        snapshot.index.is_unproved = is_unproved;
+        Some(snapshot).filter(is_sound)
     }
 
     pub fn state_objects(&self) -> impl Iterator<Item = String> {
@@ -163,7 +167,8 @@ pub async fn take_if_due(
     };
     let objects = stream::iter(0..slices.buckets()).map(write).buffered(SLICES_AT_ONCE).try_collect().await?;
     let name = format!("{}/{slot:012}-{}-{:x}-", snapshot_folder(shard), index.through, stored.record);
-    let snapshot = codec::encode(&Snapshot { slot, size, index, slices, objects });
+    let is_unproved = index.is_unproved;
+    let snapshot = codec::encode(&(Snapshot { slot, size, index, slices, objects }, is_unproved));
     put(log, &name, snapshot.into()).await?;
     tracing::info!(%shard, slot, bytes = size.bytes, "took a snapshot");
     metrics::counter!("flotilla_chain_snapshots_total").increment(1);

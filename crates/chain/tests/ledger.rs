@@ -374,41 +374,6 @@ fn in_database(rig: &mut Rig, change: impl FnOnce(&dyn Fn(&str) -> fjall::Keyspa
     change(&|name| database.keyspace(name, Default::default).unwrap());
 }
 
-/// After some slots, the journal is cut at its start. Only these keyspaces have those slots in tables.
-fn restart_with_only(flushed: &[&str]) -> Result<(), Error> {
-    let mut rig = Rig::new(Filled(100), 100);
-    in_database(&mut rig, |keyspace| keyspace("head").rotate_memtable_and_wait().unwrap());
-    rig.restart().unwrap();
-    (0..7).for_each(|_| rig.advance(50).unwrap());
-    in_database(&mut rig, |keyspace| {
-        flushed.iter().for_each(|name| keyspace(name).rotate_memtable_and_wait().unwrap());
-    });
-    let journal = fs::File::options().write(true).open(rig.dir.join("store/history/0.jnl")).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&journal, &[0; 32], 0).unwrap();
-    rig.restart()
-}
-
-#[test]
-fn an_index_that_is_behind_the_head_fails_the_start() {
-    assert!(matches!(restart_with_only(&["head", "writes"]), Err(Error::Corrupt(_))));
-    restart_with_only(&["head", "writes", "index"]).unwrap();
-    restart_with_only(&["index"]).unwrap();
-}
-
-#[test]
-fn a_store_that_never_counted_its_heads_opens_whole() {
-    let mut rig = Rig::new(Filled(100), 100);
-    (0..7).for_each(|_| rig.advance(50).unwrap());
-    in_database(&mut rig, |keyspace| {
-        ["head", "index"].into_iter().for_each(|name| keyspace(name).remove("heads").unwrap());
-    });
-    for slot in [3, 4] {
-        rig.restart().unwrap();
-        assert_eq!(rig.ledger().final_slot(), slot);
-        rig.advance(50).unwrap();
-    }
-}
-
 #[test]
 fn any_flipped_bit_in_the_indexs_list_of_tables_fails_the_start() {
     let mut rig = Rig::new(Filled(100), 100);

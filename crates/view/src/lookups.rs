@@ -96,7 +96,7 @@ mod tests {
     }
 
     fn sighting(sought: &Sought) -> Sighting {
-        Sighting { location: Some(Location { slot: sought.through, frame: 0 }), drops: 0 }
+        Sighting { location: Some(Location { slot: sought.through, frame: 0 }), ..Sighting::default() }
     }
 
     #[tokio::test]

@@ -41,8 +41,9 @@ pub struct Search {
     sought: Sought,
     /// For each series.
     found: [Vec<Location>; 2],
-    /// An error if it needs a manifest that is doubted.
-    elsewhere: Reply<Vec<(Series, Chunk)>>,
+    elsewhere: Vec<(Series, Chunk)>,
+    /// Whether the index is proved to lack nothing of the transaction.
+    is_whole: bool,
 }
 
 impl Finder {
@@ -57,14 +58,16 @@ impl Finder {
 
     /// This may wait for the disk.
     pub fn begin(&self, history: &History, dir: &StoreDir, sought: Sought) -> Result<Search> {
-        let key = prefix_of(&sought.hash);
-        let (search, may_have_gap) =
-            self.search(history, dir, sought, history.unbroken_listings(sought.chain, &key)?);
-        Ok(if may_have_gap {
-            self.search(history, dir, sought, history.listings(sought.chain, &key)?).0
-        } else {
-            search
-        })
+        let (key, bucket) = (prefix_of(&sought.hash), Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
+        let is_whole = || history.index.is_whole(bucket, || history.manifest(bucket).through, sought.through);
+        // A rebuild may begin or end during the search.
+        let (was_whole, table) = (is_whole()?, &history.index.table);
+        let (mut search, may_have_gap) =
+            self.search(history, dir, sought, table.unbroken_listings(sought.chain, &key)?);
+        if may_have_gap {
+            search = self.search(history, dir, sought, table.listings(sought.chain, &key)?).0;
+        }
+        Ok(Search { is_whole: search.is_whole && was_whole && is_whole()?, ..search })
     }
 
     /// Goes on from what was `found` in the database. Also says whether the archive may have drops of the transaction.
@@ -79,11 +82,6 @@ impl Finder {
         // Rows leave the database only after a manifest has them, so reading in this order misses none.
         let manifest = history.manifest(Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
         found.iter_mut().for_each(|found| found.retain(|location| location.slot > manifest.through));
-        if let Err(doubt) = manifest.check_trusted()
-            && (sought.drops_only || found[Series::Entries as usize].is_empty())
-        {
-            return (Search { sought, found, elsewhere: Err(doubt) }, false);
-        }
         let mut elsewhere = Vec::new();
         for series in [Series::Entries, Series::Drops] {
             let found = &mut found[series as usize];
@@ -100,7 +98,7 @@ impl Finder {
         }
         let has_old_drops = found[Series::Drops as usize].iter().any(|drop| drop.slot <= manifest.through)
             || elsewhere.iter().any(|(series, _)| *series == Series::Drops);
-        (Search { sought, found, elsewhere: Ok(elsewhere) }, has_old_drops)
+        (Search { sought, found, elsewhere, is_whole: !manifest.is_unproved }, has_old_drops)
     }
 
     /// `None` if the disk lacks the chunk, or has a damaged one.
@@ -120,8 +118,8 @@ impl Finder {
         page.find(&read(page.bytes.clone())?, key)
     }
 
-    /// Fails rather than say that a transaction is unknown, if the archive does not answer.
-    pub async fn finish(&self, Search { sought, mut found, elsewhere }: Search) -> Reply<Sighting> {
+    /// Fails rather than say that a transaction is unknown, if the archive does not answer or the index is not whole.
+    pub async fn finish(&self, Search { sought, mut found, elsewhere, is_whole }: Search) -> Reply<Sighting> {
         let (key, latest_start) = (&prefix_of(&sought.hash), Instant::now() + TURN_WAIT);
         let find = |(series, chunk): (Series, Chunk)| async move {
             let is_directory = |bytes: &[u8]| chunk.has_directory(bytes);
@@ -130,15 +128,19 @@ impl Finder {
             let bytes = self.read(&chunk, page.bytes.clone(), |bytes| page.is(bytes), latest_start).await?;
             Ok::<_, ShardError>((series, page.find(&bytes, key).ok_or_else(|| damaged(&chunk))?))
         };
-        for (series, locations) in try_join_all(elsewhere?.into_iter().map(find)).await? {
+        for (series, locations) in try_join_all(elsewhere.into_iter().map(find)).await? {
             found[series as usize].extend(locations);
         }
         let [entries, drops] = found;
+        if !is_whole && (sought.drops_only || entries.is_empty()) {
+            return Err(ShardError::Failed("its transaction index is being rebuilt from the records".into()));
+        }
         let first_drop = drops.iter().min_by_key(|drop| (drop.slot, drop.frame));
         let counted = drops.iter().filter(|drop| drop.slot <= sought.through).count();
         Ok(Sighting {
             location: entries.first().or(first_drop).copied(),
             drops: counted.try_into().unwrap_or(u16::MAX),
+            is_unproved: !is_whole,
         })
     }
 

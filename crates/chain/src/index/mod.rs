@@ -1,23 +1,31 @@
-//! The old part of the transaction index, which is in the archive.
+//! The transaction index.
 //!
-//! A node's database has a shard's rows after the last slot of its [`Manifest`], and the manifest's runs have the rest.
-//! Runs are merged as they pile up, so their number grows with the logarithm of the network's age. The node's disk
-//! caches the smallest. If the archive loses a chunk, the shard's runs are made again from the records.
+//! A node's database has a shard's rows after the last slot of its [`Manifest`], and the manifest's runs, which are in
+//! the archive, have the rest. Runs are merged as they pile up, so their number grows with the logarithm of the
+//! network's age. The node's disk caches the smallest.
+//!
+//! A transaction is called unknown only if both parts are proved whole. The database's rows must match their
+//! [tallies](tally). A run is written only from rows that do, and each read of it is checked against its hash. Whatever
+//! is not proved is made again from the records.
 
-mod doubt;
 mod lookup;
 mod rebuild;
+mod recent;
 mod run;
+mod table;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod upkeep;
 
-pub use doubt::clear_doubts;
 pub use lookup::{Finder, Suspect};
+pub use recent::Recent;
 pub use run::{CHUNK_ROWS, Chunk, Prefix, Row, prefix_of, prefixes_in};
+pub use table::Table;
+pub use tally::{Digest, buckets};
 pub use upkeep::Archiver;
 
-use flotilla_protocol::{Shard, Slot, rpc::shard::ShardError};
+use flotilla_protocol::{Shard, Slot};
 use run::Run;
 use serde::{Deserialize, Serialize};
 
@@ -33,9 +41,9 @@ pub struct Manifest {
     pub through: Slot,
     /// For each series, oldest first.
     runs: [Vec<Run>; 2],
-    /// An earlier release wrote it, and it [may be of a history that was given up](doubt).
+    /// A release before 0.4.0 began it, so it may lack rows, or be of a history that a restore gave up.
     #[serde(skip)]
-    pub is_doubted: bool,
+    pub is_unproved: bool,
 }
 
 impl Manifest {
@@ -50,12 +58,6 @@ impl Manifest {
 
     pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
         self.runs.iter().flatten().flat_map(|run| &run.0)
-    }
-
-    /// Fails if it must not be used.
-    pub fn check_trusted(&self) -> Result<(), ShardError> {
-        let cause = "its old index may be from before a restore, and is being rebuilt from the records";
-        if self.is_doubted { Err(ShardError::Failed(cause.into())) } else { Ok(()) }
     }
 
     /// What a part of its shard needs of it.

@@ -1,20 +1,21 @@
 //! Runs of many chunks, through merges and a split, against a model.
 
-use super::{Archiver, Finder, run::ROW_BYTES};
+use super::{Archiver, Finder, Manifest, prefix_of, run::ROW_BYTES};
 use crate::{
     budget::Budget,
     files::StoreDir,
-    history::{History, IndexKey},
+    history::{Head, History},
+    ledger::block::Rows,
 };
 use alloy_primitives::B256;
 use flotilla_log::testing::{TestLog, archive_in};
 use flotilla_net::testing::{TestCluster, specs};
 use flotilla_protocol::{
-    Chain, Params, Shard,
+    Chain, Params, Shard, Slot,
     cluster::Role,
     rpc::shard::{Location, Sighting, Sought},
 };
-use std::{collections::BTreeMap, fs, ops::Bound};
+use std::{collections::BTreeMap, fs};
 
 async fn log_with_archive(archive: &tempfile::TempDir) -> TestLog {
     let params = Params::default();
@@ -25,34 +26,46 @@ async fn log_with_archive(archive: &tempfile::TempDir) -> TestLog {
     cluster
 }
 
+const CHAIN: Chain = Chain::new(1).unwrap();
+const WHOLE: Shard = Shard { chain: CHAIN, bits: 0, index: 0 };
+
+/// Makes a slot final whose frame 3 has these.
+fn store(history: &History, slot: Slot, entries: &[B256], drops: &[B256]) {
+    let entries = entries.iter().map(|hash| (prefix_of(hash), 3)).collect();
+    let mut rows = Rows { chain: CHAIN, shards: vec![WHOLE], slot, entries, drops: BTreeMap::new() };
+    drops.iter().for_each(|hash| rows.drops.entry(prefix_of(hash)).or_default().push(3));
+    let mut batch = history.batch();
+    batch.head(&Head { slot, ..Head::default() });
+    batch.index(rows);
+    batch.commit().unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
     let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
-    let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), Chain::new(1).unwrap());
+    let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), CHAIN);
     let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 };
 
     let (mut model, mut hashes) = (BTreeMap::<B256, Sighting>::new(), Vec::new());
     for slot in 1..=20 {
-        let (mut batch, here) = (history.batch(), Location { slot, frame: 3 });
+        let (first, here) = (hashes.len(), Location { slot, frame: 3 });
         // One is dropped in every slot, and some are dropped before they run.
         let [never_run, run_later] = [0, slot].map(|number| B256::repeat_byte(number as u8 * 12));
         let ran_at_last = (slot > 5).then(|| B256::repeat_byte((slot as u8 - 5) * 12));
         for hash in [never_run, run_later] {
-            batch.drops(chain, &hash, slot, &[3]).unwrap();
-            model.entry(hash).or_insert(Sighting { location: Some(here), drops: 0 }).drops += 1;
+            model.entry(hash).or_insert(Sighting { location: Some(here), ..Default::default() }).drops += 1;
         }
         for hash in (0..rand::random_range(200..800)).map(|_| B256::new(rand::random())).chain(ran_at_last) {
-            batch.index(IndexKey::new(chain, &hash, 0), here);
             model.entry(hash).or_default().location = Some(here);
             hashes.push(hash);
         }
-        batch.commit().unwrap();
+        store(&history, slot, &hashes[first..], &[never_run, run_later]);
         let shards = Vec::from_iter(Shard::all(chain, if slot < 11 { 0 } else { 2 }));
         for &shard in &shards {
-            history.set_manifest(shard, archiver.extend(shard, slot - 1).await.unwrap()).unwrap();
-            history.prune(shard).unwrap();
+            history.set_manifest(shard, archiver.extend(shard, slot - 1).await.unwrap().unwrap()).unwrap();
+            history.index.prune(shard, slot - 1).unwrap();
         }
         archiver.tend_cache(&shards, 3000 * ROW_BYTES).await.unwrap();
     }
@@ -64,8 +77,9 @@ async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
         let whole = fs::read(path).unwrap();
         fs::write(path, [&whole[..whole.len() / 2], &vec![0; whole.len() / 2]].concat()).unwrap();
     }
-    let left =
-        hashes.iter().filter(|hash| !history.listings(chain, &super::prefix_of(hash)).unwrap()[0].is_empty());
+    let left = hashes
+        .iter()
+        .filter(|hash| !history.index.table.listings(chain, &prefix_of(hash)).unwrap()[0].is_empty());
     assert!(left.map(|hash| model[hash].location.unwrap().slot).all(|slot| slot == 20));
 
     model.extend((0..500).map(|_| (B256::new(rand::random()), Sighting::default())));
@@ -76,43 +90,75 @@ async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
     }
 }
 
-#[test]
-fn a_journal_that_is_cut_before_a_pruning_is_corrupt() {
-    let data = tempfile::tempdir().unwrap();
-    let (dir, shard) =
-        (StoreDir::incoming(data.path()).unwrap(), Shard::of_block(Chain::new(1).unwrap(), 0, 0));
-    let open = || History::open(&dir, Budget::new(1, 1));
-    let history = open().unwrap();
-    history.set_manifest(shard, super::Manifest { through: 5, ..Default::default() }).unwrap();
-    history.prune(shard).unwrap();
+#[tokio::test(flavor = "multi_thread")]
+async fn whichever_row_is_lost_no_answer_is_wrong_and_no_run_lacks_it() {
+    let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let cluster = log_with_archive(&archive).await;
+    let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
+    let (open, finder) =
+        (|| History::open(&dir, Budget::new(1, 1)).unwrap(), Finder::new(log.clone(), 1 << 20));
+    let extend = async |history: &History, through| {
+        Archiver { log: &log, history, dir: &dir, chunk_rows: 300 }.extend(WHOLE, through).await.unwrap()
+    };
+    // Four share each bucket.
+    let hashes = Vec::from_iter((0..16).map(|number| B256::right_padding_from(&[number / 4, number])));
+    let answers = async |history: &History| {
+        let asked =
+            hashes.iter().flat_map(|&hash| [Sought::new(CHAIN, hash, 4), Sought::drops(CHAIN, hash, 4)]);
+        let answer = async |sought: Sought| {
+            let found = finder.finish(finder.begin(history, &dir, sought).unwrap()).await.ok()?;
+            Some(if sought.drops_only { (None, found.drops) } else { (found.location, 0) })
+        };
+        futures::future::join_all(asked.map(answer)).await
+    };
+    let history = open();
+    for (slot, three) in (1..=4).zip(hashes.chunks(3)) {
+        store(&history, slot, three, &[hashes[3 * slot as usize], hashes[13]]);
+    }
+    history.set_manifest(WHOLE, extend(&history, 1).await.unwrap()).unwrap();
+    history.index.prune(WHOLE, 1).unwrap();
     drop(history);
-    assert_eq!(open().unwrap().manifest(shard).through, 5);
+    let right = answers(&open()).await;
+    assert!(right.iter().all(Option::is_some));
 
-    let journal = fs::File::options().write(true).open(dir.history().join("0.jnl")).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&journal, &[0; 32], 0).unwrap();
-    assert!(matches!(open(), Err(crate::Error::Corrupt(_))));
+    let keyspace =
+        |history: &History, name| history.index.table.database.keyspace(name, Default::default).unwrap();
+    for (name, count) in [("index", 15), ("head", 2)] {
+        let mut rows = Vec::from_iter(keyspace(&open(), name).iter().map(|row| row.into_inner().unwrap()));
+        // Without this one, the store does not open.
+        rows.retain(|(key, _)| **key != *b"head");
+        assert_eq!(rows.len(), count);
+        for (key, value) in rows {
+            keyspace(&open(), name).remove(key.clone()).unwrap();
+            let run = extend(&open(), 4).await;
+            assert!(run.is_none_or(|manifest| manifest.is_unproved), "archived without {key:?}");
+            for (answer, right) in answers(&open()).await.into_iter().zip(&right) {
+                assert!(answer.is_none() || answer == *right, "{answer:?} without {key:?}");
+            }
+            keyspace(&open(), name).insert(key, value).unwrap();
+        }
+    }
+    assert_eq!(answers(&open()).await, right);
 }
 
 #[test]
 fn every_listing_of_a_dropped_transaction_is_counted() {
     let data = tempfile::tempdir().unwrap();
     let history = History::open(&StoreDir::incoming(data.path()).unwrap(), Budget::new(1, 1)).unwrap();
-    let (chain, hash) = (Chain::new(1).unwrap(), B256::repeat_byte(0xff));
-    let (key, shard) = (super::prefix_of(&hash), Shard::of_block(chain, 0, 0));
+    let (chain, hash) = (CHAIN, B256::repeat_byte(0xff));
+    let (key, shard) = (prefix_of(&hash), Shard::of_block(chain, 0, 0));
     // A slot may be stored again.
     for slot in [1, 2, 2] {
-        let mut batch = history.batch();
-        batch.drops(chain, &hash, slot, &[3; 300]).unwrap();
-        batch.commit().unwrap();
+        store(&history, slot, &[], &[hash; 300]);
     }
-    assert_eq!(history.unbroken_listings(chain, &key).unwrap()[1].len(), 600);
-    let rows = |from| history.rows(shard, from, 1..=2, 9).unwrap()[1].clone();
-    assert_eq!(rows(Bound::Included(key))[0].locations.len(), 600);
-    assert_eq!(rows(Bound::Excluded(key)), []);
+    assert_eq!(history.index.table.unbroken_listings(chain, &key).unwrap()[1].len(), 600);
+    let rows = |from| history.index.table.rows(shard, from, 1..=2, 9).unwrap()[1].clone();
+    assert_eq!(rows(None)[0].locations.len(), 600);
+    assert_eq!(rows(Some(key)), []);
 
-    history.set_manifest(shard, super::Manifest { through: 1, ..Default::default() }).unwrap();
-    history.prune(shard).unwrap();
-    assert_eq!(history.listings(chain, &key).unwrap()[1], [Location { slot: 2, frame: 3 }; 300]);
+    history.set_manifest(shard, Manifest { through: 1, ..Default::default() }).unwrap();
+    history.index.prune(shard, 1).unwrap();
+    assert_eq!(history.index.table.listings(chain, &key).unwrap()[1], [Location { slot: 2, frame: 3 }; 300]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -121,14 +167,12 @@ async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
     let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
-    let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), Chain::new(1).unwrap());
+    let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), CHAIN);
     let (archiver, shard) =
         (Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 }, Shard::of_block(chain, 0, 0));
     for slot in 1..=4 {
-        let mut batch = history.batch();
-        batch.index(IndexKey::new(chain, &B256::repeat_byte(slot as u8), 0), Location { slot, frame: 0 });
-        batch.commit().unwrap();
-        history.set_manifest(shard, archiver.extend(shard, slot).await.unwrap()).unwrap();
+        store(&history, slot, &[B256::repeat_byte(slot as u8)], &[]);
+        history.set_manifest(shard, archiver.extend(shard, slot).await.unwrap().unwrap()).unwrap();
     }
     assert_eq!(history.manifest(shard).chunks().count(), 1);
     assert_eq!(log.list_objects("index").await.unwrap().len(), 1, "K20: chunks that nothing names stay");

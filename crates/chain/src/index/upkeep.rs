@@ -3,7 +3,7 @@
 //! The copies of a shard usually make the same chunks, and the archive then keeps each once.
 
 use super::{
-    Manifest, Row, Series, prefixes_in,
+    Digest, Manifest, Row, Series, prefixes_in,
     run::{Chunk, ROW_BYTES, Run},
 };
 use crate::{
@@ -18,7 +18,6 @@ use flotilla_protocol::{Shard, Slot};
 use std::{
     collections::{HashSet, VecDeque},
     fs,
-    ops::Bound,
 };
 
 /// A run is merged with the later ones once those are this many times as large. So four of a size make one.
@@ -35,30 +34,53 @@ pub struct Archiver<'a> {
 }
 
 /// A run that is being written.
-#[derive(Default)]
 pub(super) struct Draft {
+    series: Series,
     run: Run,
+    /// Of the rows in `run`.
+    written: Digest,
     rows: Vec<Row>,
 }
 
+impl Draft {
+    fn new(series: Series) -> Self {
+        Self { series, run: Run::default(), written: Digest::default(), rows: Vec::new() }
+    }
+
+    pub(super) fn of_each_series() -> [Self; 2] {
+        [Series::Entries, Series::Drops].map(Self::new)
+    }
+
+    fn digest(&self) -> Digest {
+        [self.written, Digest::of_rows(self.series, &self.rows)].into_iter().sum()
+    }
+}
+
 impl Archiver<'_> {
-    /// Writes a shard's rows up to `through` to the archive, and gives the manifest that has them.
-    pub async fn extend(&self, shard: Shard, through: Slot) -> Result<Manifest, Failure> {
-        let manifest = self.history.manifest(shard).within(shard);
-        let (mut drafts, mut from) = (<[Draft; 2]>::default(), Bound::Included(*prefixes_in(shard).start()));
+    /// Writes a shard's rows up to `through` to the archive, and gives the manifest that has them. `None` if they do
+    /// not match their tallies.
+    pub async fn extend(&self, shard: Shard, through: Slot) -> Result<Option<Manifest>, Failure> {
+        let (manifest, index) = (self.history.manifest(shard).within(shard), self.history.index.clone());
+        let archived = manifest.through;
+        let audit =
+            move || index.discount(shard, archived).and_then(|()| index.audit(shard, archived, through));
+        let Some(expected) = in_thread(audit).await? else { return Ok(None) };
+        let (mut drafts, mut last) = (Draft::of_each_series(), None);
         loop {
-            let (history, slots, most) =
-                (self.history.clone(), manifest.through + 1..=through, self.chunk_rows);
-            let rows = in_thread(move || history.rows(shard, from, slots, most)).await?;
-            let Some(last) = rows.iter().filter_map(|rows| rows.last()).map(|row| row.key).max() else {
+            let (index, most) = (self.history.index.clone(), self.chunk_rows);
+            let rows = in_thread(move || index.table.rows(shard, last, archived + 1..=through, most)).await?;
+            last = rows.iter().filter_map(|rows| rows.last()).map(|row| row.key).max();
+            if last.is_none() {
                 break;
-            };
-            from = Bound::Excluded(last);
+            }
             for (draft, rows) in drafts.iter_mut().zip(rows) {
                 self.add(draft, rows).await?;
             }
         }
-        self.append(shard, Manifest { through, ..manifest }, drafts).await
+        if drafts.iter().map(Draft::digest).sum::<Digest>() != expected {
+            return Ok(None);
+        }
+        self.append(shard, Manifest { through, ..manifest }, drafts).await.map(Some)
     }
 
     /// Adds a run to each series.
@@ -69,10 +91,11 @@ impl Archiver<'_> {
         drafts: [Draft; 2],
     ) -> Result<Manifest, Failure> {
         for (runs, draft) in manifest.runs.iter_mut().zip(drafts) {
+            let series = draft.series;
             runs.push(self.finish(draft).await?);
             runs.retain(|run| run.rows() > 0);
             if let Some(first) = first_to_merge(&Vec::from_iter(runs.iter().map(Run::rows))) {
-                let merged = self.merge(shard, runs.split_off(first)).await?;
+                let merged = self.merge(shard, series, runs.split_off(first)).await?;
                 runs.push(merged);
             }
         }
@@ -80,19 +103,21 @@ impl Archiver<'_> {
     }
 
     /// Holds one chunk of each run at a time.
-    async fn merge(&self, shard: Shard, runs: Vec<Run>) -> Result<Run, Failure> {
+    async fn merge(&self, shard: Shard, series: Series, runs: Vec<Run>) -> Result<Run, Failure> {
         let mut inputs =
             Vec::from_iter(runs.into_iter().map(|run| (VecDeque::from(run.0), Vec::<Row>::new())));
-        let (mut draft, keys) = (Draft::default(), prefixes_in(shard));
+        let (mut draft, mut read, keys) = (Draft::new(series), Digest::default(), prefixes_in(shard));
         loop {
             for (chunks, rows) in &mut inputs {
                 if rows.is_empty()
                     && let Some(chunk) = chunks.pop_front()
                 {
                     *rows = self.read(chunk).await?.1;
+                    read += Digest::of_rows(series, rows.iter().filter(|row| keys.contains(&row.key)));
                 }
             }
             let Some(bound) = inputs.iter().filter_map(|(_, rows)| Some(rows.last()?.key)).min() else {
+                assert_eq!(draft.digest(), read, "a merge changed the rows of {shard}");
                 return self.finish(draft).await;
             };
             let keys = keys.clone();
@@ -127,7 +152,10 @@ impl Archiver<'_> {
 
     async fn write(&self, draft: &mut Draft) -> Result<(), Failure> {
         let rows = Vec::from_iter(draft.rows.drain(..draft.rows.len().min(self.chunk_rows)));
-        let (chunk, bytes) = in_thread(move || Ok(Chunk::encode(&rows))).await?;
+        let series = draft.series;
+        let ((chunk, bytes), digest) =
+            in_thread(move || Ok((Chunk::encode(&rows), Digest::of_rows(series, &rows)))).await?;
+        draft.written += digest;
         self.log.put_object(&chunk.object(), bytes.clone()).await?;
         draft.run.0.push(chunk);
         if draft.run.0.len() <= CHUNKS_KEPT_AS_WRITTEN {

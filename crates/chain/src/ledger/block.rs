@@ -2,9 +2,7 @@
 
 use crate::{
     blocks::Block,
-    error::Result,
-    history::{Batch, IndexKey},
-    index::{Row, prefix_of},
+    index::{Digest, Prefix, Row, Series, buckets, prefix_of, prefixes_in},
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
@@ -24,32 +22,46 @@ pub struct Taken {
     pub rows: Rows,
 }
 
-/// The rows of the index that wait for a slot to become final.
-#[derive(Default)]
+/// What one block adds to the index of some shards.
 pub struct Rows {
-    index: Vec<(IndexKey, Location)>,
+    pub chain: Chain,
+    pub shards: Vec<Shard>,
+    pub slot: Slot,
+    /// The frame of each transaction's entry.
+    pub entries: Vec<(Prefix, u32)>,
     /// The frame of each listing of a dropped transaction.
-    drops: BTreeMap<TxHash, Vec<u32>>,
+    pub drops: BTreeMap<Prefix, Vec<u32>>,
 }
 
 impl Rows {
-    /// The earlier slots must be stored.
-    pub fn add_to(self, batch: &mut Batch, chain: Chain, slot: Slot) -> Result<()> {
-        self.index.into_iter().for_each(|(key, location)| batch.index(key, location));
-        self.drops.iter().try_for_each(|(hash, frames)| batch.drops(chain, hash, slot, frames))
+    pub fn len(&self) -> usize {
+        self.entries.len() + self.drops.len()
     }
 
-    /// As the archive has them, for each series.
-    pub fn into_series(self, slot: Slot) -> [Vec<Row>; 2] {
-        let entry = |(key, location): (IndexKey, _)| Row {
-            key: key.order().to_be_bytes(),
-            locations: vec![location],
-        };
-        let listings = |(hash, frames): (_, Vec<u32>)| Row {
-            key: prefix_of(&hash),
-            locations: frames.into_iter().map(|frame| Location { slot, frame }).collect(),
-        };
-        [self.index.into_iter().map(entry).collect(), self.drops.into_iter().map(listings).collect()]
+    fn listings(&self) -> impl Iterator<Item = (Series, &Prefix, Location)> {
+        let at = |&frame: &u32| Location { slot: self.slot, frame };
+        let drops = self.drops.iter().flat_map(|(key, frames)| frames.iter().map(move |frame| (key, frame)));
+        let entries = self.entries.iter().map(move |(key, frame)| (Series::Entries, key, at(frame)));
+        entries.chain(drops.map(move |(key, frame)| (Series::Drops, key, at(frame))))
+    }
+
+    /// For each of its shards' buckets, with the slot.
+    pub fn digests(&self) -> impl Iterator<Item = (Shard, Slot, Digest)> {
+        let mut digests = vec![Digest::default(); 256];
+        for (series, key, location) in self.listings() {
+            digests[usize::from(key[0])] += Digest::of(series, key, location);
+        }
+        let all = self.shards.iter().copied().flat_map(buckets);
+        all.map(move |bucket| (bucket, self.slot, digests[usize::from(bucket.index)]))
+    }
+
+    /// For each series, a row for each listing in one shard.
+    pub fn series(&self, shard: Shard) -> [Vec<Row>; 2] {
+        let (mut rows, keys) = ([Vec::new(), Vec::new()], prefixes_in(shard));
+        for (series, &key, location) in self.listings().filter(|(_, key, _)| keys.contains(*key)) {
+            rows[series as usize].push(Row { key, locations: vec![location] });
+        }
+        rows
     }
 }
 
@@ -59,7 +71,8 @@ pub fn read(shards: &[Shard], indexed: &[Shard], slot: Slot, block: &[EncodedPar
     let chain = shards[0].chain;
     let mut stored =
         shards.iter().any(|&shard| shard == Shard::of_block(chain, shard.bits, slot)).then(Block::new);
-    let (mut rows, mut changes, mut before) = (Rows::default(), Vec::new(), Totals::default());
+    let mut rows = Rows { chain, shards: indexed.into(), slot, entries: Vec::new(), drops: BTreeMap::new() };
+    let (mut changes, mut before) = (Vec::new(), Totals::default());
     let outline = |encoded: &EncodedPart| {
         encoded.outline_with_reads().map(|part| (part.frame, part.changes, part.entries, part.dropped))
     };
@@ -74,10 +87,10 @@ pub fn read(shards: &[Shard], indexed: &[Shard], slot: Slot, block: &[EncodedPar
         };
         let is_ours = |hash: &&TxHash| indexed.iter().any(|shard| shard.contains(hash));
         for hash in entries.iter().map(|entry| &entry.context.hash).filter(is_ours) {
-            rows.index.push((IndexKey::new(chain, hash, 0), Location { slot, frame }));
+            rows.entries.push((prefix_of(hash), frame));
         }
         for hash in dropped.iter().filter(is_ours) {
-            rows.drops.entry(*hash).or_default().push(frame);
+            rows.drops.entry(prefix_of(hash)).or_default().push(frame);
         }
         if let Some(stored) = &mut stored {
             stored.push((frame, StoredPart { before, part: encoded.clone() }));
@@ -86,8 +99,8 @@ pub fn read(shards: &[Shard], indexed: &[Shard], slot: Slot, block: &[EncodedPar
         changes.push(changed);
     }
     // Rows in order are cheaper to insert. Of two with one key, the later stays.
-    rows.index.reverse();
-    rows.index.par_sort_by_key(|(key, _)| key.order());
-    rows.index.dedup_by_key(|(key, _)| *key);
+    rows.entries.reverse();
+    rows.entries.par_sort_by_key(|(key, _)| u128::from_be_bytes(*key));
+    rows.entries.dedup_by_key(|(key, _)| *key);
     Taken { accesses: Accesses::new(&changes), stored, rows }
 }

@@ -34,7 +34,7 @@ use tablet::Tablet;
 struct Sealed {
     record: RecordHash,
     header: Arc<RecordHeader>,
-    rows: Vec<(Chain, block::Rows)>,
+    rows: Vec<block::Rows>,
     verified: bool,
 }
 
@@ -234,7 +234,7 @@ impl Ledger {
         applied.sort_by_key(|block| block.chain);
         let (mut rows, mut stored, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
         for block in applied {
-            rows.push((block.chain, block.rows));
+            rows.push(block.rows);
             stored.extend(block.stored.map(|parts| (block.chain, parts)));
             proofs.extend(block.witnesses);
         }
@@ -304,7 +304,7 @@ impl Ledger {
             batch.head(&self.head);
         }
         writes.into_iter().for_each(|(shard, writes)| batch.writes(shard, slot, &writes));
-        sealed.rows.into_iter().try_for_each(|(chain, rows)| rows.add_to(&mut batch, chain, slot))?;
+        sealed.rows.into_iter().for_each(|rows| batch.index(rows));
         self.standing.windows().try_for_each(|window| window.keep(slot))?;
         batch.commit()?;
         self.tend_checkpoints()

@@ -84,8 +84,8 @@ impl Job<'_> {
         let (started, slot, mut manifests) = (Instant::now(), sources.slot, BTreeMap::new());
         tracing::info!(slot, sources = ?sources.names(), "copying shards");
         for (&shard, copies) in &sources.shards {
-            let (mut manifest, is_doubted) = copies.persist(|| copies.ask_any(GetManifest(shard))).await?;
-            manifest.is_doubted = is_doubted;
+            let (mut manifest, is_unproved) = copies.persist(|| copies.ask_any(GetManifest(shard))).await?;
+            manifest.is_unproved = is_unproved;
             manifests.insert(shard, manifest);
         }
         let ledger = self.load(sources, Some(sources), slot, manifests).await?;

@@ -136,7 +136,7 @@ fn store_slot(
     for (shards, parts) in shards.chunk_by(|a, b| a.chain == b.chain).zip(parts) {
         let (chain, block::Taken { accesses, stored, rows }) =
             (shards[0].chain, block::read(shards, shards, slot, parts));
-        rows.add_to(&mut batch, chain, slot)?;
+        batch.index(rows);
         all_stored.extend(stored.map(|block| (chain, block)));
         touched.insert(chain, accesses.into());
     }

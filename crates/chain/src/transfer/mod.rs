@@ -68,7 +68,7 @@ struct Slice {
 }
 request!(Slice, "chain.slice", Reply<Piece>);
 
-/// Asks which objects in the archive have a shard's old index, and whether that is doubted.
+/// Asks which objects in the archive have a shard's old index, and whether that is unproved.
 #[derive(Serialize, Deserialize)]
 struct GetManifest(Shard);
 request!(GetManifest, "chain.manifest", Reply<(Manifest, bool)>);
@@ -241,6 +241,9 @@ impl<'a> Job<'a> {
         manifests.retain(|shard, _| !shard.is_covered_by(&self.held));
         let new = self.made_of(&Vec::from_iter(manifests.keys().copied()));
         let after = manifests.values().map(|manifest| manifest.through).min().unwrap_or(slot);
+        manifests
+            .iter()
+            .for_each(|(&shard, index)| self.history.index.begin(shard, index.through, &self.held));
         // Every writer must have ended before another attempt begins, so neither is cut short.
         let (roots, history) = tokio::join!(
             leaves::copy(supply, &self.dir, self.settings.budget, &shards, slot, &verified),

@@ -33,8 +33,8 @@ pub fn add_routes(router: Router, service: Service, alarm: Alarm) -> Router {
         .route(move |GetManifest(shard)| {
             let manifest = |stored: Arc<Stored>| {
                 let manifest = stored.history.manifest(shard).within(shard);
-                let is_doubted = manifest.is_doubted;
-                stored.tablets(shard, stored.slot).map(|_| (manifest, is_doubted))
+                let is_unproved = manifest.is_unproved;
+                stored.tablets(shard, stored.slot).map(|_| (manifest, is_unproved))
             };
             std::future::ready(indexed.newest().and_then(manifest))
         })

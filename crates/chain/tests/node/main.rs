@@ -2,6 +2,7 @@
 
 mod copy;
 mod headers;
+mod index;
 mod large;
 mod moves;
 #[path = "../support/mod.rs"]

@@ -12,7 +12,7 @@ const SPLIT: Chain = CHAINS[1].0;
 
 impl Rig {
     /// Changes what some nodes are to hold. With `at_once`, readers are told to ask them straight away.
-    async fn place(&self, changes: &[(&str, &[Shard])], at_once: bool) {
+    pub async fn place(&self, changes: &[(&str, &[Shard])], at_once: bool) {
         let mut placement = self.builder.placement().await.unwrap();
         for holder in &mut placement.holders {
             let change = changes.iter().find(|(name, _)| *name == holder.name);
@@ -31,7 +31,7 @@ impl Rig {
     }
 
     /// Makes slots until `done`.
-    async fn advance_until(&mut self, what: &str, done: impl AsyncFn(&Self) -> bool) {
+    pub async fn advance_until(&mut self, what: &str, done: impl AsyncFn(&Self) -> bool) {
         let deadline = tokio::time::Instant::now() + PATIENCE;
         while !done(self).await {
             assert!(tokio::time::Instant::now() < deadline, "gave up waiting until {what}");
@@ -45,7 +45,7 @@ impl Rig {
         self.advance_until("it holds its shards", async |rig| rig.holds(name).await == shards).await;
     }
 
-    fn files(&self, name: &str, folder: &str) -> Vec<String> {
+    pub fn files(&self, name: &str, folder: &str) -> Vec<String> {
         let files = fs::read_dir(self.store(name).join(folder)).unwrap();
         files.map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
     }
@@ -54,7 +54,7 @@ impl Rig {
     fn indexed(&self, name: &str) -> (Slot, ChainSet) {
         let database = fjall::Database::builder(self.store(name).join("history")).open().unwrap();
         let rows = database.keyspace("index", Default::default).unwrap().iter();
-        rows.map(|row| row.into_inner().unwrap()).filter(|(key, _)| *key != b"heads").fold(
+        rows.map(|row| row.into_inner().unwrap()).fold(
             (Slot::MAX, ChainSet::EMPTY),
             |(oldest, chains), (key, row)| {
                 let chain = ChainSet::only(Chain::new(key[0]).unwrap());
@@ -64,11 +64,11 @@ impl Rig {
     }
 
     /// This network's folder in the archive.
-    fn archived(&self) -> PathBuf {
+    pub fn archived(&self) -> PathBuf {
         self.archive.path().join(format!("{:x}", self.records[0]))
     }
 
-    fn snapshots(&self, shard: Shard) -> Vec<PathBuf> {
+    pub fn snapshots(&self, shard: Shard) -> Vec<PathBuf> {
         let folder = self.archived().join("shards").join(flotilla_chain::snapshot_folder(shard));
         let files = fs::read_dir(folder).into_iter().flatten().map(|file| file.unwrap().path());
         let mut whole = Vec::from_iter(files.filter(|path| !path.to_str().unwrap().contains('#')));
@@ -77,7 +77,7 @@ impl Rig {
     }
 
     /// With `whole` stopped and empty, and the only holder.
-    async fn with_snapshots() -> Self {
+    pub async fn with_snapshots() -> Self {
         let mut rig = Rig::with(None, Some(4)).await;
         rig.start("whole", GENESIS).await;
         let has_snapshots =
@@ -90,7 +90,7 @@ impl Rig {
     }
 
     /// Replaces the log with one that ends at its newest final slot.
-    async fn restore_log(&mut self) {
+    pub async fn restore_log(&mut self) {
         let archived = async {
             loop {
                 match self.builder.status().await.unwrap() {
@@ -121,60 +121,15 @@ impl Rig {
         self.reorg(0).await;
     }
 
-    /// Leaves a stopped node's manifests as release 0.2.0 did. With `are_stale`, they have none of this history's rows.
-    fn age_manifests(&self, name: &str, are_stale: bool) {
-        let database = fjall::Database::builder(self.store(name).join("history")).open().unwrap();
-        let head = database.keyspace("head", Default::default).unwrap();
-        Vec::from_iter(head.prefix("trusted"))
-            .into_iter()
-            .for_each(|row| head.remove(row.key().unwrap()).unwrap());
-        for (key, row) in Vec::from_iter(head.prefix("index").map(|row| row.into_inner().unwrap())) {
-            let starts_with = |through: &Slot| {
-                all_shards().into_iter().find(|shard| row.starts_with(&codec::encode(&(shard, through))))
-            };
-            let (shard, through) =
-                (1..self.model.newest()).find_map(|through| Some((starts_with(&through)?, through))).unwrap();
-            if are_stale {
-                head.insert(key, codec::encode(&(shard, through, [(); 2].map(|()| Vec::<u8>::new()))))
-                    .unwrap();
-            }
-        }
-        database.persist(fjall::PersistMode::SyncAll).unwrap();
-    }
-
-    /// Asks `whole` for each final transaction until it answers, which it must do rightly. Gives how often it refused.
-    async fn refusals_of_lookups(&self) -> usize {
-        let (last, mut refusals) = (self.wait_for_final("whole").await, 0);
-        let deadline = tokio::time::Instant::now() + PATIENCE;
-        for (slot, part) in (1..=last)
-            .flat_map(|slot| self.model.at(slot).frames.iter().flatten().map(move |part| (slot, part)))
-        {
-            for hash in [part.entries[0].context.hash, part.dropped[0]] {
-                let found = loop {
-                    match self.ask("whole", Locate(vec![Sought::new(part.chain, hash, last)])).await {
-                        Ok(found) => break found[0],
-                        Err(error) => {
-                            assert!(tokio::time::Instant::now() < deadline, "it was not rebuilt: {error}")
-                        }
-                    }
-                    refusals += 1;
-                    sleep(Duration::from_millis(50)).await;
-                };
-                assert_eq!(found.location, Some(Location { slot, frame: part.frame }));
-            }
-        }
-        refusals
-    }
-
     /// Stops `whole` once each shard's old index is in the archive.
-    async fn stop_once_indexed(&mut self) {
+    pub async fn stop_once_indexed(&mut self) {
         let is_indexed =
             async |rig: &Rig| all_shards().into_iter().all(|shard| !rig.snapshots(shard).is_empty());
         self.advance_until("each shard has a snapshot", is_indexed).await;
         self.stop("whole").await;
     }
 
-    async fn wipe(&mut self, name: &str) {
+    pub async fn wipe(&mut self, name: &str) {
         self.stop(name).await;
         fs::remove_dir_all(self.store(name)).unwrap();
     }
@@ -391,106 +346,6 @@ async fn a_snapshot_of_another_history_is_passed_over_and_one_that_names_none_is
     let mut record = RecordHeader::genesis(&params());
     record.env.branch = 1 << 24;
     assert!(!flotilla_chain::snapshot_belongs_to("000000000000-0-ab", &record));
-}
-
-async fn with_a_lost_index() -> Rig {
-    let mut rig = Rig::with_snapshots().await;
-    for (place, chunk) in fs::read_dir(rig.archived().join("shards/index")).unwrap().enumerate() {
-        let path = chunk.unwrap().path();
-        let bytes = fs::read(&path).unwrap();
-        fs::remove_file(&path).unwrap();
-        if place % 3 > 0 {
-            fs::write(path, &bytes[..bytes.len() * (place % 3 - 1) / 2]).unwrap();
-        }
-    }
-    rig.start("whole", Filled(0)).await;
-    rig.advance(2).await;
-    rig
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_index_that_the_archive_has_lost_or_damaged_is_rebuilt_from_the_records() {
-    let mut rig = with_a_lost_index().await;
-    rig.refusals_of_lookups().await;
-    rig.expect_everything().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N81:")]
-async fn known_n81_lookups_are_answered_while_a_lost_index_is_rebuilt() {
-    let mut rig = Rig::with_snapshots().await;
-    rig.start("whole", Filled(0)).await;
-    let last = rig.wait_for_final("whole").await;
-    // Until a lookup fails, nothing shows that the index is lost.
-    rig.advance_until("it caches the index", async |rig| !rig.files("whole", "index").is_empty()).await;
-    for folder in [rig.archived().join("shards/index"), rig.store("whole").join("index")] {
-        fs::read_dir(folder).unwrap().for_each(|chunk| _ = fs::remove_file(chunk.unwrap().path()));
-    }
-    assert_eq!(rig.refusals_of_lookups().await, 0, "N81: lookups of the first {last} slots failed");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_earlier_releases_index_is_rebuilt_before_it_answers_only_if_it_reaches_past_a_restore() {
-    let mut rig = Rig::with(None, Some(4)).await;
-    rig.advance(6).await;
-    rig.restore_log().await;
-    rig.start("whole", GENESIS).await;
-    rig.stop_once_indexed().await;
-    rig.age_manifests("whole", true);
-    rig.start("whole", GENESIS).await;
-    rig.refusals_of_lookups().await;
-    rig.expect_everything().await;
-
-    let mut rig = Rig::with(None, Some(4)).await;
-    rig.start("whole", GENESIS).await;
-    rig.stop_once_indexed().await;
-    rig.age_manifests("whole", false);
-    rig.restore_log().await;
-    rig.start("whole", GENESIS).await;
-    assert_eq!(rig.refusals_of_lookups().await, 0);
-}
-
-/// Only `whole` runs and has the state. Its index is doubted, and cannot be rebuilt.
-async fn with_a_lasting_doubt() -> Rig {
-    let mut rig = Rig::with(None, Some(4)).await;
-    rig.advance(6).await;
-    rig.restore_log().await;
-    rig.start("whole", GENESIS).await;
-    rig.stop_once_indexed().await;
-    rig.age_manifests("whole", true);
-    // With this header, the voters would write the record again.
-    fs::remove_file(rig.store("whole").join("records/1")).unwrap();
-    fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
-    for snapshot in all_shards().into_iter().flat_map(|shard| rig.snapshots(shard)) {
-        fs::remove_file(snapshot).unwrap();
-    }
-    rig.start("whole", GENESIS).await;
-    rig
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N211:")]
-async fn known_n211_a_shard_gets_a_snapshot_while_its_index_is_doubted() {
-    let mut rig = with_a_lasting_doubt().await;
-    for _ in 0..8 {
-        rig.advance(4).await;
-        rig.wait_for_final("whole").await;
-        sleep(Duration::from_millis(500)).await;
-    }
-    assert!(all_shards().into_iter().any(|shard| !rig.snapshots(shard).is_empty()), "N211: none is taken");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_whose_index_is_doubted_is_copied_with_the_doubt() {
-    let mut rig = with_a_lasting_doubt().await;
-    for _ in 0..2 {
-        rig.start("left", Filled(0)).await;
-        let last = rig.wait_for_final("left").await;
-        let unknown = Locate(vec![Sought::new(all_shards()[0].chain, Default::default(), last)]);
-        let refusal = rig.ask("left", unknown).await.unwrap_err().to_string();
-        assert!(refusal.contains("before a restore"), "{refusal}");
-        rig.stop("left").await;
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

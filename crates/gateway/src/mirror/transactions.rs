@@ -231,10 +231,18 @@ impl Mirror {
         );
         let answers = chains.iter().zip(asked.await?);
         // A chain node may be ahead of this gateway, whose other answers would then contradict this one.
-        let mut known = answers.filter_map(|(chain, sighting)| Some((chain, sighting.location?)));
+        let mut known =
+            answers.filter_map(|(chain, sighting)| Some((chain, sighting.location?, sighting.is_unproved)));
         let finalized = self.ledger()?.heights().finalized;
-        let found = known.find(|(_, location)| location.slot <= finalized);
-        Ok(found.inspect(|_| self.shown_final.insert(hash, ())))
+        let Some((chain, location, is_unproved)) = known.find(|(_, location, _)| location.slot <= finalized)
+        else {
+            return Ok(None);
+        };
+        if is_unproved && self.stored_entry(chain, location, &hash).await?.is_none() {
+            return Err(RpcError::unavailable("a chain node's transaction index is being rebuilt"));
+        }
+        self.shown_final.insert(hash, ());
+        Ok(Some((chain, location)))
     }
 
     async fn stored_entry(

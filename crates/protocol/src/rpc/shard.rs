@@ -163,6 +163,8 @@ pub struct Sighting {
     pub location: Option<Location>,
     /// How many times the blocks up to `through` list the transaction as dropped.
     pub drops: u16,
+    /// The index is being rebuilt. The answer stands only if the part at `location` has an entry for the transaction.
+    pub is_unproved: bool,
 }
 
 /// The part that has an entry for a transaction or, failing that, the first that lists it as dropped.

@@ -95,12 +95,14 @@ fn damaged_logs_give_what_is_whole_in_them() {
 #[test]
 fn damaged_stores_give_what_is_whole_in_them() {
     let mut copies = Copies::new();
-    // The count, and then its version.
-    for offset in [|_| 0, |length| length - 1] {
+    // The number of a list of tables, and then its checksum.
+    for offset in [0, 8] {
         copies.survive(&["--force"], |network| {
             network.lose_voters();
-            for path in CHAIN_NODES.map(|node| network.path(&format!("data/{node}/store/prunings"))) {
-                flip(&path, offset(fs::read(&path).unwrap().len()));
+            for path in CHAIN_NODES
+                .map(|node| network.path(&format!("data/{node}/store/history/keyspaces/1/current")))
+            {
+                flip(&path, offset);
             }
         });
     }

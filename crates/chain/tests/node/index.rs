@@ -1,0 +1,233 @@
+//! An index that is damaged, or that an earlier release wrote.
+
+use super::*;
+
+impl Rig {
+    /// Opens the database of `whole`, which is stopped, as any other program would.
+    fn in_database(&self, change: impl FnOnce(&dyn Fn(&str) -> fjall::Keyspace)) {
+        let database = fjall::Database::builder(self.store("whole").join("history")).open().unwrap();
+        change(&|name| database.keyspace(name, Default::default).unwrap());
+    }
+
+    fn lose_rows(&self, one_in: usize) {
+        self.in_database(|keyspace| {
+            let index = keyspace("index");
+            index.iter().step_by(one_in).for_each(|row| index.remove(row.key().unwrap()).unwrap());
+        });
+    }
+
+    /// Leaves the store and the snapshots as releases before 0.4.0 did. The manifests have none of this history's rows.
+    fn age_store(&self) {
+        fs::remove_file(self.store("whole").join("tallies")).unwrap();
+        self.in_database(|keyspace| {
+            let head = keyspace("head");
+            head.prefix("proved").for_each(|row| head.remove(row.key().unwrap()).unwrap());
+            for (key, row) in head.prefix("index").map(|row| row.into_inner().unwrap()) {
+                let (start, _) = postcard::take_from_bytes::<(Shard, Slot)>(&row[1..]).unwrap();
+                head.insert(key, codec::encode(&(start, [(); 2].map(|()| Vec::<u8>::new())))).unwrap();
+            }
+        });
+        for path in all_shards().into_iter().flat_map(|shard| self.snapshots(shard)) {
+            let (mut bytes, name) = (fs::read(&path).unwrap(), path.to_str().unwrap());
+            assert_eq!(bytes.pop(), Some(0));
+            fs::write(format!("{}-{:x}", name.rsplit_once('-').unwrap().0, codec::hash_bytes(&bytes)), bytes)
+                .unwrap();
+            fs::remove_file(path).unwrap();
+        }
+    }
+
+    async fn restart_and_expect_everything(&mut self) {
+        self.start("whole", Filled(0)).await;
+        // Slots become final during the rebuild.
+        self.advance(3).await;
+        self.refusals_of_lookups().await;
+        self.expect_everything().await;
+    }
+
+    async fn assert_unproved(&self, name: &str) {
+        let last = self.wait_for_final(name).await;
+        let unknown = Locate(vec![Sought::new(all_shards()[0].chain, Default::default(), last)]);
+        let refusal = self.ask(name, unknown).await.unwrap_err().to_string();
+        assert!(refusal.contains("being rebuilt"), "{refusal}");
+    }
+
+    /// Asks `whole` for each final transaction until it answers, which it must do rightly. Gives how often it refused.
+    async fn refusals_of_lookups(&self) -> usize {
+        let (last, mut refusals) = (self.wait_for_final("whole").await, 0);
+        let deadline = tokio::time::Instant::now() + PATIENCE;
+        for (slot, part) in (1..=last)
+            .flat_map(|slot| self.model.at(slot).frames.iter().flatten().map(move |part| (slot, part)))
+        {
+            for hash in [part.entries[0].context.hash, part.dropped[0]] {
+                let found = loop {
+                    match self.ask("whole", Locate(vec![Sought::new(part.chain, hash, last)])).await {
+                        Ok(found) => break found[0],
+                        Err(error) => {
+                            assert!(tokio::time::Instant::now() < deadline, "it was not rebuilt: {error}")
+                        }
+                    }
+                    refusals += 1;
+                    sleep(Duration::from_millis(50)).await;
+                };
+                assert_eq!(found.location, Some(Location { slot, frame: part.frame }));
+            }
+        }
+        for (chain, _) in CHAINS {
+            while self.ask("whole", Locate(vec![Sought::drops(chain, OFTEN_DROPPED, last)])).await.is_err() {
+                assert!(tokio::time::Instant::now() < deadline, "the drops were not rebuilt");
+                refusals += 1;
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+        refusals
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_the_database_has_lost_are_rebuilt_and_never_called_unknown() {
+    for index_slots in [None, Some(4)] {
+        let mut rig = Rig::with(None, index_slots).await;
+        rig.start("whole", GENESIS).await;
+        rig.advance(50).await;
+        for one_in in [17, 1] {
+            rig.wait_for_final("whole").await;
+            rig.stop("whole").await;
+            rig.lose_rows(one_in);
+            rig.restart_and_expect_everything().await;
+        }
+        rig.stop("whole").await;
+        rig.start("whole", Filled(0)).await;
+        assert_eq!(rig.refusals_of_lookups().await, 0);
+    }
+}
+
+/// Keyspaces go into tables apart, and the database cuts its journal at damage.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_journal_loses_no_answer_whichever_keyspaces_were_in_tables() {
+    for flushed in [&["head", "writes"][..], &["index"], &[]] {
+        let mut rig = Rig::started(&["whole"], 6).await;
+        for flushed in [&["head", "writes", "index"], flushed] {
+            rig.advance(3).await;
+            rig.wait_for_final("whole").await;
+            rig.stop("whole").await;
+            rig.in_database(|keyspace| {
+                flushed.iter().for_each(|name| keyspace(name).rotate_memtable_and_wait().unwrap())
+            });
+            let journal =
+                fs::File::options().write(true).open(rig.store("whole").join("history/0.jnl")).unwrap();
+            std::os::unix::fs::FileExt::write_all_at(&journal, &[0; 32], 0).unwrap();
+            rig.restart_and_expect_everything().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tallies_that_are_old_or_damaged_are_made_again_and_a_lost_table_stops_the_node() {
+    let mut rig = Rig::started(&["whole"], 6).await;
+    let path = rig.store("whole").join("tallies");
+    let old = fs::read(&path).unwrap();
+    for bytes in [&old[1..], &old] {
+        rig.stop("whole").await;
+        fs::write(&path, bytes).unwrap();
+        rig.lose_rows(3);
+        rig.restart_and_expect_everything().await;
+    }
+    rig.stop("whole").await;
+    rig.in_database(|keyspace| keyspace("index").rotate_memtable_and_wait().unwrap());
+    let table = fs::read_dir(rig.store("whole").join("history/keyspaces/2/tables")).unwrap().next().unwrap();
+    fs::remove_file(table.unwrap().path()).unwrap();
+    rig.launch("whole", Filled(0));
+    assert!(matches!(rig.failure("whole").await, Error::Corrupt(_)));
+}
+
+async fn with_a_lost_index() -> Rig {
+    let mut rig = Rig::with_snapshots().await;
+    for (place, chunk) in fs::read_dir(rig.archived().join("shards/index")).unwrap().enumerate() {
+        let path = chunk.unwrap().path();
+        let bytes = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        if place % 3 > 0 {
+            fs::write(path, &bytes[..bytes.len() * (place % 3 - 1) / 2]).unwrap();
+        }
+    }
+    rig.start("whole", Filled(0)).await;
+    rig.advance(2).await;
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_the_archive_has_lost_or_damaged_is_rebuilt_from_the_records() {
+    let mut rig = with_a_lost_index().await;
+    rig.refusals_of_lookups().await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N81:")]
+async fn known_n81_lookups_are_answered_while_a_lost_index_is_rebuilt() {
+    let mut rig = Rig::with_snapshots().await;
+    rig.start("whole", Filled(0)).await;
+    let last = rig.wait_for_final("whole").await;
+    // Until a lookup fails, nothing shows that the index is lost.
+    rig.advance_until("it caches the index", async |rig| !rig.files("whole", "index").is_empty()).await;
+    for folder in [rig.archived().join("shards/index"), rig.store("whole").join("index")] {
+        fs::read_dir(folder).unwrap().for_each(|chunk| _ = fs::remove_file(chunk.unwrap().path()));
+    }
+    assert_eq!(rig.refusals_of_lookups().await, 0, "N81: lookups of the first {last} slots failed");
+}
+
+/// `whole` is stopped. After the restore, only the archive has the first records.
+async fn with_an_old_store() -> Rig {
+    let mut rig = Rig::with(None, Some(4)).await;
+    rig.advance(6).await;
+    rig.restore_log().await;
+    rig.start("whole", GENESIS).await;
+    rig.stop_once_indexed().await;
+    rig.age_store();
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_releases_index_is_rebuilt_once_whatever_it_lacks() {
+    let mut rig = with_an_old_store().await;
+    rig.lose_rows(5);
+    rig.restart_and_expect_everything().await;
+
+    rig.stop("whole").await;
+    lose_the_first_record(&rig);
+    rig.start("whole", Filled(0)).await;
+    assert_eq!(rig.refusals_of_lookups().await, 0);
+}
+
+/// No index can be rebuilt without it.
+fn lose_the_first_record(rig: &Rig) {
+    // With this header, the voters would write the record again.
+    fs::remove_file(rig.store("whole").join("records/1")).unwrap();
+    fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unproved_index_finds_what_it_has_and_stays_unproved_in_copies_and_snapshots() {
+    let mut rig = with_an_old_store().await;
+    lose_the_first_record(&rig);
+    fs::remove_dir_all(rig.store("whole")).unwrap();
+    rig.place(&[("left", &[]), ("right", &[])], true).await;
+    rig.start("whole", Filled(0)).await;
+    rig.assert_unproved("whole").await;
+    let part = &rig.model.at(2).frames[0][0];
+    let found = rig.locate(Sought::new(part.chain, part.entries[0].context.hash, 2)).await;
+    assert_eq!((found.location, found.is_unproved), (Some(Location { slot: 2, frame: part.frame }), true));
+
+    let shard = all_shards()[0];
+    let old = rig.snapshots(shard).len();
+    rig.advance_until("it has taken a snapshot", async |rig| rig.snapshots(shard).len() > old).await;
+    rig.wipe("whole").await;
+    rig.start("whole", Filled(0)).await;
+    rig.assert_unproved("whole").await;
+    rig.place(&[("left", &[shard])], true).await;
+    for _ in 0..2 {
+        rig.start("left", Filled(0)).await;
+        rig.assert_unproved("left").await;
+        rig.stop("left").await;
+    }
+}
