@@ -9,9 +9,11 @@ library Chains {
 
     error WrongSender(address sender);
 
-    /// The id of chain number `number`.
-    function id(uint256 number) internal pure returns (uint256) {
-        return 7_350_000 + number;
+    /// The id of this network's chain number `number`. Every network's ids count from a multiple of 100.
+    function id(uint256 number) internal view returns (uint256) {
+        // No network has the id of Foundry's and Hardhat's own chain, which stands for a test network.
+        if (block.chainid == 31_337) return 7_350_000 + number;
+        return block.chainid - (block.chainid % 100) + number;
     }
 
     /// The same as `IChains.proxyOf`, without the call, and without checking that the chain exists.

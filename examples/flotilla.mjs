@@ -5,6 +5,7 @@ import { createRequire } from "node:module";
 import { fileURLToPath } from "node:url";
 import {
   concat,
+  createPublicClient,
   createWalletClient,
   defineChain,
   encodeDeployData,
@@ -28,7 +29,9 @@ export const SYSTEM = "0x000000000000000000000000000000000000f107";
 const CREATE2_FACTORY = "0x4e59b44847b379578588920cA78FbF26c0B4956C";
 
 const require = createRequire(import.meta.url);
-const gateway = process.argv[2] ?? "http://127.0.0.1:8545";
+const gateway = (process.argv[2] ?? "http://127.0.0.1:8545").replace(/\/$/, "");
+/** Each network has its own ids. Chain n has this plus n. */
+const chainIdBase = (await createPublicClient({ transport: http(`${gateway}/chain/1`) }).getChainId()) - 1;
 
 /** One of the ten accounts that `flotilla up` funds on every chain. @param {number} addressIndex */
 export const devAccount = (addressIndex) => mnemonicToAccount(`${"test ".repeat(11)}junk`, { addressIndex });
@@ -36,10 +39,10 @@ export const devAccount = (addressIndex) => mnemonicToAccount(`${"test ".repeat(
 /** A client for chain `number`. @param {number} number @param {ReturnType<typeof devAccount>} account */
 export function connect(number, account) {
   const chain = defineChain({
-    id: 7_350_000 + number,
+    id: chainIdBase + number,
     name: `Flotilla ${number}`,
     nativeCurrency: { name: "Coin", symbol: "COIN", decimals: 18 },
-    rpcUrls: { default: { http: [`${gateway.replace(/\/$/, "")}/chain/${number}`] } },
+    rpcUrls: { default: { http: [`${gateway}/chain/${number}`] } },
   });
   return createWalletClient({ account, chain, transport: http() }).extend(publicActions);
 }

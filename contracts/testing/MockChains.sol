@@ -185,7 +185,7 @@ contract MockChains {
         return !wrote;
     }
 
-    function _requireKnown(uint256 chainId) private pure {
+    function _requireKnown(uint256 chainId) private view {
         if (World.bit(chainId) == 0) revert IChains.UnknownChain(chainId);
     }
 

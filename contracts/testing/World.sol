@@ -35,12 +35,12 @@ library World {
     }
 
     /// A chain's place in a set of chains. Zero for an id that is not a chain's.
-    function bit(uint256 chainId) internal pure returns (uint256) {
+    function bit(uint256 chainId) internal view returns (uint256) {
         bool known = chainId > Chains.id(0) && chainId <= Chains.id(64);
         return known ? 1 << (chainId - Chains.id(1)) : 0;
     }
 
-    function bits(uint256[] memory chainIds) internal pure returns (uint256 all) {
+    function bits(uint256[] memory chainIds) internal view returns (uint256 all) {
         for (uint256 i; i < chainIds.length; i++) all |= bit(chainIds[i]);
     }
 

@@ -19,7 +19,7 @@ export const FAUCET = mnemonicToAccount(`${"test ".repeat(11)}junk`);
 const WAIT_MS = 120_000;
 
 /** @param {number} chain */
-export const chainId = (chain) => 7_350_000 + chain;
+export const chainId = (chain) => CHAIN_ID_BASE + chain;
 /** @param {number} chain */
 export const httpUrl = (chain) => `${GATEWAY}/chain/${chain}`;
 /** @param {number} chain */
@@ -42,6 +42,8 @@ export async function rpc(chain, method, ...params) {
   assert.equal(error, undefined, `${method}: ${JSON.stringify(error)}`);
   return result;
 }
+
+const CHAIN_ID_BASE = Number(await eventually(async () => (await ask(httpUrl(1), "eth_chainId")).result)) - 1;
 
 /** The error of a call that must fail. @param {number} chain @param {string} method @param {unknown[]} params */
 export async function failure(chain, method, ...params) {

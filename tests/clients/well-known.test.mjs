@@ -9,7 +9,7 @@ import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { concat, getContractAddress, keccak256, multicall3Abi, pad, parseAbi, recoverTransactionAddress, serializeTransaction, toHex, zeroAddress } from "viem";
-import { Counter, FAUCET, calldata, chainId, newCounter, newUser } from "./support.mjs";
+import { Counter, FAUCET, calldata, newCounter, newUser } from "./support.mjs";
 
 const { FLOTILLA_BINARY: binary = "" } = process.env;
 const MULTICALL = "0xcA11bde05977b3631167028862bE2a173976CA11";
@@ -68,13 +68,13 @@ test("`--keyless` runs a creation with no chain id on every chain of a new genes
   await writeFile(`${dir}/creation`, `${serializedTransaction}\n`);
   const machines = [1, 2, 3].map((n) => `[[machine]]\nhost = "127.0.0.${n}"\ncores = 4\nmemory_gib = 16\n`);
   await writeFile(`${dir}/machines.toml`, machines.join(""));
-  const flags = ["--dir", `${dir}/cluster`, `${dir}/machines.toml`, "--chains", "2", "--keyless", `${dir}/creation`];
+  const flags = ["--dir", `${dir}/cluster`, `${dir}/machines.toml`, "--chains", "2", "--chain-id-base", "4200", "--keyless", `${dir}/creation`];
   await promisify(execFile)(binary, ["plan", ...flags]);
 
   const address = getContractAddress({ from: await recoverTransactionAddress({ serializedTransaction }), nonce: 0n });
   const genesis = JSON.parse(await readFile(`${dir}/cluster/genesis.json`, "utf8"));
   for (const chain of [1, 2]) {
     const { code, storage } = genesis.chainAlloc[chain][address.toLowerCase()];
-    assert.deepEqual([code, storage], ["0x00", { "0x0": toHex(chainId(chain)) }]);
+    assert.deepEqual([code, storage], ["0x00", { "0x0": toHex(4200 + chain) }]);
   }
 });

@@ -1,20 +1,24 @@
 //! The flags that say what a new network starts from, and turning them into its directory.
 
 use crate::{alloc, cluster_dir::ClusterDir, files, well_known};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
     population::{COLD_KEY_BYTES, Uniswap},
 };
 use flotilla_protocol::{
-    MAX_CHAINS, Params,
+    ChainIds, MAX_CHAINS, Params,
     cluster::{CONFIG_VERSION, Cluster, NodeSpec},
     genesis::Genesis,
 };
 use std::{
+    ops::Range,
     path::PathBuf,
     time::{SystemTime, UNIX_EPOCH},
 };
+
+/// Ids here fit a signed 32-bit integer, as some wallets and indexers need. None of viem's 757 chains has one.
+const RANDOM_CHAIN_IDS: Range<u64> = 1_810_000_000..1_950_000_000;
 
 #[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Genesis of a new cluster")]
@@ -22,6 +26,9 @@ pub struct Origin {
     /// How many chains [default: 64]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_CHAINS.into()))]
     pub chains: Option<u8>,
+    /// Chain n has the id N + n. N is a multiple of 100 [default: 7350000 if public keys are funded, and otherwise random]
+    #[arg(long, value_name = "N", value_parser = chain_ids)]
+    pub chain_id_base: Option<ChainIds>,
     /// The length of a slot [default: 2500]
     #[arg(long, value_name = "MS")]
     pub slot_ms: Option<u64>,
@@ -60,6 +67,15 @@ pub struct Origin {
     pub given: Option<Population>,
 }
 
+fn chain_ids(base: &str) -> Result<ChainIds> {
+    let ids = ChainIds { base: base.parse()? };
+    ids.check().map(|()| ids).map_err(|wanted| anyhow!("it must be {wanted}"))
+}
+
+fn random_chain_ids() -> ChainIds {
+    ChainIds { base: rand::random_range(RANDOM_CHAIN_IDS) / ChainIds::STEP * ChainIds::STEP }
+}
+
 /// An [`Origin`] with its population worked out.
 pub struct Blueprint<'a> {
     pub chains: u8,
@@ -85,6 +101,7 @@ impl Origin {
         let users = dir.population()?.map_or(0, |population| population.users);
         let flags = [
             ("--chains", self.chains.map(u64::from), cluster.params.chains.into()),
+            ("--chain-id-base", self.chain_id_base.map(|ids| ids.base), cluster.params.chain_ids.base),
             ("--slot-ms", self.slot_ms, cluster.params.slot_ms),
             ("--users", self.users.map(u64::from), users.into()),
         ];
@@ -109,6 +126,7 @@ impl Origin {
             }
             _ => return Ok(None),
         };
+        population.chain_ids = self.chain_id_base.unwrap_or(population.chain_ids);
         population.uniswap = self.uniswap.is_some();
         if let Some(gigabytes) = self.state_gb {
             ensure!(gigabytes >= 0.0, "--state-gb must be 0 or more");
@@ -123,12 +141,19 @@ impl Origin {
 }
 
 impl Blueprint<'_> {
+    /// Whether it funds public keys. Every population does, and `--dev-accounts` makes one.
+    pub fn is_test_network(&self) -> bool {
+        self.population.is_some()
+    }
+
     /// Writes a new cluster's config, keys and genesis.
     pub fn create(&self, dir: &ClusterDir, mut nodes: Vec<NodeSpec>, archives: Vec<String>) -> Result<()> {
         let Self { chains, population, origin } = self;
         let defaults = Params::default();
+        let test_ids = population.as_ref().map(|population| population.chain_ids);
         let params = Params {
             chains: *chains,
+            chain_ids: test_ids.or(origin.chain_id_base).unwrap_or_else(random_chain_ids),
             slot_ms: origin.slot_ms.unwrap_or(defaults.slot_ms),
             timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
             ..defaults

@@ -21,6 +21,24 @@ impl ChainIds {
     /// judges a network may assume them: its own are in [`Params`](crate::Params).
     pub const TEST: Self = Self { base: 7_350_000 };
 
+    /// Every base is a multiple of this, so that a contract can tell it from its own chain's id.
+    pub const STEP: u64 = 100;
+
+    /// Says what the base must be, if no network may have it.
+    pub fn check(self) -> Result<(), &'static str> {
+        /// The largest chain id that MetaMask takes.
+        const MAX_ID: u64 = 4_503_599_627_370_476;
+        match self.base {
+            0 => Err("more than 0, since 1 is Ethereum's id"),
+            31_300 => Err("another, since 31337 is the id of Foundry's and Hardhat's own chain"),
+            base if !base.is_multiple_of(Self::STEP) => Err("a multiple of 100"),
+            base if base > MAX_ID - u64::from(MAX_CHAINS) => {
+                Err("at most 4503599627370400, or wallets refuse its ids")
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// What stored data means if it names no ids.
     pub const fn unnamed() -> Self {
         Self::TEST

@@ -117,6 +117,7 @@ impl Cluster {
         if let Some((key, _, range)) = ranges.iter().find(|(_, value, range)| !range.contains(value)) {
             return Err(ConfigError::Param(key, format!("from {} to {}", range.start(), range.end())));
         }
+        self.params.chain_ids.check().map_err(|wanted| ConfigError::Param("chain_id_base", wanted.into()))?;
         self.params.rules.check()?;
         // Two verifiers are needed to settle a dispute.
         let least = [(Role::Log, 3), (Role::Builder, 1), (Role::Verifier, 2), (Role::Gateway, 1)];

@@ -6,7 +6,7 @@ use flotilla_load::{
     Population, Traffic, Workload,
     faults::{self, LocalNode},
     report::Report,
-    run::{Options, Progress},
+    run::{Http, Options, Progress},
 };
 use indicatif::{ProgressBar, ProgressStyle};
 use std::{
@@ -95,7 +95,7 @@ pub fn number_of(text: &str) -> Result<(u16, u16)> {
 pub async fn run(args: Args) -> Result<()> {
     let interrupted = local::interrupted()?;
     let workload = args.workload.read()?;
-    let (mut options, population) = match &args.dir {
+    let (mut options, mut population) = match &args.dir {
         Some(dir) => target(&ClusterDir::new(dir)?)?,
         None => {
             (Options::new(Vec::new(), "history".into()), Population::of(&workload, args.uniswap.is_some()))
@@ -107,6 +107,9 @@ pub async fn run(args: Args) -> Result<()> {
     );
     if !args.gateway.is_empty() {
         options.gateways = args.gateway;
+    }
+    if args.dir.is_none() {
+        population.chain_ids = tokio::task::block_in_place(|| Http::chain_ids(&options.gateways))?;
     }
     if let Some((share, clock_error_ms)) = args.generator.zip(args.clock_error_ms) {
         (options.generator, options.generators) = share;

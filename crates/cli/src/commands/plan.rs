@@ -78,7 +78,7 @@ pub async fn run(
         layout::check_voters_apart(&nodes)?;
         check_zones(&nodes)?;
         let mut urls = Vec::new();
-        archives::add(&mut urls, &archive, origin.dev_accounts || origin.has_users())?;
+        archives::add(&mut urls, &archive, blueprint.is_test_network())?;
         archives::identify_reachable(&mut urls).await?;
         blueprint.create(&dir, nodes, urls)?;
     }
@@ -95,6 +95,10 @@ fn check_zones(nodes: &[NodeSpec]) -> Result<()> {
         );
     }
     Ok(())
+}
+
+pub fn print_chain_ids(cluster: &Cluster) {
+    eprintln!("Chain n has chain id {} + n.", cluster.params.chain_ids.base);
 }
 
 /// Says nothing of a cluster with no zones.
@@ -116,6 +120,7 @@ fn print_plan(cluster: &Cluster) {
     for (host, names) in by_host {
         println!("{host} {}", names.join(" "));
     }
+    print_chain_ids(cluster);
     eprintln!("On each machine, run `flotilla node --dir DIR --name NAME` for each of its nodes.");
     print_zones(&cluster.nodes);
     if cluster.archives.is_empty() {

@@ -80,6 +80,7 @@ pub async fn run(args: Args) -> Result<()> {
         let gateway = &cluster.gateway_urls()[0];
         let (chains, nodes) = (cluster.params.chains, cluster.nodes.len());
         println!("ready: chains 1 to {chains} are at {gateway}/chain/<n>, and a status page at {gateway}/");
+        super::plan::print_chain_ids(&cluster);
         eprintln!("{nodes} nodes are listed in {dir}/cluster.json. Ctrl-C stops them.");
         local.watch().await
     };

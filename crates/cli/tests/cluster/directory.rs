@@ -7,7 +7,7 @@ use crate::{
 };
 use alloy_primitives::{Address, U256};
 use flotilla_protocol::cluster::Cluster as Config;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{
     collections::BTreeSet,
     fs,
@@ -60,6 +60,16 @@ impl Plan {
 
     pub fn config(&self) -> Config {
         toml::from_str(&fs::read_to_string(self.path("net/config.toml")).unwrap()).unwrap()
+    }
+
+    pub fn status(&self) -> Option<Value> {
+        let status = flotilla(&["status", "--json", "--dir"]).arg(self.path("net")).output().unwrap();
+        serde_json::from_slice(&status.stdout).ok()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        let are_ready = |nodes: &Vec<Value>| nodes.iter().all(|node| node["state"] == "ready");
+        self.status().is_some_and(|status| status["nodes"].as_array().is_some_and(are_ready))
     }
 
     fn edit(&self, change: impl FnOnce(&mut Config)) {

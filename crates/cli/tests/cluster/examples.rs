@@ -5,7 +5,7 @@ use std::{path::Path, process::Command};
 
 #[test]
 fn stock_viem_crosses_chains_and_every_example_runs() {
-    let cluster = Cluster::up(&["--slot-ms", "500"]);
+    let cluster = Cluster::up(&["--slot-ms", "500", "--chain-id-base", "1900000000"]);
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     // As `up` prints it.
     let url = cluster.url(0) + "/";

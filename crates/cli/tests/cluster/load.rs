@@ -7,11 +7,11 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
+pub const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
 const UNISWAP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/node_modules");
 
 /// Every send has one end, and some succeeded. How many depends on how busy the machine is.
-fn assert_accounted(report: &Value, sent: u64) {
+pub fn assert_accounted(report: &Value, sent: u64) {
     let count = |key: &str| report[key].as_u64().unwrap();
     assert_eq!(count("sent"), sent);
     assert_eq!(

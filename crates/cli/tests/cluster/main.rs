@@ -1,7 +1,9 @@
 //! The binary, end to end, on clusters of separate processes.
 
 mod archives;
+mod blocks;
 mod budgets;
+mod chain_ids;
 mod clocks;
 mod commands;
 mod directory;

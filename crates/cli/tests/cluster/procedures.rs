@@ -51,15 +51,7 @@ impl Site {
             start.arg(self.dir_on(&node.host)).stderr(Stdio::null());
             self.running.entry(node.name).or_insert_with(|| Restarted(start.spawn().unwrap()));
         }
-        until("all are ready", || {
-            let status = self.status()?;
-            status["nodes"].as_array()?.iter().all(|node| node["state"] == "ready").then_some(())
-        });
-    }
-
-    fn status(&self) -> Option<Value> {
-        let status = flotilla(&["status", "--json", "--dir"]).arg(self.plan.path("net")).output().unwrap();
-        serde_json::from_slice(&status.stdout).ok()
+        until("all are ready", || self.plan.is_ready().then_some(()));
     }
 
     fn copy(&self, file: &str, host: &str) {
@@ -165,7 +157,7 @@ fn a_cluster_gains_an_archive_machines_and_a_new_key_and_is_then_restored() {
         site.copy("config.toml", &voter.host);
         site.restart(&voter.name);
     }
-    until("records are archived", || (site.status()?["archived_slot"].as_u64()? > 0).then_some(()));
+    until("records are archived", || (site.plan.status()?["archived_slot"].as_u64()? > 0).then_some(()));
     site.pay_and_audit();
 
     site.plan.list("more-machines.toml", &[14], "'chain', 'builder', 'gateway'");

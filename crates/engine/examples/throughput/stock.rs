@@ -2,7 +2,7 @@
 
 use crate::market::Market;
 use alloy_consensus::Transaction as _;
-use flotilla_protocol::{Batch, Chain, ChainIds, Included, Key, SlotEnv, StateReader, Transaction, Value};
+use flotilla_protocol::{Batch, Chain, Included, Key, SlotEnv, StateReader, Transaction, Value};
 use revm::{
     Context, ExecuteCommitEvm, MainBuilder, MainContext,
     bytecode::Bytecode,
@@ -25,7 +25,7 @@ pub fn time(market: &Market, frames: &[(&SlotEnv, &Batch)]) -> Option<Duration> 
         let own = Vec::from_iter(all().filter(|(_, included)| included.transaction.home == chain));
         let mut evm = Context::mainnet()
             .with_db(database(market, chain, frames))
-            .with_cfg(CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(chain.id(ChainIds::TEST)))
+            .with_cfg(CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(chain.id(market.params.chain_ids)))
             .modify_block_chained(|block| block.basefee = market.params.base_fee)
             .build_mainnet();
         let started = Instant::now();

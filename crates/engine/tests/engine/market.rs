@@ -2,7 +2,8 @@
 
 use flotilla_load::{Population, Traffic, Workload, population::Uniswap, traffic::Lane};
 use flotilla_protocol::{
-    Batch, Chain, Key, Params, RecordHeader, SlotEnv, StateReader, Transaction, Value, genesis::GenesisState,
+    Batch, Chain, ChainIds, Key, Params, RecordHeader, SlotEnv, StateReader, Transaction, Value,
+    genesis::GenesisState,
 };
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -30,7 +31,8 @@ impl Market {
     /// Pools are Uniswap's own bytecode.
     pub fn open(workload: Workload) -> Self {
         let uniswap = Uniswap::read(&node_modules()).expect("run `npm ci` in tests/");
-        let population = Population::of(&workload, true);
+        let chain_ids = ChainIds { base: 1_900_000_000 };
+        let population = Population { chain_ids, ..Population::of(&workload, true) };
         let genesis = population.state(population.genesis(Some(&uniswap), &[]).unwrap());
         let load = |chain: Chain| {
             let mut state = HashMap::default();
@@ -38,7 +40,7 @@ impl Market {
             state
         };
         let state = Vec::from_iter(population.all_chains().iter()).into_par_iter().map(load).collect();
-        let params = Params { chains: population.chains, ..Params::default() };
+        let params = Params { chains: population.chains, chain_ids, ..Params::default() };
         let slot = RecordHeader::genesis(&params).child(0, 1_800_000_000);
         let traffic = Traffic::new(workload, population).unwrap();
         Self { params, slot, state, lane: traffic.lane(0, 1), traffic, frames: 0 }

@@ -2,7 +2,7 @@
 
 use super::wire::{Reply, ReplyError, Status};
 use alloy_primitives::{Address, U64};
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, ChainIds};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -35,6 +35,16 @@ impl Http {
             Ok((Self::new(url, Duration::from_secs(30)), status))
         };
         urls[1..].iter().fold(ask(&urls[0]), |found, url| found.or_else(|_| ask(url)))
+    }
+
+    /// Those of the network behind `urls`. There must be at least one.
+    pub fn chain_ids(urls: &[String]) -> Result<ChainIds, RpcFailure> {
+        let (http, _) = Self::first_answering(urls)?;
+        let first: U64 = http.call(Chain::new(1), "eth_chainId", json!([]))?;
+        let ids = ChainIds { base: first.to::<u64>().saturating_sub(1) };
+        ids.check()
+            .map(|()| ids)
+            .map_err(|_| http.failure(format!("no network's first chain has the id {first}")))
     }
 
     pub(crate) fn status(&self) -> Result<Status, RpcFailure> {
