@@ -19,6 +19,9 @@ impl Mirror {
             return Ok(block);
         }
         let slot = header.record.state_root_slot();
+        if let Some(own) = header.roots_of(chain).filter(|_| slot == header.slot()) {
+            return Ok(Block { state_root: Some(own.after), ..block });
+        }
         let root = match self.verified_root(chain, slot).await? {
             Some(root) => root,
             None if slot == 0 => self.genesis_root(chain).await?,
@@ -27,7 +30,11 @@ impl Mirror {
         Ok(Block { state_root: Some(root), ..block })
     }
 
+    /// The next slot starts from it, and is usually the block's own. So that header is at hand, even just after a gap.
     async fn verified_root(&self, chain: Chain, slot: Slot) -> Result<Option<B256>, RpcError> {
+        if let Some(roots) = self.header(slot + 1).await?.as_ref().and_then(|next| next.roots_of(chain)) {
+            return Ok(Some(roots.before));
+        }
         Ok(self.header(slot).await?.and_then(|header| Some(header.roots_of(chain)?.after)))
     }
 
