@@ -52,6 +52,9 @@ pub fn check_link(parent: &RecordHeader, header: &RecordHeader, params: &Params,
     {
         report!(tally, BrokenRecord, "slot {slot} does not extend record {}", parent.hash());
     }
+    if header.sealing.verified >= slot {
+        report!(tally, BrokenRecord, "slot {slot} shows the state root of slot {}", header.sealing.verified);
+    }
     let gas = header.blocks.iter().fold(0u64, |sum, block| sum.saturating_add(block.totals.gas_used));
     if gas > params.slot_gas_limit {
         report!(tally, BrokenRecord, "slot {slot} uses {gas} gas, which is over the limit");

@@ -164,6 +164,9 @@ fn a_record_that_is_partial_or_does_not_follow() {
     let orphan =
         |network: &mut Network| Arc::make_mut(&mut network.sealed[1].record.header).env.parent = B256::ZERO;
     assert_finds(&sealed_with(orphan), &[BrokenRecord]);
+    let early_root =
+        |network: &mut Network| Arc::make_mut(&mut network.sealed[1].record.header).sealing.verified = 2;
+    assert_finds(&sealed_with(early_root), &[BrokenRecord]);
     let cut_short =
         sealed_with(|network| network.sealed[0].record.blocks.get_mut(&chain(3)).unwrap()[0].0.truncate(9));
     assert_finds(&cut_short, &[HalfApplied, BlocksDisagree, BrokenRecord]);
