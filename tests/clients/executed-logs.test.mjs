@@ -46,10 +46,10 @@ test("logs come as their receipts show them, for one chain or for all in the one
   assert.deepEqual(onFar, expected.filter((log) => Number(log.chainId) === chainId(2)));
 });
 
-test("a filter with a range is refused", async (t) => {
+test("a filter with an end is refused", async (t) => {
   const socket = await openSocket(ANY);
   t.after(socket.close);
-  assert.equal((await socket.ask("eth_subscribe", "flotilla_executedLogs", { fromBlock: "0x1" })).error?.code, -32602);
+  assert.equal((await socket.ask("eth_subscribe", "flotilla_executedLogs", { toBlock: "0x1" })).error?.code, -32602);
 });
 
 test("a reorg removes logs newest first, the open slot's too, before their redo", { skip }, async (t) => {

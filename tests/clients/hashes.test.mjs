@@ -113,7 +113,7 @@ test("while gateways and builders are killed, stock viem's every hash has a rece
       await eventually(() => payments.length > before + 6);
       await sleep(Math.random() * 1_000);
       t.diagnostic(`${names.join(", ")}: killed after ${payments.length} hashes`);
-      for (const end of await Promise.all(names.map(restart))) t.after(end);
+      for (const end of await Promise.all(names.map((name) => restart(name)))) t.after(end);
     }
   } finally {
     isOn = false;

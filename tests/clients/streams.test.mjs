@@ -12,35 +12,14 @@ import WebSocket from "ws";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "2", "--full-gateways", "1", "--slot-ms", "1000");
-const { FAUCET, ask, connect, eventually, newUser, post, reached, rpc } = await import("./support.mjs");
+const { FAUCET, ask, eventually, newUser, post, reached, rpc } = await import("./support.mjs");
+const { newLogger, place } = await import("./logger.mjs");
 const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 
 const GATEWAYS = [0, 1];
-/** Deploys code that emits as many empty logs as its input's first word says. */
-const LOGGER = "0x6f5f355b5f5fa0600190038060025700005f5260106010f3";
 
 /** @param {string} method @param {unknown[]} params */
 const call = (method, params, id = 0) => ({ jsonrpc: "2.0", id, method, params });
-/** @param {any} log */
-const place = (log) => `${Number(log.blockNumber)}.${Number(log.logIndex)}`;
-
-async function newLogger() {
-  const { contractAddress: address } = await connect(1, FAUCET).sendTransactionSync({ data: LOGGER });
-  const { sign } = await newUser(1);
-  let nonce = 0;
-  /** @param {number} count */
-  const signed = (count) => sign(nonce++, { to: address, gas: BigInt(30_000 + 410 * count), data: `0x${count.toString(16).padStart(64, "0")}` });
-  /** Sends a call for each count, and gives their logs' places once they are sealed. @param {number[]} counts */
-  const emit = async (...counts) => {
-    const logs = [];
-    for (const count of counts) logs.push((await rpc(1, "eth_sendRawTransactionSync", await signed(count))).logs);
-    await reached("latest", logs.at(-1)[0].blockNumber);
-    return logs.flat().map(place);
-  };
-  /** @param {number} gateway @returns {Promise<string>} */
-  const filter = async (gateway) => (await ask(urlAt(gateway, 1), "eth_newFilter", { address })).result;
-  return { address, signed, emit, filter };
-}
 
 /** A socket, with the messages that it has had. @param {import("node:test").TestContext} t @param {number} gateway @param {Agent} [agent] */
 async function listen(t, gateway, agent) {
@@ -240,8 +219,8 @@ test("removed logs come newest first, within a block and a transaction too", { s
 });
 
 test("in a batch, a subscription has the events since its call, and gives them after its id", { skip }, async (t) => {
-  const { address, signed } = await newLogger();
   for (const gateway of GATEWAYS) {
+    const { address, signed } = await newLogger();
     const { socket, messages } = await listen(t, gateway);
     // The send waits for an earlier nonce, which keeps the batch waiting.
     const { sign } = await newUser(1);

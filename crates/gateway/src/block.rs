@@ -103,16 +103,10 @@ impl Block {
         &self,
         mut visit: impl FnMut(Placed) -> Result<(), E>,
     ) -> Result<(), E> {
-        (0..self.parts.len()).try_for_each(|part| self.try_for_each_in_part(part, &mut visit))
-    }
-
-    pub fn try_for_each_in_part<E: From<DecodeError>>(
-        &self,
-        part: usize,
-        mut visit: impl FnMut(Placed) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let part = PlacedPart::decode(self.header.block(self.chain), &self.parts[part])?;
-        part.select(|entry, _| entry.totals.listed > 0).try_for_each(|transaction| visit(transaction?))
+        let block = self.header.block(self.chain);
+        self.parts.iter().try_for_each(|stored| {
+            PlacedPart::decode(block, stored)?.listed().try_for_each(|transaction| visit(transaction?))
+        })
     }
 
     pub fn stored_bytes(&self) -> usize {
@@ -140,6 +134,11 @@ impl PlacedPart {
         wanted: impl FnMut(&EntryOutline, Totals) -> bool,
     ) -> impl Iterator<Item = Result<Placed, DecodeError>> {
         self.select_with(Outline::decode, wanted)
+    }
+
+    /// The transactions that its block lists.
+    pub fn listed(&self) -> impl Iterator<Item = Result<Placed, DecodeError>> {
+        self.select(|entry, _| entry.totals.listed > 0)
     }
 
     /// The `wanted` transactions of a frame at home, with only what their receipts need.

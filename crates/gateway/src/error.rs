@@ -52,6 +52,16 @@ pub enum RpcError {
     UnknownTransaction,
     #[error("filter not found")]
     UnknownFilter,
+    /// A feed's cursor is on an abandoned branch that the gateway does not hold. Each kind of feed has its own answer.
+    #[error("filter not found")]
+    BranchLost,
+    #[error(
+        "a reorg removed more logs than the cursor carries, and this gateway does not have them: discard all logs from \
+         block {from} on, and go on with this error's cursor"
+    )]
+    RemovalsUnknown { from: Slot, cursor: Bytes },
+    #[error("the cursor is from another network, or from final blocks that a restore gave up")]
+    OtherHistory,
     #[error("unknown account: this node holds no keys, so sign locally and use eth_sendRawTransaction")]
     NoKeys,
     #[error("historical state is not available: the kept window starts at block {oldest}")]
@@ -144,6 +154,9 @@ impl RpcError {
         let data = match &self {
             Self::Reverted(output) => Some(Data::Output(output)),
             Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
+            Self::RemovalsUnknown { from, cursor } => {
+                Some(Data::Resume { from_block: U64::from(*from), cursor })
+            }
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),
             &Self::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
                 Some(Data::Retry { retry_after_ms, reason: reason.name() })
@@ -168,6 +181,7 @@ enum Data<'a> {
     Output(&'a Bytes),
     Hash(&'a TxHash),
     Nonce(U64),
+    Resume { from_block: U64, cursor: &'a Bytes },
     Retry { retry_after_ms: u32, reason: &'static str },
 }
 

@@ -35,11 +35,13 @@ export async function paused(prefix, run) {
 }
 
 /** Kills a node and starts it again. Gives a function that ends the new process. @param {string} name */
-export async function restart(name) {
+export async function restart(name, whileDown = async () => {}) {
   const [pid] = pidsOf(name);
   process.kill(pid, "SIGKILL");
   while (existsSync(`/proc/${pid}`)) await sleep(50);
+  await whileDown();
   const node = spawn(binary, ["node", "--dir", dir, "--name", name], { stdio: "ignore" });
+  node.unref();
   restarted.set(name, node.pid);
   return () => void node.kill("SIGKILL");
 }

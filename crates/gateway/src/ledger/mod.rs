@@ -3,7 +3,7 @@
 //! Parts stay compressed, as the log sent them, beside an index of about 80 bytes a transaction. Nothing
 //! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
 
-mod frames;
+mod cursor;
 mod index;
 mod nonces;
 mod owed;
@@ -12,7 +12,7 @@ mod slot;
 #[cfg(test)]
 mod tests;
 
-pub use frames::{FrameCursor, FrameStep};
+pub use cursor::{BlockPart, Cursor, Next, Offset, Reach, Step};
 pub use index::Place;
 pub use nonces::OwedNonces;
 pub use owed::Inherited;
@@ -22,8 +22,8 @@ pub use slot::HeldSlot;
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Chain, ChainIds, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, Places, RecordHash,
-    RecordHeader, Redo, Reorg, Slot, SlotEnv, Tip,
+    Chain, ChainIds, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, Places, RecordHeader,
+    Redo, Reorg, Slot, SlotEnv, Tip,
 };
 use owed::Owed;
 use std::{collections::VecDeque, sync::Arc};
@@ -100,7 +100,7 @@ impl Ledger {
         }
     }
 
-    /// Forgets everything. No frame cursor goes on, since reorgs may have been skipped, and what they revoked.
+    /// Forgets everything. Reorgs may have been skipped, and what they revoked.
     pub fn restart(&mut self, base: Arc<RecordHeader>, open: SlotEnv) {
         *self =
             Self { restarts: self.restarts + 1, ..Self::new(base, open, self.budget_bytes, self.base.ids) };
@@ -265,12 +265,6 @@ impl Ledger {
         let shown = self.slot(header.record.state_root_slot());
         let state_root = shown.and_then(|(shown, _)| Some(shown.roots_of(chain)?.after));
         Some(Block { chain, header, state_root, parts: held.parts(chain) })
-    }
-
-    /// One chain's block in a record that a reorg dropped.
-    pub fn abandoned_block(&self, record: &RecordHash, chain: Chain) -> Option<Block> {
-        let gone = self.abandoned.iter().find(|gone| gone.header.hash == *record)?;
-        Some(Block { chain, header: gone.header.clone(), state_root: None, parts: gone.held.parts(chain) })
     }
 
     /// Where the current branch executed a transaction, if in a slot that is held.

@@ -96,6 +96,11 @@ impl HeldSlot {
         self.blocks[chain.index()].parts.iter().map(|(_, stored)| stored.clone()).collect()
     }
 
+    /// With their frame numbers, which ascend.
+    pub(super) fn framed_parts(&self, chain: Chain) -> &[(u32, StoredPart)] {
+        &self.blocks[chain.index()].parts
+    }
+
     pub fn part(&self, chain: Chain, frame: u32) -> Option<&StoredPart> {
         let parts = &self.blocks[chain.index()].parts;
         Some(&parts[parts.binary_search_by_key(&frame, |(frame, _)| *frame).ok()?].1)

@@ -1,3 +1,4 @@
+use super::Cursor;
 use super::{Inherited, Losses};
 use crate::{
     block::Stage,
@@ -52,7 +53,7 @@ fn a_reorg_revokes_sealed_and_open_slots_on_every_chain() {
     assert!(reopened.parts.is_empty() && reopened.header.stage == Stage::Open);
     assert_ne!(reopened.header.block(FAR).hash, old_hash);
     assert_eq!((story.ledger.heights().sealed, story.ledger.heights().verified), (1, 1));
-    assert_eq!(story.ledger.abandoned_block(&abandoned.hash(), FAR).unwrap().parts.len(), 1);
+    assert!(story.ledger.back(Cursor::before(&abandoned.child(0, 1)), ChainSet::only(FAR)).is_some());
 }
 
 #[test]
@@ -210,45 +211,6 @@ fn only_final_slots_are_evicted_and_the_budget_decides_how_many() {
     }
 }
 
-#[test]
-fn a_frame_cursor_that_slept_through_two_reorgs_unwinds_only_what_it_had_passed() {
-    let mut story = Story::new(1 << 20);
-    let mut cursor = story.ledger.frames_end();
-    let mut walk = |story: &Story, most| {
-        let steps = std::iter::from_fn(|| story.ledger.next_frame(&mut cursor, ChainSet::only(FAR)).unwrap());
-        Vec::from_iter(
-            steps
-                .take(most)
-                .map(|step| (step.parts[0].0.slot, step.parts[0].0.branch, step.frame, step.removed)),
-        )
-    };
-    for nonce in 0..3 {
-        story.execute(vec![crossing(2 * nonce, true)]);
-        story.execute(vec![crossing(2 * nonce + 1, true)]);
-        story.seal();
-    }
-    assert_eq!(walk(&story, 5).last(), Some(&(3, 0, 0, false)));
-
-    story.reorg(2);
-    story.execute(vec![crossing(4, true)]);
-    story.seal();
-    story.reorg(1);
-    story.execute(vec![crossing(2, true)]);
-    assert_eq!(walk(&story, 9), [(3, 0, 0, true), (2, 0, 1, true), (2, 0, 0, true), (2, 2, 0, false)]);
-}
-
-#[test]
-fn a_frame_cursor_whose_slot_has_left_memory_is_lost() {
-    let mut story = Story::new(0);
-    let mut cursor = story.ledger.frames_end();
-    for nonce in 0..4 {
-        story.execute(vec![crossing(nonce, true)]);
-        story.seal();
-    }
-    story.ledger.finalize(4);
-    assert!(story.ledger.next_frame(&mut cursor, ChainSet::only(FAR)).is_err());
-}
-
 /// What the newest frame says of nonce 0: whether it has returned, and where it has no receipt any more.
 fn last_word(story: &Story) -> (bool, Option<(ChainSet, bool)>) {
     let (open, hash) = (&story.ledger.open, transaction(0).hash);
@@ -317,15 +279,4 @@ fn a_chain_is_told_when_a_redone_transaction_no_longer_reaches_it() {
         story.execute(vec![Included { revisions, ..crossing(0, success) }]);
         assert_eq!(last_word(&story), (false, lost));
     }
-}
-
-#[test]
-fn no_frame_cursor_outlasts_a_new_start_even_in_a_slot_that_is_still_held() {
-    let mut story = Story::new(0);
-    let (mut cursor, chains) = (story.ledger.frames_end(), ChainSet::first(2));
-    let (base, open) = (story.ledger.base.record.clone(), story.ledger.open_env().clone());
-    assert!(story.ledger.next_frame(&mut cursor, chains).is_ok());
-    story.ledger.restart(base, open);
-    assert!(story.ledger.next_frame(&mut cursor, chains).is_err());
-    assert!(story.ledger.next_frame(&mut story.ledger.frames_end(), chains).is_ok());
 }

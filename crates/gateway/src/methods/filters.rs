@@ -1,23 +1,22 @@
 //! Polled filters. They live in one gateway's memory.
 
-use super::{
-    Api, Reply,
-    watch::{Progress, Watch},
-};
+use super::{Api, Reply, feed::Feed, logs::ends, watch::Watch};
 use crate::{
-    clients::{ClientId, Connection, heaviest, hold},
+    clients::{ClientId, Connection, heaviest},
     error::RpcError,
+    ledger::Cursor,
     limits,
     message::Params,
-    mirror::{Cursor, StepId},
-    render::{Array, Json},
+    render::Json,
 };
+use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::U128;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, ChainSet, Slot};
 use indexmap::IndexMap;
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -29,14 +28,9 @@ pub type Filters = Mutex<Table<Arc<Installed>>>;
 pub struct Installed {
     chain: Chain,
     watch: Watch,
-    position: tokio::sync::Mutex<Position>,
-}
-
-#[derive(Clone, Copy)]
-struct Position {
-    cursor: Cursor,
-    /// What is left of the cursor's last step.
-    rest: Option<(StepId, Progress)>,
+    cursor: tokio::sync::Mutex<Cursor>,
+    /// Where it starts, and where the sealed blocks ended when it was made.
+    backlog: Range<Cursor>,
 }
 
 /// Places for filters are shared by push-out, among the sockets and the HTTP requests that made them.
@@ -107,9 +101,10 @@ pub fn random_id() -> U128 {
 
 impl Api {
     pub(super) async fn new_filter(&self, chain: Chain, watch: Watch) -> Reply {
-        let position = Position { cursor: Cursor::now(&self.mirror, chain).await?, rest: None }.into();
+        let from = if let Watch::Logs(query, _) = &watch { ends(&query.filter)?.0 } else { Latest };
+        let backlog = self.first_cursor(from).await?..self.cursor_before(Slot::MAX).await?;
         let (owner, bytes) = (Connection::current().requester(), watch.bytes());
-        let filter = Arc::new(Installed { chain, watch, position });
+        let filter = Arc::new(Installed { chain, watch, cursor: backlog.start.into(), backlog });
         Ok(Json::of(&self.filters.lock().install(owner, filter, bytes, Instant::now())?))
     }
 
@@ -117,51 +112,24 @@ impl Api {
     pub(super) async fn filter_changes(&self, params: &Params<'_>) -> Reply {
         let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
         self.mirror.catch_up().await?;
-        let mut saved = filter.position.lock().await;
-        let (mut position, mut changes) = (*saved, Array::new());
-        let search = self.add_changes(&filter.watch, &mut position, &mut changes).await;
-        *saved = position;
-        match search {
-            Err(error) if changes.is_empty() => Err(error),
-            _ => Ok(changes.finish()),
-        }
+        let mut cursor = filter.cursor.lock().await;
+        let mut feed =
+            Feed { watch: filter.watch.clone(), chains: ChainSet::only(filter.chain), cursor: *cursor };
+        let changes = feed.poll(self, Slot::MAX).await?;
+        *cursor = feed.cursor;
+        Ok(Json::array(changes.into_items()))
     }
 
-    /// Wherever this stops, `position` is just after `changes`.
-    async fn add_changes(
-        &self,
-        watch: &Watch,
-        position: &mut Position,
-        changes: &mut Array,
-    ) -> Result<(), RpcError> {
-        let deadline = Instant::now() + limits::POLL_TIME;
-        while Instant::now() < deadline {
-            let (step, progress) = match position.rest {
-                Some((step, progress)) => (step.recall(&self.mirror).await?, progress),
-                None => match position.cursor.step(&self.mirror).await? {
-                    Some(step) => (step, Progress::default()),
-                    None => return Ok(()),
-                },
-            };
-            let (id, mut report) = (step.id(), watch.report(step));
-            (position.rest, report.next) = (Some((id, progress)), Some(progress));
-            while let Some(items) = self.next_page(&mut report).await? {
-                let bytes = items.list.iter().map(|item| item.len() + 1).sum::<usize>();
-                if !changes.is_empty() && changes.bytes() + bytes > limits::POLL_REPLY_BYTES {
-                    return Ok(());
-                }
-                hold(bytes)?;
-                items.list.into_iter().for_each(|item| changes.push(item));
-                position.rest = report.next.map(|progress| (id, progress));
-            }
-        }
-        Ok(())
-    }
-
+    /// A client that calls this before its first poll expects polls to give only what was sealed after it made the filter.
     pub(super) async fn filter_logs(&self, params: &Params<'_>) -> Reply {
         let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
-        let Watch::Logs(criteria) = &filter.watch else { return Err(RpcError::UnknownFilter) };
-        self.logs(filter.chain, criteria.as_ref().clone()).await
+        let Watch::Logs(query, _) = &filter.watch else { return Err(RpcError::UnknownFilter) };
+        let logs = self.logs(filter.chain, query.filter.clone()).await?;
+        let mut cursor = filter.cursor.lock().await;
+        if *cursor == filter.backlog.start && !ends(&query.filter)?.0.is_latest() {
+            *cursor = filter.backlog.end;
+        }
+        Ok(logs)
     }
 
     pub(super) fn uninstall_filter(&self, params: &Params) -> Reply {

@@ -1,21 +1,21 @@
 //! `eth_getLogs`.
 
-use super::{Api, Reply, watch::Watch};
+use super::{Api, Reply, feed::Feed, log_pages::LogQuery, watch::Watch};
 use crate::{
     block::Block,
     clients::{Charge, Connection, hold},
     error::RpcError,
+    ledger::{Offset, Reach, Step},
     limits,
-    mirror::Step,
     render::Array,
     workers::apart,
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_rpc_types_eth::Filter;
-use flotilla_protocol::{Chain, Slot};
+use flotilla_protocol::{Chain, ChainSet, Slot};
 use flotilla_view::SizedCache;
 use futures::{StreamExt, TryStreamExt, stream};
-use std::pin::pin;
+use std::{pin::pin, sync::Arc};
 
 /// Final blocks that log queries fetched from the chain nodes. `None` for an empty one.
 pub type Fetched = SizedCache<(Chain, Slot), Option<Block>>;
@@ -40,7 +40,8 @@ pub(super) fn reversed_range() -> RpcError {
 impl Api {
     /// Gives the whole range or an error. A receipt usually names the open block, so either end may.
     pub(super) async fn logs(&self, chain: Chain, filter: Filter) -> Reply {
-        let (watch, mut logs) = (Watch::logs(filter.clone())?, Array::new());
+        let (watch, mut logs) =
+            (Watch::Logs(LogQuery::standard(filter.clone())?, Reach::Sealed), Array::new());
         if let Some(hash) = filter.get_block_hash() {
             let block = self.mirror.block_by_id(chain, hash.into()).await?;
             let block = block.ok_or_else(|| RpcError::Execution("unknown block".into()))?;
@@ -84,7 +85,7 @@ impl Api {
     }
 
     /// It runs apart, since the query stands still whenever its client has no room for more logs.
-    fn stored_block(
+    pub(super) fn stored_block(
         &self,
         chain: Chain,
         slot: Slot,
@@ -104,9 +105,14 @@ impl Api {
     }
 
     async fn add_logs(&self, watch: &Watch, block: Block, logs: &mut Array) -> Result<(), RpcError> {
-        let (mut report, most) = (watch.report(Step { block, removed: false }), limits::LOG_REPLY_BYTES);
-        while let Some(items) = self.next_page(&mut report).await? {
-            let bytes = items.list.iter().map(|item| item.len() + 1).sum::<usize>();
+        if block.header.totals(block.chain).logs == 0 {
+            return Ok(());
+        }
+        let (chains, most) = (ChainSet::only(block.chain), limits::LOG_REPLY_BYTES);
+        let step = Arc::new(Step::through(block.header.clone(), Offset::START, chains, vec![block])?);
+        let mut feed = Feed { watch: watch.clone(), chains, cursor: step.from };
+        while let Some(items) = feed.page(self, &step).await? {
+            let bytes = items.json_bytes();
             if logs.bytes() + bytes > most {
                 let most = most >> 20;
                 // Ponder halves its range only on words that it knows, such as the last four.

@@ -5,9 +5,11 @@ mod activity;
 mod blocks;
 mod calls;
 mod evidence;
-mod executed_logs;
+mod feed;
 mod filters;
+mod log_pages;
 mod logs;
+mod logs_after;
 mod network;
 mod next_nonce;
 mod pending;
@@ -33,10 +35,10 @@ use crate::{
     mirror::Mirror,
     render::Json,
     send::Sender,
-    upstream::Links,
+    upstream::{Links, SETTLE_POLL},
     workers::Workers,
 };
-use flotilla_protocol::{Chain, ChainIds, Refusal};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, Refusal};
 use flotilla_view::sized_cache;
 use memchr::memmem::Finder;
 use std::sync::{
@@ -45,8 +47,7 @@ use std::sync::{
 };
 
 const RENDERED_BYTES: u64 = 64 << 20;
-const LOGGED_BYTES: u64 = 128 << 20;
-const PART_LOGS_BYTES: u64 = 32 << 20;
+const PART_LOGS_BYTES: u64 = 128 << 20;
 const REVISIONS_BYTES: u64 = 64 << 20;
 const FETCHED_BYTES: u64 = 64 << 20;
 
@@ -66,8 +67,7 @@ pub struct Api {
     filters: filters::Filters,
     polls: polls::Polls,
     rendered: Arc<blocks::Rendered>,
-    logged: Arc<watch::Logged>,
-    part_logs: Arc<executed_logs::PartLogs>,
+    part_logs: Arc<log_pages::PartLogs>,
     frame_revisions: Arc<revisions::FrameRevisions>,
     fetched: Arc<logs::Fetched>,
 }
@@ -174,7 +174,7 @@ impl Client {
             (subscriptions::START, Some(open)) if matches!(self.origin, Origin::Gateway) => {
                 open.start(&params()?)
             }
-            (polls::SETTLE, _) if matches!(self.origin, Origin::Gateway) => self.settle_poll(&params()?),
+            (SETTLE_POLL, _) if matches!(self.origin, Origin::Gateway) => self.settle_poll(&params()?),
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
@@ -223,7 +223,6 @@ impl Api {
             filters: filters::Filters::default(),
             polls: polls::Polls::default(),
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),
-            logged: Arc::new(sized_cache(LOGGED_BYTES)),
             part_logs: Arc::new(sized_cache(PART_LOGS_BYTES)),
             frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
             fetched: Arc::new(sized_cache(FETCHED_BYTES)),
@@ -232,6 +231,11 @@ impl Api {
 
     pub fn chain_ids(&self) -> ChainIds {
         self.mirror.params.chain_ids
+    }
+
+    /// The URL's chain, or at `/any` all.
+    fn chains_at(&self, url: Option<Chain>) -> ChainSet {
+        url.map_or(self.mirror.params.all_chains(), ChainSet::only)
     }
 
     pub fn has_chain(&self, chain: Chain) -> bool {

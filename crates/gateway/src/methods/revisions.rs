@@ -1,15 +1,18 @@
 //! What `flotilla_revisions` reports of each frame: the new outcomes of revoked transactions, without their logs.
 
-use super::{Api, watch::Items};
+use super::{
+    Api,
+    watch::{Items, Page},
+};
 use crate::{
-    block::{BlockRef, PlacedPart},
+    block::PlacedPart,
     error::RpcError,
-    ledger::{FrameCursor, FrameStep, Revising},
+    ledger::{BlockPart, Offset, Revising, Step},
     render::{self, Json},
 };
 use alloy_primitives::{Address, B256, map::B256Set};
 use alloy_rpc_types_eth::FilterSet;
-use flotilla_protocol::{Chain, Slot, rpc::shard::StoredPart};
+use flotilla_protocol::{Chain, Slot};
 use flotilla_view::SizedCache;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde::Deserialize;
@@ -23,6 +26,8 @@ const LOOKUPS_AT_ONCE: usize = 256;
 #[serde(default, deny_unknown_fields)]
 pub struct RevisionFilter {
     from: FilterSet<Address>,
+    #[serde(skip)]
+    pub url: Option<Chain>,
 }
 
 pub struct Revision {
@@ -31,7 +36,7 @@ pub struct Revision {
     json: Json,
 }
 
-/// By a block hash of the frame's slot, and the frame. Every subscription reads the same ones at about the same time.
+/// By a block hash of the frame's slot, and its group's index. Every subscription reads the same ones at about the same time.
 pub type FrameRevisions = SizedCache<(B256, u32), Arc<[Revision]>>;
 
 impl RevisionFilter {
@@ -41,50 +46,37 @@ impl RevisionFilter {
 }
 
 impl Api {
-    /// One array, unless the next frame has nothing to report. `None` if there is no next frame yet. After an error, it
-    /// gives the same frame again.
+    /// One array for the step's next frame that redoes or drops anything, unless none of that is wanted.
     pub(super) async fn revisions(
         &self,
-        cursor: &mut FrameCursor,
-        url: Option<Chain>,
-        filter: &Arc<RevisionFilter>,
-    ) -> Result<Option<Items>, RpcError> {
-        let (mut next, all) = (*cursor, self.mirror.params.all_chains());
-        let step = self.mirror.ledger()?.next_frame(&mut next, all).or(Err(RpcError::UnknownFilter))?;
-        let mut items = Items::for_current_client();
-        let items = match step {
-            None => None,
-            Some(FrameStep { frame, parts, removed: false, revising: Some(revising) }) => {
-                let standing = self.executed_before(parts[0].0.slot, &revising).await?;
-                let (cache, filter) = (self.frame_revisions.clone(), filter.clone());
-                let select = move || {
-                    let read = || Ok::<_, Infallible>(redone_in(&parts, &revising));
-                    let Ok((all, _)) = cache.get_or_insert_with(&(parts[0].0.hash, frame), read);
-                    let is_wanted = |it: &&Revision| {
-                        url.is_none_or(|chain| chain == it.chain) && filter.from.matches(&it.signer)
-                    };
-                    let redone = all.iter().filter(is_wanted).map(|it| it.json.clone());
-                    let lost = revising
-                        .losses
-                        .iter()
-                        .filter(|loss| !standing.contains(&loss.hash))
-                        .filter_map(|loss| {
-                            let chain =
-                                url.map_or(loss.dropped_from, |url| loss.chains.contains(url).then_some(url));
-                            Some(render::dropped(chain?, &loss.hash, parts[0].0.ids))
-                        });
-                    let mut wanted = redone.chain(lost).peekable();
-                    if wanted.peek().is_some() {
-                        items.push(Json::array(wanted))?;
-                    }
-                    Ok(items)
-                };
-                Some(self.workers.run(select).await?)
+        filter: Arc<RevisionFilter>,
+        step: Arc<Step>,
+        from: Offset,
+        mut items: Items,
+    ) -> Result<Page, RpcError> {
+        let next = step.groups_from(from).find_map(|group| Some((group, group.revising.clone()?)));
+        let Some((group, revising)) = next.filter(|_| !step.removed) else { return Ok((items, None)) };
+        let (frame, parts, url, cache) =
+            (group.index, group.parts.clone(), filter.url, self.frame_revisions.clone());
+        let standing = self.executed_before(parts[0].block.slot, &revising).await?;
+        let select = move || {
+            let read = || Ok::<_, Infallible>(redone_in(&parts, &revising));
+            let Ok((all, _)) = cache.get_or_insert_with(&(parts[0].block.hash, frame), read);
+            let is_wanted =
+                |it: &&Revision| url.is_none_or(|chain| chain == it.chain) && filter.from.matches(&it.signer);
+            let redone = all.iter().filter(is_wanted).map(|it| it.json.clone());
+            let lost =
+                revising.losses.iter().filter(|loss| !standing.contains(&loss.hash)).filter_map(|loss| {
+                    let chain = url.map_or(loss.dropped_from, |url| loss.chains.contains(url).then_some(url));
+                    Some(render::dropped(chain?, &loss.hash, parts[0].block.ids))
+                });
+            let mut wanted = redone.chain(lost).peekable();
+            if wanted.peek().is_some() {
+                items.push(Json::array(wanted))?;
             }
-            Some(_) => Some(items),
+            Ok(items)
         };
-        *cursor = next;
-        Ok(items)
+        Ok((self.workers.run(select).await?, Some(Offset::before(frame + 1))))
     }
 
     /// Those of a frame's unsure drops that an earlier slot has executed.
@@ -101,8 +93,8 @@ impl Api {
 }
 
 /// With their size. A garbled part counts as empty, as it does for receipts.
-fn redone_in(parts: &[(BlockRef, StoredPart)], revising: &Revising) -> (Arc<[Revision]>, usize) {
-    let parts = Vec::from_iter(parts.iter().flat_map(|(block, part)| PlacedPart::decode(*block, part)));
+fn redone_in(parts: &[BlockPart], revising: &Revising) -> (Arc<[Revision]>, usize) {
+    let parts = Vec::from_iter(parts.iter().flat_map(|part| PlacedPart::decode(part.block, &part.stored)));
     let entries = parts.iter().flat_map(|part| &part.outline.entries);
     let mut redone =
         B256Set::from_iter(entries.filter(|it| it.revisions > Some(0)).map(|it| it.context.hash));

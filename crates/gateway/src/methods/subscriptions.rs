@@ -3,23 +3,22 @@
 //! It has its place in the log from the call on, but sends nothing until the client has its id.
 
 use super::{
-    Api, Client, Origin, Reply,
-    filters::random_id,
-    revisions::RevisionFilter,
-    watch::{Items, Report, Watch},
+    Api, Client, Origin, Reply, feed::Feed, filters::random_id, log_pages::LogQuery, logs::ends,
+    revisions::RevisionFilter, watch::Watch,
 };
 use crate::{
-    clients::{Connection, Delivery, Push},
+    clients::{Charge, Connection, Delivery, Push},
     error::RpcError,
-    ledger::FrameCursor,
+    ledger::Reach,
     limits,
     message::{Params, notification},
-    mirror::{Cursor, Upheaval},
+    mirror::Upheaval,
     render::Json,
 };
+use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{U64, U128};
-use alloy_rpc_types_eth::{Filter, FilterBlockOption};
-use flotilla_protocol::{Chain, ChainSet};
+use alloy_rpc_types_eth::Filter;
+use flotilla_protocol::{Chain, Slot};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -71,7 +70,7 @@ impl Stall {
                     _ = news.changed().await;
                 }
             }
-            Err(RpcError::UnknownFilter) => return Err("a subscription fell too far behind"),
+            Err(RpcError::BranchLost) => return Err("a subscription fell too far behind"),
             Err(_) if self.0.get_or_insert_with(Instant::now).elapsed() >= limits::FEED_STALL => {
                 return Err("a subscription cannot get its next event");
             }
@@ -92,27 +91,6 @@ struct Subscriber {
     socket: mpsc::Sender<Push>,
 }
 
-/// What a subscription reports of each frame.
-enum ByFrame {
-    Logs(Arc<Filter>),
-    Revisions(Arc<RevisionFilter>),
-}
-
-impl ByFrame {
-    async fn next(
-        &self,
-        api: &Api,
-        cursor: &mut FrameCursor,
-        url: Option<Chain>,
-    ) -> Result<Option<Items>, RpcError> {
-        let chains = url.map_or(api.mirror.params.all_chains(), ChainSet::only);
-        match self {
-            Self::Logs(filter) => api.executed_logs(cursor, chains, filter).await,
-            Self::Revisions(filter) => api.revisions(cursor, url, filter).await,
-        }
-    }
-}
-
 impl Subscriptions {
     pub fn new(socket: mpsc::Sender<Push>) -> Self {
         Self { socket, tasks: Mutex::default(), turn: Turn::default() }
@@ -126,44 +104,16 @@ impl Subscriptions {
         delivery: &mut Option<Delivery>,
     ) -> Reply {
         let Client { api, connection, .. } = client;
-        let name = params.required::<&str>(0)?;
-        let (mut revisions, by_frame) =
-            (None, matches!(name, "flotilla_executedLogs" | "flotilla_revisions"));
-        let (watch, arity) = match name {
-            "flotilla_executedLogs" => (Some(Watch::logs(without_range(params.or_default(1)?)?)?), 2),
-            "flotilla_revisions" => {
-                revisions = Some(Arc::new(params.or_default::<RevisionFilter>(1)?));
-                (None, 2)
-            }
-            "logs" => (Some(Watch::new_logs(params.or_default(1)?)?), 2),
-            "newHeads" => (Some(Watch::Headers), 1),
-            "newPendingTransactions" => (Some(Watch::Transactions { in_full: params.or_default(1)? }), 2),
-            "flotilla_reorgs" => (None, 1),
-            _ => return Err(RpcError::invalid_params("no such subscription")),
-        };
-        params.at_most(arity)?;
         let (id, mut charge) = (random_id(), connection.charge(0));
-        charge.try_grow(watch.as_ref().map_or(limits::WATCH_BYTES, Watch::bytes))?;
-        charge.try_grow(revisions.as_ref().map_or(0, |filter| filter.bytes()))?;
+        let reorgs = api.mirror.watch_reorgs();
+        let feed = api.subscription_feed(chain, params, &mut charge).await?;
+        let by_frame = feed.as_ref().is_some_and(|feed| feed.watch.reach() == Reach::Executed);
         let (socket, turn) = (self.socket.clone(), self.turn.clone());
         let subscriber =
             Subscriber { connection: connection.clone(), turn, id: Json::of(&id).to_string(), socket };
-        let feed = match (watch, revisions) {
-            (Some(Watch::Logs(filter)), _) if by_frame => {
-                subscriber.follow_frames(api, chain, ByFrame::Logs(filter)).await?.boxed()
-            }
-            (_, Some(filter)) => {
-                subscriber.follow_frames(api, chain, ByFrame::Revisions(filter)).await?.boxed()
-            }
-            (Some(watch), _) => {
-                let cursor = Cursor::now(&api.mirror, chain.ok_or(RpcError::NoChain)?).await?;
-                subscriber.follow_blocks(api.clone(), watch, cursor).boxed()
-            }
-            (None, _) => {
-                let reorgs = api.mirror.watch_reorgs();
-                api.mirror.catch_up().await?;
-                subscriber.follow_reorgs(reorgs).boxed()
-            }
+        let feed = match feed {
+            Some(feed) => subscriber.follow(api.clone(), feed).boxed(),
+            None => subscriber.follow_reorgs(reorgs).boxed(),
         };
         let mut tasks = self.tasks.lock();
         tasks.retain(|_, task| !task.handle.is_finished());
@@ -214,80 +164,83 @@ impl Subscriptions {
     }
 }
 
-fn without_range(filter: Filter) -> Result<Filter, RpcError> {
-    if filter.block_option != FilterBlockOption::default() {
-        return Err(RpcError::invalid_params("this subscription takes only `address` and `topics`"));
+impl Api {
+    /// What the arguments of `eth_subscribe` ask for, at its start. `None` for reorgs, which need no cursor.
+    async fn subscription_feed(
+        &self,
+        url: Option<Chain>,
+        params: &Params<'_>,
+        charge: &mut Charge,
+    ) -> Result<Option<Feed>, RpcError> {
+        let (mut watch, arity, from) = match params.required::<&str>(0)? {
+            "flotilla_executedLogs" => {
+                let filter: Filter = params.or_default(1)?;
+                let (from, to) = ends(&filter)?;
+                if !to.is_latest() || filter.get_block_hash().is_some() {
+                    return Err(RpcError::invalid_params(
+                        "this subscription takes only `fromBlock`, `address` and `topics`",
+                    ));
+                }
+                (Some(Watch::Logs(LogQuery::extended(filter)?, Reach::Executed)), 2, from)
+            }
+            "flotilla_revisions" => {
+                let mut filter: RevisionFilter = params.or_default(1)?;
+                filter.url = url;
+                (Some(Watch::Revisions(filter.into(), 0)), 2, Latest)
+            }
+            // Go's `ethclient` sends a `fromBlock` of zero when its caller gives none.
+            "logs" => (Some(Watch::new_logs(params.or_default(1)?)?), 2, Latest),
+            "newHeads" => (Some(Watch::Headers), 1, Latest),
+            "newPendingTransactions" => {
+                (Some(Watch::Transactions { in_full: params.or_default(1)? }), 2, Latest)
+            }
+            "flotilla_reorgs" => (None, 1, Latest),
+            _ => return Err(RpcError::invalid_params("no such subscription")),
+        };
+        params.at_most(arity)?;
+        if watch.as_ref().is_some_and(|watch| watch.reach() == Reach::Sealed) && url.is_none() {
+            return Err(RpcError::NoChain);
+        }
+        charge.try_grow(watch.as_ref().map_or(limits::WATCH_BYTES, Watch::bytes))?;
+        let (mut chains, mut cursor) = (self.chains_at(url), self.first_cursor(from).await?);
+        if let Some(Watch::Revisions(_, restarts)) = &mut watch {
+            // Only its entry at home shows that a transaction was redone.
+            chains = self.chains_at(None);
+            (cursor, *restarts) =
+                self.mirror.ledger().map(|ledger| (ledger.end(chains), ledger.restarts()))?;
+        }
+        Ok(watch.map(|watch| Feed { watch, chains, cursor }))
     }
-    Ok(filter)
 }
 
 impl Subscriber {
-    async fn follow_blocks(
-        self,
-        api: Arc<Api>,
-        watch: Watch,
-        mut cursor: Cursor,
-    ) -> Result<Infallible, Ended> {
-        let (mut sealed, mut report, mut stall) = (api.mirror.watch_sealed(), None, Stall::default());
-        loop {
-            let step = self.connection.scope(self.step(&api, &watch, &mut cursor, &mut report)).await;
-            stall.after(step, &mut sealed).await?;
-        }
-    }
-
-    /// Sends the rest of a block, or else the next one. False if there is none yet.
-    async fn step(
-        &self,
-        api: &Api,
-        watch: &Watch,
-        cursor: &mut Cursor,
-        report: &mut Option<Report>,
-    ) -> Result<bool, RpcError> {
-        let _turn = self.turn.lock().await;
-        if report.is_none() {
-            *report = cursor.step(&api.mirror).await?.map(|step| watch.report(step));
-        }
-        let Some(pages) = report else { return Ok(false) };
-        while let Some(items) = api.next_page(pages).await? {
-            for item in items.list {
-                self.notify(item).await;
-            }
-        }
-        *report = None;
-        Ok(true)
-    }
-
-    /// Gives the feed, which begins with the next frame.
-    async fn follow_frames(
-        self,
-        api: &Arc<Api>,
-        chain: Option<Chain>,
-        what: ByFrame,
-    ) -> Result<impl Future<Output = Result<Infallible, Ended>> + use<>, RpcError> {
-        api.mirror.catch_up().await?;
-        let cursor = api.mirror.ledger()?.frames_end();
-        Ok(self.send_frames(api.clone(), chain, what, cursor))
-    }
-
-    async fn send_frames(
-        self,
-        api: Arc<Api>,
-        url: Option<Chain>,
-        what: ByFrame,
-        mut cursor: FrameCursor,
-    ) -> Result<Infallible, Ended> {
-        let (mut executed, mut stall) = (api.mirror.watch_executed(), Stall::default());
+    async fn follow(self, api: Arc<Api>, mut feed: Feed) -> Result<Infallible, Ended> {
+        let mut stall = Stall::default();
+        let mut news = match feed.watch.reach() {
+            Reach::Sealed => api.mirror.watch_sealed(),
+            Reach::Executed => api.mirror.watch_executed(),
+        };
         loop {
             self.connection.room_for_replies().await;
-            let step = async {
-                let Some(items) = what.next(&api, &mut cursor, url).await? else { return Ok(false) };
+            stall.after(self.connection.scope(self.send_next(&api, &mut feed)).await, &mut news).await?;
+        }
+    }
+
+    /// False if there is nothing to pass yet.
+    async fn send_next(&self, api: &Api, feed: &mut Feed) -> Result<bool, RpcError> {
+        // A feed that is in the open slot holds a few frames, and must not wait behind whole blocks.
+        let is_live =
+            feed.cursor.slot == api.mirror.ledger()?.open_env().slot && feed.watch.reach() == Reach::Executed;
+        let _turn = if is_live { None } else { Some(self.turn.lock().await) };
+        let steps = feed.steps(api, Slot::MAX).await?;
+        for step in &steps.list {
+            while let Some(items) = feed.page(api, step).await? {
                 for item in items.list {
                     self.notify(item).await;
                 }
-                Ok(true)
-            };
-            stall.after(self.connection.scope(step).await, &mut executed).await?;
+            }
         }
+        Ok(!steps.list.is_empty())
     }
 
     async fn follow_reorgs(self, mut reorgs: broadcast::Receiver<Upheaval>) -> Result<Infallible, Ended> {

@@ -1,56 +1,34 @@
-//! What filters, subscriptions and log queries report of each block, a page at a time.
+//! What filters, subscriptions and log queries report of each step, a page at a time.
 
 use super::{
     Api,
+    log_pages::LogQuery,
     logs::{ends, reversed_range},
+    revisions::RevisionFilter,
 };
 use crate::{
-    block::{Block, LogPlace},
+    block::{PlacedPart, SlotHeader},
     clients::{Charge, Connection},
     error::RpcError,
+    ledger::{Offset, Reach, Step},
     limits,
-    mirror::Step,
     render::{self, Contents, Json},
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::B256;
-use alloy_rpc_types_eth::{Filter, FilterSet};
-use flotilla_protocol::Log;
-use flotilla_view::SizedCache;
-use std::{hash::Hash, sync::Arc};
+use alloy_rpc_types_eth::Filter;
+use flotilla_protocol::{Chain, ChainSet};
+use std::sync::Arc;
 
 /// A page ends with the log, or the part of transactions, that takes it past this.
 const PAGE_BYTES: usize = 4 << 20;
 
-/// Sealed blocks' logs in runs of whole parts, by block hash, whether they are reversed, and first part. Every filter
-/// and subscription of a chain reads the same ones.
-pub type Logged = SizedCache<(B256, bool, usize), Arc<LogRun>>;
-
-pub struct LogRun {
-    logs: Vec<(LogPlace, Log)>,
-    next_part: usize,
-}
-
-/// What one block, added or removed, means to a watcher.
-pub struct Report {
-    watch: Watch,
-    step: Arc<Step>,
-    /// `None` once all is told.
-    pub next: Option<Progress>,
-}
-
-/// Where a report's next page begins. The parts of a removed block count from its end.
-#[derive(Clone, Copy, Default)]
-pub struct Progress {
-    part: usize,
-    /// In the run that begins with that part.
-    logs: usize,
-}
-
-/// What a filter or a subscription is after.
+/// What a feed is after.
 #[derive(Clone)]
 pub enum Watch {
-    Logs(Arc<Filter>),
+    Logs(Arc<LogQuery>, Reach),
+    /// With the ledger's count of restarts when it began.
+    Revisions(Arc<RevisionFilter>, u32),
     BlockHashes,
     Headers,
     /// There is no public pool, so transactions are reported when their block is sealed.
@@ -60,7 +38,7 @@ pub enum Watch {
 }
 
 impl Watch {
-    /// The logs of blocks yet to be sealed. Refuses a range that it could not keep to.
+    /// Standard logs, as their blocks are sealed. Refuses a range that it could not keep to.
     pub fn new_logs(filter: Filter) -> Result<Self, RpcError> {
         use BlockNumberOrTag::{Earliest, Finalized, Number, Safe};
         match ends(&filter)? {
@@ -68,31 +46,36 @@ impl Watch {
                 "a filter reports blocks as they are sealed: end it at a number or latest",
             )),
             (Number(first), Number(last)) if first > last => Err(reversed_range()),
-            _ => Self::logs(filter),
+            _ => Ok(Self::Logs(LogQuery::standard(filter)?, Reach::Sealed)),
         }
-    }
-
-    pub fn logs(filter: Filter) -> Result<Self, RpcError> {
-        let watch = Self::Logs(Arc::new(filter));
-        if watch.terms() > limits::FILTER_TERMS {
-            let most = limits::FILTER_TERMS;
-            return Err(RpcError::InvalidParams(format!("exceed max addresses and topics: {most} in all")));
-        }
-        Ok(watch)
-    }
-
-    fn terms(&self) -> usize {
-        let Self::Logs(filter) = self else { return 0 };
-        filter.address.len() + filter.topics.iter().map(|topics| topics.len()).sum::<usize>()
     }
 
     /// What it takes to keep one, with its cursor and its task or entry.
     pub fn bytes(&self) -> usize {
-        limits::WATCH_BYTES + self.terms() * 2 * size_of::<B256>()
+        limits::WATCH_BYTES
+            + match self {
+                Self::Logs(query, _) => query.terms() * 2 * size_of::<B256>(),
+                Self::Revisions(filter, _) => filter.bytes(),
+                _ => 0,
+            }
     }
 
-    pub fn report(&self, step: Step) -> Report {
-        Report { watch: self.clone(), step: step.into(), next: Some(Progress::default()) }
+    pub fn reach(&self) -> Reach {
+        match self {
+            Self::Logs(_, reach) => *reach,
+            Self::Revisions(..) => Reach::Executed,
+            _ => Reach::Sealed,
+        }
+    }
+
+    /// Whether it needs the parts of this stored block.
+    pub fn reads(&self, header: &SlotHeader, chain: Chain) -> bool {
+        let totals = header.totals(chain);
+        match self {
+            Self::Logs(query, _) => totals.logs > 0 && query.covers(&header.block(chain)),
+            Self::Headers | Self::Transactions { .. } => totals.listed > 0,
+            Self::BlockHashes | Self::Revisions(..) => false,
+        }
     }
 }
 
@@ -102,111 +85,78 @@ pub struct Items {
     charge: Charge,
 }
 
-impl Items {
-    pub fn for_current_client() -> Self {
-        Self { list: Vec::new(), charge: Connection::current().charge(0) }
-    }
+/// Items, and where the step's next page begins if it has one.
+pub type Page = (Items, Option<Offset>);
 
+impl Items {
     pub fn push(&mut self, item: Json) -> Result<(), RpcError> {
         self.charge.try_grow(item.footprint())?;
         self.list.push(item);
         Ok(())
     }
+
+    pub fn is_full(&self) -> bool {
+        self.charge.bytes() >= PAGE_BYTES
+    }
+
+    /// What they add to an array.
+    pub fn json_bytes(&self) -> usize {
+        self.list.iter().map(|item| item.len() + 1).sum()
+    }
 }
 
 impl Api {
-    /// `None` at the end. After an error, it gives the same page again.
-    pub(super) async fn next_page(&self, report: &mut Report) -> Result<Option<Items>, RpcError> {
-        let (Some(from), step) = (report.next, report.step.clone()) else { return Ok(None) };
-        let Step { block, removed } = &*report.step;
-        let (hash, totals) = (block.header.block(block.chain).hash, block.header.totals(block.chain));
-        let mut items = Items::for_current_client();
-        let mut next = Progress { part: block.parts.len(), logs: 0 };
-        match report.watch.clone() {
-            Watch::Logs(filter) if totals.logs > 0 && covers(&filter, block) => {
-                let cache = self.logged.clone();
-                let select = move || {
-                    let key = (hash, step.removed, from.part);
-                    let (run, _) = cache.get_or_insert_with(&key, || logs_from(&step, from.part))?;
-                    let is_wanted = matcher(&filter);
-                    let logs = run.logs.iter().enumerate().skip(from.logs);
-                    for (nth, (place, log)) in logs.filter(|(_, (_, log))| is_wanted(log)) {
-                        if items.charge.bytes() >= PAGE_BYTES {
-                            return Ok((items, Progress { logs: nth, ..from }));
-                        }
-                        items.push(render::log(place, log, step.removed))?;
-                    }
-                    Ok((items, Progress { part: run.next_part, logs: 0 }))
-                };
-                (items, next) = self.workers.run(select).await?;
+    pub(super) async fn page(
+        &self,
+        watch: &Watch,
+        chains: ChainSet,
+        step: Arc<Step>,
+        from: Offset,
+    ) -> Result<Page, RpcError> {
+        let mut items = Items { list: Vec::new(), charge: Connection::current().charge(0) };
+        let first = step.groups_from(from).next().map(|group| group.parts[0].block);
+        let block = || chains.iter().find_map(|chain| step.block(chain));
+        match watch.clone() {
+            Watch::Logs(query, _) if first.is_some_and(|block| query.covers(&block)) => {
+                let cache = self.part_logs.clone();
+                return self.workers.run(move || query.page(&cache, &step, from, items)).await;
             }
-            Watch::Transactions { in_full } if totals.listed > 0 && !removed => {
-                let select = move || {
-                    let mut part = from.part;
-                    while items.charge.bytes() < PAGE_BYTES && part < step.block.parts.len() {
-                        step.block.try_for_each_in_part(part, |transaction| {
-                            items.push(match in_full {
-                                true => Json::of(&render::placed_transaction(&transaction)),
-                                false => Json::of(&transaction.hash()),
-                            })
-                        })?;
-                        part += 1;
-                    }
-                    Ok((items, Progress { part, logs: 0 }))
-                };
-                (items, next) = self.workers.run(select).await?;
+            Watch::Revisions(filter, _) => {
+                return self.revisions(filter, step, from, items).await;
             }
-            Watch::BlockHashes if !removed => items.push(Json::of(&hash))?,
-            Watch::Headers if !removed => {
-                items.push(self.render_block(block.clone(), Contents::HeaderOnly).await?)?
+            Watch::Transactions { in_full } if first.is_some() && !step.removed => {
+                return self.workers.run(move || transactions(&step, from, in_full, items)).await;
+            }
+            Watch::BlockHashes => {
+                if let Some(block) = block() {
+                    items.push(Json::of(&block.header.block(block.chain).hash))?;
+                }
+            }
+            Watch::Headers => {
+                if let Some(block) = block() {
+                    items.push(self.render_block(block, Contents::HeaderOnly).await?)?;
+                }
             }
             _ => {}
         }
-        report.next = Some(next).filter(|next| next.part < block.parts.len());
-        Ok(Some(items))
+        Ok((items, None))
     }
 }
 
-fn logs_from(Step { block, removed }: &Step, first: usize) -> Result<(Arc<LogRun>, usize), RpcError> {
-    let (mut logs, mut bytes, mut next_part) = (Vec::new(), 0, first);
-    while bytes < PAGE_BYTES && next_part < block.parts.len() {
-        let (start, part) =
-            (logs.len(), if *removed { block.parts.len() - 1 - next_part } else { next_part });
-        block.try_for_each_in_part(part, |transaction| {
-            for (place, log) in transaction.logs() {
-                bytes += size_of::<(LogPlace, Log)>() + size_of_val(&log.topics[..]) + log.data.len();
-                logs.push((place, log.clone()));
-            }
-            Ok::<_, RpcError>(())
-        })?;
-        if *removed {
-            logs[start..].reverse();
+fn transactions(step: &Step, from: Offset, in_full: bool, mut items: Items) -> Result<Page, RpcError> {
+    for group in step.groups_from(from) {
+        if items.is_full() {
+            return Ok((items, Some(Offset::before(group.index))));
         }
-        next_part += 1;
+        for part in &group.parts {
+            for transaction in PlacedPart::decode(part.block, &part.stored)?.listed() {
+                let transaction = transaction?;
+                items.push(match in_full {
+                    true => Json::of(&render::placed_transaction(&transaction)),
+                    false => Json::of(&transaction.hash()),
+                })?;
+            }
+        }
     }
-    Ok((LogRun { logs, next_part }.into(), bytes))
-}
-
-/// Tests a log's address and topics. Most criteria have one value, and comparing is far quicker than hashing.
-pub(super) fn matcher(filter: &Filter) -> impl Fn(&Log) -> bool {
-    fn only<T: Eq + Hash + Copy>(set: &FilterSet<T>) -> Option<T> {
-        set.iter().next().copied().filter(|_| set.len() == 1)
-    }
-    let (address, topics) = (only(&filter.address), filter.topics.each_ref().map(only));
-    move |log| {
-        address.is_none_or(|address| address == log.address)
-            && topics
-                .iter()
-                .enumerate()
-                .all(|(at, topic)| topic.is_none() || topic.as_ref() == log.topics.get(at))
-            && filter.matches_address(log.address)
-            && filter.matches_topics(&log.topics)
-    }
-}
-
-fn covers(filter: &Filter, block: &Block) -> bool {
-    let slot = block.header.slot();
-    filter.get_from_block().is_none_or(|from| from <= slot)
-        && filter.get_to_block().is_none_or(|to| slot <= to)
-        && filter.get_block_hash().is_none_or(|hash| hash == block.header.block(block.chain).hash)
+    Ok((items, None))
 }

@@ -103,7 +103,7 @@ impl Mirror {
         Ok((record.env.clone(), Some(record)))
     }
 
-    pub(super) async fn final_header(&self, slot: Slot) -> Result<SlotHeader, RpcError> {
+    pub async fn final_header(&self, slot: Slot) -> Result<SlotHeader, RpcError> {
         let header = self.logged_header(slot).await?;
         if slot > 0 {
             return Ok(header);

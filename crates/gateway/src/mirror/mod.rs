@@ -3,7 +3,6 @@
 //! A copy can be stale without knowing it. So any read that a later event could change begins with
 //! [`Mirror::catch_up`], which asks the log for its committed position and waits to reach it.
 
-mod cursor;
 mod history;
 mod parts;
 mod position;
@@ -12,7 +11,6 @@ mod roots;
 mod state;
 mod transactions;
 
-pub use cursor::{Cursor, Step, StepId};
 pub use state::State;
 pub use transactions::Fate;
 

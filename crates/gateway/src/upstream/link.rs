@@ -26,6 +26,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+/// By this call a gateway that only sends says whether its client got the changes that a poll gave.
+pub const SETTLE_POLL: &str = "flotilla_settlePoll";
 /// What a tunnel's buffers count as.
 const TUNNEL_BYTES: usize = 128 << 10;
 const WRITTEN_AT_ONCE: usize = 256;
@@ -76,8 +78,9 @@ pub struct Call<'a> {
 }
 
 impl Call<'_> {
+    /// A settlement that was repeated could confirm a later poll.
     fn moves_filter(&self) -> bool {
-        self.method == "eth_getFilterChanges"
+        matches!(self.method, "eth_getFilterChanges" | SETTLE_POLL)
     }
 }
 

@@ -7,7 +7,7 @@ mod frames;
 mod link;
 mod messages;
 
-pub use link::{Call, Links};
+pub use link::{Call, Links, SETTLE_POLL};
 pub use messages::{Opening, answer_senders};
 
 use crate::{block::Placed, error::RpcError, limits};

@@ -1,0 +1,205 @@
+//! Moves a [`Cursor`] through held and stored slots, for subscriptions and for both kinds of poll.
+
+use super::{
+    Api,
+    watch::{Items, Watch},
+};
+use crate::{
+    block::SlotHeader,
+    clients::{Charge, hold},
+    error::RpcError,
+    ledger::{Cursor, Next, Offset, Step},
+    limits,
+    render::Json,
+};
+use alloy_eips::BlockNumberOrTag;
+use flotilla_protocol::{ChainSet, Slot};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::sync::Arc;
+use tokio::time::Instant;
+
+/// Stored slots are fetched this many at a time, or as many as fit these bytes, and at least one.
+const SLOTS_AT_ONCE: u64 = 64;
+const BYTES_AT_ONCE: u64 = 16 << 20;
+
+#[derive(Clone)]
+pub struct Feed {
+    pub watch: Watch,
+    pub chains: ChainSet,
+    /// Just after the last item that it has given.
+    pub cursor: Cursor,
+}
+
+/// Consecutive steps, and the count of what was fetched for them.
+#[derive(Default)]
+pub struct Steps {
+    pub list: Vec<Arc<Step>>,
+    _charges: Vec<Charge>,
+}
+
+/// What one poll found.
+#[derive(Default)]
+pub struct Changes {
+    pub slots: Vec<SlotChanges>,
+    /// Nothing is left for now.
+    pub is_complete: bool,
+    /// The cursor was on the current branch at some time during the poll.
+    pub is_on_branch: bool,
+    bytes: usize,
+}
+
+/// One step's items, of which there are some.
+pub struct SlotChanges {
+    pub from: Cursor,
+    pub removed: bool,
+    pub items: Vec<Json>,
+}
+
+impl Changes {
+    pub fn into_items(self) -> impl Iterator<Item = Json> {
+        self.slots.into_iter().flat_map(|slot| slot.items)
+    }
+}
+
+impl Api {
+    /// The start of a slot, or of the open one if that is earlier. The caller has caught up.
+    pub(super) async fn cursor_before(&self, slot: Slot) -> Result<Cursor, RpcError> {
+        let open = Cursor::before(self.mirror.ledger()?.open_env());
+        Ok(if slot >= open.slot { open } else { Cursor::before(&self.mirror.env(slot.max(1)).await?) })
+    }
+
+    /// Where a filter or a subscription starts. For those, `latest` means what is sealed from now on.
+    pub(super) async fn first_cursor(&self, from: BlockNumberOrTag) -> Result<Cursor, RpcError> {
+        self.mirror.catch_up().await?;
+        self.cursor_before(if from.is_latest() { Slot::MAX } else { self.mirror.slot_of(from)? }).await
+    }
+}
+
+impl Feed {
+    /// None at the end, or past the slot `last`. Fails with [`RpcError::BranchLost`] if it cannot step back.
+    pub async fn steps(&self, api: &Api, last: Slot) -> Result<Steps, RpcError> {
+        let (next, restarts) = api
+            .mirror
+            .ledger()
+            .map(|it| (it.next(self.cursor, self.chains, self.watch.reach()), it.restarts()))?;
+        // Only a ledger that followed a reorg knows what later frames revise.
+        if matches!(self.watch, Watch::Revisions(_, since) if since != restarts || matches!(next, Next::Stored))
+        {
+            return Err(RpcError::BranchLost);
+        }
+        let step = match next {
+            Next::Step(step) if step.removed || step.from.slot <= last => step.into(),
+            Next::Step(_) | Next::End => return Ok(Steps::default()),
+            Next::Stored if self.cursor.is_in(&api.mirror.env(self.cursor.slot).await?) => {
+                return self.stored_steps(api, last).await;
+            }
+            Next::Stored => {
+                api.mirror.ledger()?.back(self.cursor, self.chains).ok_or(RpcError::BranchLost)?.into()
+            }
+            Next::Lost => return Err(RpcError::BranchLost),
+        };
+        Ok(Steps { list: vec![step], _charges: Vec::new() })
+    }
+
+    /// The log's headers say which blocks have anything to report, and only those are fetched.
+    async fn stored_steps(&self, api: &Api, last: Slot) -> Result<Steps, RpcError> {
+        let (first, chains) = (self.cursor.slot, self.chains);
+        let last = last.min(api.mirror.ledger()?.stored_through()).min(first + SLOTS_AT_ONCE - 1);
+        let headers = stream::iter(first..=last).map(|slot| api.mirror.final_header(slot));
+        let headers: Vec<SlotHeader> = headers.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_collect().await?;
+        let (mut slots, mut wanted, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for header in headers {
+            for chain in chains.iter().filter(|chain| self.watch.reads(&header, *chain)) {
+                bytes += header.record.blocks[chain.index()].bytes;
+                wanted.push((chain, header.slot()));
+            }
+            slots.push((header, Vec::new()));
+            if bytes >= BYTES_AT_ONCE {
+                break;
+            }
+        }
+        let blocks = stream::iter(wanted).map(|(chain, slot)| api.stored_block(chain, slot));
+        let mut charges = Vec::new();
+        for block in blocks.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_collect::<Vec<_>>().await? {
+            let (block, charge) =
+                block.ok_or_else(|| RpcError::unavailable("a chain node lacks a final block"))?;
+            slots[(block.header.slot() - first) as usize].1.push(block);
+            charges.push(charge);
+        }
+        let offsets = [self.cursor.offset].into_iter().chain(std::iter::repeat(Offset::START));
+        let step =
+            move |((header, blocks), offset)| Ok(Step::through(header, offset, chains, blocks)?.into());
+        let list = api.workers.run(move || slots.into_iter().zip(offsets).map(step).collect()).await?;
+        Ok(Steps { list, _charges: charges })
+    }
+
+    /// The next page of a step that the cursor is at or within. `None` once it has passed it. An error moves nothing.
+    pub async fn page(&mut self, api: &Api, step: &Arc<Step>) -> Result<Option<Items>, RpcError> {
+        if self.cursor == step.to {
+            return Ok(None);
+        }
+        // A step back begins at the end of the slot before the cursor's.
+        let offset = if self.cursor.slot == step.from.slot { self.cursor.offset } else { step.from.offset };
+        let (items, rest) = api.page(&self.watch, self.chains, step.clone(), offset).await?;
+        self.cursor = rest.map_or(step.to, |offset| step.from.with(offset));
+        Ok(Some(items))
+    }
+
+    /// Gives what fits one reply, up to the slot `last`. An error moves nothing.
+    ///
+    /// It ends between slots, unless one alone overfills the reply. A stock client that has lost its filter goes on
+    /// from the block after its last log, so it would skip the rest of one that it had in part.
+    pub async fn poll(&mut self, api: &Api, last: Slot) -> Result<Changes, RpcError> {
+        let (mut changes, start) = (Changes::default(), self.cursor);
+        match self.add_changes(api, last, &mut changes).await {
+            Err(error) if self.cursor == start => Err(error),
+            _ => Ok(changes),
+        }
+    }
+
+    /// Wherever this stops, the cursor is just after `changes`.
+    async fn add_changes(&mut self, api: &Api, last: Slot, changes: &mut Changes) -> Result<(), RpcError> {
+        let deadline = Instant::now() + limits::POLL_TIME;
+        while Instant::now() < deadline {
+            let steps = self.steps(api, last).await?;
+            if steps.list.is_empty() {
+                (changes.is_complete, changes.is_on_branch) = (true, true);
+                break;
+            }
+            for step in &steps.list {
+                if !self.add_step(api, step, changes).await? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// False if the step does not fit.
+    async fn add_step(
+        &mut self,
+        api: &Api,
+        step: &Arc<Step>,
+        changes: &mut Changes,
+    ) -> Result<bool, RpcError> {
+        let (mut ahead, mut taken, mut items) = (self.clone(), self.cursor, Vec::new());
+        while let Some(page) = ahead.page(api, step).await? {
+            changes.bytes += page.json_bytes();
+            if changes.bytes > limits::POLL_REPLY_BYTES {
+                if !changes.slots.is_empty() {
+                    return Ok(false);
+                } else if !items.is_empty() {
+                    break;
+                }
+            }
+            hold(page.json_bytes())?;
+            items.extend(page.list);
+            taken = ahead.cursor;
+        }
+        (self.cursor, changes.is_on_branch) = (taken, !step.removed);
+        if !items.is_empty() {
+            changes.slots.push(SlotChanges { from: step.from, removed: step.removed, items });
+        }
+        Ok(taken == step.to)
+    }
+}

@@ -1,0 +1,127 @@
+//! Selects and renders a step's logs: in the network's one order or, for a step back, its reverse.
+
+use super::watch::{Items, Page};
+use crate::{
+    block::{BlockRef, LogPlace, PlacedPart},
+    error::RpcError,
+    ledger::{BlockPart, Offset, Step},
+    limits, render,
+};
+use alloy_primitives::B256;
+use alloy_rpc_types_eth::{Filter, FilterSet};
+use flotilla_protocol::{Log, codec::DecodeError};
+use flotilla_view::SizedCache;
+use std::{hash::Hash, sync::Arc};
+
+/// By block hash and [`BlockPart::nth`]. Every feed of a chain reads the same parts at about the same time.
+pub type PartLogs = SizedCache<(B256, u32), Arc<[RankedLog]>>;
+
+pub struct RankedLog {
+    /// Its transaction's frame and rank.
+    order: (u32, u32),
+    place: LogPlace,
+    log: Log,
+}
+
+pub struct LogQuery {
+    pub filter: Filter,
+    /// Each log also names its chain and its place in the one order.
+    is_extended: bool,
+}
+
+impl LogQuery {
+    pub fn standard(filter: Filter) -> Result<Arc<Self>, RpcError> {
+        Self { filter, is_extended: false }.bounded()
+    }
+
+    pub fn extended(filter: Filter) -> Result<Arc<Self>, RpcError> {
+        Self { filter, is_extended: true }.bounded()
+    }
+
+    fn bounded(self) -> Result<Arc<Self>, RpcError> {
+        let most = limits::FILTER_TERMS;
+        if self.terms() > most {
+            return Err(RpcError::InvalidParams(format!("exceed max addresses and topics: {most} in all")));
+        }
+        Ok(self.into())
+    }
+
+    pub fn terms(&self) -> usize {
+        self.filter.address.len() + self.filter.topics.iter().map(|topics| topics.len()).sum::<usize>()
+    }
+
+    pub fn covers(&self, block: &BlockRef) -> bool {
+        self.filter.get_from_block().is_none_or(|from| from <= block.slot)
+            && self.filter.get_to_block().is_none_or(|to| block.slot <= to)
+            && self.filter.get_block_hash().is_none_or(|hash| hash == block.hash)
+    }
+
+    pub fn page(
+        &self,
+        cache: &PartLogs,
+        step: &Step,
+        from: Offset,
+        mut items: Items,
+    ) -> Result<Page, RpcError> {
+        let (is_wanted, removed) = (matcher(&self.filter), step.removed);
+        for group in step.groups_from(from) {
+            let cached =
+                |part: &BlockPart| cache.get_or_insert_with(&(part.block.hash, part.nth), || logs_of(part));
+            let parts = group.parts.iter().map(cached).collect::<Result<Vec<_>, _>>()?;
+            let mut logs = Vec::from_iter(parts.iter().flat_map(|(logs, _)| logs.iter()));
+            logs.sort_by_key(|it| it.order);
+            let whole = if removed { logs.len() } else { 0 };
+            let mut passed = if group.index == from.group { from.logs.min(logs.len()) } else { whole };
+            while passed != logs.len() - whole {
+                if items.is_full() {
+                    return Ok((items, Some(Offset { group: group.index, logs: passed })));
+                }
+                let next = if removed { passed - 1 } else { passed + 1 };
+                let RankedLog { order, place, log } = logs[passed.min(next)];
+                if is_wanted(log) {
+                    items.push(match self.is_extended {
+                        true => render::executed_log(place, log, *order, removed),
+                        false => render::log(place, log, removed),
+                    })?;
+                }
+                passed = next;
+            }
+        }
+        Ok((items, None))
+    }
+}
+
+/// With their size.
+fn logs_of(part: &BlockPart) -> Result<(Arc<[RankedLog]>, usize), DecodeError> {
+    let (mut logs, mut bytes) = (Vec::new(), size_of::<RankedLog>());
+    for transaction in PlacedPart::decode(part.block, &part.stored)?.select(|entry, _| entry.totals.logs > 0)
+    {
+        let transaction = transaction?;
+        for (place, log) in transaction.logs() {
+            bytes += size_of::<RankedLog>() + size_of_val(&log.topics[..]) + log.data.len();
+            logs.push(RankedLog {
+                order: (transaction.frame(), transaction.entry().rank),
+                place,
+                log: log.clone(),
+            });
+        }
+    }
+    Ok((logs.into(), bytes))
+}
+
+/// Tests a log's address and topics. Most criteria have one value, and comparing is far quicker than hashing.
+fn matcher(filter: &Filter) -> impl Fn(&Log) -> bool {
+    fn only<T: Eq + Hash + Copy>(set: &FilterSet<T>) -> Option<T> {
+        set.iter().next().copied().filter(|_| set.len() == 1)
+    }
+    let (address, topics) = (only(&filter.address), filter.topics.each_ref().map(only));
+    move |log| {
+        address.is_none_or(|address| address == log.address)
+            && topics
+                .iter()
+                .enumerate()
+                .all(|(at, topic)| topic.is_none() || topic.as_ref() == log.topics.get(at))
+            && filter.matches_address(log.address)
+            && filter.matches_topics(&log.topics)
+    }
+}

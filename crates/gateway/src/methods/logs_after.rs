@@ -1,0 +1,98 @@
+//! `flotilla_getLogsAfter`: a log filter whose whole state is a [`Token`] that its client holds.
+
+mod token;
+
+use super::{
+    Api, Reply,
+    feed::Feed,
+    log_pages::LogQuery,
+    logs::{ends, reversed_range},
+    watch::Watch,
+};
+use crate::{
+    clients::hold,
+    error::RpcError,
+    ledger::{Cursor, Reach},
+    message::Params,
+    render::Json,
+};
+use alloy_primitives::Bytes;
+use alloy_rpc_types_eth::Filter;
+use flotilla_protocol::Chain;
+use token::{Scope, Token};
+
+/// How many times a token's text is in memory while it is read or written.
+const TOKEN_COPIES: usize = 3;
+
+impl Api {
+    pub(super) async fn logs_after(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
+        let filter: Filter = params.required(0)?;
+        if filter.get_block_hash().is_some() {
+            return Err(RpcError::invalid_params("a cursor follows a range of blocks, not a `blockHash`"));
+        }
+        let ((from, to), chains) = (ends(&filter)?, self.chains_at(url));
+        if from.as_number().zip(to.as_number()).is_some_and(|(first, last)| first > last) {
+            return Err(reversed_range());
+        }
+        let scope = Scope::new(chains, &filter);
+        let given = match params.optional::<Bytes>(1)? {
+            Some(bytes) => {
+                hold(TOKEN_COPIES * Token::decoded_bytes(&bytes)?)?;
+                Some(self.workers.run(move || Token::decode(scope, &bytes)).await?)
+            }
+            None => None,
+        };
+        self.mirror.catch_up().await?;
+        let heights = self.mirror.ledger()?.heights();
+        let final_before = |cursor: Cursor| self.cursor_before(cursor.slot.min(heights.finalized + 1));
+        let mut token = match given {
+            Some(token) => token,
+            None => {
+                let cursor = self.cursor_before(heights.slot_of(from)).await?;
+                Token::new(heights.slot_of(from), cursor, final_before(cursor).await?)
+            }
+        };
+
+        let watch = Watch::Logs(LogQuery::extended(filter.select(token.first..))?, Reach::Sealed);
+        let (logs, has_more) = loop {
+            let mut feed = Feed { watch: watch.clone(), chains, cursor: token.cursor };
+            match feed.poll(self, heights.slot_of(to)).await {
+                Err(RpcError::BranchLost) => match self.leave_branch(&mut token).await? {
+                    Some(removals) if removals.is_empty() && token.cursor != feed.cursor => {}
+                    removals => break (removals, true),
+                },
+                changes => {
+                    let changes = changes?;
+                    let anchor =
+                        if changes.is_on_branch { final_before(feed.cursor).await? } else { token.anchor };
+                    token.follow(&changes.slots, feed.cursor, anchor);
+                    let has_more = !changes.is_complete;
+                    break (Some(changes.into_items().collect()), has_more);
+                }
+            }
+        };
+        hold(TOKEN_COPIES * token.carried_bytes())?;
+        let from = token.cursor.slot;
+        let cursor = self.workers.run(move || Ok(token.encode(scope))).await?;
+        let Some(logs) = logs else { return Err(RpcError::RemovalsUnknown { from, cursor }) };
+        let end = format!(r#","cursor":"{cursor}","hasMore":{has_more}}}"#);
+        Ok(Json::array(logs).enclosed(&[r#"{"logs":"#], &end))
+    }
+
+    /// Takes a token back to the current branch by what it carries, and gives the removals. `None` if it lacks some.
+    async fn leave_branch(&self, token: &mut Token) -> Result<Option<Vec<Json>>, RpcError> {
+        let mut standing = Vec::new();
+        for place in [token.anchor].into_iter().chain(token.unfinal_slots()) {
+            match self.mirror.header(place.slot).await?.filter(|header| place.is_in(&header.record.env)) {
+                Some(header) => standing.push(header),
+                None => break,
+            }
+        }
+        let cursor = match &standing[..] {
+            [] => return Err(RpcError::OtherHistory),
+            [_] => token.anchor,
+            [.., last] => Cursor::after(last),
+        };
+        token.rewind(standing.len() - 1, cursor)
+    }
+}
