@@ -1,4 +1,6 @@
-# K14: a block's `stateRoot` changes under its hash (open)
+# K14: a block's `stateRoot` changes under its hash
+
+Fixed in version 4 of the rules: see [the seal fixes what a block shows](../sealed-blocks.md).
 
 **Found by** a model's review of the manual. The root is zero until the slot is verified.
 

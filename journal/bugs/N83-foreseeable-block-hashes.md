@@ -1,5 +1,7 @@
 # N83: future block hashes could be foreseen
 
+K29, which this left, is fixed in version 4 of the rules: see [the seal fixes what a block shows](../sealed-blocks.md).
+
 **Found by** a model tester of known bugs, who emptied a dice contract that used `blockhash(n) % 16` of a later block.
 
 **Cause.** A hash ended in its slot number, so that lookups need no index. Reading the code showed more: the rest came from the parent record alone, and on a quiet

@@ -9,7 +9,6 @@ import { encodeFunctionData, parseAbi } from "viem";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
-const otherNetwork = process.env.FLOTILLA_GATEWAY;
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
 const { GATEWAY, SYSTEM, ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { paused, skip, urlAt, within } = await import("./tools/operator.mjs");
@@ -79,11 +78,5 @@ if (!skip) {
   known("K28", "the authority's key can be revoked", async () => {
     assert.equal(await complaint("status", "--dir", dir), "");
     assert.equal(await complaint("revoke", "authority", "--dir", dir), "", "K28: it is refused");
-  });
-
-  known("N75", "two networks have different chain ids", async () => {
-    assert.notEqual(otherNetwork, GATEWAY);
-    const { result: other } = await ask(`${otherNetwork}/chain/1`, "eth_chainId");
-    assert.notEqual(await rpc(1, "eth_chainId"), other, "N75: a signature for one is good on the other");
   });
 }

@@ -2,7 +2,8 @@
 
 use alloy_primitives::{B256, U256};
 use flotilla_protocol::{
-    Chain, ChainIds, Params, RecordHeader, Rules, Seal, Sealing, Tip, UnknownRules, codec, slot_of_block_hash,
+    Chain, ChainIds, Params, RecordHeader, Rules, Seal, Sealing, SlotEnv, Tip, UnknownRules, codec,
+    slot_of_block_hash,
 };
 use std::collections::BTreeSet;
 
@@ -43,18 +44,29 @@ fn the_first_record_commits_to_the_genesis_files() {
     assert_eq!(BTreeSet::from(hashes).len(), hashes.len());
 }
 
-#[test]
-fn no_bit_of_a_blocks_hash_follows_from_the_slots_before_it() {
+/// Seals slot 1 with many salts, and takes a hash from each slot 2.
+fn assert_salt_decides_every_bit(hash_in: impl Fn(&SlotEnv) -> B256) {
     let tip = Tip::open(RecordHeader::genesis(&Params::default()).child(0, 1), 64);
     let (mut ones, mut zeros) = (B256::ZERO, B256::ZERO);
     for salt in 0..64 {
-        let mut tip = tip.clone();
-        seal(&mut tip, Rules::NEWEST, U256::from(salt).into());
-        assert_eq!(codec::decode(&codec::encode(&tip)), Ok(tip.clone()));
-        let hash = tip.env().block_hash(HOME);
+        let mut next = tip.clone();
+        let record = seal(&mut next, Rules::NEWEST, U256::from(salt).into());
+        assert_eq!(record.env.block_hash(HOME), tip.env().block_hash(HOME), "receipts have shown this one");
+        assert_eq!(codec::decode(&codec::encode(&next)), Ok(next.clone()));
+        let hash = hash_in(next.env());
         (ones, zeros) = (ones | hash, zeros | !hash);
     }
     assert_eq!(ones & zeros, !B256::ZERO);
+}
+
+#[test]
+fn no_bit_of_a_blocks_hash_follows_from_the_slots_before_it() {
+    assert_salt_decides_every_bit(|env| env.block_hash(HOME));
+}
+
+#[test]
+fn no_bit_of_blockhash_is_decided_before_the_seal() {
+    assert_salt_decides_every_bit(|env| env.ancestor_hash(HOME, 1));
 }
 
 #[test]
@@ -69,20 +81,6 @@ fn blocks_keep_their_hashes_and_are_found_by_them_under_later_rules() {
         assert_eq!((slot_of_block_hash(&hash), tip.env().ancestor_hash(HOME, slot)), (slot, hash));
     }
     assert_eq!(hashes[1][26..], [0, 0, 0, 0, 0, 2]);
-}
-
-#[test]
-fn no_bit_of_blockhash_is_decided_before_the_seal() {
-    let tip = Tip::open(RecordHeader::genesis(&Params::default()).child(0, 1), 64);
-    let (mut ones, mut zeros) = (B256::ZERO, B256::ZERO);
-    for salt in 0..64 {
-        let mut next = tip.clone();
-        let record = seal(&mut next, Rules::NEWEST, U256::from(salt).into());
-        assert_eq!(record.env.block_hash(HOME), tip.env().block_hash(HOME), "receipts have shown this one");
-        let hash = next.env().ancestor_hash(HOME, 1);
-        (ones, zeros) = (ones | hash, zeros | !hash);
-    }
-    assert_eq!(ones & zeros, !B256::ZERO);
 }
 
 #[test]

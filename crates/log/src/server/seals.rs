@@ -38,3 +38,23 @@ pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Reje
 async fn has_come(voter: &Voter, timestamp: u64) -> Result<bool, NotLeader> {
     Ok(time::tell(voter).await?.now().is_some_and(|now| timestamp <= now.saturating_add(MAX_LEAD).as_secs()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LogError, ledger::Command, testing::TestLog};
+    use flotilla_net::testing::specs;
+    use flotilla_protocol::{Params, RecordHeader, Tip, cluster::Role};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_seal_with_no_salt_in_the_first_releases_form_is_refused() {
+        let log = TestLog::start(Params::default(), specs(Role::Builder, 1)).await;
+        let (builder, params) = (log.client("builder-0"), &log.nodes.cluster.params);
+        let epoch = builder.take_epoch(0).await.unwrap().epoch;
+        let position = Tip::open(RecordHeader::genesis(params).child(0, 0), params.chains).position();
+        let items = vec![Item::SealV1 { position, next_timestamp: 0 }];
+        let answer = builder.propose(Command::Append { epoch, items }).await;
+        assert!(matches!(answer, Err(LogError::Refused(Rejection::Invalid(_)))), "{answer:?}");
+        assert_eq!(builder.status().await.unwrap().sealed, 0);
+    }
+}
