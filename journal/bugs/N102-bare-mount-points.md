@@ -1,5 +1,7 @@
 # N102: machines without the mount confirmed each other's records
 
+Closed by [archive ids](../archive-ids.md), which replace the fix below.
+
 **Found by** a model tester of the operator's tools. Records that counted as archived were only under two mount points.
 
 **Cause.** Any reader that had the record proved a shared archive, also one that had written its own copy at an earlier turn. The fix for N68 had opened the same way for chain nodes' objects.

@@ -1,5 +1,7 @@
 # N145: an empty archive was never written
 
+Closed by [archive ids](../archive-ids.md), which replace the fix below: a new directory gets `flotilla archive init`.
+
 **Found by** a model tester of the last fixes. After the archive's disk is replaced, records stay on the log. N102's fix brought this in, and stays because that bug lost data. The error now says to make the folder, which cures it.
 
 **Cause.** An empty directory cannot be told from a bare mount point.

@@ -1,5 +1,7 @@
 # N216: one unanswered upload on each log node stopped archiving for an hour
 
+Closed by [limits on every call](../s3-faults.md).
+
 **Found by** a model tester of the operator's tools. An S3 server took uploads for 15 s and never answered them. No counter grew, and no alert matched.
 
 **Cause.** [N14](N14-slow-archive.md)'s fix gave large requests an hour, and a node archives one record at a time.

@@ -1,5 +1,7 @@
 # N244: a write whose mount went made the archive's folder in the bare mount point
 
+Closed by [archive ids](../archive-ids.md).
+
 **Found by** a model tester of the gateway, with the log on one machine. A `file://` archive's mount was detached just as a record was written. Hundreds of final records then went into the bare
 mount point and left the log. With the mount back they were hidden.
 

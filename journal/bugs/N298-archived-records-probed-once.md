@@ -1,5 +1,7 @@
 # N298: a lost or cut archived record went unnoticed until its copies had expired
 
+Closed for a network with [two archives](../two-archives.md).
+
 **Found by** a model tester of operations. It deleted one archived record while the voters ran, and replaced the chain machines a minute later.
 A final receipt then failed for good. A record cut to 0 bytes was not noticed even after a restart.
 

@@ -1,5 +1,7 @@
 # N405: a replaced chain node copied blocks without their headers
 
+Closed for a network with [two archives](../two-archives.md).
+
 **Found by** a model tester of the operator's tools, who replaced each chain node's disk in turn, as the manual says.
 
 **How it showed.** With an archive, a lost record that the log no longer had was never written again: "no node that answers has a copy".

@@ -320,7 +320,8 @@ impl<'a> Guard<'a> {
         own.is_some_and(|own| own != hash)
     }
 
-    /// A log that has a history waits for an archive that is out of reach. A new one stops.
+    /// A log that has a history waits for an archive that is out of reach. A new one stops, unless the archive lacks
+    /// its id: the mount may be missing on this machine alone, and another voter's check then serves.
     async fn check_archive(&self, heard: &watch::Sender<Heard>) -> Result<(), Error> {
         let tell = |outcome| heard.send_modify(|heard| heard.archive = Some(outcome));
         while let Some(archive) = self.archive {
@@ -341,7 +342,11 @@ impl<'a> Guard<'a> {
                     break;
                 }
                 Err(error @ ArchiveError::OtherRecord(_)) => return Err(error.into()),
-                Err(error) if reach.is_new && !reach.is_trusted => return Err(Error::Unchecked(error)),
+                Err(error)
+                    if reach.is_new && !reach.is_trusted && !matches!(error, ArchiveError::WrongId(_)) =>
+                {
+                    return Err(Error::Unchecked(error));
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot compare the log with its archive yet");
                     tell(Err(error.to_string()));

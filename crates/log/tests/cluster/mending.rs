@@ -172,7 +172,8 @@ async fn an_archive_that_is_added_later_gets_everything_and_can_stand_alone() {
     }
     expect_file(&folder(&log, &second).join("shards/a/0"), b"contents").await;
 
-    first.close().unwrap();
+    let away = tempfile::tempdir().unwrap();
+    fs::rename(&first, away.path().join("first")).unwrap();
     builder.assert_readable(&log.client("gateway-0"), ALL).await;
     assert_eq!(chain_node(&log).list_objects("a").await.unwrap(), ["0"]);
     assert_eq!(chain_node(&log).get_object("a/0", None, |_| true).await.unwrap(), "contents");
@@ -223,4 +224,30 @@ async fn the_log_deletes_nothing_more_while_another_archive_has_the_seconds_plac
         drop(flotilla_archive::init_directory(root).unwrap())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_log_waits_for_its_mount_but_not_for_it_to_be_on_every_machine() {
+    let ([shared, bare], config) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), config(3));
+    let archives = [&bare, &shared, &shared].map(|dir| archive_in(&[dir.path()], &config.params));
+    let (id, away) = (shared.path().join("id"), shared.path().join("away"));
+    fs::remove_file(bare.path().join("id")).unwrap();
+    fs::rename(&id, &away).unwrap();
+    let mut log = TestLog::stopped(TestCluster::of(config), Tuning::default());
+    for (voter, archive) in VOTERS.into_iter().zip(archives) {
+        log.archive = Some(archive);
+        log.start_node(voter);
+    }
+    let status = tokio::time::timeout(Duration::from_secs(3), log.operator().status()).await;
+    assert!(!matches!(status, Ok(Ok(_))), "it began a history that the archive may contradict");
+
+    fs::rename(away, id).unwrap();
+    log.ready("log-0").await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    while builder.log.status().await.unwrap().archived < 6 {
+        assert!(builder.records.len() < 600, "no other node took over log-0's slots");
+        builder.verified_slots(&log, 1).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(bare.path().read_dir().unwrap().count(), 0);
 }
