@@ -27,8 +27,7 @@ library Chains {
         if (msg.sender != proxyOf(chainId, account)) revert WrongSender(msg.sender);
     }
 
-    /// The caller's own chain and address. A static crossing opens no proxy, so in a view function the answer
-    /// may be this chain and the proxy's address; use `requireSender` there.
+    /// The caller's own chain and address.
     function sender() internal view returns (uint256 chainId, address account) {
         (chainId, account) = SYSTEM.remoteOf(msg.sender);
         if (chainId == 0) return (block.chainid, msg.sender);
@@ -37,21 +36,37 @@ library Chains {
     /// Calls `to` on any chain, this one included, and reverts as it does.
     function callOn(uint256 chainId, address to, uint256 value, bytes memory data) internal returns (bytes memory) {
         if (chainId != block.chainid) return SYSTEM.callOn{value: value}(chainId, to, data);
+        _requireCode(to, data);
         (bool success, bytes memory output) = to.call{value: value}(data);
-        return _passOn(success, output);
+        return passOn(success, output);
     }
 
     /// A static call of `to` on any chain, this one included.
     function readOn(uint256 chainId, address to, bytes memory data) internal view returns (bytes memory) {
         if (chainId != block.chainid) return SYSTEM.readOn(chainId, to, data);
+        _requireCode(to, data);
         (bool success, bytes memory output) = to.staticcall(data);
-        return _passOn(success, output);
+        return passOn(success, output);
     }
 
-    function _passOn(bool success, bytes memory output) private pure returns (bytes memory) {
+    /// Whether a call to `account` on this chain runs anything: its code, its EIP-7702 delegate's, or a precompile.
+    function hasCode(address account) internal view returns (bool) {
+        if (account.code.length == 23 && bytes3(account.code) == 0xef0100) {
+            return address(uint160(uint184(bytes23(account.code)))).code.length > 0;
+        }
+        return account.code.length > 0 || (account > address(0) && account <= address(0x11)) || account == address(0x100);
+    }
+
+    /// Returns a call's output, or reverts with it.
+    function passOn(bool success, bytes memory output) internal pure returns (bytes memory) {
         if (success) return output;
         assembly ("memory-safe") {
             revert(add(output, 32), mload(output))
         }
+    }
+
+    /// As a crossing does.
+    function _requireCode(address to, bytes memory data) private view {
+        if (data.length > 0 && !hasCode(to)) revert IChains.NoCode(block.chainid, to);
     }
 }

@@ -9,6 +9,8 @@ interface IChains {
     error UnknownChain(uint256 chainId);
     /// A leg of `run` failed with no revert data. Legs count from 0.
     error LegFailed(uint256 index, uint256 chainId);
+    /// A crossing or a leg has calldata, and its target has no code to run.
+    error NoCode(uint256 chainId, address target);
 
     /// Only as a transaction's direct target. Calls each leg on its chain as the signer, spending the signer's
     /// balance there. If any leg fails, all revert. One signature can therefore spend on every chain it names.
@@ -30,6 +32,6 @@ interface IChains {
     /// all its later transactions declare. It is for tools that cannot add an access list, and it starts empty.
     function declare(uint256[] calldata chainIds) external;
 
-    /// The inverse of `proxyOf` for an opened proxy, and zeros for any other address.
+    /// The inverse of `proxyOf` for an opened proxy, and for the sender of a crossing that is under way. Otherwise zeros.
     function remoteOf(address proxy) external view returns (uint256 chainId, address target);
 }

@@ -37,20 +37,21 @@ abstract contract AccountLink {
         // The caller may be in its constructor, with no code yet.
         bytes32 owners = chainIds.length == 0 ? bytes32(0) : keccak256(_owners(msg.sender));
         for (uint256 i; i < chainIds.length; i++) {
-            bytes memory answer = Chains.readOn(chainIds[i], address(this), abi.encodeCall(this.ownersOf, (msg.sender)));
-            if (answer.length == 0) revert NoModuleOn(chainIds[i]);
-            if (abi.decode(answer, (bytes32)) != owners) revert OtherOwnersOn(chainIds[i]);
+            if (chainIds[i] == block.chainid) continue;
+            (bool success, bytes memory answer) =
+                _callCopy(IChains.readOn.selector, chainIds[i], abi.encodeCall(this.ownersOf, (msg.sender)));
+            if (abi.decode(Chains.passOn(success, answer), (bytes32)) != owners) revert OtherOwnersOn(chainIds[i]);
         }
         links[msg.sender] = Link(chainIds, owners);
         emit Allowed(msg.sender, chainIds);
     }
 
     /// Makes each call as the caller's own address on the leg's chain, spending its balance there.
-    function run(IChains.Leg[] calldata legs) external returns (bytes[] memory results) {
+    function run(IChains.Leg[] calldata legs) public virtual returns (bytes[] memory results) {
         results = new bytes[](legs.length);
         for (uint256 i; i < legs.length; i++) {
             (bool success, bytes memory output) =
-                legs[i].chainId == block.chainid ? _execute(msg.sender, legs[i]) : _cross(legs[i]);
+                legs[i].chainId == block.chainid ? _runHere(msg.sender, legs[i]) : _cross(legs[i]);
             if (!success) revert LegFailed(i, output);
             results[i] = output;
         }
@@ -63,7 +64,7 @@ abstract contract AccountLink {
         // An owner who was removed here must not come back in through a chain that still has them.
         if (!_hasSameOwners(account)) revert OwnersChanged();
         if (_hasLapsed(account)) revert Lapsed();
-        return _execute(account, leg);
+        return _runHere(account, leg);
     }
 
     function allowed(address account) external view returns (uint256[] memory chainIds) {
@@ -88,15 +89,26 @@ abstract contract AccountLink {
     /// Has `account` make the leg's call, and gives its return or revert data.
     function _execute(address account, IChains.Leg calldata leg) internal virtual returns (bool, bytes memory);
 
+    function _runHere(address account, IChains.Leg calldata leg) private returns (bool, bytes memory) {
+        if (leg.data.length == 0 || Chains.hasCode(leg.to)) return _execute(account, leg);
+        return (false, abi.encodeWithSelector(IChains.NoCode.selector, block.chainid, leg.to));
+    }
+
     function _cross(IChains.Leg calldata leg) private returns (bool, bytes memory) {
-        bytes memory data = abi.encodeCall(this.arrive, (block.chainid, msg.sender, leg));
-        try Chains.SYSTEM.callOn(leg.chainId, address(this), data) returns (bytes memory answer) {
-            // A call to an address with no code succeeds, which would skip the leg.
-            if (answer.length == 0) return (false, abi.encodeWithSelector(NoModuleOn.selector, leg.chainId));
-            return abi.decode(answer, (bool, bytes));
-        } catch (bytes memory reason) {
-            return (false, reason);
-        }
+        (bool success, bytes memory answer) =
+            _callCopy(IChains.callOn.selector, leg.chainId, abi.encodeCall(this.arrive, (block.chainid, msg.sender, leg)));
+        return success ? abi.decode(answer, (bool, bytes)) : (false, answer);
+    }
+
+    /// Calls this contract on another chain, by `callOn` or `readOn`, and gives its return or revert data.
+    function _callCopy(bytes4 crossing, uint256 chainId, bytes memory data) private returns (bool success, bytes memory output) {
+        (success, output) = address(Chains.SYSTEM).call(abi.encodeWithSelector(crossing, chainId, address(this), data));
+        if (success) output = abi.decode(output, (bytes));
+        // Before version 4 of the rules, a crossing to an address with no code succeeds, with no output.
+        bool isMissing = success
+            ? output.length == 0
+            : keccak256(output) == keccak256(abi.encodeWithSelector(IChains.NoCode.selector, chainId, address(this)));
+        if (isMissing) return (false, abi.encodeWithSelector(NoModuleOn.selector, chainId));
     }
 
     function _contains(uint256[] storage chainIds, uint256 chainId) private view returns (bool) {

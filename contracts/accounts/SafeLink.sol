@@ -15,8 +15,7 @@ interface ISafe {
         external returns (bool success, bytes memory output);
 }
 
-/// The link as a Safe module and guard. Never make it the fallback handler: a Safe passes anyone's calldata to its
-/// handler, as its own call.
+/// The link as a Safe module and guard.
 ///
 /// A change of owners that is undone leaves no trace in a Safe. So the link lapses once the Safe has done anything
 /// that it did not see, and it sees a transaction by being its guard. As a guard it refuses nothing.
@@ -27,13 +26,22 @@ contract SafeLink is AccountLink {
     uint8 private constant CALL = 0;
     address private constant FIRST_MODULE = address(1);
     uint256 private constant MODULE_GUARD_SLOT = uint256(keccak256("module_manager.module_guard.address"));
+    uint256 private constant FALLBACK_HANDLER_SLOT = uint256(keccak256("fallback_manager.handler.address"));
 
     mapping(address account => Watch) private watches;
 
     /// The Safe has not enabled this module, or has others and this is not its module guard.
     error ModulesUnwatched();
+    /// A Safe passes anyone's calldata to its fallback handler as its own call, so such a Safe can give no orders.
+    error IsFallbackHandler();
+
+    function run(IChains.Leg[] calldata legs) public override returns (bytes[] memory) {
+        if (_isNamedIn(msg.sender, FALLBACK_HANDLER_SLOT)) revert IsFallbackHandler();
+        return super.run(legs);
+    }
 
     function allow(uint256[] memory chainIds) public override {
+        if (_isNamedIn(msg.sender, FALLBACK_HANDLER_SLOT)) revert IsFallbackHandler();
         super.allow(chainIds);
         if (chainIds.length == 0) {
             delete watches[msg.sender];
@@ -82,7 +90,9 @@ contract SafeLink is AccountLink {
 
     function _hasLapsed(address account) internal view override returns (bool) {
         Watch memory watch = watches[account];
-        return !watch.isLive || watch.nonce != ISafe(account).nonce() || !_seesModules(account);
+        // As the fallback handler, it could not tell a guard's call from a stranger's.
+        return !watch.isLive || watch.nonce != ISafe(account).nonce() || !_seesModules(account)
+            || _isNamedIn(account, FALLBACK_HANDLER_SLOT);
     }
 
     /// Ends the link if the Safe has changed, so that undoing the change does not bring it back.
@@ -94,7 +104,12 @@ contract SafeLink is AccountLink {
     function _seesModules(address account) private view returns (bool) {
         if (!ISafe(account).isModuleEnabled(address(this))) return false;
         (address[] memory modules,) = ISafe(account).getModulesPaginated(FIRST_MODULE, 2);
-        return modules.length == 1 || abi.decode(ISafe(account).getStorageAt(MODULE_GUARD_SLOT, 1), (address)) == address(this);
+        return modules.length == 1 || _isNamedIn(account, MODULE_GUARD_SLOT);
+    }
+
+    /// Whether this slot of the Safe names the link. A Safe's call ignores the word's upper bytes.
+    function _isNamedIn(address account, uint256 slot) private view returns (bool) {
+        return address(uint160(abi.decode(ISafe(account).getStorageAt(slot, 1), (uint256)))) == address(this);
     }
 
     /// Sorted, because a Safe lists its owners in an order that depends on how they were added.

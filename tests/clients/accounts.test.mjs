@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { parseAbi, parseEventLogs, zeroAddress } from "viem";
+import { parseAbi, parseEventLogs, toHex, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { EXECUTOR, setUpModular } from "./accounts/modular.mjs";
 import { SafeLink, setUpSafes, signed, signedBatch } from "./accounts/safe.mjs";
@@ -216,7 +216,41 @@ test("a Safe cannot allow a chain while the link cannot see its other modules", 
   assert.equal(await reverted(2, await allow(2, safe, 1)), revertData(link, "ModulesUnwatched"));
 });
 
-test("an account's constructor can allow only chains where the account is", async () => {
+test("a Safe whose fallback handler is the link gives it no orders, so a stranger cannot", async () => {
+  const { safe, payee } = await guardedSafe();
+  await configure(safe, "setFallbackHandler", link.address);
+  const refused = revertData(link, "IsFallbackHandler");
+
+  for (const { data } of [call(link, "run", [pay(2, payee, 1000n)]), call(link, "allow", [ONE])]) {
+    assert.equal(await reverted(2, { to: safe.address, data, accessList }), refused);
+  }
+  assert.equal(await reverted(1, await run(1, safe, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "Lapsed")));
+  assert.deepEqual(await balances([1, 2], safe.address), [1000n, 1000n]);
+
+  await configure(safe, "setFallbackHandler", zeroAddress);
+  await send(2, await allow(2, safe, 1));
+  await send(1, await run(1, safe, [pay(2, payee, 1n)]));
+  assert.deepEqual(await balances([2], payee), [1n]);
+});
+
+test("a stranger cannot bring a link back by posing as the guard, through the fallback handler", async () => {
+  const { safe, payee } = await linkedSafe();
+  await configure(safe, "setFallbackHandler", link.address);
+  const { data } = call(link, "checkTransaction", zeroAddress, 0n, "0x", 0, 0n, 0n, 0n, zeroAddress, zeroAddress, "0x", zeroAddress);
+  await send(2, { to: safe.address, data });
+  assert.equal(await reverted(1, await run(1, safe, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "Lapsed")));
+});
+
+test("a leg with calldata fails if its target has no code and is no precompile", async () => {
+  const { safe, payee } = await linkedSafe();
+  for (const chain of [1, 2]) {
+    const lost = leg(chain, { to: payee, value: 1n, data: calldata("add", 5n) });
+    assert.equal(await reverted(1, await run(1, safe, [lost])), legFailed(0, revertData(system, "NoCode", lost.chainId, payee)));
+    await send(1, await run(1, safe, [leg(chain, { to: toHex(4, { size: 20 }), data: "0x01" })]));
+  }
+});
+
+test("an account's constructor can allow only its own chain and those where the account is", async () => {
   const { EarlyAccount } = compileFile("accounts/Accounts.sol");
   const { creation } = twin(EarlyAccount, [modular.link.address, ONE]);
   await assert.rejects(send(2, { ...creation, accessList }), /revert/i);

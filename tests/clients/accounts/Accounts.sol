@@ -26,12 +26,12 @@ contract ModularAccount is AccountERC7579 {
     }
 }
 
-/// Installs the link while it is made, obeying `home` on every other chain.
+/// Installs the link while it is made, obeying `home` on every chain, that one included.
 contract EarlyAccount is ModularAccount {
     constructor(address link, uint256 home) ModularAccount(IEntryPoint(address(0)), address(0)) {
         uint256[] memory chainIds = new uint256[](1);
         chainIds[0] = home;
-        if (block.chainid != home) _installModule(2, link, abi.encode(chainIds));
+        _installModule(2, link, abi.encode(chainIds));
     }
 }
 
