@@ -9,6 +9,7 @@ interface Cheats {
     function allowCheatcodes(address account) external;
     function chainId(uint256 id) external;
     function etch(address account, bytes calldata code) external;
+    function getChainId() external view returns (uint256);
     function load(address account, bytes32 slot) external view returns (bytes32);
     function prank(address sender, address origin) external;
     function readCallers() external view returns (CallerMode mode, address sender, address origin);

@@ -12,11 +12,21 @@ contract MockProxy {
         // Coins from the system contract itself are a crossing's value, on their way to its target.
         if (msg.sender == address(Chains.SYSTEM)) return "";
         MockChains system = MockChains(address(Chains.SYSTEM));
-        (uint256 chainId, address target) = system.remoteOf(address(this));
         // Not open on this chain, so an empty account.
-        if (chainId == 0) return "";
-        uint256 value = msg.value == 0 && data.length == 0 ? address(this).balance : msg.value;
-        return system.forward{value: value}(msg.sender, chainId, target, data);
+        if (!system.isOpen(address(this))) return "";
+        bool areWaiting = msg.value == 0 && data.length == 0 && address(this).balance > 0 && !system.isStatic();
+        return system.serveProxy{value: areWaiting ? address(this).balance : msg.value}(msg.sender, data, areWaiting);
+    }
+}
+
+CoinLogger constant COIN_LOGGER = CoinLogger(address(type(uint160).max - 1));
+
+/// Emits the log of a payment by a crossing or a leg, from the address that a cluster gives it.
+contract CoinLogger {
+    event Transfer(address indexed from, address indexed to, uint256 amount);
+
+    function log(address from, address to, uint256 amount) external {
+        emit Transfer(from, to, amount);
     }
 }
 
@@ -30,7 +40,17 @@ contract MockChains {
 
     function readOn(uint256 chainId, address to, bytes calldata data) external view returns (bytes memory) {
         (bool success, bytes memory output) = address(this).staticcall(abi.encodeCall(this.forward, (msg.sender, chainId, to, data)));
-        return abi.decode(_passOn(success, output), (bytes));
+        return abi.decode(Chains.passOn(success, output), (bytes));
+    }
+
+    /// A call to the open proxy `msg.sender`. It has passed on the call's value or, for an empty call, its waiting coins.
+    function serveProxy(address caller, bytes calldata data, bool areWaiting) external payable returns (bytes memory) {
+        (uint256 chainId, address target) = remoteOf(msg.sender);
+        if (!areWaiting) return forward(caller, chainId, target, data);
+        _requireDeclared(chainId);
+        COIN_LOGGER.log(msg.sender, target, msg.value);
+        _credit(target);
+        return _isDirect(caller) ? bytes("") : this.forward(caller, chainId, target, data);
     }
 
     /// Running out of gas undoes a move, apart from `block.chainid`. So the crossing has a frame of its own.
@@ -38,7 +58,7 @@ contract MockChains {
         (uint256 near, bytes memory crossing) = (World.current(), abi.encodeCall(this.cross, (caller, chainId, to, data)));
         (bool success, bytes memory output) = address(this).call{value: msg.value, gas: gasleft() - GAS_TO_RETURN}(crossing);
         if (!success) VM.chainId(near);
-        return abi.decode(_passOn(success, output), (bytes));
+        return abi.decode(Chains.passOn(success, output), (bytes));
     }
 
     function cross(address caller, uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory) {
@@ -46,7 +66,7 @@ contract MockChains {
     }
 
     function run(IChains.Leg[] calldata legs) external returns (bytes[] memory results) {
-        require(_isDirect(), "flotilla: run must be the transaction's target");
+        require(_isDirect(msg.sender), "flotilla: run must be the transaction's target");
         uint256 declared = World.get(World.Field.Declared);
         uint256 withLegs = declared;
         for (uint256 i; i < legs.length; i++) withLegs |= World.bit(legs[i].chainId);
@@ -56,13 +76,13 @@ contract MockChains {
         for (uint256 i; i < legs.length; i++) {
             (bool success, bytes memory output) = _leg(legs[i]);
             if (!success && output.length == 0) revert IChains.LegFailed(i, legs[i].chainId);
-            results[i] = _passOn(success, output);
+            results[i] = Chains.passOn(success, output);
         }
         World.set(World.Field.Declared, declared);
     }
 
     function declare(uint256[] calldata chainIds) external {
-        require(_isDirect(), "flotilla: declare must be the transaction's target");
+        require(_isDirect(msg.sender), "flotilla: declare must be the transaction's target");
         for (uint256 i; i < chainIds.length; i++) _requireKnown(chainIds[i]);
         World.set(World.Field.Standing, abi.encode(World.current(), msg.sender), World.bits(chainIds));
     }
@@ -73,15 +93,24 @@ contract MockChains {
     }
 
     function open(uint256 chainId, address target) external returns (address proxy) {
-        require(!_isStatic(), "flotilla: open in a static call");
+        require(!isStatic(), "flotilla: open in a static call");
         _requireKnown(chainId);
         return chainId == World.current() ? target : _open(chainId, target);
     }
 
-    function remoteOf(address proxy) external view returns (uint256 chainId, address target) {
-        if (World.get(World.Field.Opened, abi.encode(World.current(), proxy)) == 0) return (0, address(0));
+    function remoteOf(address proxy) public view returns (uint256 chainId, address target) {
+        if (!isOpen(proxy) && World.get(World.Field.CrossingsUnderWay, abi.encode(World.current(), proxy)) == 0) return (0, address(0));
         chainId = World.get(World.Field.RemoteChain, abi.encode(proxy));
         target = address(uint160(World.get(World.Field.RemoteAccount, abi.encode(proxy))));
+    }
+
+    function isOpen(address proxy) public view returns (bool) {
+        return World.get(World.Field.Opened, abi.encode(World.current(), proxy)) == 1;
+    }
+
+    function isStatic() public returns (bool) {
+        (bool wrote,) = address(this).call{gas: 10_000}(abi.encodeCall(this.write, ()));
+        return !wrote;
     }
 
     /// Fails in a static call.
@@ -104,17 +133,31 @@ contract MockChains {
     function _cross(address caller, uint256 chainId, address to, bytes calldata data) private returns (bytes memory) {
         _requireKnown(chainId);
         require(chainId != World.current(), "flotilla: call to own chain");
-        if (World.get(World.Field.Depth) == 0) _begin(tx.origin);
-        if (_declared() & World.bit(chainId) == 0) revert IChains.UndeclaredChain(chainId);
+        _requireDeclared(chainId);
 
         uint256 near = _enter(chainId);
-        address sender = _isStatic() ? _proxy(near, caller) : _open(near, caller);
+        address sender = isStatic() ? _name(near, caller) : _open(near, caller);
         if (msg.value > 0) {
             (bool credited,) = sender.call{value: msg.value}("");
             assert(credited);
         }
+        _countCrossing(chainId, sender, true);
         (bool success, bytes memory output) = _callAndLeave(near, sender, to, msg.value, data);
-        return _passOn(success, output);
+        _countCrossing(chainId, sender, false);
+        return Chains.passOn(success, output);
+    }
+
+    function _countCrossing(uint256 chainId, address sender, bool begins) private {
+        uint256 count = World.get(World.Field.CrossingsUnderWay, abi.encode(chainId, sender));
+        World.set(World.Field.CrossingsUnderWay, abi.encode(chainId, sender), begins ? count + 1 : count - 1);
+    }
+
+    /// Adds this call's value to a balance with no call, by the init code `PUSH20 target SELFDESTRUCT`.
+    function _credit(address target) private {
+        bytes memory initCode = abi.encodePacked(hex"73", target, hex"ff");
+        assembly ("memory-safe") {
+            if iszero(create(callvalue(), add(initCode, 32), mload(initCode))) { revert(0, 0) }
+        }
     }
 
     /// Notes who signed, and where, while that can still be seen.
@@ -124,10 +167,12 @@ contract MockChains {
         World.set(World.Field.OriginChain, World.current());
     }
 
-    function _declared() private view returns (uint256) {
+    function _requireDeclared(uint256 chainId) private {
+        if (World.get(World.Field.Depth) == 0) _begin(tx.origin);
         uint256 home = World.get(World.Field.Home);
         uint256 standing = World.get(World.Field.Standing, abi.encode(home, World.get(World.Field.Signer)));
-        return World.bit(home) | World.get(World.Field.Declared) | standing;
+        uint256 declared = World.bit(home) | World.get(World.Field.Declared) | standing;
+        if (declared & World.bit(chainId) == 0) revert IChains.UndeclaredChain(chainId);
     }
 
     function _enter(uint256 chainId) private returns (uint256 near) {
@@ -140,14 +185,21 @@ contract MockChains {
         private
         returns (bool success, bytes memory output)
     {
-        success = true;
-        if (!World.isElsewhere(to)) (success, output) = _callAs(sender, to, value, data);
+        if (data.length == 0 || _hasCode(to)) (success, output) = _callAs(sender, to, value, data);
+        else output = abi.encodeWithSelector(IChains.NoCode.selector, World.current(), to);
         World.set(World.Field.Depth, World.get(World.Field.Depth) - 1);
         // Also after a failure: a revert does not put `block.chainid` back.
         World.moveTo(near);
     }
 
+    /// Twins and proxies have code in Foundry even where a cluster would give them none.
+    function _hasCode(address account) private view returns (bool) {
+        if (World.get(World.Field.RemoteChain, abi.encode(account)) != 0) return isOpen(account);
+        return Chains.hasCode(account) && !World.isElsewhere(account);
+    }
+
     function _callAs(address sender, address to, uint256 value, bytes calldata data) private returns (bool success, bytes memory output) {
+        if (value > 0) COIN_LOGGER.log(sender, to, value);
         address origin = _proxy(World.get(World.Field.OriginChain), address(uint160(World.get(World.Field.Signer))));
         // Foundry lets a prank nest only in one of its own kind.
         (Cheats.CallerMode mode,,) = VM.readCallers();
@@ -158,9 +210,14 @@ contract MockChains {
     }
 
     function _open(uint256 chainId, address target) private returns (address proxy) {
-        proxy = _proxy(chainId, target);
+        proxy = _name(chainId, target);
         if (proxy.code.length == 0) VM.etch(proxy, type(MockProxy).runtimeCode);
         World.set(World.Field.Opened, abi.encode(World.current(), proxy), 1);
+    }
+
+    /// Gives a proxy's address, and notes what it stands for.
+    function _name(uint256 chainId, address target) private returns (address proxy) {
+        proxy = _proxy(chainId, target);
         World.set(World.Field.RemoteChain, abi.encode(proxy), chainId);
         World.set(World.Field.RemoteAccount, abi.encode(proxy), uint160(target));
     }
@@ -171,28 +228,16 @@ contract MockChains {
     }
 
     /// The test itself, or an account that it pranks as a signer, stands for a transaction.
-    function _isDirect() private view returns (bool) {
+    function _isDirect(address caller) private view returns (bool) {
         // A contract in its constructor has no code either.
         (Cheats.CallerMode mode, address pranked,) = VM.readCallers();
-        bool isSigner = (mode != Cheats.CallerMode.None && msg.sender == pranked) || msg.sender == tx.origin;
+        bool isSigner = (mode != Cheats.CallerMode.None && caller == pranked) || caller == tx.origin;
         // A delegated account's own call cannot be told from its code's.
-        bool signs = (isSigner && msg.sender.code.length == 0) || uint160(msg.sender) == World.get(World.Field.TestContract);
+        bool signs = (isSigner && caller.code.length == 0) || uint160(caller) == World.get(World.Field.TestContract);
         return signs && World.get(World.Field.Depth) == 0;
-    }
-
-    function _isStatic() private returns (bool) {
-        (bool wrote,) = address(this).call{gas: 10_000}(abi.encodeCall(this.write, ()));
-        return !wrote;
     }
 
     function _requireKnown(uint256 chainId) private view {
         if (World.bit(chainId) == 0) revert IChains.UnknownChain(chainId);
-    }
-
-    function _passOn(bool success, bytes memory output) private pure returns (bytes memory) {
-        if (success) return output;
-        assembly ("memory-safe") {
-            revert(add(output, 32), mload(output))
-        }
     }
 }

@@ -7,11 +7,13 @@ import {VM} from "./Cheats.sol";
 /// The stand-in's state. All chains share Foundry's one EVM, and moving between them swaps the storage of twins:
 /// contracts with one address on several chains.
 ///
+/// The current chain is `block.chainid` and nothing else, since Foundry resets that between an invariant test's calls.
+///
 /// It is written with `vm.store`, which works in a static call and is undone by a revert.
 library World {
     enum Field {
-        TestContract, Current, Depth, Declared, Standing, OriginChain, Signer, Home,
-        RemoteChain, RemoteAccount, Opened, TwinCount, Twin, IsTwin, Deployed, Stored
+        TestContract, Loaded, Depth, Declared, Standing, OriginChain, Signer, Home,
+        RemoteChain, RemoteAccount, Opened, CrossingsUnderWay, TwinCount, Twin, IsTwin, Stored
     }
 
     function get(Field field) internal view returns (uint256) {
@@ -30,8 +32,9 @@ library World {
         VM.store(address(Chains.SYSTEM), keccak256(abi.encode(field, key)), bytes32(value));
     }
 
+    /// By a cheatcode, because the compiler may take `block.chainid` to be constant within a call.
     function current() internal view returns (uint256 chainId) {
-        return get(Field.Current);
+        return VM.getChainId();
     }
 
     /// A chain's place in a set of chains. Zero for an id that is not a chain's.
@@ -45,16 +48,15 @@ library World {
     }
 
     function moveTo(uint256 chainId) internal {
-        uint256 from = current();
+        uint256 from = get(Field.Loaded);
         for (uint256 i; from != chainId && i < get(Field.TwinCount); i++) {
             _swapStorage(address(uint160(get(Field.Twin, abi.encode(i)))), from, chainId);
         }
-        set(Field.Current, chainId);
+        set(Field.Loaded, chainId);
         VM.chainId(chainId);
     }
 
     function addTwin(address twin) internal {
-        set(Field.Deployed, abi.encode(current(), twin), 1);
         if (get(Field.IsTwin, abi.encode(twin)) == 1) return;
         set(Field.IsTwin, abi.encode(twin), 1);
         uint256 count = get(Field.TwinCount);
@@ -62,9 +64,14 @@ library World {
         set(Field.TwinCount, count + 1);
     }
 
+    /// Where the code of the current chain's copy of a twin is kept.
+    function codeOf(address twin) internal view returns (address) {
+        return address(uint160(uint256(keccak256(abi.encode("flotilla.twin", current(), twin)))));
+    }
+
     /// Whether `account` is a twin that only other chains have.
     function isElsewhere(address account) internal view returns (bool) {
-        return get(Field.IsTwin, abi.encode(account)) == 1 && get(Field.Deployed, abi.encode(current(), account)) == 0;
+        return get(Field.IsTwin, abi.encode(account)) == 1 && codeOf(account).code.length == 0;
     }
 
     /// Two passes, because a slot is listed once for each write.

@@ -22,7 +22,7 @@ contract OmniToken is ERC20 {
     function transferTo(uint256 chainId, address to, uint256 amount) external {
         _burn(msg.sender, amount);
         bytes memory answer = Chains.callOn(chainId, address(this), 0, abi.encodeCall(this.arrive, (block.chainid, to, amount)));
-        // As on one chain, a call to an address with no code succeeds. The tokens would be lost.
+        // Before version 4 of the rules, a crossing to an address with no code succeeds. The tokens would be lost.
         if (answer.length == 0) revert NoCopyOn(chainId);
     }
 

@@ -35,6 +35,11 @@ test("a seeded scenario gets the same replies as from anvil", async (t) => {
     const [ours, theirs] = await Promise.all([httpUrl(CHAIN), anvil].map((url) => ask(url, method, ...params)));
     // A trace's first frame has the transaction's gas limit, as in geth. Anvil takes the intrinsic gas off.
     if (method === "debug_traceTransaction") theirs.result.gas = toHex(GAS);
+    // Anvil's receipts lack the revert data, but its traces have it.
+    if (theirs.result?.status === "0x0") {
+      const { output } = (await ask(anvil, "debug_traceTransaction", theirs.result.transactionHash, { tracer: "callTracer" })).result;
+      if (output !== "0x") theirs.result.revertReason = output;
+    }
     assert.deepEqual({ method, ...comparable(ours) }, { method, ...comparable(theirs) });
     return ours.result;
   }

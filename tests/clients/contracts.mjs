@@ -13,6 +13,8 @@ import { FAUCET, SYSTEM, chainId, compileFile, connect } from "./support.mjs";
 /** @typedef {{ to: Hex, data?: Hex, value?: bigint }} Call */
 
 export const FACTORY = "0x4e59b44847b379578588920cA78FbF26c0B4956C";
+/** The address of coin logs. */
+export const COIN_LOGGER = "0xfffffffffffffffffffffffffffffffffffffffe";
 /** @type {Contract} */
 export const system = { address: SYSTEM, abi: compileFile("../../contracts/IChains.sol").IChains.abi };
 

@@ -10,10 +10,9 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { concat, encodeAbiParameters, encodeDeployData, getContractAddress, hexToBytes, maxUint256, parseAbiParameters, toHex, zeroAddress, zeroHash } from "viem";
-import { balances, call, chainIds, declaring, leg, packaged, read, send, system, twin } from "./contracts.mjs";
+import { COIN_LOGGER, balances, call, chainIds, declaring, leg, packaged, read, send, system, twin } from "./contracts.mjs";
 import { binary } from "./foundry.mjs";
-import { known } from "./known.mjs";
-import { ask, compileFile, connect, httpUrl, newUser } from "./support.mjs";
+import { ask, compileFile, connect, httpUrl, newUser, rpc } from "./support.mjs";
 
 /** @import { Hex } from "viem" */
 /** @import { Call, Contract } from "./contracts.mjs" */
@@ -22,7 +21,7 @@ import { ask, compileFile, connect, httpUrl, newUser } from "./support.mjs";
 
 const CHAINS = [1, 2, 3];
 const [ONE, TWO, THREE, FOUR] = chainIds(1, 2, 3, 4);
-const KIND = { call: 0, create: 1, twin: 2, balance: 3 };
+const KIND = { call: 0, create: 1, twin: 2, balance: 3, coinLogs: 4 };
 const STEPS = parseAbiParameters(
   "(uint8 kind, uint256 chainId, uint256[] declared, address from, uint64 nonce, address to, uint256 value, bytes data, bool success, bytes output)[]",
 );
@@ -57,14 +56,22 @@ async function createTwins(chains, { abi, bytecode }, args = []) {
   return contract;
 }
 
-/** Gives whether it succeeded. @param {number} chain @param {Call} request @param {number[]} declared */
-async function transact(chain, { to, data = "0x", value = 0n }, declared = []) {
+/**
+ * Gives whether it succeeded. Foundry has one list of logs, reverted ones included. So `comparesLogs` needs payments that all last, in the order of their chains.
+ * @param {number} chain @param {Call} request @param {number[]} declared
+ */
+async function transact(chain, { to, data = "0x", value = 0n }, declared = [], comparesLogs = false) {
   const { address: from, account } = users[chain];
   const request = { to, data, accessList: declaring(...declared) };
   const { result, error } = await ask(httpUrl(chain), "eth_call", { ...request, from, value: toHex(value) }, "latest");
-  const { status } = await connect(chain, account).sendTransactionSync({ ...request, value, gas: 2n ** 24n, throwOnReceiptRevert: false });
+  const { status, transactionHash } = await connect(chain, account).sendTransactionSync({ ...request, value, gas: 2n ** 24n, throwOnReceiptRevert: false });
   assert.equal(status === "success", !error);
   record(KIND.call, chain, { to, data, value, declared: chainIds(...declared), success: !error, output: result ?? error?.data ?? "0x" });
+  if (!error && comparesLogs) {
+    const receipts = await Promise.all(CHAINS.map((on) => rpc(on, "eth_getTransactionReceipt", transactionHash)));
+    const logs = receipts.flatMap((receipt) => receipt?.logs ?? []).filter(({ address }) => address === COIN_LOGGER);
+    record(KIND.coinLogs, chain, { output: concat(["0x", ...logs.flatMap((log) => [...log.topics, log.data])]) });
+  }
   return !error;
 }
 
@@ -137,6 +144,24 @@ async function swapSettleFee() {
   }
 }
 
+/** Coins wait at a proxy, and an empty call by a signer or by a leg sweeps them. */
+async function waitingCoins() {
+  for (const isDirect of [true, false]) {
+    const till = await create(2, compileFile("forge/Puppet.sol").Till);
+    const proxy = await read(1, system, "proxyOf", TWO, till.address);
+    const sweep = isDirect ? { to: proxy } : call(system, "run", [leg(1, { to: proxy })]);
+    assert.ok(await transact(1, { to: proxy, value: 5n }));
+    assert.ok(!(await transact(1, call(system, "run", [leg(1, { to: proxy, data: "0x01" })]))));
+    assert.ok(await transact(1, call(system, "open", TWO, till.address)));
+    assert.ok(!(await transact(1, sweep)));
+    for (const request of [sweep, sweep, call(system, "run", [leg(1, { to: proxy, value: 2n })])]) {
+      assert.ok(await transact(1, request, [2], true));
+      await transact(2, call(till, "seen"));
+      await compareBalances(till, { abi: [], address: proxy });
+    }
+  }
+}
+
 /** Seeded trees of calls, with reverts, catches, static calls, proxies and value, on one contract with a copy on each chain. */
 async function randomPrograms(count = 60) {
   const puppet = await createTwins(CHAINS, compileFile("forge/Puppet.sol").Puppet);
@@ -151,13 +176,14 @@ async function randomPrograms(count = 60) {
   const program = (depth) => call(puppet, "act", below(3), Array.from({ length: below(depth + 1) }, () => anyCall(depth - 1)), below(8) === 0).data;
   /** @param {number} depth */
   function anyCall(depth) {
-    const [index, kind] = [below(3), below(12)];
+    const [index, kind] = [below(3), below(13)];
     const id = chainIds(CHAINS[index])[0];
     const request =
       kind < 5 ? call(system, "callOn", id, puppet.address, program(depth))
       : kind < 7 ? call(system, "readOn", id, puppet.address, program(depth))
       : kind < 10 ? { to: proxies[index], data: program(depth) }
       : kind < 11 ? call(system, "open", id, puppet.address)
+      : kind < 12 ? call(system, "callOn", id, [users[1].address, toHex(4, { size: 20 }), ...proxies][below(5)], below(4) ? "0x01" : "0x")
       : call(system, "callOn", 1n, puppet.address, "0x");
     return { ...request, value: kind < 5 ? below(3) : 0, isStatic: below(6) === 0, isCaught: below(4) > 0 };
   }
@@ -185,17 +211,10 @@ const settings = [
 ];
 writeFileSync(join(project, "foundry.toml"), settings.join("\n"));
 
-/** @param {string[]} flags */
-const forgeTest = (...flags) => promisify(execFile)(binary("forge"), ["test", ...flags], { cwd: project });
-
 test("forge test crosses chains, with a cluster's results on the examples and on random programs", async () => {
-  for (const scenario of [flashLoan, token, swapSettleFee, randomPrograms]) await scenario();
+  for (const scenario of [flashLoan, token, swapSettleFee, waitingCoins, randomPrograms]) await scenario();
 
   writeFileSync(join(project, "steps.bin"), hexToBytes(encodeAbiParameters(STEPS, [steps])));
-  const { stdout } = await forgeTest("--no-match-contract", "Known").catch((error) => assert.fail(error.stdout + error.stderr));
-  assert.match(stdout, /8 tests passed, 0 failed/);
-});
-
-known("N290", "a chain that an invariant test's handler selects stays selected", async () => {
-  await forgeTest("--match-contract", "Known").catch((error) => assert.fail(error.stdout.match(/N290:.*/)?.[0] ?? error.stdout + error.stderr));
+  const { stdout } = await promisify(execFile)(binary("forge"), ["test"], { cwd: project }).catch((error) => assert.fail(error.stdout + error.stderr));
+  assert.match(stdout, /12 tests passed, 0 failed/);
 });

@@ -5,12 +5,11 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { createConnection } from "node:net";
 import { promisify } from "node:util";
-import { encodeFunctionData, parseAbi } from "viem";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
-const { GATEWAY, SYSTEM, ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { GATEWAY, ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { paused, skip, urlAt, within } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
@@ -40,18 +39,6 @@ if (!skip) {
     await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result);
     assert.equal(await nonce(), "0x2");
     assert.equal(waiting, "0x2", "N176: it gives the nonce that the contract uses");
-  });
-
-  known("K30", "coins sent to a proxy before it is opened reach its target", async () => {
-    const abi = parseAbi(["function proxyOf(uint256, address) view returns (address)", "function open(uint256, address) returns (address)"]);
-    const [{ client, sign }, target] = [await newUser(1), (await newUser(1)).address];
-    const args = /** @type {const} */ ([BigInt(chainId(2)), target]);
-    const proxy = await client.readContract({ address: SYSTEM, abi, functionName: "proxyOf", args });
-    const steps = [{ to: proxy, value: 5n }, { to: SYSTEM, data: encodeFunctionData({ abi, functionName: "open", args }) }];
-    for (const [nonce, fields] of steps.entries()) {
-      assert.equal((await rpc(1, "eth_sendRawTransactionSync", await sign(nonce, fields))).status, "0x1");
-    }
-    assert.equal(await rpc(1, "eth_getBalance", proxy, "latest"), "0x0", "K30: they stay at the proxy");
   });
 
   known("K19", "what clients make a gateway take, with what its allocator keeps, stays within 1 GiB", async (t) => {

@@ -1,7 +1,6 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
@@ -9,7 +8,7 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 await useOwnCluster("--chains", "2", "--slot-ms", "400", "--state-slots", "4096");
 const { call, declaring, deploy, leg, reverted, send, system } = await import("./contracts.mjs");
 const { Counter, calldata, chainId, eventually, httpUrl, newCounter, reached } = await import("./support.mjs");
-const { PACKAGES, project, start } = await import("./tools/process.mjs");
+const { startPonder } = await import("./tools/ponder.mjs");
 
 /** Ponder backfills blocks that are older than this, and follows the rest live. */
 const PONDER_FINALITY = 30n;
@@ -21,12 +20,8 @@ test("Ponder backfills and follows call traces and logs, those that came from an
   const first = await send(2, { to: counter, data: calldata("add", 1n) });
   await reached("latest", (await send(1, fromAfar(2n))).blockNumber + PONDER_FINALITY);
 
-  const env = { RPC_URL: httpUrl(2), CHAIN_ID: `${chainId(2)}`, COUNTER: counter, START_BLOCK: `${first.blockNumber}`, PONDER_TELEMETRY_DISABLED: "true" };
-  const options = ["--schema", "test", "--hostname", "127.0.0.1", "--log-format", "json"];
-  const ponder = start([join(PACKAGES, "ponder/dist/esm/bin/ponder.js"), "start", ...options], { cwd: project("ponder"), env });
-  t.after(ponder.stop);
-  const [, port] = await ponder.printed(/"port":(\d+)/);
-  await ponder.printed(/Started live indexing/);
+  const env = { RPC_URL: httpUrl(2), CHAIN_ID: `${chainId(2)}`, COUNTER: counter, START_BLOCK: `${first.blockNumber}` };
+  const ponder = await startPonder(t, "ponder", env);
   await reverted(1, fromAfar(13n));
   await send(1, fromAfar(3n));
   // Chain 1 has a counter at the same address, whose calls are not this one's.
@@ -34,7 +29,7 @@ test("Ponder backfills and follows call traces and logs, those that came from an
 
   const seen = await eventually(async () => {
     /** @type {{ kind: string, amount: number, count: number }[]} */
-    const rows = await (await fetch(`http://127.0.0.1:${port}/seen`)).json();
+    const rows = await ponder.rows();
     return rows.some(({ amount }) => amount === 4) ? rows : undefined;
   });
   for (const wanted of ["call", "log"]) {

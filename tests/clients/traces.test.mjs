@@ -101,14 +101,15 @@ test("what a transaction passes on one chain does not count against another's bl
   await newUser(2, key);
   // It passes 64 KiB 528 times, which leaves none of the limit.
   const { contractAddress: heavy } = await client.sendTransactionSync({ data: "0x7b6102105b5f5f620100005f61dead5afa5060019003806003570000005f52601c6004f3" });
-  const legs = /** @type {any} */ ([[chainId(1), heavy, 0n, "0x"], [chainId(2), HEIR, 1n, `0x${"01".repeat(64)}`]]);
+  const identity = toHex(4, { size: 20 });
+  const legs = /** @type {any} */ ([[chainId(1), heavy, 0n, "0x"], [chainId(2), identity, 1n, `0x${"01".repeat(64)}`]]);
   const data = encodeFunctionData({ abi: parseAbi(["function run((uint256, address, uint256, bytes)[])"]), args: [legs] });
   const { blockHash, blockNumber, transactionHash, status } = await client.sendTransactionSync({ to: SYSTEM, data });
   assert.equal(status, "success");
   assert.equal((await failure(1, "debug_traceBlockByHash", blockHash, { tracer })).code, -32005);
   const traces = await rpc(2, "debug_traceBlockByNumber", toHex(blockNumber), { tracer });
   const { result } = traces.find((/** @type {any} */ { txHash }) => txHash === transactionHash);
-  assert.deepEqual(flatten(result).filter((frame) => frame.to === HEIR).map((frame) => frame.value), ["0x1"]);
+  assert.deepEqual(flatten(result).filter((frame) => frame.to === identity).map((frame) => frame.value), ["0x1"]);
 });
 
 test("block overrides apply to calls, estimates and traces", async () => {

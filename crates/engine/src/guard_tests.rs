@@ -24,7 +24,7 @@ fn assert_noticed(sabotage: impl Fn(&mut Program)) {
 }
 
 fn assert_noticed_in_library(sabotage: impl Fn(&mut Library)) {
-    assert_noticed_by(|seed, tamper| random::play(seed, tamper), sabotage);
+    assert_noticed_by(|seed, tamper| random::play(seed, tamper, |_| {}), sabotage);
 }
 
 fn assert_noticed_in_slices(sabotage: impl Fn(&Program, &mut Slice)) {

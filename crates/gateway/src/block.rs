@@ -5,7 +5,7 @@ use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{
     Branch, Call, Chain, ChainIds, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash,
-    RecordHeader, Rules, Slot, SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
+    RecordHeader, Rules, Slot, SlotEnv, Totals, codec::DecodeError, read_kept_output, rpc::shard::StoredPart,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -70,6 +70,7 @@ pub struct BlockRef {
     pub ids: ChainIds,
     pub slot: Slot,
     pub branch: Branch,
+    pub rules: Rules,
     pub timestamp: u64,
     pub hash: B256,
 }
@@ -81,6 +82,7 @@ impl BlockRef {
             ids,
             slot: env.slot,
             branch: env.branch,
+            rules: env.rules,
             timestamp: env.timestamp,
             hash: env.block_hash(chain),
         }
@@ -216,10 +218,10 @@ impl Placed {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let Entry { kind, logs, calls, .. } = self.entry();
-        let signed = if let EntryKind::Home { raw, .. } = kind { raw.len() } else { 0 };
+        let own = if let EntryKind::Home { raw, output, .. } = kind { raw.len() + output.len() } else { 0 };
         let log = |log: &Log| size_of::<Log>() + size_of_val(&log.topics[..]) + log.data.len();
         let call = |call: &Call| size_of::<Call>() + call.request.input.len() + call.response.output.len();
-        size_of::<Entry>() + signed + logs.iter().map(log).chain(calls.iter().map(call)).sum::<usize>()
+        size_of::<Entry>() + own + logs.iter().map(log).chain(calls.iter().map(call)).sum::<usize>()
     }
 
     pub fn hash(&self) -> TxHash {
@@ -243,6 +245,18 @@ impl Placed {
         match &self.entry().kind {
             EntryKind::Home { raw, .. } => TxEnvelope::decode_2718_exact(raw).ok(),
             EntryKind::Guest => None,
+        }
+    }
+
+    /// If it failed with revert data: as much of that as its home chain keeps, and the length of the whole.
+    pub fn revert_data(&self) -> Option<(&[u8], u64)> {
+        match self.entry() {
+            Entry { kind: EntryKind::Home { output, .. }, context, .. }
+                if !context.success && !output.is_empty() =>
+            {
+                Some(read_kept_output(self.block.rules, output))
+            }
+            _ => None,
         }
     }
 

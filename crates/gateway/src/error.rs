@@ -218,6 +218,8 @@ pub fn revert_reason(output: &[u8]) -> Option<String> {
         Some(format!("no chain has the id {chainId}"))
     } else if let Ok(IChains::LegFailed { index, chainId }) = SolError::abi_decode(output) {
         Some(format!("leg {index}, on chain {chainId}, failed with no reason"))
+    } else if let Ok(IChains::NoCode { chainId, target }) = SolError::abi_decode(output) {
+        Some(format!("{target} has no code on chain {chainId}"))
     } else {
         None
     }

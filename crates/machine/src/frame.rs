@@ -2,6 +2,7 @@
 
 use crate::{
     Budget,
+    crossing::StaticSender,
     host::World,
     instructions::{self, Programs},
     proxy,
@@ -44,6 +45,8 @@ pub(crate) struct Run<'a> {
     /// Present when one chain is replayed alone.
     pub script: Option<Script<'a>>,
     pub tracer: Option<Tracer>,
+    /// The senders of the static crossings that are under way, outermost first.
+    pub static_senders: Vec<StaticSender>,
 }
 
 /// The instruction that starts a frame.
@@ -191,8 +194,13 @@ impl Run<'_> {
     }
 
     pub fn call(&mut self, message: &Message) -> Exit {
+        self.call_with(message, |run| run.dispatch(message))
+    }
+
+    /// A frame that moves the message's value and then runs `body`.
+    pub fn call_with(&mut self, message: &Message, body: impl FnOnce(&mut Self) -> Exit) -> Exit {
         self.frame(message, |run| {
-            run.atomically(|run| run.transfer(message).map_or_else(|exit| exit, |()| run.dispatch(message)))
+            run.atomically(|run| run.transfer(message).map_or_else(|exit| exit, |()| body(run)))
         })
     }
 
@@ -208,15 +216,20 @@ impl Run<'_> {
         state.credit(to, message.value).ok_or(Exit::halt(InstructionResult::OverflowPayment))
     }
 
-    fn dispatch(&mut self, message: &Message) -> Exit {
-        let is_built_in =
-            || !self.world.env.overridden_code.contains(&(self.world.chain, message.code_address));
-        if message.code_address == SYSTEM_ADDRESS && is_built_in() {
+    /// The precompile at this address, unless a simulation has replaced it.
+    pub fn precompile(&self, address: Address) -> Option<&'static Precompile> {
+        self.world.fork.precompiles.get(&address).filter(|_| self.is_built_in(address))
+    }
+
+    fn is_built_in(&self, address: Address) -> bool {
+        !self.world.env.overridden_code.contains(&(self.world.chain, address))
+    }
+
+    pub fn dispatch(&mut self, message: &Message) -> Exit {
+        if message.code_address == SYSTEM_ADDRESS && self.is_built_in(SYSTEM_ADDRESS) {
             return self.system_frame(message);
         }
-        if let Some(precompile) =
-            self.world.fork.precompiles.get(&message.code_address).filter(|_| is_built_in())
-        {
+        if let Some(precompile) = self.precompile(message.code_address) {
             return self.run_precompile(precompile, message);
         }
         let Some(code) = message.code.as_ref().filter(|code| !code.is_empty()) else {

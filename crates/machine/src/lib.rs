@@ -37,6 +37,7 @@ mod tx;
 pub use abi::IChains;
 pub use access::{Access, Tip, Touch};
 pub use budget::Budget;
+pub use crossing::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC};
 pub use env::Env;
 pub use frame::{Scheme, Status};
 pub use hashes::Hashes;

@@ -169,6 +169,7 @@ impl Machine {
             is_stopped: false,
             script: None,
             tracer: None,
+            static_senders: Vec::new(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use crate::{
     IChains,
     abi::{Function, Target},
+    crossing::StaticSender,
     frame::{Exit, Message, Run, Scheme, Status},
     gas, proxy, proxy_of,
     state::AccountIndex,
@@ -50,7 +51,7 @@ impl Meter {
         }
     }
 
-    fn revert(&self, error: impl SolError) -> Exit {
+    pub fn revert(&self, error: impl SolError) -> Exit {
         Exit::new(Status::Revert, self.left, error.abi_encode().into())
     }
 
@@ -77,8 +78,8 @@ impl Run<'_> {
             meter.require(payable || message.value.is_zero(), "flotilla: not payable")?;
             match function {
                 Function::Run(legs) => self.run_legs(meter, message, legs),
-                Function::CallOn(target) => self.call_on(meter, message, target, message.is_static),
-                Function::ReadOn(target) => self.call_on(meter, message, target, true),
+                Function::CallOn(target) => self.call_on(meter, message, target, crossing_kind(message)),
+                Function::ReadOn(target) => self.call_on(meter, message, target, CallKind::Static),
                 Function::ProxyOf(chain_id, target) => self.look_up(meter, chain_id, target, false),
                 Function::Open(chain_id, target) => {
                     meter.require(!message.is_static, "flotilla: open in a static call")?;
@@ -98,18 +99,24 @@ impl Run<'_> {
                 Target { chain_id: self.world.env.chain_id(chain), to: target, data: 0..message.input.len() };
             let is_empty = message.value.is_zero() && target.data.is_empty() && !message.is_static;
             if !is_empty || self.world.env.rules < Rules::V3 {
-                return self.forward(meter, message, target, message.is_static);
+                return self.forward(meter, message, target, crossing_kind(message));
             }
-            // Coins that came before the proxy was opened, or by SELFDESTRUCT, have no other way out.
-            let proxy = self.world.account(message.to);
-            let value = self.world.state.balance(proxy);
-            self.forward(
-                meter,
-                &Message { value, code: None, input: CallInput::default(), ..*message },
-                target,
-                false,
-            )
+            self.forward_waiting_coins(meter, message, target)
         })
+    }
+
+    /// An empty call to a proxy. Coins that came before it was opened, or by SELFDESTRUCT, have no other way out.
+    fn forward_waiting_coins(&mut self, meter: &mut Meter, message: &Message, target: Target) -> Native {
+        let proxy = self.world.account(message.to);
+        let value = self.world.state.balance(proxy);
+        let payment = Message { value, code: None, input: CallInput::default(), ..*message };
+        if value.is_zero() || self.world.env.rules < Rules::V4 {
+            return self.forward(meter, &payment, target, CallKind::Call);
+        }
+        let output =
+            self.forward(meter, &Message { caller: message.to, ..payment }, target.clone(), CallKind::Sweep)?;
+        // Code that makes a call relies on it, so coins that a stranger left here must not take its place.
+        if message.depth == 0 { Ok(output) } else { self.forward(meter, message, target, CallKind::Call) }
     }
 
     fn refuse_delegation(&mut self, meter: &Meter, message: &Message) -> Native<()> {
@@ -154,12 +161,12 @@ impl Run<'_> {
         Ok(Bytes::new())
     }
 
-    fn call_on(&mut self, meter: &mut Meter, message: &Message, target: Target, is_static: bool) -> Native {
-        Ok(self.forward(meter, message, target, is_static)?.abi_encode().into())
+    fn call_on(&mut self, meter: &mut Meter, message: &Message, target: Target, kind: CallKind) -> Native {
+        Ok(self.forward(meter, message, target, kind)?.abi_encode().into())
     }
 
     /// The near side of a crossing that is not a leg.
-    fn forward(&mut self, meter: &mut Meter, message: &Message, target: Target, is_static: bool) -> Native {
+    fn forward(&mut self, meter: &mut Meter, message: &Message, target: Target, kind: CallKind) -> Native {
         let chain = self.known_chain(meter, target.chain_id)?;
         meter.require(chain != self.world.chain, "flotilla: call to own chain")?;
         if !self.world.declares(chain) {
@@ -169,8 +176,7 @@ impl Run<'_> {
         meter.pay(gas::CROSSING + gas::data(self.world.env.rules, target.data.len()))?;
         let own_account = self.world.account(message.to);
         self.world.state.debit(own_account, message.value).expect("the frame holds this value");
-        let request =
-            self.request(meter, message, if is_static { CallKind::Static } else { CallKind::Call }, target);
+        let request = self.request(meter, message, kind, target);
         meter.settle(self.send(chain, request))
     }
 
@@ -215,6 +221,11 @@ impl Run<'_> {
         let account = self.pay_access(meter, address)?;
         let ids = self.world.env.chain_ids;
         let remote = self.world.code(account).and_then(|code| proxy::parse(code.original_byte_slice(), ids));
+        let remote = remote.or_else(|| {
+            let is_it = |sender: &&StaticSender| (sender.chain, sender.proxy) == (self.world.chain, address);
+            let sender = self.static_senders.iter().find(is_it).filter(|_| self.world.env.rules >= Rules::V4);
+            sender.map(|sender| sender.remote)
+        });
         Ok(remote.map(|(chain, target)| (chain.id(ids), target)).unwrap_or_default().abi_encode().into())
     }
 
@@ -247,4 +258,8 @@ impl Run<'_> {
         }
         Ok(())
     }
+}
+
+fn crossing_kind(message: &Message) -> CallKind {
+    if message.is_static { CallKind::Static } else { CallKind::Call }
 }

@@ -8,7 +8,10 @@ use crate::{
 };
 use alloy_eips::eip7702::{SignedAuthorization, constants::EIP7702_DELEGATION_DESIGNATOR};
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
-use flotilla_protocol::{Executed, Key, Refusal, SYSTEM_ADDRESS, TxContext, kept_output, recover_signer};
+use flotilla_protocol::{
+    Executed, Key, Refusal, SYSTEM_ADDRESS, TxContext, is_long_revert, keep_long_revert, kept_output,
+    recover_signer,
+};
 use revm::interpreter::{CallInput, CreateInputs, CreateScheme};
 use std::mem::take;
 
@@ -41,14 +44,21 @@ impl Run<'_> {
         let gas_spent = tx.gas_limit - exit.gas_left;
         let refund = exit.refund + existing as i64 * costs.tx_eip7702_auth_refund_regular() as i64;
         let refund = (refund.max(0) as u64).min(gas_spent / costs.max_refund_quotient());
-        let gas_used = (gas_spent - refund).max(initial.floor);
+        let rules = self.world.env.rules;
+        let is_long = !exit.succeeded() && is_long_revert(rules, exit.output.len());
+        let (long_revert, its_floor) = is_long.then(|| keep_long_revert(&exit.output, tx.gas_limit)).unzip();
+        let gas_used = (gas_spent - refund).max(initial.floor).max(its_floor.unwrap_or(0));
         let tip = self.settle_fees(tx, sender, gas_used);
 
         let state = &mut *self.world.state;
         let context = TxContext { success: exit.succeeded(), ..self.world.context };
         let (logs, journal) = (take(&mut state.logs), take(&mut state.journal.calls));
         let is_signed = tx.nonce.is_some();
-        let output = if is_signed { kept_output(self.world.env.rules, exit.output) } else { exit.output };
+        let output = if is_signed {
+            long_revert.unwrap_or_else(|| kept_output(rules, exit.output))
+        } else {
+            exit.output
+        };
         Ok(Outcome {
             executed: Executed { context, gas_used, output, logs, journal },
             access: Access { touches: state.touches(), tip },

@@ -1,31 +1,17 @@
 //! Results of execution, before they are grouped by chain.
 
 use crate::{
-    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Rules, Transaction, TxContext,
-    codec,
+    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Transaction, TxContext,
 };
 use alloy_primitives::{Bytes, TxHash};
 use std::{collections::BTreeMap, sync::Arc};
-
-/// The most that a record keeps of a transaction's output.
-pub const KEPT_OUTPUT_BYTES: usize = 1_024;
-
-/// What a record keeps of a transaction's output. Returning bytes costs almost no gas, and a record is kept for
-/// ever. So one of [`KEPT_OUTPUT_BYTES`] or more becomes exactly that many: its start, its length and its hash.
-pub fn kept_output(rules: Rules, output: Bytes) -> Bytes {
-    if rules < Rules::V2 || output.len() < KEPT_OUTPUT_BYTES {
-        return output;
-    }
-    let (length, hash) = ((output.len() as u64).to_be_bytes(), codec::hash_bytes(&output));
-    [&output[..KEPT_OUTPUT_BYTES - length.len() - hash.len()], &length, hash.as_slice()].concat().into()
-}
 
 /// Everything that one transaction did, apart from its effect on state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Executed {
     pub context: TxContext,
     pub gas_used: u64,
-    /// Return or revert data: [what a record keeps](kept_output), or all of it for an unsigned call.
+    /// Return or revert data: [what a record keeps](crate::kept_output), or all of it for an unsigned call.
     pub output: Bytes,
     /// Each chain's logs are in the order emitted.
     pub logs: Vec<(Chain, Log)>,

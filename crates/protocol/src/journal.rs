@@ -46,6 +46,8 @@ pub enum CallKind {
     Leg,
     Call,
     Static,
+    /// Adds the coins that waited at a proxy to its target's balance, and runs no code. The caller is the proxy.
+    Sweep,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

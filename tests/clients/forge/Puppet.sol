@@ -30,3 +30,12 @@ contract Puppet {
 
     receive() external payable {}
 }
+
+/// Notes each payment that it is told of.
+contract Till {
+    bytes32 public seen;
+
+    receive() external payable {
+        seen = keccak256(abi.encode(seen, msg.sender, msg.value));
+    }
+}

@@ -5,16 +5,20 @@ import {VM} from "../../../contracts/testing/Cheats.sol";
 import {TestChains} from "../../../contracts/testing/TestChains.sol";
 
 interface MoreCheats {
+    struct Log { bytes32[] topics; bytes data; address emitter; }
+
     function assertEq(bytes calldata left, bytes calldata right, string calldata message) external pure;
     function deal(address account, uint256 balance) external;
+    function getRecordedLogs() external returns (Log[] memory);
     function readFileBinary(string calldata path) external view returns (bytes memory);
+    function recordLogs() external;
     function setNonceUnsafe(address account, uint64 nonce) external;
     function toString(uint256 value) external pure returns (string memory);
 }
 
 /// Repeats what a real cluster did, and expects the same results.
 contract ReplayTest {
-    enum Kind { Call, Create, Twin, Balance }
+    enum Kind { Call, Create, Twin, Balance, CoinLogs }
 
     struct Step { Kind kind; uint256 chainId; uint256[] declared; address from; uint64 nonce; address to; uint256 value; bytes data; bool success; bytes output; }
 
@@ -45,7 +49,9 @@ contract ReplayTest {
         TestChains.declare(step.declared);
         if (step.kind == Kind.Balance) return (true, abi.encode(step.to.balance));
         if (step.kind == Kind.Twin) return (true, abi.encodePacked(TestChains.deployTwin(0, step.data)));
+        if (step.kind == Kind.CoinLogs) return (true, _coinLogs());
 
+        MORE.recordLogs();
         MORE.deal(step.from, 1 ether);
         MORE.setNonceUnsafe(step.from, step.nonce);
         if (lasting) VM.startPrank(step.from, step.from);
@@ -53,6 +59,14 @@ contract ReplayTest {
         if (step.kind == Kind.Create) (success, output) = (true, abi.encodePacked(_create(step.value, step.data)));
         else (success, output) = step.to.call{value: step.value}(step.data);
         if (lasting) VM.stopPrank();
+    }
+
+    /// Those of the last call, end to end.
+    function _coinLogs() private returns (bytes memory all) {
+        MoreCheats.Log[] memory logs = MORE.getRecordedLogs();
+        for (uint256 i; i < logs.length; i++) {
+            if (logs[i].emitter == 0xffffFFFfFFffffffffffffffFfFFFfffFFFfFFfE) all = abi.encodePacked(all, logs[i].topics, logs[i].data);
+        }
     }
 
     function _create(uint256 value, bytes memory initCode) private returns (address created) {

@@ -4,7 +4,8 @@ use super::{
     Network, abi,
     system::{Failure, Frame},
 };
-use alloy_primitives::{Address, Bytes, U256};
+use alloy_primitives::{Address, Bytes, Log, U256, address};
+use alloy_sol_types::{SolError, SolEvent, sol};
 use flotilla_protocol::{CallKind, CallOutcome, CallRequest, CallResponse, Chain, Rules};
 use revm::{
     bytecode::Bytecode,
@@ -22,6 +23,11 @@ const WARM_GAS: u64 = 100;
 const VALUE_GAS: u64 = 9_000;
 const NEW_ACCOUNT_GAS: u64 = 25_000;
 const STIPEND: u64 = 2_300;
+const COIN_LOGGER: Address = address!("0xfffffffffffffffffffffffffffffffffffffffe");
+
+sol! {
+    event Transfer(address indexed from, address indexed to, uint256 amount);
+}
 
 pub struct Crossing {
     pub far: Chain,
@@ -84,6 +90,9 @@ impl Network {
 
     fn on_far_chain(&mut self, frame: &mut Frame, crossing: &Crossing) -> Result<Bytes, Failure> {
         let Crossing { far, kind, caller, to, value, .. } = *crossing;
+        if kind == CallKind::Sweep {
+            return self.credit_swept(frame, crossing).map(|()| Bytes::new());
+        }
         // 4.
         let sender = if kind == CallKind::Leg {
             caller
@@ -107,8 +116,18 @@ impl Network {
             code = delegated;
         }
         if !value.is_zero() {
-            let Ok(target) = self.context(far).journaled_state.load_account(to);
-            frame.pay(VALUE_GAS + if target.is_empty() { NEW_ACCOUNT_GAS } else { 0 })?;
+            frame.pay(self.value_gas(far, to))?;
+        }
+        if self.rules >= Rules::V4 {
+            if code.is_empty()
+                && !crossing.input.is_empty()
+                && !self.chains[far.index()].precompiles.contains(&to)
+            {
+                let error =
+                    abi::IChains::NoCode { chainId: U256::from(far.id(self.params.chain_ids)), target: to };
+                return Err(Failure::Revert(error.abi_encode().into()));
+            }
+            self.log_payment(far, sender, to, value);
         }
         // 6.
         let forwarded = frame.gas.remaining() - frame.gas.remaining() / 64;
@@ -134,7 +153,10 @@ impl Network {
         let mut memory = SharedMemory::new_with_buffer(context.local.shared_memory_buffer.clone());
         let frame_input = FrameInput::Call(call.into());
         let init = FrameInit { depth: frame.depth + 1, memory: memory.new_child_context(), frame_input };
+        let outer_crossings = self.crossings.len();
+        self.crossings.extend((kind != CallKind::Leg).then_some((frame.chain, caller, far)));
         let result = self.run_frame(far, init).into_interpreter_result();
+        self.crossings.truncate(outer_crossings);
         memory.free_child_context();
         self.context(far).tx.caller = outer_origin;
 
@@ -149,6 +171,46 @@ impl Network {
         }
         frame.gas.record_refund(result.gas.refunded());
         Ok(output)
+    }
+
+    /// The far side of a sweep, which costs what a payment to an account with no code does.
+    fn credit_swept(&mut self, frame: &mut Frame, sweep: &Crossing) -> Result<(), Failure> {
+        let Crossing { far, caller: proxy, to, value, .. } = *sweep;
+        let state = &mut self.context(far).journaled_state;
+        let Ok(_) = state.load_account(proxy);
+        let Ok(target) = state.load_account(to);
+        let access_gas = if target.is_cold { COLD_GAS } else { WARM_GAS };
+        let overflows = target.info.balance.checked_add(value).is_none();
+        frame.pay(access_gas + self.value_gas(far, to))?;
+        if overflows {
+            frame.pay(frame.gas.remaining() - frame.gas.remaining() / 64)?;
+            return Err(Failure::Revert(Bytes::new()));
+        }
+        frame.gas.erase_cost(STIPEND);
+        let Ok(()) = self.context(far).journaled_state.balance_incr(to, value);
+        self.log_payment(far, proxy, to, value);
+        Ok(())
+    }
+
+    fn value_gas(&mut self, chain: Chain, to: Address) -> u64 {
+        let Ok(target) = self.context(chain).journaled_state.load_account(to);
+        VALUE_GAS + if target.is_empty() { NEW_ACCOUNT_GAS } else { 0 }
+    }
+
+    fn log_payment(&mut self, chain: Chain, from: Address, to: Address, amount: U256) {
+        if !amount.is_zero() {
+            let data = Transfer { from, to, amount }.encode_log_data();
+            self.context(chain).journaled_state.log(Log { address: COIN_LOGGER, data });
+        }
+    }
+
+    /// The chain id and the caller of a crossing that is under way on `chain` with this sender.
+    pub(super) fn crossing_from(&self, chain: Chain, sender: Address) -> Option<(U256, Address)> {
+        let ids = self.params.chain_ids;
+        let mut here = self.crossings.iter().filter(|(.., far)| self.rules >= Rules::V4 && *far == chain);
+        let (near, caller, _) =
+            here.find(|(near, caller, _)| abi::proxy_address(*near, *caller, ids) == sender)?;
+        Some((U256::from(near.id(ids)), *caller))
     }
 
     /// Warms an account, and returns what that access costs and the account's own code.

@@ -50,6 +50,8 @@ pub struct Network {
     origin_chain: Chain,
     /// The undeclared chain that it reached for, once it has.
     undeclared: Option<Chain>,
+    /// The crossings that are under way: the near chain, the caller and the far chain.
+    crossings: Vec<(Chain, Address, Chain)>,
 }
 
 pub struct Outcome {
@@ -86,6 +88,7 @@ impl Network {
             recorded_declaration: ChainSet::EMPTY,
             origin_chain: Chain::new(1).expect("there is a chain 1"),
             undeclared: None,
+            crossings: Vec::new(),
         }
     }
 
@@ -139,7 +142,7 @@ impl Network {
                 success,
             },
             gas_used,
-            output: self.recorded(result.into_output().unwrap_or_default()),
+            output: self.recorded(result.into_output().unwrap_or_default(), success, tx.gas_limit),
             logs,
             journal: self.journal.borrow_mut().take(),
         };
@@ -150,11 +153,12 @@ impl Network {
     }
 
     /// A transaction's output as "Records" in `docs/formats.md` has it.
-    fn recorded(&self, output: Bytes) -> Bytes {
+    fn recorded(&self, output: Bytes, success: bool, gas_limit: u64) -> Bytes {
         if self.rules == Rules::V1 || output.len() < 1_024 {
             return output;
         }
-        let mut kept = output[..984].to_vec();
+        let room = if self.rules >= Rules::V4 && !success { gas_limit as usize / 10 } else { 984 };
+        let mut kept = output[..room.min(output.len())].to_vec();
         kept.extend((output.len() as u64).to_be_bytes());
         kept.extend(codec::hash_bytes(&output));
         kept.into()
@@ -165,7 +169,7 @@ impl Network {
         const PAID_UP_FRONT: &str = "before Amsterdam, intrinsic gas covers everything up to the first frame";
         let mut revm = MainnetHandler::<ChainEvm, Invalid, EthFrame>::default();
         let evm = &mut self.chains[home.index()];
-        let intrinsic = revm.validate(evm)?;
+        let mut intrinsic = revm.validate(evm)?;
         let mut gas = revm.tx_gas(evm, &intrinsic);
         let refund = revm.pre_execution(evm, &mut gas)?.expect(PAID_UP_FRONT).eip7702_refund;
         let first = revm.first_frame_input(evm, &mut gas)?.expect(PAID_UP_FRONT);
@@ -173,6 +177,10 @@ impl Network {
         let mut result = self.run_frame(home, first);
 
         let evm = &mut self.chains[home.index()];
+        if self.rules >= Rules::V4 && result.instruction_result().is_revert() {
+            let kept = (result.interpreter_result().output.len() as u64).min(evm.ctx.tx.gas_limit / 10);
+            intrinsic.floor_gas = intrinsic.floor_gas.max(10 * kept);
+        }
         revm.last_frame_result(evm, &mut result, &mut gas)?;
         let gas = revm.post_execution(evm, &mut result, intrinsic, refund as i64)?;
         revm.execution_result(evm, result, gas)

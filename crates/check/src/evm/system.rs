@@ -110,7 +110,14 @@ impl Network {
                 let sweeps =
                     self.rules >= Rules::V3 && kind == CallKind::Call && value.is_zero() && input.is_empty();
                 let held = self.context(frame.chain).journaled_state.state[&frame.address].info.balance;
-                let value = if sweeps { held } else { value };
+                if sweeps && self.rules >= Rules::V4 && !held.is_zero() {
+                    let (kind, caller, input) = (CallKind::Sweep, frame.address, Bytes::new());
+                    self.cross(frame, Crossing { far, kind, caller, to, value: held, input })?;
+                    if frame.depth == 0 {
+                        return Ok(Bytes::new());
+                    }
+                }
+                let value = if sweeps && self.rules == Rules::V3 { held } else { value };
                 return self.cross(frame, Crossing { far, kind, caller, to, value, input });
             }
             Native::System if frame.depth > 0 && input.starts_with(&IChains::runCall::SELECTOR) => {
@@ -142,7 +149,8 @@ impl Network {
             Function::RemoteOf(proxy) => {
                 let (access_gas, code) = self.code_of(frame.chain, proxy);
                 frame.pay(LOOKUP_GAS + access_gas)?;
-                Ok(abi::remote_of(code.original_byte_slice()).unwrap_or_default().abi_encode())
+                let opened = abi::remote_of(code.original_byte_slice());
+                Ok(opened.or_else(|| self.crossing_from(frame.chain, proxy)).unwrap_or_default().abi_encode())
             }
         };
         output.map(Bytes::from)

@@ -8,10 +8,11 @@ use alloy_consensus::{TxEip1559, TxEip7702};
 use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolCall, SolError};
-use flotilla_machine::{Env, declared_chains};
+use flotilla_machine::{COIN_LOG_ADDRESS, Env, declared_chains};
 use flotilla_protocol::{
     CallOutcome, ChainIds, ChainSet, Executed, Key, Params, RecordHeader, Rules, SYSTEM_ADDRESS, Transaction,
     genesis::{Genesis, GenesisAccount},
+    read_kept_output,
 };
 use rand::{SeedableRng, rngs::StdRng};
 use revm::bytecode::opcode::*;
@@ -28,6 +29,15 @@ const RULES: &[&str] = &[
     "Leg Success",
     "Leg Failure",
     "Leg Undeclared",
+    "Sweep Success",
+    "Sweep Failure",
+    "NoCode",
+    "a coin log at home",
+    "a coin log on another chain",
+    "a payment that is undone",
+    "long revert data that is kept whole",
+    "long revert data that sets the gas used",
+    "long revert data that is cut short",
     "a failure that is caught",
     "a success that is undone",
     "a return to an earlier chain",
@@ -135,8 +145,10 @@ fn an_empty_call_forwards_the_coins_that_an_unopened_proxy_got_from_version_3_of
         address: SYSTEM_ADDRESS,
         storage_keys: vec![U256::from(far.id(ChainIds::TEST)).into()],
     }]);
-    for (rules, last) in [(Rules::V2, [9, 4]), (Rules::V3, [0, 13])] {
-        let mut network = Network::under(rules, funded());
+    for (rules, last) in [(Rules::V2, [9, 4]), (Rules::V3, [0, 13]), (Rules::V4, [0, 13])] {
+        let mut genesis = funded();
+        genesis.alloc.insert(target, GenesisAccount::contract([STOP].into()));
+        let mut network = Network::under(rules, genesis);
         for (to, value, input, balances) in [
             (proxy, 9, vec![], [9, 0]),
             (SYSTEM_ADDRESS, 0, open.clone(), [9, 0]),
@@ -156,8 +168,30 @@ fn an_empty_call_forwards_the_coins_that_an_unopened_proxy_got_from_version_3_of
     }
 }
 
+/// Releases before 0.3.0 took a genesis that makes this possible.
+#[test]
+fn a_sweep_that_would_overflow_its_target_fails() {
+    let (target, far) = (contract(1), chain(2));
+    let proxy = proxy_of(far, target, ChainIds::TEST);
+    let mut genesis = funded();
+    for (address, balance) in [(target, U256::MAX), (proxy, U256::ONE)] {
+        genesis.alloc.insert(address, GenesisAccount { balance, ..GenesisAccount::default() });
+    }
+    let (mut network, id) = (Network::new(genesis), U256::from(far.id(ChainIds::TEST)));
+    for (to, input, success) in [
+        (SYSTEM_ADDRESS, IChains::declareCall::new((vec![id],)).abi_encode(), true),
+        (SYSTEM_ADDRESS, IChains::openCall::new((id, target)).abi_encode(), true),
+        (proxy, Vec::new(), false),
+    ] {
+        let fields = TxEip1559 { to: to.into(), input: input.into(), ..network.blank(Signer(0), chain(1)) };
+        assert_eq!(network.frame(vec![Signer(0).sign(fields)])[0].context.success, success);
+    }
+    network.seal();
+    crate::assert_finds(&network.check(None), &[]);
+}
+
 fn compare_one_network(seed: u64) -> impl Iterator<Item = String> {
-    [Rules::V1, Rules::V2, Rules::V3].into_iter().flat_map(move |rules| compare_under(rules, seed))
+    [Rules::V1, Rules::V2, Rules::V3, Rules::V4].into_iter().flat_map(move |rules| compare_under(rules, seed))
 }
 
 fn compare_under(rules: Rules, seed: u64) -> BTreeSet<String> {
@@ -172,7 +206,7 @@ fn compare_under(rules: Rules, seed: u64) -> BTreeSet<String> {
             let env = network_env(rules);
             let own: Vec<_> = frame.iter().map(|sent| (sent.hash, declared_chains(&env, sent))).collect();
             for executed in network.frame(frame) {
-                note_rules(&executed, &mut reached);
+                note_rules(rules, &executed, &mut reached);
                 let beyond = |own| !executed.touched().difference(own).is_empty();
                 if own.iter().any(|&(hash, own)| hash == executed.context.hash && beyond(own)) {
                     reached.insert("a standing declaration that is used".into());
@@ -255,15 +289,29 @@ fn transaction(dice: &mut Dice, network: &Network, signer: Signer) -> Transactio
     }
 }
 
-fn note_rules(executed: &Executed, reached: &mut BTreeSet<String>) {
+fn note_rules(rules: Rules, executed: &Executed, reached: &mut BTreeSet<String>) {
     let home = executed.context.home;
     for output in executed.journal.iter().map(|call| &call.response.output).chain([&executed.output]) {
+        reached.extend(IChains::NoCode::abi_decode(output).map(|_| "NoCode".into()));
         reached.extend(Revert::abi_decode(output).map(|revert| revert.reason));
         reached.extend(IChains::UnknownChain::abi_decode(output).map(|_| "UnknownChain".into()));
         reached.extend(IChains::UndeclaredChain::abi_decode(output).map(|_| "UndeclaredChain".into()));
     }
     reached.extend(IChains::LegFailed::abi_decode(&executed.output).map(|_| "LegFailed".into()));
     reached.extend((executed.output.len() == 1024).then(|| "an output that is abridged".into()));
+    if !executed.context.success && executed.output.len() > 1024 && rules >= Rules::V4 {
+        let (start, length) = read_kept_output(rules, &executed.output);
+        let fate = match start.len() as u64 {
+            kept if kept < length => "is cut short",
+            kept if 10 * kept == executed.gas_used => "sets the gas used",
+            _ => "is kept whole",
+        };
+        reached.insert(format!("long revert data that {fate}"));
+    }
+    for (chain, _) in executed.logs.iter().filter(|(_, log)| log.address == COIN_LOG_ADDRESS) {
+        reached
+            .insert(if *chain == home { "a coin log at home" } else { "a coin log on another chain" }.into());
+    }
     for call in &executed.journal {
         let (request, response) = (&call.request, &call.response);
         let succeeded = response.outcome == CallOutcome::Success;
@@ -282,6 +330,10 @@ fn note_rules(executed: &Executed, reached: &mut BTreeSet<String>) {
                 call.to_chain == home && request.origin_chain != home,
             ),
             ("value that crosses", succeeded && !request.value.is_zero()),
+            (
+                "a payment that is undone",
+                call.undone.is_some() && !request.value.is_zero() && executed.context.success,
+            ),
             ("a refund that crosses", response.gas_refunded != 0),
             ("input over 1,024 bytes", request.input.len() > 1024),
             ("output over 1,024 bytes", response.output.len() > 1024),

@@ -119,6 +119,7 @@ impl Dice {
         match self.below(16) {
             _ if target == SYSTEM_ADDRESS => self.system_input(),
             1.. if target == HISTORY_ADDRESS => U256::from(self.below(2)).to_be_bytes_vec().into(),
+            1..4 => Bytes::new(),
             0 => vec![0; 1000 + self.below(400)].into(),
             _ => vec![7; self.below(40)].into(),
         }
@@ -177,10 +178,12 @@ impl Dice {
                     code.buffer(&init).number(slot).number(init.len()).number(BUFFER).number(self.below(2));
                     code.ops(&[self.pick(&[CREATE, CREATE2])]).observe_result(false);
                 }
+                11 => Self::observe_sender(&mut code),
+                12 if self.one_in(2) => self.sweep(&mut code),
                 _ => self.call(&mut code),
             }
         }
-        let size = if self.one_in(10) { 1100 } else { 32 };
+        let size = if self.one_in(6) { self.pick(&[1023, 1024, 1100, 4000, 20_000]) } else { 32 };
         match self.below(24) {
             0 => code.ops(&[INVALID]),
             1 => code.push(self.address().as_slice()).ops(&[self.pick(&[SELFDESTRUCT, STOP])]),
@@ -199,6 +202,33 @@ impl Dice {
         code.ops(&[self.pick(&block)]).fold();
         code.number(self.below(4)).ops(&[self.pick(&[BLOCKHASH, BLOCKHASH, BLOBHASH])]).fold();
         code.push(self.address().as_slice()).ops(&[self.pick(&[BALANCE, EXTCODEHASH, EXTCODESIZE])]).fold();
+    }
+
+    /// Asks `remoteOf` about its caller.
+    fn observe_sender(code: &mut Code) {
+        code.buffer(&IChains::remoteOfCall::SELECTOR)
+            .ops(&[CALLER])
+            .number(BUFFER + 4)
+            .ops(&[MSTORE, PUSH0, PUSH0]);
+        code.number(36)
+            .number(BUFFER)
+            .push(SYSTEM_ADDRESS.as_slice())
+            .ops(&[GAS, STATICCALL])
+            .observe_result(false);
+    }
+
+    /// Pays a proxy, which may not be open, then opens it and makes an empty call to it.
+    fn sweep(&mut self, code: &mut Code) {
+        let (chain, target) = (self.chain(), self.address());
+        let proxy = proxy_of(chain, target, ChainIds::TEST);
+        let open = IChains::openCall::new((U256::from(chain.id(ChainIds::TEST)), target)).abi_encode();
+        let last_gas = self.pick(&[14_000, 38_000, 200_000, 200_000]) + self.below(4_000);
+        for (to, value, input, gas) in
+            [(proxy, 3, &[][..], 0), (SYSTEM_ADDRESS, 0, &open, 30_000), (proxy, 0, &[], last_gas)]
+        {
+            code.buffer(input).ops(&[PUSH0, PUSH0]).number(input.len()).number(BUFFER).number(value);
+            code.push(to.as_slice()).number(gas).ops(&[CALL]).observe_result(false);
+        }
     }
 
     fn call(&mut self, code: &mut Code) {

@@ -11,7 +11,7 @@ use crate::program::{Byte, COSTS, EndingShape, Input, Pure, Reg};
 use alloy_eips::eip7702::constants::EIP7702_DELEGATION_DESIGNATOR;
 use alloy_primitives::{Address, B256, Bytes, U256};
 use flotilla_machine::proxy;
-use flotilla_protocol::{CallOutcome, SYSTEM_ADDRESS};
+use flotilla_protocol::{CallOutcome, SYSTEM_ADDRESS, is_long_revert};
 use revm::bytecode::opcode::{CALL, DELEGATECALL, STATICCALL};
 
 const MAX_DEPTH: u16 = 24;
@@ -77,6 +77,11 @@ impl<W: World> Tracer<'_, W> {
             is_delegated: false,
         };
         let ending = self.call(&message, &callee)?;
+        // Only the machine prices that.
+        if ending.outcome != CallOutcome::Success && is_long_revert(self.facts.env.rules, ending.output.len())
+        {
+            return Err(Unsupported::LongRevert);
+        }
         let shape = self.shape_of(&ending);
         self.check_size().map(|()| shape)
     }

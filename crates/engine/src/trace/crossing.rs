@@ -5,12 +5,12 @@ use super::{
     call::{Ending, Message},
     graph::ONE,
     meter::Meter,
-    world::World,
+    world::{World, is_precompile},
 };
-use crate::program::{Byte, COSTS, Input, Pure, Reg, RequestShape};
+use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg, RequestShape};
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolCall, SolError};
-use flotilla_machine::{IChains, gas, proxy};
+use flotilla_machine::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC, IChains, gas, proxy};
 use flotilla_protocol::{CallKind, CallOutcome, Chain, Rules};
 use std::array;
 
@@ -99,8 +99,8 @@ impl<W: World> Tracer<'_, W> {
             if ending.outcome != CallOutcome::Success {
                 let mut output = ending.output;
                 if output.is_empty() && self.facts.env.rules >= Rules::V2 {
-                    let selector = IChains::LegFailed::SELECTOR.map(Byte::Const);
-                    output = [&selector[..], &size(index), &self.graph.node(leg.chain).bytes].concat();
+                    let index = self.graph.number(index as u64);
+                    output = self.error(IChains::LegFailed::SELECTOR, &[index, leg.chain]);
                 }
                 return self.end(ending.outcome, output, meter);
             }
@@ -122,8 +122,7 @@ impl<W: World> Tracer<'_, W> {
             return Err(Unsupported::Native);
         }
         if !self.declares(target.chain)? {
-            let selector = IChains::UndeclaredChain::SELECTOR.map(Byte::Const);
-            let output = [&selector[..], &self.graph.node(target.chain).bytes].concat();
+            let output = self.error(IChains::UndeclaredChain::SELECTOR, &[target.chain]);
             return self.end(CallOutcome::Undeclared, output, meter);
         }
         meter.charge(gas::CROSSING);
@@ -193,6 +192,18 @@ impl<W: World> Tracer<'_, W> {
             }
             meter.charge(COSTS.warm_storage_read_cost());
             let callee = tracer.prepare(&mut meter, chain, to, value, None)?;
+            let is_v4 = tracer.facts.env.rules >= Rules::V4;
+            if is_v4
+                && !input.is_empty()
+                && callee.code.is_empty()
+                && !tracer.reserved(to).is_some_and(|to| is_precompile(&to))
+            {
+                let output = tracer.error(IChains::NoCode::SELECTOR, &[chain, to]);
+                return tracer.end(CallOutcome::Failure, output, meter);
+            }
+            if is_v4 && tracer.graph.truth(value) {
+                tracer.log_coins(chain, [caller, to], value);
+            }
             let message = Message {
                 chain,
                 origin_chain,
@@ -211,6 +222,20 @@ impl<W: World> Tracer<'_, W> {
             meter.charge(gas::data(tracer.facts.env.rules, ending.output.len()));
             tracer.end(ending.outcome, ending.output, meter)
         })
+    }
+
+    fn log_coins(&mut self, chain: Reg, [from, to]: [Reg; 2], value: Reg) {
+        let address = self.graph.constant(COIN_LOG_ADDRESS.into_word().into());
+        let topics = vec![self.graph.constant(COIN_LOG_TOPIC.into()), from, to];
+        let amount = self.graph.node(value).bytes;
+        let data = self.graph.template(&amount);
+        self.world.log(&mut self.graph, LogShape { chain, address, topics, data });
+    }
+
+    /// Revert data whose arguments are single words.
+    fn error(&self, selector: [u8; 4], words: &[Reg]) -> Vec<Byte> {
+        let arguments = words.iter().flat_map(|word| self.graph.node(*word).bytes);
+        selector.map(Byte::Const).into_iter().chain(arguments).collect()
     }
 
     fn proxy_of(&mut self, chain: Reg, target: Reg) -> Reg {

@@ -47,6 +47,8 @@ pub enum Unsupported {
     Native,
     #[error("it is too long")]
     TooLong,
+    #[error("it fails with long revert data")]
+    LongRevert,
     #[error("it reads a key that the machine did not")]
     Unread,
 }

@@ -48,7 +48,8 @@ fn assert_cut(duel: &mut Duel, offer: &[Arc<Transaction>], load: Load) -> [Outco
 #[test]
 fn the_heaviest_transaction_of_each_kind_is_within_the_stated_weight() {
     let (mut duel, rng) = (duel(), &mut StdRng::seed_from_u64(1));
-    for (rules, kind) in [Rules::V1, Rules::V2].into_iter().flat_map(|rules| KINDS.map(|kind| (rules, kind)))
+    for (rules, kind) in
+        [Rules::V1, Rules::V2, Rules::V4].into_iter().flat_map(|rules| KINDS.map(|kind| (rules, kind)))
     {
         duel.slot.rules = rules;
         let transaction = heaviest(&mut duel, kind, rng);

@@ -3,6 +3,7 @@
 #[allow(dead_code)]
 #[path = "../../../machine/tests/machine/asm.rs"]
 mod asm;
+mod crossings;
 mod drafts;
 mod duel;
 mod forecasts;

@@ -7,21 +7,50 @@ use crate::{
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::Address;
+use alloy_sol_types::SolError;
 use flotilla_engine::{Engine, Limits, Options, Scheduling};
-use flotilla_protocol::Params;
+use flotilla_machine::{COIN_LOG_ADDRESS, IChains};
+use flotilla_protocol::{CallKind, Executed, Params};
 use rayon::prelude::*;
-use std::num::NonZeroUsize;
+use std::{
+    num::NonZeroUsize,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+type Rule = (&'static str, fn(&Executed) -> bool);
+
+const RULES: [Rule; 5] = [
+    ("NoCode", |it| {
+        it.journal.iter().any(|call| call.response.output.starts_with(&IChains::NoCode::SELECTOR))
+    }),
+    ("a sweep", |it| it.journal.iter().any(|call| call.request.kind == CallKind::Sweep)),
+    ("a coin log", |it| it.logs.iter().any(|(_, log)| log.address == COIN_LOG_ADDRESS)),
+    ("an undone payment", |it| {
+        it.journal.iter().any(|call| call.undone.is_some() && !call.request.value.is_zero())
+    }),
+    ("long revert data", |it| it.output.len() > 1_024),
+];
 
 #[test]
 fn random_networks_equal_serial_execution() {
     let seeds: u64 = std::env::var("FLOTILLA_SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
-    let play =
-        |seed| apart(|| play(seed, |_| {})).unwrap_or_else(|difference| panic!("seed {seed}: {difference}"));
+    let reached = RULES.map(|_| AtomicU64::new(0));
+    let watch = |executed: &Executed| {
+        for (count, (_, is_reached)) in reached.iter().zip(RULES) {
+            count.fetch_add(is_reached(executed).into(), Relaxed);
+        }
+    };
+    let play = |seed| {
+        apart(|| play(seed, |_| {}, watch)).unwrap_or_else(|difference| panic!("seed {seed}: {difference}"))
+    };
     let all: Vec<_> = (0..seeds).into_par_iter().map(play).collect();
     let total = |count: fn(&flotilla_engine::Stats) -> u64| all.iter().map(count).sum::<u64>();
     let ways = [total(|s| s.redone), total(|s| s.composed), total(|s| s.speculated), total(|s| s.serial)];
     println!("redone, composed, speculated, serial: {ways:?}; programs: {}", total(|s| s.programs));
     assert!(ways.iter().all(|way| *way > seeds), "every way to a result must be exercised: {ways:?}");
+    let reached = Vec::from_iter(RULES.iter().map(|(rule, _)| rule).zip(reached.map(AtomicU64::into_inner)));
+    println!("{reached:?}");
+    assert!(reached.iter().all(|(_, count)| *count > seeds), "every rule must come up often: {reached:?}");
 }
 
 #[test]

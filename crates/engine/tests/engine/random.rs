@@ -14,7 +14,7 @@ use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
 use flotilla_engine::{Engine, Scheduling, Stats};
 use flotilla_machine::{IChains, proxy, proxy_of};
-use flotilla_protocol::{Account, Chain, ChainIds, Key, Params, SYSTEM_ADDRESS, Value};
+use flotilla_protocol::{Account, Chain, ChainIds, Executed, Key, Params, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const LEVELS: usize = 3;
@@ -26,7 +26,12 @@ const INPUT_BYTES: u64 = 4 + 4 * 32;
 
 /// Plays one seed's network. `between_frames` may do anything to the parallel engine. With an odd seed, that has
 /// only programs for single calls. With every other odd one, it schedules every call. A few forecast, or choose by timing.
-pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
+/// `watch` sees each transaction's result.
+pub fn play(
+    seed: u64,
+    between_frames: impl Fn(&mut Engine),
+    watch: impl Fn(&Executed),
+) -> Result<Stats, String> {
     let mut random = Random(StdRng::seed_from_u64(seed));
     let scheduling = match seed % 16 {
         3 | 7 | 11 | 15 => Scheduling::Always,
@@ -36,10 +41,13 @@ pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, St
     };
     let mut duel = random.network(Duel::with(seed.is_multiple_of(2), scheduling));
     for _ in 0..FRAMES {
+        let code = proxy::code(CHAINS[2], user(3), ChainIds::TEST);
+        duel.install(random.pick(&CHAINS[..2]), users_proxy(), &code, random.pick(&[0, 9, 9]));
         let sign = |_| duel.sign(user(random.0.random_range(0..6)), random.transaction());
         let offer: Vec<_> = (0..FRAME_TRANSACTIONS).map(sign).collect();
         let outcome = duel.try_frame(&offer)?;
         assert_eq!(outcome.left_out, []);
+        outcome.batch.transactions.iter().for_each(|included| watch(&included.executed));
         between_frames(&mut duel.parallel);
         if random.0.random_bool(0.3) {
             duel.next_slot();
@@ -50,6 +58,11 @@ pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, St
 
 fn contract(level: usize) -> Address {
     Address::repeat_byte(0x11 * (level as u8 + 1))
+}
+
+/// Coins often wait here.
+fn users_proxy() -> Address {
+    proxy_of(CHAINS[2], user(3), ChainIds::TEST)
 }
 
 fn argument(index: u64) -> Asm {
@@ -136,7 +149,7 @@ impl Random {
             chainId: self.chain_id(),
             to: if self.0.random_bool(0.8) { contract(LEVELS - 1) } else { self.account() },
             value: U256::from(self.pick(&[0, 0, 2])),
-            data: self.input().into(),
+            data: if self.0.random_bool(0.85) { self.input().into() } else { Default::default() },
         }
     }
 
@@ -157,6 +170,7 @@ impl Random {
             0 => Params::default().coinbase,
             1 => Address::with_last_byte(self.pick(&[4, 0x77])),
             2..5 => Address::from_word(U256::from(self.0.random::<u128>()).into()),
+            5 => users_proxy(),
             _ => user(self.0.random_range(0..6)),
         }
     }
@@ -194,6 +208,9 @@ impl Random {
             46..50 => value.then(self.slot()).ops(&[TSTORE]),
             50..57 => value.push(self.pick(&[0, 40])).then(self.offset()).ops(&[LOG1]),
             57..65 if nesting > 0 => self.condition().if_zero(self.statement(level, nesting - 1)),
+            65 if self.0.random_bool(0.5) => {
+                self.condition().if_zero(asm().push(self.pick(&[1_023, 1_024, 9_000])).ops(&[PUSH0, REVERT]))
+            }
             65..70 => self.condition().if_zero(value.finish(REVERT)),
             70 => self.condition().if_zero(asm().ops(&[
                 PUSH0,
@@ -225,6 +242,14 @@ impl Random {
                     .then(self.offset())
                     .ops(&[MSTORE])
             }
+            // `remoteOf(CALLER)`.
+            76 if level > 0 => {
+                let selector = asm().push(u32::from_be_bytes(IChains::remoteOfCall::SELECTOR).into());
+                let input =
+                    selector.push(CALL_AREA - 28).ops(&[MSTORE, CALLER]).push(CALL_AREA + 4).ops(&[MSTORE]);
+                let call = input.push(64).push(0).push(36).push(CALL_AREA).address(SYSTEM_ADDRESS);
+                self.condition().if_zero(call.ops(&[GAS, STATICCALL, POP]))
+            }
             72..80 => {
                 let payment = asm().ops(&[PUSH0; 4]).then(value).push(3).ops(&[AND]).then(argument(2));
                 payment.ops(&[self.pick(&[PUSH0, GAS]), CALL]).then(self.offset()).ops(&[MSTORE])
@@ -252,8 +277,9 @@ impl Random {
                     .push(u32::from_be_bytes(self.pick(&selectors)).into())
                     .push(CALL_AREA - 28)
                     .ops(&[MSTORE]);
-                let head =
-                    [argument(3), asm().address(contract(level)), asm().push(96), asm().push(INPUT_BYTES)];
+                let target =
+                    if self.0.random_bool(0.85) { asm().address(contract(level)) } else { argument(2) };
+                let head = [argument(3), target, asm().push(96), asm().push(INPUT_BYTES)];
                 for (offset, word) in (CALL_AREA + 4..).step_by(32).zip(head) {
                     code = code.then(word).push(offset).ops(&[MSTORE]);
                 }

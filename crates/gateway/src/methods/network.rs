@@ -151,6 +151,7 @@ fn journal_item(call: &Call, ids: ChainIds) -> Value {
         "gas": U64::from(request.gas),
         "gasUsed": U64::from(response.gas_used),
         "static": request.kind == CallKind::Static,
+        "sweep": request.kind == CallKind::Sweep,
         "depth": request.depth,
         "input": request.input,
         "output": response.output,

@@ -9,7 +9,8 @@ use flotilla_protocol::{Chain, ChainIds, Log, SYSTEM_ADDRESS};
 /// About the length of its receipt.
 pub fn receipt_bytes(transaction: &Placed) -> usize {
     let log = |log: &Log| 400 + 70 * log.topics.len() + 2 * log.data.len();
-    1280 + transaction.entry().logs.iter().map(log).sum::<usize>()
+    let reason = transaction.revert_data().map_or(0, |(start, _)| 64 + 2 * start.len());
+    1280 + reason + transaction.entry().logs.iter().map(log).sum::<usize>()
 }
 
 pub fn receipt(transaction: &Placed) -> Json {
@@ -35,6 +36,12 @@ pub fn receipt(transaction: &Placed) -> Json {
             .number(r#","homeChainId":"#, context.home.id(transaction.block().ids))
             .fixed(r#","signer":"#, &context.signer.0),
     };
+    if let Some((start, length)) = transaction.revert_data() {
+        json.data(r#","revertReason":"#, start);
+        if length > start.len() as u64 {
+            json.number(r#","revertReasonLength":"#, length);
+        }
+    }
     let mut bloom = Bloom::ZERO;
     accrue(&mut bloom, &entry.logs);
     json.number(r#","gasUsed":"#, gas_used)

@@ -1,12 +1,12 @@
 //! The hand-written JSON must read back through alloy's types.
 
-use super::{Contents, Json, block, placed_transaction, receipt};
+use super::{Contents, Json, block, placed_transaction, receipt, receipt_bytes};
 use crate::fixtures::{FAR, HOME, SIGNER, Story, TARGET, crossing, transaction};
 use alloy_consensus::{Transaction as _, TxReceipt};
-use alloy_primitives::{U128, logs_bloom};
+use alloy_primitives::{Bytes, U128, logs_bloom};
 use alloy_rpc_types_eth::{Block, Transaction, TransactionReceipt};
-use flotilla_protocol::{ChainIds, Params, SYSTEM_ADDRESS};
-use serde_json::{from_str, from_value};
+use flotilla_protocol::{ChainIds, Params, Rules, SYSTEM_ADDRESS, keep_long_revert, kept_output};
+use serde_json::{Value, from_str, from_value, json};
 
 #[test]
 fn quantities_have_no_leading_zeros() {
@@ -33,6 +33,31 @@ fn a_receipt_at_home_counts_from_the_start_of_its_block() {
     assert_eq!(read.logs().iter().map(|log| log.log_index.unwrap()).collect::<Vec<_>>(), [2, 3]);
     assert_eq!(read.logs()[0].data().data[..], [0xcd; 33]);
     assert_eq!(read.inner.bloom(), logs_bloom(read.logs().iter().map(|log| &log.inner)));
+}
+
+#[test]
+fn only_a_failure_with_data_has_a_revert_reason_and_one_that_is_cut_short_says_so() {
+    let data = Vec::from_iter((0..5_000u32).map(|at| (at % 251) as u8));
+    let start = |bytes: usize| Bytes::copy_from_slice(&data[..bytes]);
+    for (success, output, reason, length) in [
+        (true, start(4), None, None),
+        (false, start(0), None, None),
+        (false, start(1_023), Some(start(1_023)), None),
+        (false, keep_long_revert(&start(1_024), 21_000).0, Some(start(1_024)), None),
+        (false, keep_long_revert(&data, 30_000).0, Some(start(3_000)), Some("0x1388")),
+        (false, kept_output(Rules::V3, start(5_000)), Some(start(984)), Some("0x1388")),
+    ] {
+        let mut included = crossing(0, success);
+        included.executed.output = output;
+        let placed =
+            Story::new(0).execute(vec![included]).remove(0).find(&transaction(0).hash).unwrap().unwrap();
+
+        let text = receipt(&placed).to_string();
+
+        let read: Value = from_str(&text).unwrap();
+        assert_eq!([&read["revertReason"], &read["revertReasonLength"]], [&json!(reason), &json!(length)]);
+        assert!(success || text.len() <= receipt_bytes(&placed));
+    }
 }
 
 #[test]

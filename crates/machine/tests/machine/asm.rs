@@ -42,6 +42,10 @@ pub fn open(chain: Chain, target: Address) -> Vec<u8> {
     IChains::openCall { chainId: U256::from(chain.id(ChainIds::TEST)), target }.abi_encode()
 }
 
+pub fn remote_of(proxy: Address) -> Vec<u8> {
+    IChains::remoteOfCall { proxy }.abi_encode()
+}
+
 pub fn run(legs: &[(Chain, Address, u64, &[u8])]) -> Vec<u8> {
     let leg = |&(chain, to, value, data): &(Chain, Address, u64, &[u8])| IChains::Leg {
         chainId: U256::from(chain.id(ChainIds::TEST)),

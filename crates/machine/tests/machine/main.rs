@@ -2,9 +2,11 @@
 
 mod asm;
 mod network;
+mod no_code;
 mod random;
 
 mod admission;
+mod coins;
 mod crossing;
 mod declaration;
 mod failed;
@@ -14,5 +16,6 @@ mod legs;
 mod properties;
 mod proxies;
 mod replay;
+mod revert_data;
 mod simulation;
 mod single_chain;

@@ -5,7 +5,8 @@ use crate::{
     random::{CONTRACTS, Generator},
 };
 use alloy_primitives::{Address, Bytes, U256};
-use flotilla_machine::{Error, Machine, Overlay};
+use alloy_sol_types::SolError;
+use flotilla_machine::{Error, IChains, Machine, Overlay};
 use flotilla_protocol::{
     Call, CallKind, CallOutcome, Chain, Entry, EntryKind, Executed, Key, Log, StorageAccess, Transaction,
     Value,
@@ -123,6 +124,9 @@ fn random_programs_reach_the_hard_cases() {
             ("undeclared", any(&|call| call.response.outcome == CallOutcome::Undeclared)),
             ("leg", any(&|call| call.request.kind == CallKind::Leg)),
             ("static", any(&|call| call.request.kind == CallKind::Static)),
+            ("sweep", any(&|call| call.request.kind == CallKind::Sweep && call.undone.is_none())),
+            ("undone sweep", any(&|call| call.request.kind == CallKind::Sweep && call.undone.is_some())),
+            ("no code", any(&|call| call.response.output.starts_with(&IChains::NoCode::SELECTOR))),
             ("value", any(&|call| context.success && !call.request.value.is_zero())),
             ("refund", any(&|call| call.response.gas_refunded != 0)),
             ("out of gas", any(&|call| call.response.gas_used == call.request.gas)),
@@ -225,7 +229,7 @@ fn alter(random: &mut Generator, executed: &mut Executed) {
     match random.rng.random_range(0..25) {
         0 => *from_chain = random.pick(CHAINS),
         1 => *to_chain = random.pick(CHAINS),
-        2 => request.kind = random.pick(&[CallKind::Leg, CallKind::Call, CallKind::Static]),
+        2 => request.kind = random.pick(&[CallKind::Leg, CallKind::Call, CallKind::Static, CallKind::Sweep]),
         3 => (request.kind, request.caller) = (CallKind::Leg, USER),
         4 => request.to = random.pick(&[X, Y, Z, Address::ZERO]),
         5 => request.value = random.pick(&[U256::ZERO, U256::ONE, U256::MAX]),

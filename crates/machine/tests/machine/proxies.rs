@@ -5,11 +5,11 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, TxKind, U256};
 use alloy_sol_types::{SolCall, SolError, SolValue};
 use flotilla_machine::{IChains, abi::Function, proxy, proxy_of};
-use flotilla_protocol::{Chain, ChainIds, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, Rules, SYSTEM_ADDRESS};
 use proptest::{collection::vec, prelude::*};
 
-fn remote_of(network: &mut Network, proxy: Address) -> (U256, Address) {
-    let output = network.call(SYSTEM_ADDRESS, &IChains::remoteOfCall { proxy }.abi_encode(), &[]).output;
+fn remote(network: &mut Network, proxy: Address) -> (U256, Address) {
+    let output = network.call(SYSTEM_ADDRESS, &remote_of(proxy), &[]).output;
     SolValue::abi_decode(&output).unwrap()
 }
 
@@ -19,12 +19,12 @@ fn an_opened_proxy_forwards_calls_and_value_from_this_chain_only() {
     network.deploy(B, Y, asm().ops(&[CALLER]).save(0).ops(&[PUSH0, CALLDATALOAD]).finish(RETURN));
     let proxy = proxy_of(B, Y, ChainIds::TEST);
     network.fund(A, proxy, 9);
-    assert_eq!(remote_of(&mut network, proxy), Default::default());
+    assert_eq!(remote(&mut network, proxy), Default::default());
     for _ in 0..2 {
         assert_eq!(network.call(SYSTEM_ADDRESS, &open(B, Y), &[]).output, proxy.abi_encode());
     }
-    assert_eq!(remote_of(&mut network, proxy), (U256::from(B.id(ChainIds::TEST)), Y));
-    assert_eq!(remote_of(&mut network, SYSTEM_ADDRESS), Default::default());
+    assert_eq!(remote(&mut network, proxy), (U256::from(B.id(ChainIds::TEST)), Y));
+    assert_eq!(remote(&mut network, SYSTEM_ADDRESS), Default::default());
     assert_eq!(network.account(C, proxy), Default::default());
 
     let executed = network.send(TxEip1559 { value: U256::from(4), ..network.tx(A, proxy, &[7; 32], &[B]) });
@@ -39,6 +39,30 @@ fn an_opened_proxy_forwards_calls_and_value_from_this_chain_only() {
     );
     network.call(X, &[], &[]);
     assert_eq!([0, 1].map(|slot| network.slot(A, X, slot)), [30, 1]);
+}
+
+#[test]
+fn a_static_crossings_sender_is_known_only_on_the_chain_that_it_entered_and_while_it_lasts() {
+    let ask =
+        || asm().call_as(STATICCALL, SYSTEM_ADDRESS, 0, &remote_of(proxy_of(A, X, ChainIds::TEST))).pass_on();
+    let read = |chain, to| asm().call_as(STATICCALL, SYSTEM_ADDRESS, 0, &read_on(chain, to, &[]));
+    let known = (U256::from(A.id(ChainIds::TEST)), X);
+    for (rules, near, far, expected) in [
+        (Rules::V4, read(B, Y).pass_on(), ask(), known),
+        (Rules::V3, read(B, Y).pass_on(), ask(), Default::default()),
+        (Rules::V4, read(B, Y).pass_on(), read(C, Z).pass_on(), Default::default()),
+        (Rules::V4, read(B, Y).then(read(C, Y)).pass_on(), ask(), Default::default()),
+    ] {
+        let mut network = Network::new();
+        network.env.rules = rules;
+        for (chain, address, code) in [(A, X, near), (B, Y, far), (C, Z, ask()), (C, Y, read(B, Y).pass_on())]
+        {
+            network.deploy(chain, address, code);
+        }
+        let executed = network.call(X, &[], &[B, C]);
+        assert!(executed.context.success && executed.output.ends_with(&expected.abi_encode()));
+        assert_eq!(network.account(B, proxy_of(A, X, ChainIds::TEST)), Default::default());
+    }
 }
 
 #[test]
@@ -126,7 +150,7 @@ proptest! {
             input[4 + 32 * index..][..32].copy_from_slice(&word.abi_encode());
         }
         input.truncate(length);
-        let decoded = Function::decode(flotilla_protocol::Rules::NEWEST, &input);
+        let decoded = Function::decode(Rules::NEWEST, &input);
         if let Some(Function::Run(legs)) = &decoded {
             prop_assert!(legs.iter().all(|(leg, _)| leg.data.end <= input.len()));
         }

@@ -45,6 +45,9 @@ impl Generator {
                         proxy_of(remote, target, ChainIds::TEST),
                         asm().ops(&proxy::code(remote, target, ChainIds::TEST)),
                     );
+                    let waiting = proxy_of(remote, USER, ChainIds::TEST);
+                    network.deploy(chain, waiting, asm().ops(&proxy::code(remote, USER, ChainIds::TEST)));
+                    network.fund(chain, waiting, 9);
                 }
             }
         }
@@ -127,12 +130,14 @@ impl Generator {
     fn call(&mut self, data: &[u8]) -> Asm {
         let (chain, target) = (self.pick(self.chains), self.target());
         let system = asm().address(SYSTEM_ADDRESS);
-        let (to, data) = match self.rng.random_range(if self.chains.len() > 1 { 0..16 } else { 0..5 }) {
+        let (to, data) = match self.rng.random_range(if self.chains.len() > 1 { 0..18 } else { 0..5 }) {
             0..3 => (asm().address(target), data.to_vec()),
             3 | 4 => (asm().ops(&[CALLER]), data.to_vec()),
             5 | 6 => (asm().address(proxy_of(chain, target, ChainIds::TEST)), data.to_vec()),
             7 => (system, open(chain, target)),
             8 => (system, read_on(chain, target, data)),
+            9 => (system, remote_of(proxy_of(chain, target, ChainIds::TEST))),
+            10 => (asm().address(proxy_of(chain, USER, ChainIds::TEST)), Vec::new()),
             _ => (system, call_on(chain, target, data)),
         };
         // Half of what is left, so that one greedy callee does not starve the rest of the program.

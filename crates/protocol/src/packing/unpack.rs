@@ -167,7 +167,7 @@ impl Reader<'_, '_> {
     }
 
     fn call(&mut self) -> Read<Call> {
-        const KINDS: [CallKind; 3] = [CallKind::Leg, CallKind::Call, CallKind::Static];
+        const KINDS: [CallKind; 4] = [CallKind::Leg, CallKind::Call, CallKind::Static, CallKind::Sweep];
         const OUTCOMES: [CallOutcome; 3] =
             [CallOutcome::Success, CallOutcome::Failure, CallOutcome::Undeclared];
         let flags = usize::from(self.byte()?);

@@ -1,7 +1,7 @@
 //! `traceTransfers`: each payment of the native coin as an ERC-20 `Transfer` log, as ERC-7528 has it.
 
-use alloy_primitives::{Address, keccak256};
-use flotilla_machine::{CallFrame, Scheme, Status};
+use alloy_primitives::Address;
+use flotilla_machine::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC, CallFrame, Scheme, Status};
 use flotilla_protocol::{Chain, Log};
 
 const NATIVE_COIN: Address = Address::repeat_byte(0xee);
@@ -19,13 +19,14 @@ fn visit(frame: CallFrame, logs: &mut Vec<(Chain, Log)>) {
         return;
     };
     if !value.is_zero() && !matches!(scheme, Scheme::DelegateCall | Scheme::CallCode) {
-        let topics = [keccak256("Transfer(address,address,uint256)"), from.into_word(), to.into_word()];
+        let topics = [COIN_LOG_TOPIC, from.into_word(), to.into_word()];
         logs.push((
             chain,
             Log { address: NATIVE_COIN, topics: topics.into(), data: value.to_be_bytes_vec().into() },
         ));
     }
-    let mut own = own.into_iter().peekable();
+    // A coin log would show the payment above a second time.
+    let mut own = own.into_iter().filter(|traced| traced.log.address != COIN_LOG_ADDRESS).peekable();
     for (position, call) in calls.into_iter().enumerate() {
         while let Some(earlier) = own.next_if(|log| log.position <= position) {
             logs.push((chain, earlier.log));

@@ -1,0 +1,41 @@
+//! Programs of both kinds make coin logs and `NoCode` themselves, under the rules that have them.
+
+use crate::{
+    asm::*,
+    duel::{CHAINS, Duel, call, user},
+};
+use flotilla_engine::Scheduling;
+use flotilla_protocol::{Rules, SYSTEM_ADDRESS};
+
+#[test]
+fn payments_and_legs_to_no_code_are_served_by_programs() {
+    for use_whole_programs in [true, false] {
+        let mut duel = Duel::with(use_whole_programs, Scheduling::Never);
+        for (rules, data, success, logs) in
+            [(Rules::V3, &[1][..], true, 0), (Rules::V4, &[1], false, 0), (Rules::V4, &[], true, 2)]
+        {
+            let by_programs = |duel: &Duel| {
+                let stats = duel.parallel.stats();
+                if use_whole_programs { stats.redone } else { stats.composed }
+            };
+            duel.slot.rules = rules;
+            let before = by_programs(&duel);
+            for frame in 1..5 {
+                let pay = |number: u8| {
+                    let value = frame * 10 + u64::from(number);
+                    let legs =
+                        run(&[(CHAINS[0], user(8), value, &[]), (CHAINS[1], user(9 + number), value, data)]);
+                    duel.sign(user(0), call(CHAINS[0], SYSTEM_ADDRESS, legs))
+                };
+                let offer = Vec::from_iter((0..4).map(pay));
+                for included in duel.frame(&offer).batch.transactions {
+                    assert_eq!(
+                        (included.executed.context.success, included.executed.logs.len()),
+                        (success, logs)
+                    );
+                }
+            }
+            assert!(by_programs(&duel) > before, "{:?}", duel.parallel.stats());
+        }
+    }
+}
