@@ -1,5 +1,7 @@
 # N237: ethers confirmed two payments for one, if a reorg dropped the first
 
+**Closed** by [the ordered redo](../ordered-redo.md).
+
 **Found by** a model tester of the fixes to sends.
 
 **How it showed.** A wallet paid and waited for 8 confirmations. A reorg took its funds, so the payment was dropped. Its next, equal payment got the same `pending` nonce, and so had the same bytes. Both waits succeeded.

@@ -1,4 +1,4 @@
-// An exchange on chain 2 keeps a book from each feed of each gateway, through reorgs, twins, drops, resends, pauses,
+// An exchange on chain 2 keeps a book from each feed of each gateway, through reorgs, twins, drops, failures, pauses,
 // large batches and a restart. Every book must end with exactly the final deposits. FLOTILLA_SEED chooses the story.
 // @ts-check
 
@@ -14,7 +14,7 @@ const { FAUCET, SYSTEM, ask, calldata, chainId, connect, eventually, newCounter,
 const { paused, reorg, restart, skip, urlAt } = await import("./tools/operator.mjs");
 
 const { FLOTILLA_SEED: seed = "1" } = process.env;
-const FATES = /** @type {const} */ (["redone", "twin", "outbid", "resent"]);
+const FATES = /** @type {const} */ (["redone", "twin", "outbid", "unfunded"]);
 const ROUNDS = 4;
 const BATCH = 200;
 
@@ -37,7 +37,7 @@ function bookOfLogs(logs) {
 function bookOfReceipts(receipts, revisions) {
   const last = new Map(receipts.map((receipt) => [receipt.transactionHash, receipt]));
   for (const item of revisions) if (last.has(item.transactionHash)) last.set(item.transactionHash, item);
-  return [...last.values()].filter((item) => !item.dropped).map((item) => item.transactionHash + item.blockHash).sort();
+  return [...last.values()].filter((item) => item.status === "0x1").map((item) => item.transactionHash + item.blockHash).sort();
 }
 
 test(`an exchange ends with exactly the final deposits, from every feed (seed ${seed})`, { skip }, async (t) => {
@@ -79,7 +79,7 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
     const stories = await Promise.all(users.splice(0, FATES.length).map(async ({ home, sign, address: payer }, nth) => {
       // Nonce 0 pays nothing. Its rival pays so much that the gas for the deposit is no longer there.
       const [opening, raw] = [await sign(0), await sign(1, { ...deposits[home], gas: 500_000n, maxFeePerGas: 10n ** 12n })];
-      const competing = { redone: [], twin: [opening, raw], outbid: [opening, await sign(1)], resent: [await sign(0, { value })] };
+      const competing = { redone: [], twin: [opening, raw], outbid: [opening, await sign(1)], unfunded: [await sign(0, { value })] };
       return { home, payer, opening, raw, fate: FATES[nth], competing: competing[FATES[nth]] };
     }));
     receipts.push(...(await Promise.all(stories.map(async ({ home, opening, raw }) => {
@@ -93,7 +93,7 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
     await paused(`gateway-${1 + draw(2)}`, async () => reorg(await unfinal(), ...stories.flatMap(({ competing }) => competing)));
     for (const { home, payer, raw, fate } of stories) {
       await eventually(async () => (await state(raw)) !== "revoked");
-      if (fate !== "resent") continue;
+      if (fate !== "unfunded") continue;
       await connect(home, FAUCET).sendTransactionSync({ to: payer, value });
       await send(home, raw);
     }
@@ -101,7 +101,7 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
     await sleep(draw(1_500));
   }
 
-  // A rival has a whole batch dropped, and it is sent again once gateway 1 has forgotten that.
+  // A rival makes a whole batch fail. Sending it again, once gateway 1 has restarted, brings none of it back.
   const { sign, address: payer } = await newUser(2);
   await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
   const [opening, rival] = [await sign(0), await sign(0, { value: parseEther("0.6") })];
@@ -125,18 +125,19 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
   t.after(late.close);
   const lateRevisions = await late.subscribe("flotilla_revisions", {});
   const lateReceipts = await Promise.all(receipts.map(async ({ transactionHash }) => {
-    const { state } = await eventually(async () => (await late.ask("flotilla_getTransactionStatus", transactionHash)).result);
-    if (state === "dropped") return { transactionHash, dropped: true };
+    const { state, chains } = await eventually(async () => (await late.ask("flotilla_getTransactionStatus", transactionHash)).result);
+    // A failed entry is only on its home chain.
+    if (state === "dropped" || !chains.includes(chainId(2))) return { transactionHash, dropped: true };
     return eventually(async () => (await late.ask("eth_getTransactionReceipt", transactionHash)).result);
   }));
   await connect(2, FAUCET).sendTransactionSync({ to: payer, value: parseEther("0.6") });
-  await sendBatch();
+  assert.deepEqual(new Set((await sendBatch()).map(({ status }) => status)), new Set(["0x0"]));
 
   for (const { transactionHash } of receipts) {
     await eventually(async () => ["final", "dropped"].includes((await rpc(2, "flotilla_getTransactionStatus", transactionHash)).state));
   }
   const final = bookOfLogs(await rpc(2, "eth_getLogs", { ...criteria, fromBlock: "0x0", toBlock: "finalized" }));
-  assert.ok(final.length >= 2 * ROUNDS + BATCH && final.length < receipts.length, `${final.length} deposits stand`);
+  assert.ok(final.length >= 2 * ROUNDS && final.length < receipts.length - BATCH, `${final.length} deposits stand`);
   for (const { feeds, revisions, poll } of desks) {
     await poll();
     for (const feed of feeds) assert.deepEqual(bookOfLogs(feed), final);

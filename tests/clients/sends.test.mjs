@@ -46,7 +46,7 @@ test("with no builder, a dropped transaction is not already known, and an old re
   const value = parseEther("0.6");
   const [first, dropped] = [await alice.sign(0), await alice.sign(1, { value })];
   for (const raw of [first, dropped]) await sendSync(0, raw);
-  await reorg(4, await alice.sign(0, { value }));
+  await reorg(4, first, await alice.sign(1));
   await eventually(async () => (await status(0, dropped)).state === "dropped");
   // Past the 16 final slots that a gateway holds.
   await reached("finalized", BigInt(receipt.blockNumber) + 18n);

@@ -5,7 +5,7 @@
 
 use crate::faults::Faults;
 use flotilla_protocol::{
-    Batch, Chain, ChainSet, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Tip,
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Tip,
 };
 use foldhash::HashSet;
 use std::{
@@ -21,8 +21,6 @@ use std::{
 const ENTRIES_PER_THREAD: usize = 300;
 
 /// Numbers a slot's frames, and lists each key that is read only once in the slot.
-///
-/// A part with EIP-7702 authorizations lists all of its accounts even so: that is how a redo's survey finds their signers.
 pub struct Lister {
     frame: u32,
     listed: HashSet<(Chain, Key)>,
@@ -61,12 +59,8 @@ impl Lister {
     }
 
     pub fn draft(&mut self, mut batch: Batch) -> Draft {
-        let transactions = batch.transactions.iter().map(|included| &included.transaction);
-        let sponsored =
-            ChainSet::from_iter(transactions.filter(|it| it.envelope.is_eip7702()).map(|it| it.home));
         for (chain, changes) in &mut batch.changes {
-            let may_have_signed = |key: &Key| sponsored.contains(*chain) && matches!(key, Key::Account(_));
-            changes.reads.retain(|key| self.listed.insert((*chain, *key)) || may_have_signed(key));
+            changes.reads.retain(|key| self.listed.insert((*chain, *key)));
         }
         self.frame += 1;
         Draft { batch, frame: self.frame - 1 }

@@ -4,7 +4,7 @@
 //! record, and every builder its view.
 
 use flotilla_protocol::{
-    Chain, ChainIds, Changes, EncodedPart, Frame, SignedPart, SurveyedPart, Transaction, codec::DecodeError,
+    Chain, ChainIds, Changes, EncodedPart, Frame, ListedPart, SignedPart, Transaction, codec::DecodeError,
 };
 use std::sync::Arc;
 
@@ -30,8 +30,8 @@ pub fn signed(frame: &Frame) -> Vec<SignedPart> {
     decode_each(frame, EncodedPart::decode_signed)
 }
 
-pub fn surveyed(frame: &Frame) -> Vec<SurveyedPart> {
-    decode_each(frame, EncodedPart::decode_surveyed)
+pub fn listed(frame: &Frame) -> Vec<ListedPart> {
+    decode_each(frame, EncodedPart::decode_listed)
 }
 
 fn sample(frame: &Frame, ids: ChainIds) -> Vec<Arc<Transaction>> {

@@ -6,7 +6,7 @@ use crate::{
     fetch::Fetcher,
     intake::Intake,
     offload::offload,
-    run::{Run, Runner, Surveying},
+    run::{KeyReading, Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
 };
 use flotilla_engine::Pulse;
@@ -36,7 +36,7 @@ pub struct Driver {
     pub sequencer: Sequencer,
     pub runner: Runner,
     pub run: Option<Run>,
-    pub survey_ahead: Option<Surveying>,
+    pub key_reading: Option<KeyReading>,
     pub fetcher: Fetcher,
     pub intake: Arc<Intake>,
     pub ready: Ready,
@@ -143,9 +143,11 @@ impl Driver {
                     self.intake.serve(epoch);
                 }
                 Effect::StartRun(start) => {
-                    self.run = Some(self.runner.start(*start, self.survey_ahead.take()))
+                    self.run = Some(self.runner.start(*start, self.key_reading.take()))
                 }
-                Effect::SurveyAhead(redo) => self.survey_ahead = redo.map(|redo| self.runner.survey(redo)),
+                Effect::ReadOwedKeys(redo) => {
+                    self.key_reading = redo.map(|redo| self.runner.read_owed_keys(redo))
+                }
                 Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job).is_ok()),
                 Effect::Fetch { window, keys } => self.fetcher.fetch(window, keys),
                 Effect::Refuse { epoch, through, refusals } => {
@@ -220,7 +222,7 @@ mod tests {
                 standing: standing.subscribe(),
             },
             run: None,
-            survey_ahead: None,
+            key_reading: None,
             intake: Intake::new(
                 Predictor::new(scout, sequencer.census()),
                 mpsc::channel(1).0,

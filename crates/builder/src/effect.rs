@@ -1,7 +1,7 @@
 //! What the sequencer asks of the world.
 
 use crate::{outbox::StepId, pending::Pending, redo::RedoStart};
-use flotilla_protocol::{Batch, Epoch, LogIndex, Places, Refusal, Slot, Tip, rpc::builder::Pressure};
+use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Slot, Tip, rpc::builder::Pressure};
 use flotilla_view::ChainKey;
 use std::ops::RangeInclusive;
 
@@ -10,8 +10,8 @@ pub enum Effect {
     Serve(Option<Epoch>),
     /// Drop the current run's publisher and redo loader, and start new ones.
     StartRun(Box<RunStart>),
-    /// Drop any survey that no run has taken, and start one of this redo for the next run.
-    SurveyAhead(Option<RedoStart>),
+    /// Start reading this redo's owed keys for the next run, in place of any that no run has taken.
+    ReadOwedKeys(Option<RedoStart>),
     Publish(Job),
     Fetch {
         window: RangeInclusive<Slot>,
@@ -36,6 +36,6 @@ pub struct RunStart {
 }
 
 pub enum Job {
-    Frame { id: StepId, batch: Batch, redo_cursor: u64, redo_ahead: Places },
+    Frame { id: StepId, batch: Batch, redo_cursor: u64 },
     Seal { id: StepId, next_timestamp: u64, verified: Slot },
 }

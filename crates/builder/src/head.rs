@@ -3,12 +3,11 @@
 use crate::{
     clock::Clock,
     cold::ColdKeys,
-    redo::{GRACE, RUN_AHEAD, RedoStart, patience},
+    redo::{RUN_AHEAD, RedoStart, TIME_BUDGET},
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
-    Chain, Changes, Event, FrameHeader, LogIndex, Params, Places, RecordHeader, Redo, RedoSource, Rules,
-    Slot, SlotEnv, Tip,
+    Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, Slot, SlotEnv, Tip,
 };
 use flotilla_view::View;
 use std::{
@@ -37,22 +36,14 @@ pub struct Head {
     pub redo: Option<Arc<Redo>>,
     /// As committed.
     pub redo_cursor: u64,
-    /// The places beyond it that frames have dealt with and `redo` does not show, in any order.
-    redo_ahead: Places,
-    /// The place after the furthest that is dealt with.
-    pub redo_reached: u64,
     /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
     pub redo_untouched: u64,
     /// How many builders are known to have stopped during the redo. One that starts during it counts itself.
     pub redo_casualties: u32,
-    /// Whether the redo may have frames from before rules 3, which earlier releases cannot build under.
-    redo_may_be_old: bool,
-    /// When new transactions began to wait for a redo.
-    pub redo_since: Instant,
     /// When it last saw a reorg.
     pub reorged_at: Option<Instant>,
-    /// How long any redo may take before it is overdue.
-    pub redo_grace: Duration,
+    /// See [`TIME_BUDGET`].
+    pub redo_budget: Duration,
 }
 
 impl Head {
@@ -72,14 +63,10 @@ impl Head {
             index: 0,
             redo: None,
             redo_cursor: 0,
-            redo_ahead: Vec::new(),
-            redo_reached: 0,
             redo_untouched: 0,
             redo_casualties: 0,
-            redo_may_be_old: false,
-            redo_since: now,
             reorged_at: None,
-            redo_grace: GRACE,
+            redo_budget: TIME_BUDGET,
         }
     }
 
@@ -111,14 +98,10 @@ impl Head {
                 self.branch(&reorg.open, Some(&reorg.redo), now)
             }
             Event::CaughtUp { redo, redo_cursor, .. } => {
-                let placed = redo.iter().flat_map(|redo| redo.placed());
-                let done = placed.filter(|(_, source)| matches!(source, RedoSource::Done(_)));
-                self.redo_reached = done.map(|(places, _)| places.end).fold(*redo_cursor, u64::max);
                 (self.redo, self.redo_cursor) = (redo.clone(), *redo_cursor)
             }
             Event::RedoneAhead(places) => {
-                self.redo_reached = places.iter().map(|places| places.end).fold(self.redo_reached, u64::max);
-                return self.redo_ahead.extend_from_slice(places);
+                return self.redo.iter_mut().for_each(|redo| Arc::make_mut(redo).mark_done(places));
             }
             Event::Frame(frame) => self.extend(&frame.header),
             Event::Sealed { record, next } => {
@@ -136,44 +119,23 @@ impl Head {
             }
             Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } => return,
         }
-        self.redo_may_be_old &= was_redoing;
-        self.redo_may_be_old |= match event {
-            Event::Reorg(reorg) => reorg.fork.env.rules < Rules::V3,
-            // It may have begun under any rules that the network has had.
-            Event::CaughtUp { .. } => self.params.rules < Rules::V3,
-            _ => false,
-        };
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
         if !was_redoing {
-            self.redo_since = now;
             self.redo_casualties = matches!(event, Event::CaughtUp { .. }).into();
         }
         if !was_redoing || matches!(event, Event::Frame(_)) {
-            let executed = self.redo_reached.saturating_sub(self.redo_cursor) + RUN_AHEAD;
-            self.redo_untouched = self.redo_left().saturating_sub(executed);
+            self.redo_untouched = self.redo_left().saturating_sub(RUN_AHEAD);
         }
     }
 
     /// What is left of the redo. If `trusted` is given, only so many transactions at its end need no trial.
-    pub fn redo_start(&self, trusted: Option<u64>, now: Instant) -> Option<RedoStart> {
-        self.owed_redo().map(|redo| RedoStart {
+    pub fn redo_start(&self, trusted: Option<u64>) -> Option<RedoStart> {
+        self.redo.clone().map(|redo| RedoStart {
             suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
-            may_be_old: self.redo_may_be_old,
             is_thorough: self.redo_casualties > 1,
-            patience: (self.redo_since + patience(self.redo_left())).saturating_duration_since(now),
             cursor: self.redo_cursor,
             redo,
         })
-    }
-
-    /// The redo, with every place marked that is dealt with beyond its cursor.
-    pub fn owed_redo(&self) -> Option<Arc<Redo>> {
-        let (mut redo, mut ahead) = (self.redo.clone()?, self.redo_ahead.clone());
-        if !ahead.is_empty() {
-            ahead.sort_unstable_by_key(|places| places.start);
-            Arc::make_mut(&mut redo).mark_done(&ahead);
-        }
-        Some(redo)
     }
 
     /// As committed.
@@ -184,14 +146,12 @@ impl Head {
     fn extend(&mut self, header: &FrameHeader) {
         self.tip.extend(header).expect("the log commits only frames that extend its tip");
         self.redo_cursor = header.redo_cursor;
-        self.redo_reached = self.redo_reached.max(self.redo_cursor);
     }
 
     fn branch(&mut self, env: &SlotEnv, redo: Option<&Arc<Redo>>, now: Instant) {
         self.pace.forked(env.slot.saturating_sub(1));
         self.open(env, now);
         (self.redo, self.redo_cursor) = (redo.cloned(), 0);
-        (self.redo_ahead, self.redo_reached) = (Vec::new(), 0);
     }
 
     fn open(&mut self, env: &SlotEnv, now: Instant) {

@@ -179,7 +179,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         sequencer,
         runner: Runner { runtime: Handle::current(), alarm, log, loader, faults, encoders, standing },
         run: None,
-        survey_ahead: None,
+        key_reading: None,
         fetcher,
         intake,
         ready: node.ready.clone(),

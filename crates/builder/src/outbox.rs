@@ -93,13 +93,13 @@ impl Outbox {
         Some(step.included)
     }
 
-    /// The refusals that rest only on confirmed steps. Those that `must_hold` picks stay until they are withdrawn.
-    pub fn release(&mut self, must_hold: impl Fn(&Pending, &Refusal) -> bool) -> Vec<(Pending, Refusal)> {
+    /// The refusals that rest only on confirmed steps. Those that `must_hold` picks stay for the next review.
+    pub fn release(&mut self, must_hold: impl Fn(&Pending) -> bool) -> Vec<(Pending, Refusal)> {
         let mut released = Vec::new();
         while let Some((after, hash)) = self.queue.pop_front_if(|(after, _)| *after <= self.confirmed) {
             match self.refusals.entry(hash) {
                 Entry::Occupied(entry) if entry.get().0 == after => {
-                    if must_hold(&entry.get().1, &entry.get().2) {
+                    if must_hold(&entry.get().1) {
                         self.held.push((after, hash));
                     } else {
                         let (_, pending, refusal) = entry.remove();

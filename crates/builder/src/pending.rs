@@ -2,9 +2,7 @@
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use flotilla_protocol::{
-    Chain, Key, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP, Transaction, rpc::builder::Lane,
-};
+use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane};
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Instant};
@@ -105,12 +103,6 @@ impl Pending {
     pub fn postpone(&mut self, start: Instant) {
         self.since = self.since.max(start);
     }
-}
-
-/// Whether the transaction could not fit even in an empty slot.
-pub fn exceeds(transaction: &Transaction, slot_gas_limit: u64) -> bool {
-    // The first test saves reading the transaction, which is in another core's cache.
-    slot_gas_limit < TX_GAS_CAP && transaction.envelope.gas_limit() > slot_gas_limit
 }
 
 /// The keys that a transaction is known to need before it runs: the sender, the target and the access list.

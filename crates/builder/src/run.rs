@@ -5,13 +5,13 @@ use crate::{
     effect::{Job, RunStart},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
-    redo::{Chunk, Claims, Loader, RedoStart},
+    redo::{Chunk, Loader, OwedKeys, RedoStart},
     sequencer::{RunNews, Standing, seal_id},
     stage::Stage,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_net::Alarm;
-use flotilla_protocol::{Places, Seal, Sealing, Slot};
+use flotilla_protocol::{Seal, Sealing, Slot};
 use futures::{
     FutureExt, StreamExt,
     future::{join_all, ready},
@@ -52,28 +52,28 @@ pub struct Run {
     _tasks: JoinSet<()>,
 }
 
-/// A redo's survey, which is under way or done. Dropping it stops it.
-pub struct Surveying {
-    claims: oneshot::Receiver<Claims>,
+/// The reading of a redo's owed keys, which is under way or done. Dropping it stops it.
+pub struct KeyReading {
+    keys: oneshot::Receiver<OwedKeys>,
     _task: JoinSet<()>,
 }
 
 /// A [`Job`] whose encoding is done.
 enum Step {
-    Frame { body: Body, redo_cursor: u64, redo_ahead: Places },
+    Frame { body: Body, redo_cursor: u64 },
     Seal { next_timestamp: u64, verified: Slot },
 }
 
 impl Runner {
-    pub fn survey(&self, redo: RedoStart) -> Surveying {
-        let ((done, claims), survey, mut task) =
-            (oneshot::channel(), self.loader.clone().survey(redo), JoinSet::new());
-        task.spawn_on(self.alarm.guard(async move { _ = done.send(survey.await) }), &self.runtime);
-        Surveying { claims, _task: task }
+    pub fn read_owed_keys(&self, redo: RedoStart) -> KeyReading {
+        let ((done, keys), reading, mut task) =
+            (oneshot::channel(), self.loader.clone().owed_keys(redo), JoinSet::new());
+        task.spawn_on(self.alarm.guard(async move { _ = done.send(reading.await) }), &self.runtime);
+        KeyReading { keys, _task: task }
     }
 
     /// `ahead` is of the same redo, from this cursor or an earlier one.
-    pub fn start(&self, start: RunStart, ahead: Option<Surveying>) -> Run {
+    pub fn start(&self, start: RunStart, ahead: Option<KeyReading>) -> Run {
         let _runtime = self.runtime.enter();
         let RunStart { epoch, tip, redo } = start;
         let (jobs, queued) = mpsc::unbounded_channel();
@@ -84,11 +84,12 @@ impl Runner {
         _ = reporter.try_send(RunNews::LogHasRoom(has_room));
         let mut tasks = JoinSet::new();
         if let Some(redo) = redo {
-            let (survey, reporter) = (ahead.unwrap_or_else(|| self.survey(redo.clone())), reporter.clone());
+            let (reading, reporter) =
+                (ahead.unwrap_or_else(|| self.read_owed_keys(redo.clone())), reporter.clone());
             tasks.spawn(self.alarm.guard(async move {
-                let Surveying { claims, _task } = survey;
-                if let Ok(claims) = claims.await {
-                    _ = reporter.send(RunNews::Surveyed(claims)).await;
+                let KeyReading { keys, _task } = reading;
+                if let Ok(keys) = keys.await {
+                    _ = reporter.send(RunNews::OwedKeys(keys)).await;
                 }
             }));
             tasks.spawn(self.alarm.guard(self.loader.clone().load(redo, loader)));
@@ -119,11 +120,9 @@ impl Runner {
         let mut lister = Lister::new(&linker.tip);
         let agreed_rules = self.log.agreed_rules(linker.tip.env().rules);
         let prepare = |job| match job {
-            Job::Frame { id, batch, redo_cursor, redo_ahead } => {
+            Job::Frame { id, batch, redo_cursor } => {
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                encode(shares)
-                    .map(move |body| (id, Step::Frame { body, redo_cursor, redo_ahead }))
-                    .left_future()
+                encode(shares).map(move |body| (id, Step::Frame { body, redo_cursor })).left_future()
             }
             Job::Seal { id, next_timestamp, verified } => {
                 lister.next_slot();
@@ -133,13 +132,13 @@ impl Runner {
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, step)) = encoded.next().await {
             match step {
-                Step::Frame { body, redo_cursor, redo_ahead } => {
+                Step::Frame { body, redo_cursor } => {
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());
-                    appender.frame_ahead(frame.into(), redo_ahead).await?;
+                    appender.frame(frame.into()).await?;
                 }
                 Step::Seal { next_timestamp, verified } => {
                     let old_rules = linker.tip.env().rules;

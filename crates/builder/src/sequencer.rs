@@ -10,7 +10,7 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Claims},
+    redo::{Chunk, OwedKeys},
     term::Term,
     trial::Evidence,
 };
@@ -77,7 +77,7 @@ pub enum RunNews {
     SlotOpened(SlotEnv),
     LogHasRoom(bool),
     Redo(Chunk),
-    Surveyed(Claims),
+    OwedKeys(OwedKeys),
     /// This run cannot go on, so the builder gives the epoch up. A new one fences whatever is in flight.
     Failed,
 }
@@ -106,8 +106,8 @@ pub struct Sequencer {
     lease: Option<Lease>,
     term: Option<Term>,
     stranded_in: Option<Epoch>,
-    /// The branch whose redo it surveys as a standby.
-    surveying: Option<Branch>,
+    /// The branch whose owed keys it reads as a standby.
+    reading_keys_of: Option<Branch>,
     /// The view takes these in while the pool takes their transactions, or else before the next step.
     prefetched: VecDeque<Fetched>,
     effects: Vec<Effect>,
@@ -126,7 +126,7 @@ impl Sequencer {
             lease: None,
             term: None,
             stranded_in: None,
-            surveying: None,
+            reading_keys_of: None,
             prefetched: VecDeque::new(),
             effects: Vec::new(),
         }
@@ -138,8 +138,8 @@ impl Sequencer {
     }
 
     #[cfg(test)]
-    pub fn set_redo_grace(&mut self, grace: Duration) {
-        self.head.redo_grace = grace;
+    pub fn set_redo_budget(&mut self, budget: Duration) {
+        self.head.redo_budget = budget;
     }
 
     #[cfg(test)]
@@ -229,7 +229,7 @@ impl Sequencer {
             Input::Log { index, event, digest } => {
                 head.index = index;
                 self.follow(&event, digest, now);
-                self.survey_ahead(now);
+                self.read_owed_keys();
             }
             Input::Distrust => {
                 self.step_down();
@@ -265,7 +265,7 @@ impl Sequencer {
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),
                 (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
                 (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
-                (Some(term), RunNews::Surveyed(claims)) => term.redo_surveyed(claims),
+                (Some(term), RunNews::OwedKeys(owed)) => term.owed_keys_loaded(owed),
                 (Some(_), RunNews::Failed) => self.step_down(),
             },
         }
@@ -313,12 +313,12 @@ impl Sequencer {
         }
     }
 
-    /// Nothing passes a redo until it is surveyed, so a standby must not begin that only when it takes over.
-    fn survey_ahead(&mut self, now: Instant) {
+    /// Nothing passes a redo until its keys are known, so a standby must not begin to read them only when it takes over.
+    fn read_owed_keys(&mut self) {
         let is_due = self.head.redo.is_some() && self.lease.is_some() && self.term.is_none();
         let branch = is_due.then(|| self.head.tip.env().branch);
-        if std::mem::replace(&mut self.surveying, branch) != branch {
-            self.effects.push(Effect::SurveyAhead(branch.and_then(|_| self.head.redo_start(None, now))));
+        if std::mem::replace(&mut self.reading_keys_of, branch) != branch {
+            self.effects.push(Effect::ReadOwedKeys(branch.and_then(|_| self.head.redo_start(None))));
         }
     }
 

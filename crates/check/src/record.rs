@@ -7,7 +7,7 @@ use flotilla_protocol::{
     Slot, Value, codec::DecodeError,
 };
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::AtomicBool};
 
 /// One frame, as its record has it.
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct Published {
     /// In ascending order of chain.
     pub entries: Vec<Listed>,
     home: usize,
+    /// Until its replay shows that it reads neither `prevrandao` nor a block's hash.
+    pub may_read_randomness: AtomicBool,
 }
 
 impl Published {
@@ -109,7 +111,9 @@ fn assemble(slot: Slot, number: u32, parts: Vec<(u32, Part)>, tally: &Tally) -> 
     for ((rank, home), entries) in grouped {
         let at_home = entries.iter().position(|listed| listed.chain == home);
         match at_home.filter(|at| entries[*at].entry.kind != EntryKind::Guest) {
-            Some(home) => frame.transactions.push(Published { entries, home }),
+            Some(home) => {
+                frame.transactions.push(Published { entries, home, may_read_randomness: true.into() })
+            }
             None => {
                 let (chain, hash) = (entries[0].chain, entries[0].entry.context.hash);
                 let place = format_args!("slot {slot}.{number}.{rank}");

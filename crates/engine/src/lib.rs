@@ -37,7 +37,6 @@ pub use clock::{Clock, Pulse};
 pub use load::Load;
 pub use options::{Options, Scheduling, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
-pub use plain::GasProbe;
 pub use scout::Scout;
 
 use alloy_primitives::TxHash;

@@ -2,7 +2,7 @@
 
 use crate::{Clock, LeftOut, Pulse};
 use flotilla_machine::{Budget, Env, Error, Machine, Outcome};
-use flotilla_protocol::{Account, Chain, Key, Params, SlotEnv, StateReader, Transaction, Value};
+use flotilla_protocol::{Account, Chain, Key, StateReader, Transaction, Value};
 use std::{
     cell::{Cell, RefCell},
     panic::{AssertUnwindSafe, catch_unwind},
@@ -115,23 +115,5 @@ impl<S: StateReader> StateReader for AsIfNext<'_, S> {
         }
         let account = value.as_account();
         Some(Value::account(Account { nonce: account.nonce.max(transaction.nonce()), ..account }))
-    }
-}
-
-/// Finds out whether a transaction would spend more than some amount of gas, in no more time than that much takes.
-#[derive(Default)]
-pub struct GasProbe(Box<Machine>);
-
-impl GasProbe {
-    /// False if it is invalid, misses a key by then, or panics. An engine reports those.
-    pub fn burns_over(
-        &mut self,
-        (params, slot): (&Params, &SlotEnv),
-        state: &impl StateReader,
-        transaction: &Transaction,
-        gas: u64,
-    ) -> bool {
-        let run = AssertUnwindSafe(|| self.0.burns_over(&Env::new(params, slot), state, transaction, gas));
-        catch_unwind(run).unwrap_or(false)
     }
 }

@@ -24,8 +24,17 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
-        let params =
-            Params { chains: CHAINS, max_unfinal_slots: 6, slot_gas_limit: 200_000, ..Params::default() };
+        Self::under(Rules::NEWEST)
+    }
+
+    fn under(rules: Rules) -> Self {
+        let params = Params {
+            chains: CHAINS,
+            max_unfinal_slots: 6,
+            slot_gas_limit: 200_000,
+            rules,
+            ..Params::default()
+        };
         let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), CHAINS);
         let ledger =
             Ledger::genesis(params, vec![StoreAddress { name: "log".into(), host: "".into(), port: 0 }]);
@@ -256,8 +265,30 @@ fn a_frame_that_only_lists_dropped_transactions_is_redone() {
 }
 
 #[test]
-fn a_branch_opens_at_its_first_old_timestamp_and_the_redo_names_the_later_ones() {
+fn a_redo_names_each_later_slot_up_to_its_last_transaction_through_a_second_reorg() {
     let mut bench = Bench::new();
+    for (next_timestamp, has_frame) in [(10, false), (12, true), (12, false), (15, true)] {
+        let frame = has_frame.then(|| bench.frame(0));
+        let seal = bench.seal_with(bench.tip.plain_seal(next_timestamp));
+        bench.append(&Vec::from_iter(frame.into_iter().chain([seal])));
+    }
+    let slots = |reorg: &Reorg| {
+        let slot = |(place, source)| match source {
+            RedoSource::Slot { slot, timestamp } => Some((place, slot, timestamp)),
+            _ => None,
+        };
+        let open = (0, reorg.open.slot, reorg.open.timestamp);
+        Vec::from_iter([open].into_iter().chain(reorg.redo.timed(0).filter_map(slot)))
+    };
+    assert_eq!(slots(&bench.reorg(3, "a")), [(0, 2, 10), (4, 3, 12), (4, 4, 12)]);
+    let frame = bench.frame(3);
+    bench.append(&[frame]);
+    assert_eq!(slots(&bench.reorg(1, "b")), [(0, 1, 0), (1, 2, 10), (5, 3, 12), (5, 4, 12)]);
+}
+
+#[test]
+fn before_rules_4_a_redo_names_only_the_later_timestamps() {
+    let mut bench = Bench::under(Rules::V3);
     for next_timestamp in [10, 12, 12, 15] {
         let items = [bench.frame(0), bench.seal_with(bench.tip.plain_seal(next_timestamp))];
         bench.append(&items);
@@ -279,11 +310,11 @@ fn a_branch_opens_at_its_first_old_timestamp_and_the_redo_names_the_later_ones()
 
 #[test]
 fn what_is_redone_ahead_of_the_cursor_is_not_owed_again() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::under(Rules::V3);
     bench.slots(2);
     let first = bench.reorg(2, "a").redo.clone();
     let Item::Frame { header, holders } = bench.frame(1) else { panic!() };
-    let ahead = |places| [Item::frame(header.clone(), holders.clone(), places)];
+    let ahead = |ahead| [Item::FrameAhead { header: header.clone(), holders: holders.clone(), ahead }];
     assert!(matches!(bench.append(&ahead(vec![6..7, 2..3])), (0, Some(Rejection::Invalid(_)))));
     assert_eq!(bench.append(&ahead(vec![2..3, 3..5, 6..9])), (1, None));
 
@@ -317,7 +348,8 @@ fn a_reorg_inside_a_redo_keeps_the_rest_and_bodies_stay_until_it_is_final() {
         RedoSource::Competing("b".into()),
         RedoSource::Abandoned { frame: redone, skip: 0, count: 3 },
         RedoSource::Abandoned { frame: partly, skip: 2, count: 1 },
-        first.sources[2].clone(),
+        RedoSource::Slot { slot: 2, timestamp: first.sources[2].timestamp().unwrap() },
+        first.sources[3].clone(),
     ];
     assert_eq!(second.sources, expected);
 

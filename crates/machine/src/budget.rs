@@ -38,18 +38,17 @@ impl Machine {
     }
 
     /// Whether the transaction's code would spend more than `gas`, which takes no longer than that to find out.
-    /// False if it is invalid, or if a key is missing by then.
     pub fn burns_over(
         &mut self,
         env: &Env,
         state: &impl StateReader,
         transaction: &Transaction,
         gas: u64,
-    ) -> bool {
+    ) -> Result<bool, Error> {
         let tx = Tx::signed(env, transaction);
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
         (run.budget.precompile_gas, run.gas_to_burn) = (gas, gas);
-        run.transact(&tx).is_ok() && run.is_stopped
+        run.transact(&tx).map(|_| run.is_stopped)
     }
 }
 

@@ -42,7 +42,7 @@ pub enum Event {
         slot: Slot,
     },
     Reorg(Arc<Reorg>),
-    /// The frame that is the next event also deals with these places of the redo, beyond its cursor.
+    /// Only from entries of releases before 0.4.0: the frame that is the next event also deals with these places of the redo, beyond its cursor.
     RedoneAhead(Places),
 }
 
@@ -81,7 +81,7 @@ pub struct Reorg {
 }
 
 /// The transactions that a new branch must deal with, in order. Each has a place, counted from 0. A frame's
-/// cursor is the first place that is still owed, and [`Event::RedoneAhead`] names any later ones that it deals with.
+/// cursor is the first place that is still owed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redo {
     /// Competing transactions, the abandoned frames, and then what an earlier redo had not reached.
@@ -97,18 +97,28 @@ pub enum RedoSource {
     Competing(Bytes),
     /// `count` transactions of an abandoned frame, after its first `skip`.
     Abandoned { frame: FrameHash, skip: u64, count: u64 },
-    /// So many places that were dealt with ahead of the cursor.
+    /// So many places that a release before 0.4.0 dealt with ahead of the cursor.
     Done(u64),
-    /// What follows ran under this later timestamp. It takes no place.
+    /// Before rules 4: what follows ran under this later timestamp. It takes no place.
     Time(u64),
+    /// What follows ran in this slot. It takes no place.
+    Slot { slot: Slot, timestamp: u64 },
 }
 
 impl RedoSource {
     pub fn transactions(&self) -> u64 {
         match self {
             Self::Competing(_) => 1,
-            Self::Time(_) => 0,
+            Self::Time(_) | Self::Slot { .. } => 0,
             Self::Abandoned { count, .. } | Self::Done(count) => *count,
+        }
+    }
+
+    /// The timestamp of what follows, if it gives that instead of places.
+    pub fn timestamp(&self) -> Option<u64> {
+        match *self {
+            Self::Time(timestamp) | Self::Slot { timestamp, .. } => Some(timestamp),
+            Self::Competing(_) | Self::Abandoned { .. } | Self::Done(_) => None,
         }
     }
 
@@ -119,7 +129,7 @@ impl RedoSource {
                 Self::Abandoned { frame, skip: skip + start, count: end - start }
             }
             Self::Done(_) => Self::Done(end - start),
-            Self::Competing(_) | Self::Time(_) => self.clone(),
+            Self::Competing(_) | Self::Time(_) | Self::Slot { .. } => self.clone(),
         }
     }
 }
@@ -141,16 +151,18 @@ impl Redo {
 
     /// What is still owed at `cursor`, each source with its first place.
     pub fn remaining(&self, cursor: u64) -> impl Iterator<Item = (u64, RedoSource)> {
-        self.timed(cursor).filter(|(_, source)| !matches!(source, RedoSource::Time(_)))
+        self.timed(cursor).filter(|(_, source)| source.timestamp().is_none())
     }
 
-    /// The same, with the times that are yet to come.
+    /// The same, with the slots that are yet to come.
     pub fn timed(&self, cursor: u64) -> impl Iterator<Item = (u64, RedoSource)> {
         self.placed().filter_map(move |(Range { start, end }, source)| {
             let first = cursor.max(start);
             match source {
                 RedoSource::Done(_) => None,
-                RedoSource::Time(_) => (start >= cursor).then(|| (start, source.clone())),
+                RedoSource::Time(_) | RedoSource::Slot { .. } => {
+                    (start >= cursor).then(|| (start, source.clone()))
+                }
                 _ => (first < end).then(|| (first, source.slice(first - start..end - start))),
             }
         })
@@ -160,7 +172,7 @@ impl Redo {
     pub fn mark_done(&mut self, places: &[Range<u64>]) {
         let (mut sources, mut places) = (Vec::with_capacity(self.sources.len()), places.iter().peekable());
         for (Range { start, end }, source) in self.placed() {
-            sources.extend(matches!(source, RedoSource::Time(_)).then(|| source.clone()));
+            sources.extend(source.timestamp().map(|_| source.clone()));
             let mut at = start;
             while at < end {
                 while places.next_if(|done| done.end <= at).is_some() {}

@@ -3,9 +3,9 @@
 //! Most of a full decode goes on hashes that the part leaves out, and on results that a reorg has made void.
 
 use crate::{
-    Account, Chain, ChainSet, Changes, EncodedPart, Key,
+    Chain, Changes, EncodedPart,
     codec::DecodeError,
-    packing::{Reader, Table, decompress},
+    packing::{Table, decompress},
     recover_signer,
 };
 use alloy_consensus::{TxEnvelope, TxType};
@@ -26,7 +26,6 @@ pub struct SignedPart {
 pub struct SignedEntry {
     pub rank: u32,
     pub signer: Address,
-    pub declared: ChainSet,
     pub raw: Bytes,
     pub gas_used: u64,
     pub revisions: u16,
@@ -35,18 +34,15 @@ pub struct SignedEntry {
 /// A signer, the nonce that it used, and whether that was for an authorization.
 pub type SenderEntry = (Address, Option<u64>, bool);
 
-/// What others must know of a part before they may pass its redo. Reading it recovers no signature.
+/// A part's keys and senders. Reading them recovers no signature.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SurveyedPart {
+pub struct ListedPart {
     pub chain: Chain,
+    pub changes: Changes,
     /// Of the transactions whose home this chain is. Bytes that are no transaction may have no nonce.
     pub senders: Vec<SenderEntry>,
     /// Those of them that carry EIP-7702 authorizations.
     pub sponsored: Vec<Bytes>,
-    /// The accounts that it writes, as it leaves them.
-    pub written: Vec<(Address, Account)>,
-    /// If it has authorizations, the other accounts that it lists.
-    pub read: Vec<Address>,
 }
 
 impl EncodedPart {
@@ -59,24 +55,18 @@ impl EncodedPart {
         reader.finish().map(|()| part)
     }
 
-    pub fn decode_surveyed(&self) -> Result<SurveyedPart, DecodeError> {
+    pub fn decode_listed(&self) -> Result<ListedPart, DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
         let mut reader = table.reader(rest);
-        reader.skim(Reader::reads)?;
-        let account = |key| if let Key::Account(address) = key { Some(address) } else { None };
-        let writes = reader.writes()?.into_iter();
-        let written = writes.filter_map(|(key, value)| Some((account(key)?, value.as_account()))).collect();
-        let mut sponsored = Vec::new();
+        let (changes, mut sponsored) = (reader.changes()?, Vec::new());
         let senders = reader.senders(&mut sponsored)?;
-        let reads = if sponsored.is_empty() { Vec::new() } else { table.reader(rest).reads()? };
-        let read = reads.into_iter().filter_map(account).collect();
-        Ok(SurveyedPart { chain: table.chain, senders, sponsored, written, read })
+        Ok(ListedPart { chain: table.chain, changes, senders, sponsored })
     }
 
     /// The signer and nonce of each transaction whose home this chain is, and of each EIP-7702 authorization in those.
     pub fn decode_senders(&self) -> Result<(Chain, Vec<SenderEntry>), DecodeError> {
-        let SurveyedPart { chain, mut senders, sponsored, .. } = self.decode_surveyed()?;
+        let ListedPart { chain, mut senders, sponsored, .. } = self.decode_listed()?;
         senders.extend(sponsored.iter().flat_map(|raw| authorities(raw)));
         Ok((chain, senders))
     }
@@ -94,14 +84,9 @@ fn authorization_list(raw: &[u8]) -> Vec<SignedAuthorization> {
 }
 
 /// The signature of each of a transaction's authorizations, with the hash that it signs, and its nonce.
-pub fn authorizations(raw: &[u8]) -> Vec<((Signature, B256), u64)> {
+fn authorizations(raw: &[u8]) -> Vec<((Signature, B256), u64)> {
     let signed = |it: &SignedAuthorization| Some(((it.signature().ok()?, it.signature_hash()), it.nonce));
     authorization_list(raw).iter().filter_map(signed).collect()
-}
-
-/// Whether one of a transaction's authorizations would leave its signer with no code.
-pub fn clears_delegation(raw: &[u8]) -> bool {
-    authorization_list(raw).iter().any(|it| it.address.is_zero())
 }
 
 /// Who signed a transaction's authorizations.

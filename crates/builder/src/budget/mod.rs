@@ -37,14 +37,14 @@ impl Budget {
         let frames = u64::from(committed.frames) * MAX_FRAME_OVERHEAD;
         let weight = gas.saturating_mul(MAX_WEIGHT_PER_GAS).saturating_add(frames);
         let load = Load { weight, code_bytes: gas.saturating_mul(MAX_CODE_BYTES_PER_GAS) };
-        Self {
-            slot: committed.slot(),
-            gas,
-            load,
-            keys: gas / LEAST_GAS_PER_KEY,
-            weights: vec![0; committed.frames as usize],
-            ..Self::default()
-        }
+        Self { load, keys: gas / LEAST_GAS_PER_KEY, ..Self::in_redo(committed) }
+    }
+
+    /// The rest of a redone slot has fitted beside its first frames before, and must not be crowded out by a guess at
+    /// those. So they count only for their gas and stored bytes, which are the limits that readers apply.
+    pub fn in_redo(committed: &RecordHeader) -> Self {
+        let weights = vec![0; committed.frames as usize];
+        Self { slot: committed.slot(), gas: committed.gas_used(), weights, ..Self::default() }
     }
 
     pub fn next_slot(&mut self) {

@@ -4,12 +4,12 @@
 //! A line gives its transactions in order of arrival. A sender that has to wait for keys or an earlier nonce steps out.
 //! Every change of state gives the sender a new [`Ticket`], so stale places in line are simply skipped.
 
-mod claims;
 mod early;
 mod late;
 #[cfg(test)]
 mod load_tests;
 mod offer;
+mod redo;
 #[cfg(test)]
 mod tests;
 
@@ -75,7 +75,7 @@ pub struct Pool {
     pub lines: Lines<Senders>,
     /// When to stop waiting for a missing nonce.
     nonce_waits: BinaryHeap<Reverse<(Instant, Ticket)>>,
-    claimed: claims::Claimed,
+    redo: redo::RedoWaits,
     early: early::Early,
     deadline: late::Deadline,
     /// Emptied queues. The allocator would give memory that another core has just freed.
@@ -99,7 +99,7 @@ impl Pool {
             queues: HashMap::default(),
             lines: Lines::new(tuning),
             nonce_waits: BinaryHeap::new(),
-            claimed: Default::default(),
+            redo: Default::default(),
             early: Default::default(),
             deadline: Default::default(),
             spare: Vec::new(),

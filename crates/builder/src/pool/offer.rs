@@ -291,23 +291,6 @@ impl Pool {
         settled.shed.push((reason, queue));
     }
 
-    /// Takes back one sender's evicted transactions, which wait for nonce `expected`. Returns those that have waited
-    /// long enough.
-    pub fn keep_early(
-        &mut self,
-        early: VecDeque<Pending>,
-        expected: u64,
-        now: Instant,
-    ) -> Vec<(Pending, Refusal)> {
-        let mut refused = Vec::new();
-        if let Some(sender) = early.front().map(Pending::sender) {
-            self.len += early.len();
-            self.bytes += early.iter().map(Pending::bytes).sum::<usize>();
-            self.await_nonce(sender, early, expected, now, &mut refused);
-        }
-        refused
-    }
-
     /// Refuses the transactions that have waited long enough for nonce `expected`. The rest wait on.
     fn await_nonce(
         &mut self,

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{admission::Admission, redo::Claims, testing::pending};
+use crate::{admission::Admission, redo::OwedKeys, testing::pending};
 use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
 use flotilla_protocol::{Account, Chain, Key, Overload, Refusal, Transaction, Value, rpc::builder::Lane};
@@ -105,13 +105,20 @@ fn a_deadline_finds_those_behind_younger_senders_or_waiting_for_keys_or_in_a_new
     assert_eq!((pool.len(), pool.runnable()), (100, 100));
 }
 
+/// Each sender's first transaction is in a redo, and is dealt with by that cursor.
+fn first_nonces(senders: impl Iterator<Item = (Sender, u64)>) -> OwedKeys {
+    let mut owed = OwedKeys::default();
+    senders.for_each(|(sender, until)| owed.add_send(sender, 0, until));
+    owed
+}
+
 #[test]
 fn a_wait_for_a_redo_ends_at_the_deadline_however_near_the_redo_is() {
     let start = Instant::now();
     let mut pool = fill([(1, 1), (2, 1), (3, 1)], start);
-    let claims =
+    let owed =
         [(1, 300), (2, 301), (3, 5_000)].map(|(user, until)| (pending(user, 0, 0, start).sender(), until));
-    pool.claim(Claims::of_first_nonces(claims.into_iter()), 0);
+    pool.owe(first_nonces(owed.into_iter()), 0);
     assert!(turn(&mut pool, start, |_| None).included.is_empty());
     expect(&late(&mut pool, start - MS, start + 1_699 * MS), &[]);
     pool.redo_reached(300);
@@ -177,9 +184,9 @@ fn whatever_the_verdicts_and_the_clock_nothing_is_offered_after_its_deadline_and
     for seed in 0..200 {
         let (mut random, mut pool, mut now) = (StdRng::seed_from_u64(seed), Pool::default(), Instant::now());
         let (mut waiting, mut waiters, mut sent, mut cursor) = (HashMap::default(), Vec::new(), 0, 0);
-        let claims =
+        let owed =
             (0..200).step_by(5).map(|user| ((template.home, signer(user)), random.random_range(1..300)));
-        pool.claim(Claims::of_first_nonces(claims), 0);
+        pool.owe(first_nonces(owed), 0);
         let odds = verdicts.each_ref().map(|_| random.random_range(1..10u32).pow(3));
         let odds = WeightedIndex::new(odds).unwrap();
         for _ in 0..200 {

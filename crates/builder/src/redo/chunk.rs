@@ -1,19 +1,15 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
-use super::effort::Effort;
+use super::cost::Cost;
 use crate::digest;
-use alloy_primitives::{Address, Bytes, TxHash, keccak256};
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{
-    Chain, ChainIds, ChainSet, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction,
-    authorizations,
+    Chain, ChainIds, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction,
 };
-use flotilla_signatures::{addresses, recover_keys, recover_signers_checked};
+use flotilla_signatures::recover_signers_checked;
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
-
-/// A transaction that used less gas created nothing and delegated nothing. It pays 21,000 for itself and at least 25,000
-/// for a contract, a proxy or an authorization, and at most a fifth is refunded.
-const LEAST_CREATION_GAS: u64 = (21_000 + 25_000) * 4 / 5;
 
 /// One of a redo's sources, at hand.
 pub struct Source {
@@ -35,60 +31,55 @@ impl Source {
             RedoSource::Abandoned { frame, skip, count } => {
                 Content::Abandoned(body(&frame), skip..skip + count)
             }
-            RedoSource::Done(_) | RedoSource::Time(_) => unreachable!("it is not owed"),
+            RedoSource::Done(_) | RedoSource::Time(_) | RedoSource::Slot { .. } => {
+                unreachable!("it is not owed")
+            }
         };
         Self { start, content }
-    }
-
-    /// What was redone out of order leaves one frame as many sources.
-    pub fn shares_frame(&self, other: &Self) -> bool {
-        matches!((&self.content, &other.content), (Content::Abandoned(a, _), Content::Abandoned(b, _)) if Arc::ptr_eq(a, b))
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Item {
     pub place: u64,
-    /// `None` if the bytes are not a valid transaction.
+    /// `None` if the bytes are not a signed transaction.
     pub transaction: Option<Arc<Transaction>>,
-    /// What to report if it is no longer valid. A competing transaction never had a receipt.
-    revoked: Option<(Chain, TxHash)>,
+    /// What to report if it is dropped. A competing transaction never had a receipt.
+    pub revoked: Option<(Chain, TxHash)>,
     pub revisions: u16,
-    pub effort: Effort,
-    /// Who signed its authorizations.
-    authorities: Vec<Address>,
-    /// Once it has stepped out: its signers, whose new transactions wait for it.
-    pub held: Option<Vec<Address>>,
+    /// Its signer had a receipt for its nonce, which must then not become free.
+    pub keeps_nonce: bool,
+    /// It must not run: it stops a builder, is too costly, or had a failed entry already.
+    pub is_barred: bool,
+    /// It may fail, so an offer either starts with it or ends before it.
+    pub needs_review: bool,
+    pub cost: Cost,
     /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
     /// again, once, in the frame that deals with this item.
     pub listed: Vec<(Chain, TxHash)>,
-    /// The chains on which it may have created an account, or changed one's code, on the old branch.
-    pub creates_on: ChainSet,
-    /// An account that was [hidden](super::veil) from it, and the place of the transaction that may change that.
-    pub awaits: Option<(ChainKey, u64)>,
 }
 
 impl Item {
-    /// A dropped transaction is listed once for each receipt that it has lost.
-    pub fn drop_into(&mut self, dropped: &mut Vec<(Chain, TxHash)>) {
-        dropped.append(&mut self.listed);
-        dropped.extend(self.revoked.into_iter().cycle().take(self.revisions.into()));
-    }
-
-    pub fn strike_as_costly(&mut self) {
-        if let Some(transaction) = self.transaction.take() {
-            tracing::warn!(transaction = %transaction.hash, "dropping a transaction that is too costly to redo");
-            metrics::counter!("flotilla_builder_too_costly_total").increment(1);
-        }
-    }
-
-    /// Its own signer, and those of its authorizations.
-    pub fn signers(&self) -> impl Iterator<Item = Address> {
-        self.transaction.iter().map(|it| it.signer).chain(self.authorities.iter().copied())
+    pub fn runnable(&self) -> Option<&Arc<Transaction>> {
+        self.transaction.as_ref().filter(|_| !self.is_barred)
     }
 
     fn new(place: u64, transaction: Option<Transaction>) -> Self {
         Self { place, transaction: transaction.map(Arc::new), ..Self::default() }
+    }
+
+    fn revoked(place: u64, (home, entry): &(Chain, SignedEntry), ids: ChainIds) -> Self {
+        let SignedEntry { raw, signer, gas_used, revisions, .. } = entry;
+        let transaction = Transaction::with_signer(raw.clone(), *signer, ids).ok();
+        let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
+        Self {
+            revoked: Some((*home, hash)),
+            revisions: revisions.saturating_add(1),
+            keeps_nonce: true,
+            is_barred: *gas_used == 0,
+            cost: Cost::after_using(*gas_used),
+            ..Self::new(place, transaction)
+        }
     }
 }
 
@@ -98,66 +89,41 @@ pub struct Chunk {
     pub(super) items: Vec<Item>,
     /// What they touched last time.
     pub keys: Vec<ChainKey>,
+    pub(super) highest_gas_limit: u64,
 }
 
 impl Chunk {
     pub fn of(sources: &[Source], ids: ChainIds) -> Self {
         let mut chunk = Self::default();
-        for sources in sources.chunk_by(Source::shares_frame) {
-            match &sources[0].content {
+        for Source { start, content } in sources {
+            match content {
                 Content::Competing(raw) => {
-                    chunk.items.push(Item::new(sources[0].start, Transaction::recover(raw.clone(), ids).ok()))
+                    chunk.items.push(Item::new(*start, Transaction::recover(raw.clone(), ids).ok()))
                 }
-                Content::Abandoned(frame, _) => chunk.add_abandoned(digest::signed(frame), sources, ids),
+                Content::Abandoned(frame, ranks) => chunk.add_abandoned(frame, *start, ranks.clone(), ids),
             }
         }
-        let found = authorities(
-            chunk.items.iter().map(|item| item.transaction.as_ref().map_or(&[][..], |it| &it.raw)),
-        );
-        for (item, found) in chunk.items.iter_mut().zip(found) {
-            item.authorities = found;
-        }
-        chunk
+        let asked = chunk.items.iter().filter_map(|item| Some(item.runnable()?.envelope.gas_limit()));
+        Self { highest_gas_limit: asked.max().unwrap_or(0), ..chunk }
     }
 
     /// There is an item for each place even if the frame has too few, since the cursor counts what the log counted.
-    fn add_abandoned(&mut self, parts: Vec<SignedPart>, sources: &[Source], ids: ChainIds) {
+    fn add_abandoned(&mut self, frame: &Frame, start: u64, ranks: Range<u64>, ids: ChainIds) {
         let (mut homes, mut listed) = (Vec::new(), Vec::new());
-        for SignedPart { chain, changes, transactions, dropped } in parts {
+        for SignedPart { chain, changes, transactions, dropped } in digest::signed(frame) {
             self.keys.extend(changes.keys().map(|key| (chain, *key)));
             listed.extend(dropped.into_iter().map(|hash| (chain, hash)));
             homes.extend(transactions.into_iter().map(|entry| (chain, entry)));
         }
         homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
-        let item =
-            |place, (home, SignedEntry { raw, signer, declared, gas_used, revisions, .. }): &(_, _)| {
-                let transaction = Transaction::with_signer(raw.clone(), *signer, ids).ok();
-                let hash =
-                    transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
-                Item {
-                    revoked: Some((*home, hash)),
-                    revisions: revisions.saturating_add(1),
-                    effort: Effort::after_using(*gas_used),
-                    creates_on: if *gas_used < LEAST_CREATION_GAS { ChainSet::default() } else { *declared },
-                    ..Item::new(place, transaction)
-                }
-            };
-        for Source { start, content } in sources {
-            let Content::Abandoned(_, ranks) = content else { continue };
-            for (place, rank) in (*start..).zip(ranks.clone()) {
-                let mut item = homes
-                    .get(rank as usize)
-                    .map_or(Item { place, ..Item::default() }, |entry| item(place, entry));
-                if rank == 0 {
-                    item.listed = std::mem::take(&mut listed);
-                }
-                self.items.push(item);
+        for (place, rank) in (start..).zip(ranks) {
+            let entry = homes.get(rank as usize);
+            let mut item = entry.map_or(Item::new(place, None), |entry| Item::revoked(place, entry, ids));
+            if rank == 0 {
+                item.listed = std::mem::take(&mut listed);
             }
+            self.items.push(item);
         }
-    }
-
-    pub(super) fn len(&self) -> usize {
-        self.items.len()
     }
 
     /// The place after its last.
@@ -166,12 +132,14 @@ impl Chunk {
     }
 
     pub(super) fn transactions(&self) -> impl Iterator<Item = Arc<Transaction>> {
-        self.items.iter().filter_map(|item| item.transaction.clone())
+        self.items.iter().filter_map(|item| item.runnable().cloned())
     }
 
-    /// Has a transaction dropped without being executed.
-    pub(super) fn strike(&mut self, hash: &TxHash) {
-        self.items.iter_mut().for_each(|item| _ = item.transaction.take_if(|it| it.hash == *hash));
+    /// Keeps a transaction from being executed.
+    pub(super) fn bar(&mut self, hash: &TxHash) {
+        for item in &mut self.items {
+            item.is_barred |= item.transaction.as_ref().is_some_and(|it| it.hash == *hash);
+        }
     }
 
     /// Recovers each signer, and takes out the transactions that have none. A gateway's mistake may be why the record was
@@ -179,20 +147,12 @@ impl Chunk {
     pub fn correct_signers(&mut self) {
         let signers =
             recover_signers_checked(self.items.iter().filter_map(|item| item.transaction.as_deref()));
-        let places = self.items.iter_mut().map(|item| &mut item.transaction).filter(|place| place.is_some());
-        for (place, signer) in places.zip(signers) {
-            *place = place.take().zip(signer).map(|(mut transaction, signer)| {
+        for (item, signer) in self.items.iter_mut().filter(|item| item.transaction.is_some()).zip(signers) {
+            item.transaction = item.transaction.take().zip(signer).map(|(mut transaction, signer)| {
+                item.keeps_nonce &= transaction.signer == signer;
                 Arc::make_mut(&mut transaction).signer = signer;
                 transaction
             });
         }
     }
-}
-
-/// For each transaction, who signed its authorizations. All are recovered as one batch.
-pub(super) fn authorities<'a>(transactions: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<Address>> {
-    let lists = Vec::from_iter(transactions.map(authorizations));
-    let signed = Vec::from_iter(lists.iter().flatten().map(|(signed, _)| *signed));
-    let mut signers = addresses(&recover_keys(&signed)).into_iter();
-    lists.iter().map(|list| signers.by_ref().take(list.len()).flatten().collect()).collect()
 }

@@ -1,6 +1,6 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, Claims, RedoStart, Source, frame_of, survey::Survey};
+use super::{Chunk, OwedKeys, RedoStart, Slots, Source, owed::Listing};
 use crate::{
     offload::offload,
     trial::{Court, Hearing, Ruling, Sitting},
@@ -20,8 +20,6 @@ use tokio::{sync::mpsc, time::sleep};
 const GROUP: u64 = 1024;
 /// How many groups are fetched and decoded at once.
 const LOADING: usize = 6;
-/// A survey makes room for up to this many at once.
-const USUAL_SENDERS: u64 = 400_000;
 const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -37,7 +35,7 @@ impl Loader {
     pub async fn load(self, start: RedoStart, chunks: mpsc::Sender<Chunk>) {
         let (census, recover_signers) = (self.census.clone(), start.redo.after_invalid_record);
         let (trusted_from, ids) = (start.cursor + start.suspects, self.chain_ids);
-        let mut loaded = pin!(self.read(&start, move |sources| {
+        let mut loaded = pin!(self.read(start.sources().collect(), move |sources| {
             let is_suspect = sources[0].start < trusted_from;
             let mut chunk = Chunk::of(&sources, ids);
             if recover_signers {
@@ -58,20 +56,18 @@ impl Loader {
                 guilty.extend(try_out(sitting, &chunk).await);
             }
             // A competing transaction may come again, as a revoked one.
-            guilty.iter().for_each(|hash| chunk.strike(hash));
+            guilty.iter().for_each(|hash| chunk.bar(hash));
             _ = chunks.send(chunk).await;
         }
     }
 
-    /// Finds every sender that the redo has yet to reach.
-    pub async fn survey(self, start: RedoStart) -> Claims {
-        sleep(start.patience).await;
-        let mut all = Claims::default();
-        all.reserve((start.redo.transactions() - start.cursor).min(USUAL_SENDERS) as usize);
-        let (may_be_old, ids) = (start.may_be_old, self.chain_ids);
-        let mut groups = pin!(self.read(&start, move |sources| Survey::of(&sources, may_be_old, ids)));
+    /// Finds every key and signer that the redo has yet to get past.
+    pub async fn owed_keys(self, start: RedoStart) -> OwedKeys {
+        let (mut all, slots, ids) = (OwedKeys::default(), Slots::of(&start.redo), self.chain_ids);
+        let list = move |sources: Vec<Source>| Vec::from_iter(sources.iter().map(|it| Listing::of(it, ids)));
+        let mut groups = pin!(self.read(start.key_sources().collect(), list));
         while let Some(group) = groups.next().await {
-            group.enter(&mut all);
+            group.into_iter().for_each(|listing| all.add(listing, &slots));
         }
         all
     }
@@ -79,10 +75,9 @@ impl Loader {
     /// Decodes groups of sources on other threads, and gives the results in order.
     fn read<T: Send + 'static>(
         &self,
-        start: &RedoStart,
+        sources: Vec<(u64, RedoSource)>,
         decode: impl Fn(Vec<Source>) -> T + Clone + Send + 'static,
     ) -> impl Stream<Item = T> {
-        let sources = Vec::from_iter(start.sources());
         let groups = sources.chunk_by(share_a_group);
         let read = move |group: Vec<(u64, RedoSource)>| {
             let decode = decode.clone();
@@ -109,10 +104,14 @@ impl Loader {
     }
 }
 
+fn frame_of(source: &RedoSource) -> Option<FrameHash> {
+    if let RedoSource::Abandoned { frame, .. } = source { Some(*frame) } else { None }
+}
+
 /// Executes a chunk in a child, and returns the transactions that stop it. A builder that cannot start a child
 /// goes on even so, since the redo has no other way to end.
 async fn try_out(sitting: &mut Sitting, chunk: &Chunk) -> Vec<TxHash> {
-    metrics::counter!("flotilla_builder_suspects_total").increment(chunk.len() as u64);
+    metrics::counter!("flotilla_builder_suspects_total").increment(chunk.items.len() as u64);
     let mut hearing = Hearing::new(chunk.transactions().collect(), chunk.keys.iter().copied().collect());
     let mut guilty = Vec::new();
     while let Some((transactions, ruling)) = sitting.rule(&mut hearing).await {

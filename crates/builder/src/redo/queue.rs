@@ -1,361 +1,291 @@
-//! What is left of a redo. No I/O.
+//! What is left of a redo, which is dealt with strictly in order. No I/O.
 //!
-//! The builder goes through it in passes, in the old order. While the redo is [on schedule](super::schedule) one pass
-//! does it all. After that a transaction that has to wait steps out, with its signers' later ones, for the next pass.
-//! What earlier transactions could change, such as a balance or a cost, drops one only when none of them is owed.
+//! Each attempt makes at most one frame: of the next transactions that cannot run, or else of the next that can.
 
 use super::{
-    Chunk, RedoStart,
+    Chunk, OwedKeys, RedoStart,
     chunk::Item,
-    effort::Moment,
-    pass::{Creators, Pass, Signers},
-    schedule::Phase,
-    solo::Solo,
+    cost::{MOST_DRY_RUN_GAS, TimeBudget},
+    review::{Reviewer, Ruling},
 };
-use alloy_consensus::Transaction as _;
-use alloy_primitives::Address;
-use flotilla_engine::{LeftOut, Order, Outcome};
-use flotilla_protocol::{Batch, FRAME_DROPPED, Places, RedoSource, Refusal, Transaction};
-use flotilla_view::ChainKey;
-use foldhash::HashSet;
-use std::{collections::VecDeque, hint::black_box, ops::Range, sync::Arc, time::Instant};
+use crate::cold::ColdKeys;
+use flotilla_engine::{LeftOut, Load, Outcome};
+use flotilla_machine::{Env, Overlay};
+use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, Transaction, weight};
+use flotilla_view::{ChainKey, View};
+use std::{
+    collections::VecDeque,
+    hint::black_box,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
 /// less for each transaction, and nobody is waiting for any one of these.
 const FRAME_TRANSACTIONS: usize = 2048;
 const FRAME_BYTES: usize = 1 << 20;
-/// How far beyond the furthest committed place a builder executes, and so how many its successor must suspect.
+/// The work on transactions behind one that waits is wasted, but for the keys that they name. So offers shrink to this.
+const SMALLEST_OFFER: usize = 32;
+/// How far beyond the committed cursor a builder executes, and so how many its successor must suspect.
 /// When the log is the bottleneck, it is also how many a new frame has to queue behind.
 pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
 const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
-/// One attempt tries transactions for about this much gas.
-const TRIED_GAS: u64 = 4_000_000;
-/// A solo's rounds must be short. The transactions behind its own may prove costly meanwhile.
-const SOLO_TRANSACTIONS: usize = 32;
 
 pub struct RedoQueue {
-    /// Then the plain machine [checks](crate::checked) every result, which takes strict order.
-    pub after_invalid_record: bool,
     total: u64,
     /// How many competing transactions lead the branch. Nothing passes those.
     leading: u64,
-    /// How many places this queue has to deal with, has loaded, and has dealt with.
-    owed: u64,
-    loaded: u64,
-    done: u64,
-    /// The place after the last that is loaded, and after the furthest that is dealt with.
+    /// How many places are yet to be loaded, and the place after the last that is.
+    unloaded: u64,
     loaded_to: u64,
-    reached: u64,
-    /// The rest of this pass.
-    coming: VecDeque<Item>,
-    pass: Pass,
-    /// In strict order a whole run of invalid transactions is found in one frame.
-    has_met_invalid: bool,
-    holds: Vec<Hold>,
-    moment: Moment,
-    pub solo: Solo,
+    /// The cursor of its last frame.
+    issued_to: u64,
+    highest_gas_limit: u64,
+    items: VecDeque<Item>,
+    /// The most transactions in the next offer.
+    offer_size: usize,
+    budget: TimeBudget,
+    reviewer: Reviewer,
 }
 
-/// One of a signer's transactions or authorizations has stepped out, or has since been dealt with.
-#[derive(Clone, Copy, Debug)]
-pub enum Hold {
-    Begin(Address),
-    End(Address),
+/// What an attempt at a frame works with.
+pub struct Setting<'a> {
+    pub env: &'a Env,
+    pub view: &'a View,
+    pub cold: &'a mut ColdKeys,
+    /// `None` until the abandoned frames have been read.
+    pub owed: Option<&'a mut OwedKeys>,
+    /// The first place that belongs in a later slot.
+    pub end: u64,
+    pub now: Instant,
 }
 
-/// Items that are out of the queue until [`RedoQueue::settle`].
-pub struct Offer {
-    pub transactions: Vec<Arc<Transaction>>,
-    pub order: Order,
-    pub may_step_out: bool,
-    items: Vec<Item>,
-}
-
-impl Offer {
-    /// The item of each of its transactions.
-    pub(super) fn offered(&mut self) -> Vec<&mut Item> {
-        self.items.iter_mut().filter(|item| item.transaction.is_some()).collect()
-    }
-}
-
-pub struct Settled {
-    pub batch: Batch,
-    /// How many places it deals with, and those of them beyond the cursor.
+#[derive(Default)]
+pub struct Progress {
+    /// How many places the frame deals with. With none there is no frame.
     pub places: usize,
-    pub ahead: Places,
-    pub missing: Vec<ChainKey>,
-    pub holds: Vec<Hold>,
+    pub batch: Batch,
+    pub load: Load,
+    /// The next transaction does not fit in the limits that the engine was given.
+    pub lacks_room: bool,
+    /// For another thread to free.
+    pub garbage: Vec<Arc<Transaction>>,
 }
 
 impl RedoQueue {
-    pub fn new(start: &RedoStart) -> Self {
+    pub fn new(start: &RedoStart, budget: Duration) -> Self {
         let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
         Self {
-            after_invalid_record: start.redo.after_invalid_record,
             total: start.redo.transactions(),
             leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
-            owed: start.sources().map(|(_, source)| source.transactions()).sum(),
-            loaded: 0,
-            done: 0,
+            unloaded: start.sources().map(|(_, source)| source.transactions()).sum(),
             loaded_to: start.cursor,
-            reached: start.cursor,
-            coming: VecDeque::new(),
-            pass: Pass::default(),
-            has_met_invalid: false,
-            holds: Vec::new(),
-            moment: Moment::default(),
-            solo: Solo::default(),
+            issued_to: start.cursor,
+            highest_gas_limit: 0,
+            items: VecDeque::new(),
+            offer_size: FRAME_TRANSACTIONS,
+            budget: TimeBudget::new(budget),
+            reviewer: Reviewer::default(),
         }
     }
 
     /// The first place that is still owed, whether or not the log has committed those before it.
     pub fn cursor(&self) -> u64 {
-        self.pass.first_place().map_or(self.next_place(), |first| first.min(self.next_place()))
-    }
-
-    /// Every place before this one is dealt with, or has stepped out.
-    pub fn next_place(&self) -> u64 {
-        let unloaded = if self.loaded < self.owed { self.loaded_to } else { self.total };
-        self.coming.front().map_or(unloaded, |next| next.place)
-    }
-
-    /// Those that have stepped out.
-    pub(super) fn creators(&self) -> &Creators {
-        &self.pass.creators
+        let unloaded = if self.unloaded > 0 { self.loaded_to } else { self.total };
+        self.items.front().map_or(unloaded, |next| next.place)
     }
 
     pub fn is_finished(&self) -> bool {
-        self.done >= self.owed
+        self.items.is_empty() && self.unloaded == 0
     }
 
     pub fn is_leading(&self) -> bool {
         self.cursor() < self.leading
     }
 
-    /// Notes a frame of new work, or a seal.
-    pub fn disturb(&mut self) {
-        self.moment.other_steps += 1;
-    }
-
-    pub fn is_next_costly(&self) -> bool {
-        self.coming.front().is_some_and(|next| next.effort.is_costly(self.moment))
-    }
-
-    /// Whether a frame can be offered, given the furthest place that the log has.
+    /// Whether a frame can be attempted, given the log's cursor.
     pub fn is_ready(&self, committed: u64) -> bool {
-        let has_items = !self.coming.is_empty() || self.loaded >= self.owed;
-        has_items && self.reached + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
+        let has_items = !self.items.is_empty() || self.unloaded == 0;
+        has_items && self.issued_to + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
     }
 
-    /// The keys that everything is waiting for, if anything is.
-    pub fn blocked_on(&self, phase: Phase, now: Instant) -> &[ChainKey] {
-        let next = self.coming.front().filter(|_| self.is_in_order(phase, now));
-        next.map_or(&[], |next| &next.effort.missing)
-    }
-
-    fn is_in_order(&self, phase: Phase, now: Instant) -> bool {
-        phase == Phase::InOrder || self.is_leading() || self.solo.until(now).is_some()
+    /// The keys that the next transaction is waiting for.
+    pub fn blocked_on(&self) -> &[ChainKey] {
+        self.items.front().map_or(&[], |next| &next.cost.missing)
     }
 
     pub fn wants_more(&self) -> bool {
-        self.coming.len() < LOOKAHEAD
+        self.items.len() < LOOKAHEAD
     }
 
-    /// `gas_limit` is a slot's. A transaction that asks for more would never fit.
-    pub fn extend(&mut self, chunk: Chunk, gas_limit: u64) {
-        self.loaded += chunk.len() as u64;
+    /// No transaction before the place `end` asks for more gas. `None` until all of those are loaded.
+    pub fn highest_gas_limit(&self, end: u64) -> Option<u64> {
+        (self.loaded_to >= end).then_some(self.highest_gas_limit)
+    }
+
+    pub fn extend(&mut self, chunk: Chunk) {
+        assert!(
+            chunk.items.first().is_none_or(|first| first.place >= self.loaded_to),
+            "chunks come in order"
+        );
+        self.unloaded -= chunk.items.len() as u64;
         self.loaded_to = self.loaded_to.max(chunk.end());
-        self.coming.extend(chunk.items.into_iter().map(|mut item| {
-            item.transaction.take_if(|transaction| crate::pending::exceeds(transaction, gas_limit));
-            item
-        }));
+        self.highest_gas_limit = self.highest_gas_limit.max(chunk.highest_gas_limit);
+        self.items.extend(chunk.items);
     }
 
-    /// Starts another pass if this one is over, and sees to the oldest transactions that are owed.
-    /// `burn_over` says for each transaction whether it would now spend more than so much gas.
-    pub fn prepare(
+    /// `execute` runs an offer in strict order.
+    pub fn attempt(
         &mut self,
-        phase: Phase,
-        now: Instant,
-        burn_over: impl FnOnce(&[(&Transaction, u64)]) -> Vec<bool>,
-    ) {
-        if self.coming.is_empty() && self.loaded >= self.owed {
-            let mut items = std::mem::take(&mut self.pass).items;
-            items.sort_by_key(|item| item.place);
-            self.coming = items.into();
+        mut setting: Setting,
+        execute: impl FnOnce(&[Arc<Transaction>]) -> Outcome,
+    ) -> Progress {
+        let is_shard_down = self.blocked_on().iter().any(|key| setting.cold.is_failing(key, setting.now));
+        self.budget.stop(is_shard_down, setting.now);
+        let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
+        if progress.places == 0 && can_next_run {
+            let next = self.items.iter().take(self.fitting(self.offer_size, setting.end));
+            let offer = Vec::from_iter(next.enumerate().map_while(|(index, item)| {
+                item.runnable().filter(|_| index == 0 || !item.needs_review).cloned()
+            }));
+            progress = self.settle(offer.len(), execute(&offer), &mut setting);
+            progress.garbage.extend(offer);
         }
-        if !self.pass.items.is_empty() {
-            return;
+        if progress.places > 0 {
+            self.issued_to = self.cursor();
         }
-        match phase {
-            Phase::InOrder => self.try_gas(1, burn_over),
-            Phase::Passing => {}
-            Phase::Overdue => self.try_gas(FRAME_TRANSACTIONS, burn_over),
-        }
-        // A competing transaction has no receipt to lose, and holds up everything.
-        let (moment, end) = (self.moment, if phase == Phase::Overdue { self.total } else { self.leading });
-        let oldest = self.coming.iter_mut().filter(|item| item.transaction.is_some());
-        oldest
-            .take_while(|item| item.place < end && item.effort.is_costly(moment))
-            .for_each(Item::strike_as_costly);
-        self.solo.end_if_over(self.coming.front(), moment, now);
-        // A second proof of cost is of no use while that neither keeps others waiting nor drops it.
-        let is_undecided = |item: &&mut Item| {
-            item.transaction.is_some() && !(phase == Phase::Passing && item.effort.was_ever_costly())
-        };
-        if let Some(oldest) = self.coming.front_mut().filter(is_undecided) {
-            self.solo.begin_if_due(oldest, moment, now);
-        }
+        progress
     }
 
-    /// Finds out which of the first `most` need too much gas, as far as the first that gives no cause to ask.
-    fn try_gas(&mut self, most: usize, burn_over: impl FnOnce(&[(&Transaction, u64)]) -> Vec<bool>) {
-        let (mut trials, mut efforts, mut tried_gas) = (Vec::new(), Vec::new(), 0);
-        for Item { transaction, effort, .. } in self.coming.iter_mut().take(most) {
-            let Some(transaction) = transaction.as_deref().filter(|_| !effort.is_costly(self.moment)) else {
-                continue;
-            };
-            let Some(gas) = effort.take_trial(transaction.envelope.gas_limit()) else { break };
-            trials.push((transaction, gas));
-            efforts.push(effort);
-            tried_gas += gas;
-            if tried_gas >= TRIED_GAS {
-                break;
-            }
-        }
-        let costly = efforts.into_iter().zip(burn_over(&trials)).filter(|(_, is_over)| *is_over);
-        costly.for_each(|(effort, _)| effort.prove_costly(self.moment));
-    }
-
-    /// The next transactions before the place `end`. `is_wanted` says whether a key is on its way, and `created_in`
-    /// which places may yet change a hidden account.
-    pub fn offer(
-        &mut self,
-        phase: Phase,
-        mut end: u64,
-        now: Instant,
-        is_wanted: impl Fn(&ChainKey) -> bool,
-        created_in: impl Fn(&ChainKey) -> Option<Range<u64>>,
-    ) -> Offer {
-        let seeks_invalid = self.pass.items.is_empty() && std::mem::take(&mut self.has_met_invalid);
-        let may_step_out = !self.is_in_order(phase, now) && !seeks_invalid;
-        let order = if may_step_out && !self.after_invalid_record { Order::BySigner } else { Order::Strict };
-        let most = self.solo.until(now).map_or(FRAME_TRANSACTIONS, |_| SOLO_TRANSACTIONS);
+    /// How many of the next `most` items, before the place `end`, fit in one frame even if all are dropped.
+    fn fitting(&self, most: usize, end: u64) -> usize {
+        let next = self.items.iter().take(most).take_while(|item| item.place < end);
         // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
-        let next = self.coming.iter().take(FRAME_TRANSACTIONS).filter_map(|item| item.transaction.as_ref());
-        black_box(next.map(|it| Arc::strong_count(it) + it.raw.len()).sum::<usize>());
-
-        let (mut items, mut signers, mut hashes, mut bytes) = (Vec::new(), Signers::default(), 0, 0);
-        while items.len() < most
-            && let Some(mut item) = self.coming.pop_front_if(|next| next.place < end)
-        {
-            item.awaits.take_if(|(key, place)| created_in(key).is_none_or(|places| !places.contains(place)));
-            let awaited = item.awaits.map(|(_, place)| place);
-            let is_behind = awaited.is_some_and(|place| place < item.place && self.pass.has(place));
-            if may_step_out && (is_behind || self.pass.holds_back(&item, &is_wanted)) {
-                self.step_out(item);
-                continue;
-            }
-            // Any of them may be dropped.
+        black_box(next.clone().flat_map(|item| &item.transaction).map(Arc::strong_count).sum::<usize>());
+        let (mut hashes, mut bytes) = (0, 0);
+        let fits = |(index, item): &(usize, &Item)| {
             hashes += item.listed.len() + usize::from(item.revisions);
             bytes += item.transaction.as_ref().map_or(0, |transaction| transaction.raw.len());
-            let could_pass = may_step_out && !signers.admit(&item, order);
-            if !items.is_empty() && (hashes > FRAME_DROPPED || bytes > FRAME_BYTES || could_pass) {
-                self.coming.push_front(item);
+            *index == 0 || (hashes <= FRAME_DROPPED && bytes <= FRAME_BYTES)
+        };
+        next.enumerate().take_while(fits).count()
+    }
+
+    /// Deals with the next transactions for as long as they cannot run, and says whether it stopped at one that can.
+    fn fail_or_drop(&mut self, setting: &mut Setting) -> (Progress, bool) {
+        let (mut progress, mut state, mut can_next_run) =
+            (Progress::default(), Overlay::new(setting.view), false);
+        self.reviewer.gas = 0;
+        for _ in 0..self.fitting(self.offer_size, setting.end) {
+            let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
+            match self.reviewer.rule(item, (setting.env, &state), owed, self.budget.is_spent()) {
+                Ruling::Run => {
+                    can_next_run = true;
+                    break;
+                }
+                Ruling::Wait(keys) => {
+                    setting.wait(item, LeftOut::Missing(keys));
+                    break;
+                }
+                Ruling::Fail(outcome) => {
+                    metrics::counter!("flotilla_builder_failed_entries_total").increment(1);
+                    state.commit(&outcome.access);
+                    let (transaction, executed) =
+                        (item.transaction.clone().expect("it has failed"), outcome.executed);
+                    progress.load.weight += weight::entries(&transaction, &executed) + weight::KEY;
+                    progress.batch.transactions.push(Included { transaction, executed, revisions: 0 });
+                    self.pop_into(Some(progress.batch.transactions.len() - 1), &mut progress);
+                }
+                Ruling::Drop => self.pop_into(None, &mut progress),
+            }
+            if self.reviewer.gas >= MOST_DRY_RUN_GAS {
                 break;
             }
-            // An account is hidden from a whole offer, so one that was held for a later transaction goes without that.
-            end = awaited.filter(|place| *place > item.place).map_or(end, |place| end.min(place));
-            items.push(item);
         }
-        let transactions = items.iter().filter_map(|item| item.transaction.clone()).collect();
-        Offer { transactions, order, items, may_step_out }
+        self.resize_offers(progress.places, false);
+        progress.batch.changes = state.into_changes();
+        (progress, can_next_run)
     }
 
-    /// Takes an offer back. Its dealt with transactions are added to `garbage`, for another thread to free.
-    pub fn settle(
-        &mut self,
-        offer: Offer,
-        outcome: Outcome,
-        now: Instant,
-        garbage: &mut Vec<Arc<Transaction>>,
-    ) -> Settled {
-        let Outcome { mut batch, left_out, .. } = outcome;
-        self.moment.redone += batch.transactions.len() as u64;
-        let (mut verdicts, mut offered, mut included) = (left_out.into_iter().peekable(), 0.., 0..);
-        let (mut stayed, mut waiting) = (Vec::<Item>::new(), HashSet::default());
-        let (mut places, mut missing) = (Vec::with_capacity(offer.items.len()), Vec::new());
-        for mut item in offer.items {
-            let index = item.transaction.as_ref().and_then(|_| offered.next());
-            let verdict = verdicts.next_if(|(at, _)| Some(*at) == index).map(|(_, verdict)| verdict);
-            let has_turn = offer.may_step_out || stayed.is_empty();
-            match (&item.transaction, verdict) {
-                (Some(_), None) => {
-                    batch.transactions[included.next().expect("it is endless")].revisions = item.revisions;
-                    batch.dropped.append(&mut item.listed);
+    /// Takes the engine's outcome for the first `offered` items.
+    fn settle(&mut self, offered: usize, outcome: Outcome, setting: &mut Setting) -> Progress {
+        let Outcome { batch, left_out, load } = outcome;
+        let mut verdicts = left_out.into_iter().peekable();
+        let mut included = batch.transactions.iter().map(|it| it.executed.gas_used).enumerate();
+        // For each item before the first that stays, its place in the batch if it has one.
+        let mut dealt_with = Vec::with_capacity(offered);
+        let (mut gas, mut excess, mut stop, mut is_sound) = (0, 0, None, true);
+        for (index, item) in self.items.iter_mut().take(offered).enumerate() {
+            let verdict = verdicts.next_if(|(at, _)| *at == index).map(|(_, verdict)| verdict);
+            let mut entry = None;
+            match verdict {
+                None => {
+                    let (at, gas_used) = included.next().expect("what is not left out is included");
+                    let over = item.cost.excess(gas_used);
+                    (entry, gas, excess) = (Some(at), gas + gas_used, excess + over);
+                    // The first has just been reviewed.
+                    item.needs_review = over > 0 && index > 0 && self.budget.is_spent();
+                    is_sound &= stop.is_none() && !item.needs_review;
                 }
-                (Some(transaction), Some(verdict)) => {
-                    let is_oldest =
-                        stayed.is_empty() && self.pass.first_place().is_none_or(|first| item.place < first);
-                    if !is_final(&verdict, is_oldest) {
-                        self.has_met_invalid |= offer.may_step_out && !verdict.will_return();
-                        let is_turn = waiting.insert(transaction.signer) && has_turn;
-                        let is_own_wait = is_turn && !matches!(verdict, LeftOut::Behind | LeftOut::NoRoom);
-                        item.effort.note(&verdict, self.moment);
-                        if let LeftOut::Missing(keys) = verdict {
-                            missing.extend(keys);
-                        }
-                        if is_own_wait && offer.may_step_out {
-                            self.step_out(item)
-                        } else {
-                            stayed.push(item)
-                        }
-                        continue;
+                Some(LeftOut::Refused(Refusal::NonceTooLow { .. })) => {}
+                Some(verdict) => {
+                    item.needs_review = !verdict.will_return();
+                    item.is_barred = verdict == LeftOut::Panicked && stop.is_none() && is_sound;
+                    match verdict {
+                        verdict if stop.is_none() => stop = Some(verdict),
+                        LeftOut::Missing(keys) => setting.cold.warm(setting.view, keys, setting.now),
+                        _ => {}
                     }
-                    self.has_met_invalid = true;
-                    item.drop_into(&mut batch.dropped);
-                }
-                (None, _) if !has_turn => {
-                    stayed.push(item);
-                    continue;
-                }
-                (None, _) => {
-                    self.has_met_invalid = true;
-                    item.drop_into(&mut batch.dropped);
                 }
             }
-            places.push(item.place);
-            self.holds.extend(item.held.into_iter().flatten().map(Hold::End));
-            garbage.extend(item.transaction);
+            dealt_with.extend(stop.is_none().then_some(entry));
         }
-        garbage.extend(offer.transactions);
-        stayed.into_iter().rev().for_each(|item| self.coming.push_front(item));
-        self.solo.end_if_over(self.coming.front(), self.moment, now);
-        self.done += places.len() as u64;
-        self.reached = places.last().map_or(self.reached, |last| self.reached.max(last + 1));
+        // The engine goes on past a transaction that may fail, and what follows has then not seen its nonce used.
+        if !is_sound {
+            self.resize_offers(0, true);
+            return Progress::default();
+        }
+        let lacks_room = stop == Some(LeftOut::NoRoom);
+        self.resize_offers(dealt_with.len(), stop.is_some() && !lacks_room);
+        let mut progress = Progress { batch, load, lacks_room, ..Progress::default() };
+        dealt_with.into_iter().for_each(|entry| self.pop_into(entry, &mut progress));
 
-        let cursor = self.cursor();
-        let runs = places[places.partition_point(|place| *place < cursor)..].chunk_by(|a, b| a + 1 == *b);
-        let ahead = runs.map(|run| run[0]..run[0] + run.len() as u64).collect();
-        Settled { batch, places: places.len(), ahead, missing, holds: std::mem::take(&mut self.holds) }
+        let mut share = excess as f64 / gas.max(1) as f64;
+        if let Some(verdict) = stop {
+            let next = &mut self.items[0];
+            setting.wait(next, verdict);
+            share = if next.cost.has_exceeded_allowance() { 1.0 } else { share };
+        }
+        self.budget.start(share, setting.now);
+        progress
     }
 
-    fn step_out(&mut self, mut item: Item) {
-        if item.held.is_none() {
-            let signers = Vec::from_iter(item.signers());
-            self.holds.extend(signers.iter().copied().map(Hold::Begin));
-            item.held = Some(signers);
+    fn resize_offers(&mut self, dealt_with: usize, has_waited: bool) {
+        if dealt_with == self.offer_size {
+            self.offer_size = (4 * self.offer_size).min(FRAME_TRANSACTIONS);
+        } else if has_waited && dealt_with < self.offer_size / 4 {
+            self.offer_size = (self.offer_size / 2).max(SMALLEST_OFFER);
         }
-        self.pass.add(item);
+    }
+
+    /// Accounts for the next item's revoked receipts: in its entry in the batch, or else as dropped.
+    fn pop_into(&mut self, entry: Option<usize>, progress: &mut Progress) {
+        let (mut item, batch) = (self.items.pop_front().expect("it is loaded"), &mut progress.batch);
+        batch.dropped.append(&mut item.listed);
+        match entry {
+            Some(at) => batch.transactions[at].revisions = item.revisions,
+            None => batch.dropped.extend(item.revoked.into_iter().cycle().take(item.revisions.into())),
+        }
+        progress.garbage.extend(item.transaction);
+        progress.places += 1;
     }
 }
 
-/// Whether a transaction is to be dropped. One that lacks funds or a nonce may get them from any that is owed before it.
-fn is_final(verdict: &LeftOut, is_oldest: bool) -> bool {
-    match verdict {
-        LeftOut::Refused(Refusal::Overloaded { .. }) => false,
-        LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::InsufficientFunds { .. }) => is_oldest,
-        other => !other.will_return(),
+impl Setting<'_> {
+    /// Notes what the item whose turn it is waits for.
+    fn wait(&mut self, item: &mut Item, verdict: LeftOut) {
+        item.cost.note_wait(verdict, |key| self.owed.as_ref().is_none_or(|owed| owed.until(key).used > 0));
+        item.cost.missing.iter().for_each(|key| self.cold.want(*key, None, self.now));
     }
 }

@@ -1,9 +1,9 @@
 //! A sequencer on its own, with the log and the shards played by hand.
 
+mod costly;
 mod deadlines;
-mod passes;
 
-use super::{Chunk, RUN_AHEAD, RedoQueue, RedoStart, Source, Survey, chunk::Content, schedule::Phase};
+use super::{Chunk, OwedKeys, RUN_AHEAD, RedoStart, Slots, Source, chunk::Content, owed::Listing};
 use crate::{
     assembler::{Linker, Lister},
     effect::{Effect, Job},
@@ -13,14 +13,17 @@ use crate::{
     sequencer::{Input, RunNews, Sequencer},
     testing::{address, home, sign, sign_abroad, sign_sponsored},
 };
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{B256, Bytes, TxHash, U256};
 use flotilla_protocol::{
-    Account, ChainIds, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Frame, Key, Lease, Overload, Params,
-    Part, RecordHeader, Redo, RedoSource, Refusal, Reorg, Rules, Transaction, TxContext, Value,
+    Account, Batch, ChainIds, ChainSet, Entry, EntryKind, Event, Executed, FRAME_DROPPED, Frame, Included,
+    Key, Lease, Overload, Params, Part, RecordHeader, Redo, RedoSource, Refusal, Reorg, Tip, Transaction,
+    TxContext, Value,
 };
 use flotilla_view::{ChainKey, Fetched};
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -34,11 +37,13 @@ struct Bench {
     now: Instant,
     branch: u64,
     start: Option<RedoStart>,
-    /// What is being surveyed for the next run, and what was for this one.
+    /// The redo whose keys are being read for the next run, and the one whose keys were for this run.
     ahead: Option<RedoStart>,
     taken: Option<RedoStart>,
     executed: Vec<TxHash>,
+    results: Vec<Executed>,
     frames: Vec<Arc<Frame>>,
+    abandoned: Vec<Arc<Frame>>,
     refused: Vec<TxHash>,
     refusals: Vec<Refusal>,
     /// Its shard never answers for this account.
@@ -50,8 +55,6 @@ struct Bench {
     seals: u64,
     /// What the shards hold.
     state: fn(&Key) -> Value,
-    /// Accounts that have coin on one chain, whatever `state` says.
-    is_rich: fn(&ChainKey) -> bool,
     /// One of these is submitted before each step.
     stream: VecDeque<Arc<Transaction>>,
     assembler: Option<(Lister, Linker)>,
@@ -74,7 +77,9 @@ impl Bench {
             ahead: None,
             taken: None,
             executed: Vec::new(),
+            results: Vec::new(),
             frames: Vec::new(),
+            abandoned: Vec::new(),
             refused: Vec::new(),
             refusals: Vec::new(),
             unreadable: None,
@@ -83,7 +88,6 @@ impl Bench {
             cursor: 0,
             seals: 0,
             state: only_coin,
-            is_rich: |_| false,
             stream: VecDeque::new(),
             assembler: None,
         };
@@ -96,13 +100,52 @@ impl Bench {
     }
 
     fn reorg(&mut self, transactions: u64) {
-        self.reorg_with(RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: transactions });
+        self.reorg_with(vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: transactions }]);
     }
 
-    fn reorg_with(&mut self, source: RedoSource) {
+    /// A reorg that revokes these frames, whose keys are then read.
+    fn abandon(&mut self, frames: &[Arc<Frame>]) {
+        let source = |it: &Arc<Frame>| RedoSource::Abandoned {
+            frame: it.header.hash(),
+            skip: 0,
+            count: it.header.transactions().max(1),
+        };
+        self.abandoned = frames.into();
+        self.reorg_with(frames.iter().map(source).collect());
+        self.read_owed_keys();
+    }
+
+    fn body(&self, hash: &B256) -> Arc<Frame> {
+        self.abandoned.iter().find(|frame| frame.header.hash() == *hash).unwrap().clone()
+    }
+
+    fn read_owed_keys(&mut self) {
+        let owed = OwedKeys::of(self.start.as_ref().unwrap(), |hash| self.body(hash));
+        self.handle(Input::Run(RunNews::OwedKeys(owed)));
+    }
+
+    fn load_all(&mut self) {
+        self.load_sources(0..usize::MAX);
+    }
+
+    fn load_sources(&mut self, which: Range<usize>) {
+        let sources = self.start.as_ref().unwrap().sources().take(which.end).skip(which.start);
+        let sources = Vec::from_iter(sources.map(|source| Source::new(source, |hash| self.body(hash))));
+        self.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
+    }
+
+    /// After its committed frames.
+    fn value(&self, (chain, key): ChainKey) -> Value {
+        let parts =
+            self.frames.iter().rev().flat_map(|frame| &frame.body).map(|it| it.decode_changes().unwrap());
+        let mut writes = parts.filter(|(on, _)| *on == chain).flat_map(|(_, changes)| changes.writes);
+        writes.find(|(written, _)| *written == key).map_or_else(|| (self.state)(&key), |(_, value)| value)
+    }
+
+    fn reorg_with(&mut self, sources: Vec<RedoSource>) {
         self.branch += 1;
         let fork = Arc::new(RecordHeader::genesis(&Params::default()));
-        let redo = Redo { sources: vec![source], after_invalid_record: self.after_invalid_record }.into();
+        let redo = Redo { sources, after_invalid_record: self.after_invalid_record }.into();
         self.follow(Event::Reorg(
             Reorg { open: fork.child(self.branch, 0), fork, dropped: Vec::new(), redo }.into(),
         ));
@@ -135,7 +178,8 @@ impl Bench {
                 self.assembler =
                     Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
             }
-            Effect::Publish(Job::Frame { id, batch, redo_cursor, .. }) => {
+            Effect::Publish(Job::Frame { id, batch, redo_cursor }) => {
+                self.results.extend(batch.transactions.iter().map(|included| included.executed.clone()));
                 self.cursor = redo_cursor;
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
                 if let Some((lister, linker)) = self.assembler.as_mut().filter(|_| self.commits) {
@@ -147,7 +191,7 @@ impl Bench {
                     self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
                 }
             }
-            Effect::SurveyAhead(redo) => self.ahead = redo,
+            Effect::ReadOwedKeys(redo) => self.ahead = redo,
             Effect::Publish(Job::Seal { .. }) => self.seals += 1,
             Effect::Refuse { refusals, .. } => {
                 self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
@@ -155,8 +199,7 @@ impl Bench {
             }
             Effect::Fetch { mut keys, .. } => {
                 keys.retain(|(_, key)| Some(*key) != self.unreadable);
-                let value = |key: &ChainKey| if (self.is_rich)(key) { rich() } else { (self.state)(&key.1) };
-                let values = keys.iter().map(value).collect();
+                let values = keys.iter().map(|(_, key)| (self.state)(key)).collect();
                 self.sequencer.handle(Input::Fetched(Fetched { slot: 0, keys, values }), self.now);
             }
             _ => {}
@@ -173,11 +216,18 @@ impl Bench {
         self.perform(Effect::Fetch { window: 0..=0, keys: vec![(home(user), Key::Account(address(user)))] });
     }
 
-    fn survey(&mut self, owed: &Transaction) {
-        self.handle(Input::Run(RunNews::Surveyed(Survey::claims(&[source(owed)]))));
+    /// The redo's keys are those of this payment, which has its first place.
+    fn owe(&mut self, owed: &Arc<Transaction>) {
+        self.owe_at(0, owed);
     }
 
-    fn load(&mut self, owed: &Transaction) {
+    fn owe_at(&mut self, start: u64, owed: &Arc<Transaction>) {
+        let (mut keys, slots) = (OwedKeys::default(), Slots::of(&self.start.as_ref().unwrap().redo));
+        keys.add(Listing::of(&Source { start, ..source(owed) }, ChainIds::TEST), &slots);
+        self.handle(Input::Run(RunNews::OwedKeys(keys)));
+    }
+
+    fn load(&mut self, owed: &Arc<Transaction>) {
         self.handle(Input::Run(RunNews::Redo(Chunk::of(&[source(owed)], ChainIds::TEST))));
     }
 
@@ -200,16 +250,41 @@ fn rich() -> Value {
     Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() })
 }
 
-fn source(owed: &Transaction) -> Source {
-    Source { start: 0, content: Content::Competing(owed.raw.clone()) }
+fn source(owed: &Arc<Transaction>) -> Source {
+    Source { start: 0, content: Content::Abandoned(frame_of(&[(owed.clone(), 21_000)]), 0..1) }
+}
+
+/// A frame in which each transaction used so much gas, and touched only its sender and anyone whom it pays.
+fn frame_of(owed: &[(Arc<Transaction>, u64)]) -> Arc<Frame> {
+    let mut batch = Batch::default();
+    for (transaction, gas_used) in owed.iter().cloned() {
+        let Transaction { hash, signer, home, ref envelope, .. } = *transaction;
+        let accounts = [signer].into_iter().chain(envelope.to().filter(|_| !envelope.value().is_zero()));
+        let writes = &mut batch.changes.entry(home).or_default().writes;
+        writes.extend(accounts.map(|account| (Key::Account(account), rich())));
+        writes.sort_by_key(|(key, _)| *key);
+        writes.dedup();
+        let context =
+            TxContext { hash, signer, home, declared: ChainSet::only(home), gas_price: 1, success: true };
+        let executed =
+            Executed { context, gas_used, output: Bytes::new(), logs: Vec::new(), journal: Vec::new() };
+        batch.transactions.push(Included { transaction, executed, revisions: 0 });
+    }
+    encode(batch)
+}
+
+fn encode(batch: Batch) -> Arc<Frame> {
+    let params = Params::default();
+    let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
+    Linker { epoch: 1, tip }.frame(batch.into_parts(0).iter().map(Part::encode).collect(), 0).into()
 }
 
 #[test]
-fn only_other_senders_pass_a_redo_and_one_that_lacks_its_payment_is_tried_again() {
+fn strangers_pass_a_redo_but_neither_its_payer_nor_its_payee_does() {
     let [payer, bystander, payee] = USERS;
     let owed = sign(payer, 0, address(payee), PLENTY);
     let (usurper, next) = (sign(payer, 0, address(payer), 1), sign(payer, 1, address(payer), 1));
-    let (passing, spending) = (sign(bystander, 0, address(payer), 1), sign(payee, 0, address(payer), 1));
+    let (passing, spending) = (sign(bystander, 0, address(bystander), 1), sign(payee, 0, address(payer), 1));
 
     let mut bench = Bench::new();
     bench.take_over();
@@ -219,10 +294,47 @@ fn only_other_senders_pass_a_redo_and_one_that_lacks_its_payment_is_tried_again(
     bench.handle(Input::Submitted { epoch: 1, transactions });
     assert!(bench.executed.is_empty());
 
-    bench.survey(&owed);
+    bench.owe(&owed);
     assert_eq!(bench.executed, [passing.hash]);
     bench.load(&owed);
     assert_eq!(bench.executed[1..], [owed.hash, next.hash, spending.hash]);
+}
+
+/// The status and gas of each entry, and how many drops are listed.
+fn fates(bench: &Bench) -> (Vec<(bool, u64)>, usize) {
+    let parts = bench.frames.iter().flat_map(|frame| &frame.body);
+    let dropped = parts.map(|part| part.decode().unwrap().dropped.len()).sum();
+    (bench.results.iter().map(|it| (it.context.success, it.gas_used)).collect(), dropped)
+}
+
+fn redone(frames: &[Arc<Frame>], state: fn(&Key) -> Value) -> Bench {
+    let mut bench = Bench { commits: true, state, ..Bench::new() };
+    bench.take_over();
+    bench.abandon(frames);
+    bench.load_all();
+    (0..10).for_each(|_| bench.submit([]));
+    assert!(!bench.sequencer.wants_redo());
+    bench
+}
+
+#[test]
+fn a_revoked_nonce_is_used_whether_or_not_its_transaction_can_run() {
+    let [payer, other, poor] = USERS;
+    let owed = [
+        sign(poor, 0, address(payer), 1),
+        sign(payer, 0, address(poor), PLENTY),
+        sign(poor, 1, address(payer), 1),
+        // Another transaction has taken its nonce.
+        sign(payer, 0, address(poor), 1),
+        // An authorization, which is gone, had used the nonce before.
+        sign(other, 1, address(payer), 1),
+        sign(other, 2, address(payer), 1),
+    ];
+    let bench = redone(&[frame_of(&owed.map(|it| (it, 21_000)))], only_coin);
+    let (failed, paid) = ((false, 0), (true, 21_000));
+    assert_eq!(fates(&bench), (vec![failed, paid, paid, failed, paid], 1));
+    // Its sender may have paid again since, so a further reorg does not bring a failed payment back.
+    assert_eq!(fates(&redone(&bench.frames, |_| rich())), fates(&bench));
 }
 
 #[test]
@@ -239,7 +351,7 @@ fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transactio
     bench.handle(Input::Submitted { epoch: 1, transactions });
     assert!(bench.refused.is_empty());
 
-    bench.survey(&owed);
+    bench.owe(&owed);
     assert_eq!(bench.refused, [next.hash, unrelated.hash]);
     bench.handle(Input::Run(RunNews::LogHasRoom(true)));
     bench.load(&owed);
@@ -264,7 +376,7 @@ fn a_builder_suspects_what_its_predecessor_could_have_reached() {
 }
 
 #[test]
-fn a_standby_surveys_the_newest_redo_before_it_takes_over() {
+fn a_standby_reads_the_newest_redos_keys_before_it_takes_over() {
     let length = |start: &Option<RedoStart>| start.as_ref().map(|start| start.redo.transactions());
     let mut bench = Bench::new();
     bench.reorg(5);
@@ -284,12 +396,12 @@ fn a_standby_surveys_the_newest_redo_before_it_takes_over() {
 fn a_signer_passes_its_revoked_transaction_neither_on_another_chain_nor_by_an_authorization() {
     let [payer, sponsor, payee] = USERS;
     let (owed, abroad) = (sign(payer, 0, address(payee), PLENTY), sign_abroad(payer, 0));
-    let (passing, sponsored) = (sign(sponsor, 0, address(payee), 1), sign_sponsored(sponsor, 1, payer));
+    let (passing, sponsored) = (sign(sponsor, 0, address(sponsor), 1), sign_sponsored(sponsor, 1, payer));
 
     let mut bench = Bench::new();
     bench.take_over();
     bench.reorg(1);
-    bench.survey(&owed);
+    bench.owe(&owed);
     bench.submit([&abroad, &passing, &sponsored]);
     assert_eq!(bench.executed, [passing.hash]);
     bench.load(&owed);
@@ -298,7 +410,7 @@ fn a_signer_passes_its_revoked_transaction_neither_on_another_chain_nor_by_an_au
 }
 
 #[test]
-fn a_survey_finds_the_signers_of_revoked_authorizations() {
+fn a_parts_senders_include_the_signers_of_its_authorizations() {
     let [authority, sponsor, _] = USERS;
     let (revoked, chain) = (sign_sponsored(sponsor, 5, authority), home(sponsor));
     let (hash, signer, declared) = (revoked.hash, revoked.signer, ChainSet::only(chain));
@@ -323,8 +435,8 @@ fn sends_are_refused_while_a_competing_transaction_waits_for_a_dead_shard() {
     let mut bench = Bench::new();
     bench.unreadable = Some(Key::Account(address(rival)));
     bench.take_over();
-    bench.reorg_with(RedoSource::Competing(first.raw.clone()));
-    bench.survey(&first);
+    bench.reorg_with(vec![RedoSource::Competing(first.raw.clone())]);
+    bench.owe(&first);
     bench.load(&first);
     bench.submit([&send, &first]);
     bench.wait(3);
@@ -339,32 +451,13 @@ fn known_n265_a_takeover_serves_strangers_however_long_the_competing_transaction
     let (first, send) = (sign(rival, 0, address(payee), 1), sign(bystander, 0, address(payee), 1));
 
     let mut bench = Bench::new();
-    bench.reorg_with(RedoSource::Competing(first.raw.clone()));
+    bench.reorg_with(vec![RedoSource::Competing(first.raw.clone())]);
     bench.take_over();
     // It is loaded only once its trial has ended.
-    bench.survey(&first);
+    bench.owe(&first);
     bench.submit([&send]);
     bench.wait(2);
     assert_eq!(bench.executed, [send.hash], "N265: nothing passes a competing transaction");
-}
-
-#[test]
-fn a_redo_may_have_old_frames_only_if_it_began_under_old_rules() {
-    let may_be_old = |bench: &Bench| bench.start.as_ref().unwrap().may_be_old;
-    let mut bench = Bench::new();
-    bench.take_over();
-    bench.reorg(1);
-    assert!(!may_be_old(&bench));
-
-    let fork = Arc::new(RecordHeader::genesis(&Params { rules: Rules::V2, ..Params::default() }));
-    let redo = bench.start.as_ref().unwrap().redo.clone();
-    bench.follow(Event::Reorg(Reorg { open: fork.child(5, 0), fork, dropped: Vec::new(), redo }.into()));
-    assert!(may_be_old(&bench));
-    bench.reorg(2);
-    assert!(may_be_old(&bench), "a further reorg keeps what was owed");
-    bench.reorg(0);
-    bench.reorg(1);
-    assert!(!may_be_old(&bench));
 }
 
 #[test]
@@ -377,13 +470,13 @@ fn whatever_waits_for_a_stalled_redo_is_refused_and_the_rest_is_served() {
     bench.unreadable = Some(Key::Account(address(payer)));
     bench.take_over();
     bench.reorg(1);
-    bench.survey(&owed);
+    bench.owe(&owed);
     bench.load(&owed);
     bench.submit([&next, &spending]);
     assert!(bench.refused.is_empty());
     bench.wait(3);
     bench.submit([&passing]);
-    assert_eq!((bench.executed, bench.refused), (vec![passing.hash], vec![spending.hash, next.hash]));
+    assert_eq!((bench.executed, bench.refused), (vec![passing.hash], vec![next.hash, spending.hash]));
     assert!(bench.refusals.iter().all(|refusal| matches!(refusal, Refusal::Overloaded { .. })));
 }
 
@@ -395,7 +488,7 @@ fn a_send_behind_a_rejected_records_redo_is_refused_in_time_too() {
     let mut bench = Bench { after_invalid_record: true, ..Bench::new() };
     bench.take_over();
     bench.reorg(1);
-    bench.survey(&owed);
+    bench.owe(&owed);
     bench.submit([&next]);
     bench.wait(3);
     assert_eq!(bench.refused, [next.hash]);
@@ -422,7 +515,7 @@ fn a_copy_that_missed_its_trial_is_not_refused_while_another_is_in_the_pool() {
 #[test]
 fn a_refusal_that_has_not_gone_out_is_withdrawn_when_a_copy_is_taken() {
     let [payer, user, _] = USERS;
-    let (owed, send) = (sign(payer, 0, address(user), 1), sign(user, 0, address(user), 1));
+    let (owed, send) = (sign(payer, 0, address(payer), 1), sign(user, 0, address(user), 1));
 
     let mut bench = Bench::new();
     bench.take_over();
@@ -431,7 +524,7 @@ fn a_refusal_that_has_not_gone_out_is_withdrawn_when_a_copy_is_taken() {
     bench.submit([&send]);
     bench.handle(Input::Run(RunNews::LogHasRoom(true)));
     bench.submit([&send]);
-    bench.survey(&owed);
+    bench.owe(&owed);
     assert_eq!((bench.executed, bench.refused), (vec![send.hash], vec![]));
 }
 
@@ -439,28 +532,8 @@ fn a_refusal_that_has_not_gone_out_is_withdrawn_when_a_copy_is_taken() {
 fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
     // Frames that only listed dropped transactions. Each takes one place in a redo, and is listed again.
     let (frames, each) = (100, FRAME_DROPPED / 2);
-    let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 1 }; frames];
-    let redo = Redo { sources, after_invalid_record: false }.into();
-    let mut queue = RedoQueue::new(&RedoStart {
-        redo,
-        cursor: 0,
-        suspects: 0,
-        is_thorough: false,
-        may_be_old: false,
-        patience: Duration::ZERO,
-    });
-    let mut chunk = Chunk::default();
-    chunk.items.resize_with(frames, Default::default);
-    chunk.items.iter_mut().for_each(|item| item.listed = vec![(home(0), B256::ZERO); each]);
-    queue.extend(chunk, u64::MAX);
-    let (mut listed, now) = (0, Instant::now());
-    while !queue.is_finished() {
-        let offer = queue.offer(Phase::InOrder, u64::MAX, now, |_| false, |_| None);
-        let part =
-            queue.settle(offer, Default::default(), now, &mut Vec::new()).batch.into_parts(0).remove(0);
-        listed += part.encode().1.decode().unwrap().dropped.len();
-    }
-    assert_eq!(listed, frames * each);
+    let frame = encode(Batch { dropped: vec![(home(0), B256::ZERO); each], ..Batch::default() });
+    assert_eq!(fates(&redone(&vec![frame; frames], only_coin)).1, frames * each);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Checks a whole run from the log's events.
 
 use super::{
-    REDO_GRACE,
     clients::{self, Clients},
     log::{Log, open},
     params,
@@ -13,12 +12,18 @@ use flotilla_protocol::{
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-/// How many redone transactions ran under the timestamp that they had, and how many under a later one.
-pub type Times = [u32; 2];
+/// Counts of redone transactions.
+#[derive(Debug, Default)]
+pub struct Redone {
+    /// With no competitor, and so with the same slot and result.
+    pub alone: u32,
+    pub in_their_slots: u32,
+    pub moved: u32,
+}
 
-pub fn check(log: &Log, clients: &Clients) -> Times {
+pub fn check(log: &Log, clients: &Clients) -> Redone {
     assert!(!log.is_redoing());
-    let (branch, times) = follow(log);
+    let (branch, redone) = follow(log);
     replay(&branch);
 
     let frames = branch.iter().map(|(_, frame)| open(frame));
@@ -29,26 +34,24 @@ pub fn check(log: &Log, clients: &Clients) -> Times {
         let lost = sent.is_rivalled && (sent.lost_its_nonce || log.first_receipts.contains_key(&hash));
         assert!(included.contains(&hash) || lost, "nonce {} never got an outcome", sent.transaction.nonce());
     }
-    times
+    redone
 }
 
-/// Returns the last branch. On the way it checks that each frame of a redo keeps the old order, and that nothing passes
-/// its own signer or the competing transactions. No revoked one passes any other until the redo has had its grace under
-/// one builder. In the end the branch must count every revoked receipt once.
-fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
+/// Returns the last branch. On the way it checks that a redo keeps the old order and timestamps, and with no competitor
+/// the slots and results, and that nothing passes its own signer or the competing transactions. In the end the branch must
+/// count every revoked receipt once.
+fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Redone) {
     let mut env = RecordHeader::genesis(&params()).child(0, 0);
     let mut branch = Vec::<(SlotEnv, &Frame)>::new();
     let mut revoked = HashMap::<TxHash, u16>::new();
     let mut senders = HashMap::new();
     // By place in the redo.
-    let (mut owed, mut ahead) = (BTreeMap::<u64, Option<TxHash>>::new(), Vec::new());
-    let (mut competing, mut ran_at, mut times) = (0, HashMap::new(), Times::default());
+    let mut owed = BTreeMap::<u64, Option<TxHash>>::new();
+    // Those that a competitor has come before since they last ran.
+    let mut rivalled = HashSet::new();
+    let (mut competing, mut ran_at, mut redone) = (0, HashMap::new(), Redone::default());
     let hashes = |frame: &Frame| open(frame).1.into_iter().map(|entry| entry.context.hash);
-    let mut on_schedule_until = log.began;
-    for ((_, event), &at) in log.events.iter().zip(&log.committed) {
-        if let Event::Reorg(_) | Event::Epoch(_) = event {
-            on_schedule_until = at + REDO_GRACE;
-        }
+    for (_, event) in &log.events {
         match event {
             Event::Sealed { next, .. } => env = next.clone(),
             Event::Reorg(reorg) => {
@@ -74,21 +77,11 @@ fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
                     Some(keccak256(raw))
                 });
                 owed = (0..).zip(first.chain(rest)).collect();
+                rivalled.extend(owed.values().flatten().filter(|_| competing > 0).copied());
             }
-            Event::RedoneAhead(places) => ahead = places.clone(),
             Event::Frame(frame) => {
-                let cursor = frame.header.redo_cursor;
-                let places = Vec::from_iter(
-                    owed.range(..cursor).map(|(place, _)| *place).chain(ahead.drain(..).flatten()),
-                );
-                let dealt = Vec::from_iter(
-                    places.iter().map(|place| (*place, owed.remove(place).expect("it is owed"))),
-                );
-                let has_passed = places.last().is_some_and(|last| owed.range(..last).next().is_some());
-                assert!(
-                    !has_passed || at > on_schedule_until,
-                    "a redo that was on schedule gave up its order"
-                );
+                let later = owed.split_off(&frame.header.redo_cursor);
+                let dealt = Vec::from_iter(std::mem::replace(&mut owed, later));
                 let mut rest = dealt.iter();
                 for entry in open(frame).1 {
                     let (place, _) = match dealt.is_empty() {
@@ -97,10 +90,16 @@ fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
                             *rest.find(|(_, hash)| *hash == Some(entry.context.hash)).expect("out of order")
                         }
                     };
-                    let before = ran_at.insert(entry.context.hash, env.timestamp);
-                    if let Some(before) = before.filter(|_| (competing..u64::MAX).contains(&place)) {
-                        assert!(env.timestamp >= before, "a time lock would have failed");
-                        times[usize::from(env.timestamp > before)] += 1;
+                    let result = (entry.context.success, entry.totals().gas_used);
+                    let before = ran_at.insert(entry.context.hash, (env.slot, env.timestamp, result));
+                    let is_rivalled = rivalled.remove(&entry.context.hash);
+                    if let (EntryKind::Home { revisions: 1.., .. }, Some((slot, timestamp, old))) =
+                        (&entry.kind, before)
+                    {
+                        assert_eq!(env.timestamp, timestamp, "a deadline or a time lock could have failed");
+                        assert!(is_rivalled || (env.slot, result) == (slot, old), "nothing competed with it");
+                        redone.alone += u32::from(!is_rivalled);
+                        *if env.slot == slot { &mut redone.in_their_slots } else { &mut redone.moved } += 1;
                     }
                     let is_own = |hash: &TxHash| senders.get(hash) == Some(&entry.context.signer);
                     let mut passed = owed.range(..place);
@@ -127,7 +126,7 @@ fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
         }
     }
     assert!(counted == revoked, "revoked receipts are miscounted");
-    (branch, times)
+    (branch, redone)
 }
 
 /// Executes the branch serially, and compares it with what was published.

@@ -26,9 +26,6 @@ pub struct Wire {
 pub struct Log {
     pub ledger: Ledger,
     pub events: Vec<(LogIndex, Event)>,
-    /// When each of those was committed.
-    pub committed: Vec<Instant>,
-    pub now: Instant,
     pub bodies: HashMap<FrameHash, Arc<Frame>>,
     pub wires: Vec<Wire>,
     /// When the lease's holder was last heard.
@@ -40,8 +37,6 @@ pub struct Log {
     /// Where each transaction first got a receipt, on any branch.
     pub first_receipts: HashMap<TxHash, LogIndex>,
     redo_total: u64,
-    /// The place after the furthest that is redone ahead of the cursor.
-    redo_reached: u64,
     /// Until then the shards are slow to answer.
     pub slow_until: Instant,
     pub coverage: Coverage,
@@ -62,8 +57,6 @@ impl Log {
         Self {
             ledger: Ledger::genesis(params(), vec![store]),
             events: Vec::new(),
-            committed: Vec::new(),
-            now,
             bodies: HashMap::new(),
             wires: Vec::new(),
             heard: now,
@@ -71,7 +64,6 @@ impl Log {
             finals: vec![clients::genesis()],
             first_receipts: HashMap::new(),
             redo_total: 0,
-            redo_reached: 0,
             slow_until: now,
             coverage: Coverage::default(),
         }
@@ -85,10 +77,6 @@ impl Log {
         self.redo_cursor() < self.redo_total
     }
 
-    pub fn is_out_of_order(&self) -> bool {
-        self.redo_reached > self.redo_cursor()
-    }
-
     pub fn event(&self, notice: Notice) -> Event {
         match notice {
             Notice::Frame(frame) => Event::Frame(self.bodies[&frame.hash].clone()),
@@ -99,7 +87,6 @@ impl Log {
     pub fn take_epoch(&mut self, author: &str, current: Epoch, now: Instant) {
         if self.apply(author, Command::TakeEpoch { current, nonce: self.ledger.index() }).is_ok() {
             self.coverage.takeovers_during_redo += u32::from(self.is_redoing());
-            self.coverage.takeovers_out_of_order += u32::from(self.is_out_of_order());
             self.heard = now;
         }
     }
@@ -159,15 +146,7 @@ impl Log {
         for (index, notice) in effects.notices {
             let event = self.event(notice);
             match &event {
-                Event::Reorg(reorg) => {
-                    self.coverage.reorgs_out_of_order +=
-                        u32::from(passing.is_some_and(|cursor| self.redo_reached > cursor));
-                    (self.redo_total, self.redo_reached) = (reorg.redo.transactions(), 0);
-                }
-                Event::RedoneAhead(places) => {
-                    self.coverage.frames_ahead += 1;
-                    self.redo_reached = self.redo_reached.max(places[places.len() - 1].end);
-                }
+                Event::Reorg(reorg) => self.redo_total = reorg.redo.transactions(),
                 Event::Frame(frame) => {
                     let (parts, homes) = open(frame);
                     self.coverage.frames_passing_a_redo +=
@@ -180,7 +159,6 @@ impl Log {
                 _ => {}
             }
             self.events.push((index, event));
-            self.committed.push(self.now);
         }
         for listing in effects.finals {
             let mut state = self.finals[self.finals.len() - 1].clone();

@@ -23,8 +23,6 @@ use std::{
 const TICK: Duration = Duration::from_millis(5);
 const TICKS_WITH_FAULTS: u32 = 3_000;
 const TICKS_TO_SETTLE: u32 = 4_000;
-/// Slow shards last only seconds here, and must be enough to make a redo give up its order.
-const REDO_GRACE: Duration = Duration::from_secs(1);
 const BUILDERS: [&str; 2] = ["builder-0", "builder-1"];
 
 /// How often each race was met, so that the test fails if it stops meeting one.
@@ -33,15 +31,12 @@ struct Coverage {
     takeovers_during_redo: u32,
     reorgs_during_redo: u32,
     frames_passing_a_redo: u32,
-    frames_ahead: u32,
-    takeovers_out_of_order: u32,
-    reorgs_out_of_order: u32,
     appends_after_reorg: u32,
     appends_after_fence: u32,
     dropped: u32,
     refused_copies: u32,
     invalid_records: u32,
-    times: judge::Times,
+    redone: judge::Redone,
 }
 
 fn params() -> Params {
@@ -57,13 +52,10 @@ fn simulate(seed: u64) -> Log {
     let mut verifiers_return = now;
     for tick in 0..TICKS_WITH_FAULTS + TICKS_TO_SETTLE {
         now += TICK;
-        log.now = now;
         if tick < TICKS_WITH_FAULTS {
             clients.create(&mut rng);
             // Faults come in bursts during a redo, which is otherwise too short to be hit.
-            // One that waits for slow shards is first left to fall behind.
-            let is_falling_behind = now < log.slow_until && !log.is_out_of_order();
-            let odds = if log.is_redoing() && !is_falling_behind { 100 } else { 700 };
+            let odds = if log.is_redoing() { 100 } else { 700 };
             let victim = &mut processes[rng.random_range(0..BUILDERS.len())];
             match rng.random_range(0..odds) {
                 0 => *victim = Process::start(victim.name, &log, now),
@@ -72,6 +64,7 @@ fn simulate(seed: u64) -> Log {
                 4 if rng.random_ratio(1, 3) => log.reject_a_record(),
                 5 => verifiers_return = now + TICK * rng.random_range(100..600),
                 6 => log.slow_until = now + TICK * rng.random_range(300..900),
+                7 => log.reorg(rng.random_range(0..4), Vec::new()),
                 _ => {}
             }
         }
@@ -84,7 +77,7 @@ fn simulate(seed: u64) -> Log {
         }
         clients.send(&log, &mut processes, &mut rng, now);
     }
-    log.coverage.times = judge::check(&log, &clients);
+    log.coverage.redone = judge::check(&log, &clients);
     log.coverage.refused_copies = clients.refused_copies;
     log
 }
@@ -101,9 +94,7 @@ fn every_transaction_gets_one_right_outcome() {
         ("takeovers during a redo", met(|run| run.takeovers_during_redo)),
         ("reorgs during a redo", met(|run| run.reorgs_during_redo)),
         ("new frames that passed a redo", met(|run| run.frames_passing_a_redo)),
-        ("frames ahead of a redo's cursor", met(|run| run.frames_ahead)),
-        ("takeovers of a redo that is out of order", met(|run| run.takeovers_out_of_order)),
-        ("reorgs of a redo that is out of order", met(|run| run.reorgs_out_of_order)),
+        ("results redone with no competitor", met(|run| run.redone.alone)),
         ("appends in flight at a reorg", met(|run| run.appends_after_reorg)),
         ("appends by a deposed builder", met(|run| run.appends_after_fence)),
         ("dropped transactions", met(|run| run.dropped)),
@@ -112,9 +103,8 @@ fn every_transaction_gets_one_right_outcome() {
     ];
     println!("{counts:?}");
     assert!(counts.iter().all(|(_, count)| *count > 0));
-    // Only a redo that falls behind moves any.
-    let (kept, moved) = (met(|run| run.times[0]), met(|run| run.times[1]));
-    assert!(moved < kept / 50, "{moved} timestamps were moved, and {kept} kept");
+    let (kept, moved) = (met(|run| run.redone.in_their_slots), met(|run| run.redone.moved));
+    assert!(moved < kept / 50, "competitors crowded {moved} out of their slots, and {kept} kept theirs");
 }
 
 /// Each seed runs alone, and then among many more threads than there are cores to run them.

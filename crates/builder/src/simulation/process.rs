@@ -13,7 +13,7 @@ use crate::{
     executor::Executor,
     failover::Failover,
     faults::Faults,
-    redo::{Chunk, RedoStart, Source, Survey},
+    redo::{Chunk, OwedKeys, RedoStart, Source},
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
@@ -46,7 +46,7 @@ struct Run {
     news: VecDeque<RunNews>,
     redo: VecDeque<(u64, RedoSource)>,
     recover_signers: bool,
-    unsurveyed: Option<RedoStart>,
+    unread: Option<RedoStart>,
 }
 
 impl Process {
@@ -63,7 +63,8 @@ impl Process {
             run: None,
             fetches: Vec::new(),
         };
-        process.sequencer.set_redo_grace(super::REDO_GRACE);
+        // Nothing here exceeds its allowance, so nothing may fail even with no budget.
+        process.sequencer.set_redo_budget(Duration::ZERO);
         process.sequencer.handle(Input::Time(Clock { time: Duration::ZERO, read_at: log.began }), now);
         process.subscribe(log);
         process
@@ -113,7 +114,7 @@ impl Process {
             6..9 if now < log.slow_until && !rng.random_ratio(1, 20) => None,
             6..9 => self.answer_a_fetch(log, rng),
             9..11 => self.load_redo(log),
-            11 if rng.random_ratio(1, 4) => self.survey_redo(log),
+            11 if rng.random_ratio(1, 4) => self.read_owed_keys(log),
             _ => Some(Input::Stored(log.finals.len() as Slot - 1)),
         }
     }
@@ -154,10 +155,9 @@ impl Process {
         Some(Input::Run(RunNews::Redo(chunk)))
     }
 
-    fn survey_redo(&mut self, log: &Log) -> Option<Input> {
-        let start = self.run.as_mut()?.unsurveyed.take()?;
-        let sources = Vec::from_iter(start.sources().map(|source| fetch(source, log)));
-        Some(Input::Run(RunNews::Surveyed(Survey::claims(&sources))))
+    fn read_owed_keys(&mut self, log: &Log) -> Option<Input> {
+        let start = self.run.as_mut()?.unread.take()?;
+        Some(Input::Run(RunNews::OwedKeys(OwedKeys::of(&start, |hash| log.bodies[hash].clone()))))
     }
 
     fn perform(&mut self, log: &mut Log, clients: &mut Clients) {
@@ -165,18 +165,16 @@ impl Process {
             match effect {
                 Effect::Serve(_) => self.run = None,
                 Effect::StartRun(start) => {
-                    let RunStart { epoch, tip, redo: unsurveyed } = *start;
+                    let RunStart { epoch, tip, redo: unread } = *start;
                     log.wires.push(Wire { author: self.name, epoch, items: VecDeque::new() });
                     self.run = Some(Run {
                         lister: Lister::new(&tip),
                         linker: Linker { epoch, tip },
                         wire: log.wires.len() - 1,
                         news: VecDeque::new(),
-                        redo: unsurveyed.iter().flat_map(RedoStart::sources).collect(),
-                        recover_signers: unsurveyed
-                            .as_ref()
-                            .is_some_and(|start| start.redo.after_invalid_record),
-                        unsurveyed,
+                        redo: unread.iter().flat_map(RedoStart::sources).collect(),
+                        recover_signers: unread.as_ref().is_some_and(|start| start.redo.after_invalid_record),
+                        unread,
                     });
                 }
                 Effect::Publish(job) => self.run.as_mut().unwrap().publish(job, log),
@@ -186,7 +184,7 @@ impl Process {
                         .into_iter()
                         .for_each(|(pending, refusal)| clients.refused(log, through, &pending, refusal));
                 }
-                Effect::SurveyAhead(_) | Effect::Report(_) | Effect::Free(_) => {}
+                Effect::ReadOwedKeys(_) | Effect::Report(_) | Effect::Free(_) => {}
             }
         }
     }
@@ -199,7 +197,7 @@ fn fetch(owed: (u64, RedoSource), log: &Log) -> Source {
 impl Run {
     fn publish(&mut self, job: Job, log: &mut Log) {
         let item = match job {
-            Job::Frame { id, batch, redo_cursor, redo_ahead } => {
+            Job::Frame { id, batch, redo_cursor } => {
                 let frame = self.linker.frame(
                     self.lister.draft(batch).share_out(&Faults::default(), 1)[0].encode(),
                     redo_cursor,
@@ -207,7 +205,7 @@ impl Run {
                 let header = Arc::new(frame.header.clone());
                 id.set(header.hash()).unwrap();
                 log.bodies.insert(header.hash(), frame.into());
-                Item::frame(header, vec![0], redo_ahead)
+                Item::Frame { header, holders: vec![0] }
             }
             Job::Seal { id, next_timestamp, verified } => {
                 self.lister.next_slot();

@@ -10,7 +10,7 @@ use crate::{
     read_ahead::Crowd,
     stage::Stage,
 };
-use flotilla_engine::{Limits, Load, Order, Outcome};
+use flotilla_engine::{Limits, Load, Outcome};
 use flotilla_machine::Env;
 use flotilla_protocol::{Batch, Chain, Changes, Overload, SlotEnv};
 use std::time::{Duration, Instant};
@@ -44,12 +44,13 @@ impl Term {
     }
 
     fn redo_due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        self.run.redo.as_ref()?.due(head, now).filter(|_| self.can_build(head, Self::suits_redo, now))
+        let (redo, env) = (self.run.redo.as_ref()?, self.open_slot(head, now)?);
+        redo.due(head, now).filter(|_| redo.needs_slot(env))
     }
 
     fn new_due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        let may_pass = self.run.redo.as_ref().is_none_or(|redo| redo.lets_others_pass(now));
-        (may_pass && self.pool.has_work() && self.can_build(head, Self::suits_new_work, now))
+        let env = self.open_slot(head, now)?;
+        (self.pool.has_work() && self.is_recent(head, env, now) && !self.is_blocked_by_redo(head, now))
             .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
     }
 
@@ -89,10 +90,7 @@ impl Term {
         }
         let pressure = self.gauge.read(&self.pool, head.pace.is_on(), self.admission.is_halted(), now);
         effects.extend(pressure.map(Effect::Report));
-        let refusals = match head.redo {
-            None => self.outbox.release(|_, _| false),
-            Some(_) => self.release_during_redo(head, now),
-        };
+        let refusals = self.release_refusals(head, now);
         if !refusals.is_empty() {
             effects.push(Effect::Refuse { epoch: self.epoch, through: head.index, refusals });
         }
@@ -100,14 +98,14 @@ impl Term {
 
     /// Refuses the transactions that have no room, and those whose wait has gone on too long or has no end in sight.
     fn give_up_waits(&mut self, head: &Head, now: Instant) {
-        let stalled = self.run.redo.as_ref().filter(|redo| redo.is_stalled(now));
+        let is_stalled = self.run.redo.as_ref().is_some_and(|redo| redo.is_stalled(now));
         let is_closed = self.is_closed(head);
-        let blocks_all = stalled.is_some_and(|redo| is_closed || !redo.may_be_passed());
+        let blocks_all = is_stalled && (is_closed || self.is_blocked_by_redo(head, now));
         self.admission.tick(is_closed || blocks_all, now);
-        if stalled.is_some() {
+        if is_stalled {
             let evicted =
-                if blocks_all { self.pool.evict_all_but_early() } else { self.pool.evict_claimed() };
-            self.shed_for_redo(head, evicted, now);
+                if blocks_all { self.pool.evict_all_but_early() } else { self.pool.evict_behind_redo() };
+            self.shed(evicted, Overload::RedoStalled);
         } else if self.admission.has_given_up(now) && self.run.redo.is_none() {
             let evicted = self.pool.evict_all();
             self.shed(evicted, Overload::LogFull);
@@ -121,13 +119,13 @@ impl Term {
 
     /// The reason is whatever kept each waiting.
     fn refuse_late(&mut self, head: &Head, cutoff: Instant, now: Instant) {
-        let is_blocked = self.run.redo.as_ref().is_some_and(|redo| !redo.lets_others_pass(now));
+        let is_blocked = self.is_blocked_by_redo(head, now);
         for (delay, late) in self.pool.evict_late(cutoff, now) {
             match delay {
-                Delay::Redo => self.shed_for_redo(head, late, now),
+                Delay::Redo => self.shed(late, Overload::RedoStalled),
                 Delay::Chase => self.shed(late, Overload::ColdReads),
                 Delay::Shard => self.shed(late, Overload::ShardUnavailable),
-                Delay::Turn if is_blocked => self.shed_for_redo(head, late, now),
+                Delay::Turn if is_blocked => self.shed(late, Overload::RedoStalled),
                 Delay::Turn if self.is_closed(head) => self.shed(late, Overload::LogFull),
                 Delay::Turn if head.pace.is_on() => self.shed(late, Overload::Verification),
                 Delay::Turn => self.shed(late, Overload::Execution),
@@ -147,29 +145,19 @@ impl Term {
     fn seal_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let env =
             self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot && !is_window_full(head))?;
-        if self.is_spent(head, env, now) {
-            return Some(now);
-        }
-        let still = self.run.redo.as_ref().and_then(|redo| redo.still_until(now));
-        Some(still.map_or(self.run.seal_at, |still| still.max(self.run.seal_at)))
+        self.slot_ends(head, env, now)
     }
 
-    fn can_build(
-        &self,
-        head: &Head,
-        suits: fn(&Self, &Head, &SlotEnv, Instant) -> bool,
-        now: Instant,
-    ) -> bool {
-        let is_current = self.run.env.as_ref().is_some_and(|env| suits(self, head, env, now));
+    /// The slot for the next frame, if the log can be sent one.
+    fn open_slot(&self, head: &Head, now: Instant) -> Option<&SlotEnv> {
         let is_overdue = self.outbox.waiting_since().is_some_and(|since| now >= since + OVERDUE);
         let most = if is_overdue { MAX_OVERDUE } else { MAX_UNCONFIRMED };
-        is_current && self.outbox.steps() < most && !self.is_closed(head)
+        self.run.env.as_ref().filter(|_| self.outbox.steps() < most && !self.is_closed(head))
     }
 
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
         head.view.seal();
         self.run.env = None;
-        self.run.redo.iter_mut().for_each(Redoing::disturb);
         self.run.budget.next_slot();
         // Slots keep to the clock, but one that follows a long stall is not cut short by much.
         let slot = Duration::from_millis(head.params.slot_ms);
@@ -185,7 +173,7 @@ impl Term {
         let [has_redo, has_new] =
             [self.redo_due(head, now), self.new_due(head, now)].map(|due| due.is_some_and(|due| due <= now));
         let Some(env) = self.run.env.clone().filter(|_| has_redo || has_new) else { return };
-        if has_redo && (!has_new || self.run.redo.as_ref().is_some_and(Redoing::is_overdue)) {
+        if has_redo && (!has_new || self.run.redo.as_ref().is_some_and(|redo| redo.has_turn(now))) {
             self.build_redo(head, executor, &env, now, effects);
         } else {
             let unconfirmed = self.outbox.steps();
@@ -193,7 +181,7 @@ impl Term {
                 self.build_new(head, executor, &env, now, effects) == 0 || head.pace.room(now) == 0;
             self.run.frame_at = now + if self.outbox.steps() > unconfirmed { FRAME_GAP } else { RETRY_GAP };
             self.run.rested_at = now + SHORTEST_GAP;
-            self.run.redo.iter_mut().for_each(|redo| redo.passed += 1);
+            self.run.redo.iter_mut().for_each(Redoing::end_turn);
         }
         head.cold.hurry();
     }
@@ -208,7 +196,7 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) -> usize {
         let gas = head.pace.room(now);
-        let Some(limits) = self.limits(head, FRAME_TIME, Order::Free, now).filter(|_| gas > 0) else {
+        let Some(limits) = self.limits(head, now).filter(|_| gas > 0) else {
             self.pool.lines.end_turn(now);
             return 0;
         };
@@ -217,7 +205,8 @@ impl Term {
             offer.interleave();
         }
         let outcome = self
-            .pass_redo(&head.view, |state| executor.execute(state, env, &offer.transactions, limits, false));
+            .passing(&head.view)
+            .execute(|state| executor.execute(state, env, &offer.transactions, limits, false));
         self.reserving = executor.reserving();
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
@@ -239,7 +228,6 @@ impl Term {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             let used = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
             head.pace.spend(asked, used);
-            self.run.redo.iter_mut().for_each(Redoing::disturb);
             self.pool.note_gas(&settled.included, &batch);
             self.issue(head, (batch, load), settled.included, now, effects);
         }
@@ -248,7 +236,8 @@ impl Term {
         }
         settled.shed.into_iter().for_each(|(reason, evicted)| self.shed(evicted, reason));
         for (waiter, keys) in settled.missing {
-            if let Some(until) = self.veil(&head.view).hides_until(&keys) {
+            if let Some(until) = self.passing(&head.view).withheld_until(&keys) {
+                head.cold.warm(&head.view, keys, now);
                 self.pool.await_redo(waiter, until);
             } else if head.cold.is_full() || keys.iter().any(|key| head.cold.is_hopeless(key, now)) {
                 // These show when the shards are back.
@@ -266,10 +255,15 @@ impl Term {
         dealt_with
     }
 
-    /// `None` while the slot has no room for a frame.
-    pub(super) fn limits(&self, head: &Head, time: Duration, order: Order, now: Instant) -> Option<Limits> {
-        let until_seal = self.run.seal_at.saturating_duration_since(now);
-        Some(Limits { time, order, ..self.run.budget.limits(&head.params, head.tip.record(), until_seal)? })
+    /// For a frame of new transactions, or `None` while the slot has no room for one. In a redo they get only the room
+    /// that a slot starts with.
+    fn limits(&self, head: &Head, now: Instant) -> Option<Limits> {
+        let until_seal = match self.run.redo {
+            Some(_) => Duration::MAX,
+            None => self.run.seal_at.saturating_duration_since(now),
+        };
+        let limits = self.run.budget.limits(&head.params, head.tip.record(), until_seal)?;
+        Some(Limits { time: FRAME_TIME, gas: limits.gas.saturating_sub(self.gas_for_redo()), ..limits })
     }
 
     /// The view must have the batch's changes.
@@ -284,8 +278,7 @@ impl Term {
         self.run.budget.spend(&batch, load, &head.view);
         self.pool.note_nonces(&included, &batch, now);
         let id = self.outbox.issue(included, now);
-        let (redo_cursor, redo_ahead) = (self.run.redo_cursor, std::mem::take(&mut self.run.redo_ahead));
-        effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor, redo_ahead }));
+        effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor: self.run.redo_cursor }));
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
     pool::{Fit, Pool, Ticket},
 };
 use alloy_primitives::{B256, TxHash};
-use flotilla_protocol::{Epoch, Overload, Places, Refusal, SlotEnv};
+use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv};
 use flotilla_view::Fetched;
 use pressure::Gauge;
 use redo::Redoing;
@@ -53,8 +53,6 @@ struct Run {
     budget: Budget,
     redo: Option<Redoing>,
     redo_cursor: u64,
-    /// The places beyond it that the next frame deals with.
-    redo_ahead: Places,
     seal_at: Instant,
     /// When the next frame is due, unless a full one is ready sooner.
     frame_at: Instant,
@@ -72,16 +70,15 @@ impl Run {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> Self {
-        let redo = head.redo_start(trusted, now);
+        let redo = head.redo_start(trusted);
         let budget = Budget::after(head.tip.record());
         // A slot that another builder may have filled ends now, so that nobody waits for room.
         let may_continue = budget.is_ample(&head.params, head.tip.record());
         let run = Self {
             env: Some(head.tip.env().clone()),
-            budget,
-            redo: redo.as_ref().map(|start| Redoing::new(start, head.redo_grace, now)),
+            budget: if redo.is_some() { Budget::in_redo(head.tip.record()) } else { budget },
+            redo: redo.as_ref().map(|start| Redoing::new(start, head.redo_budget, now)),
             redo_cursor: head.redo_cursor,
-            redo_ahead: Vec::new(),
             seal_at: if may_continue {
                 head.opened + Duration::from_millis(head.params.slot_ms)
             } else {
@@ -215,13 +212,9 @@ impl Term {
     /// it had not confirmed is decided again.
     pub fn reorged(&mut self, head: &Head, now: Instant, effects: &mut Vec<Effect>) {
         self.run = Run::start(self.epoch, head, self.trusted, now, effects);
-        self.pool.end_claims();
+        effects.push(Effect::Free(Box::new(self.pool.end_redo())));
         self.log_has_room = true;
         self.outbox.abandon().into_iter().for_each(|pending| self.admit(pending));
-        self.reconsider_refusals(head);
-    }
-
-    fn reconsider_refusals(&mut self, head: &Head) {
         for (pending, refusal) in self.outbox.withdraw_refusals() {
             if pending.is_set_aside {
                 self.set_aside(pending, refusal)

@@ -1,9 +1,10 @@
-//! Which timestamp the open slot needs. No I/O.
+//! Which timestamp a slot gets, and when that ends it. No I/O.
 //!
-//! New transactions need a recent one, and a redo's need the ones that they had. When both cannot be had, new ones win.
+//! New transactions need a recent timestamp, and a redo's need the ones that they had. When both cannot be had, the
+//! redo's win, and new ones wait.
 
 use super::Term;
-use crate::{clock::MAX_AGE, head::Head};
+use crate::head::Head;
 use flotilla_protocol::SlotEnv;
 use std::time::{Duration, Instant};
 
@@ -11,43 +12,24 @@ use std::time::{Duration, Instant};
 const REDO_GRACE: Duration = Duration::from_secs(3);
 
 impl Term {
-    /// The least timestamp for the redo's next transaction.
-    fn old_time(&self) -> Option<u64> {
-        self.run.redo.as_ref().map(|redo| redo.times.next())
+    /// Whether new transactions may run under this slot's timestamp.
+    pub(super) fn is_recent(&self, head: &Head, env: &SlotEnv, now: Instant) -> bool {
+        !head.clock.is_overdue(env, self.run.redo.as_ref().map_or(Duration::ZERO, |_| REDO_GRACE), now)
     }
 
-    /// What waits for a solo does not count, or the solo would stand idle in a slot that is too old for it.
-    fn has_new_work(&self, now: Instant) -> bool {
-        let redo = self.run.redo.as_ref();
-        redo.is_some_and(|redo| redo.is_leading())
-            || (self.pool.has_work() && redo.is_none_or(|redo| redo.lets_others_pass(now)))
-    }
-
-    pub(super) fn suits_new_work(&self, head: &Head, env: &SlotEnv, now: Instant) -> bool {
-        !head.clock.is_overdue(env, self.old_time().map_or(Duration::ZERO, |_| REDO_GRACE), now)
-    }
-
-    pub(super) fn suits_redo(&self, head: &Head, env: &SlotEnv, now: Instant) -> bool {
-        match self.old_time() {
-            Some(time) if env.timestamp < time => false,
-            Some(_) if !self.has_new_work(now) => true,
-            _ => self.suits_new_work(head, env, now),
-        }
-    }
-
-    /// A slot in which nothing may run any more ends early, at once if anything is waiting.
-    pub(super) fn is_spent(&self, head: &Head, env: &SlotEnv, now: Instant) -> bool {
-        match &self.run.redo {
-            Some(_) => !self.suits_redo(head, env, now),
-            None if self.pool.has_work() => !self.suits_new_work(head, env, now),
+    /// When the slot is to be sealed. One in which nothing may run any more ends early, at once if anything is waiting.
+    pub(super) fn slot_ends(&self, head: &Head, env: &SlotEnv, now: Instant) -> Option<Instant> {
+        let is_spent = match &self.run.redo {
+            Some(redo) => return (!redo.needs_slot(env)).then_some(now),
+            None if self.pool.has_work() => !self.is_recent(head, env, now),
             None => head.clock.is_overdue(env, Duration::from_millis(head.params.slot_ms), now),
-        }
+        };
+        Some(if is_spent { now } else { self.run.seal_at })
     }
 
+    /// For the slot after the log's open one.
     pub(super) fn next_timestamp(&self, head: &Head, now: Instant) -> u64 {
-        let present = head.clock.timestamp(now);
-        // It suits new work for at least a second.
-        let oldest = present.saturating_sub((MAX_AGE + REDO_GRACE).as_secs() - 1);
-        self.old_time().map_or(present, |time| if self.has_new_work(now) { time.max(oldest) } else { time })
+        let old = self.run.redo.as_ref().map(|redo| redo.timestamp(head.tip.env().slot + 1));
+        old.unwrap_or_else(|| head.clock.timestamp(now))
     }
 }

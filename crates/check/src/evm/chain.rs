@@ -10,7 +10,8 @@ use revm::{
     bytecode::{Bytecode, opcode},
     context::{BlockEnv, CfgEnv, JournalTr, LocalContext, TxEnv},
     interpreter::{
-        Instruction, InstructionContext, InstructionExecResult, InstructionResult, instructions::host,
+        Instruction, InstructionContext, InstructionExecResult, InstructionResult,
+        instructions::{block_info, host},
         interpreter::EthInterpreter,
     },
     primitives::hardfork::SpecId,
@@ -25,6 +26,8 @@ pub type ChainEvm = MainnetEvm<ChainContext>;
 pub struct Store {
     pub state: ChainState,
     pub slot: SlotEnv,
+    /// Set when `prevrandao` or a block's hash is read.
+    pub gave_randomness: bool,
     analysed: Analysed,
 }
 
@@ -43,7 +46,7 @@ pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common
     let Common { journal, memory, analysed } = common;
     let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id(ids));
     let rules = slot.rules;
-    let store = Store { state, slot, analysed };
+    let store = Store { state, slot, analysed, gave_randomness: false };
     let mut evm = Context::mainnet()
         .with_cfg(cfg)
         .with_block(block)
@@ -55,6 +58,7 @@ pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common
     let instructions = evm.instruction.instruction_table_mut();
     instructions[opcode::SLOAD as usize] = Instruction::new(sload);
     instructions[opcode::SSTORE as usize] = Instruction::new(sstore);
+    instructions[opcode::DIFFICULTY as usize] = Instruction::new(prevrandao);
     if rules >= Rules::V3 {
         instructions[opcode::SELFDESTRUCT as usize] = Instruction::new(selfdestruct);
     }
@@ -75,6 +79,11 @@ fn sstore(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
     host::sstore(Step { interpreter, host })?;
     host.chain.borrow_mut().write((interpreter.input.target_address, slot), value);
     Ok(())
+}
+
+fn prevrandao(step: Step<'_>) -> InstructionExecResult {
+    step.host.journaled_state.database.gave_randomness = true;
+    block_info::difficulty(step)
 }
 
 fn selfdestruct(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
@@ -153,6 +162,7 @@ impl Database for Store {
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
+        self.gave_randomness = true;
         Ok(self.slot.ancestor_hash(self.state.chain(), number))
     }
 }

@@ -6,6 +6,7 @@
 mod abi;
 mod chain;
 mod crossing;
+mod failed;
 mod frames;
 mod journal;
 mod system;
@@ -58,6 +59,8 @@ pub struct Outcome {
     pub executed: Executed,
     /// Native coin that `SELFDESTRUCT` burned.
     pub destroyed: U256,
+    /// Whether it read `prevrandao` or a block's hash.
+    pub read_randomness: bool,
 }
 
 impl Network {
@@ -98,6 +101,10 @@ impl Network {
 
     /// Applies a transaction whose home is in this network. One that is invalid changes nothing.
     pub fn execute(&mut self, transaction: &Transaction) -> Result<Outcome, String> {
+        self.run(transaction, true)
+    }
+
+    fn run(&mut self, transaction: &Transaction, keeps_changes: bool) -> Result<Outcome, String> {
         let Transaction { hash, signer, home, .. } = *transaction;
         self.recorded_declaration = self.declaration(transaction);
         let declared = self.recorded_declaration.union(self.standing_declaration(home, signer));
@@ -111,7 +118,7 @@ impl Network {
         }
 
         let result = self.transact(home);
-        let (mut logs, mut flow) = (Vec::new(), CoinFlow::default());
+        let (mut logs, mut flow, mut read_randomness) = (Vec::new(), CoinFlow::default(), false);
         for chain in declared.iter() {
             let context = self.context(chain);
             let emitted = match &result {
@@ -126,7 +133,12 @@ impl Network {
                 let (topics, data) = log.data.split();
                 (chain, Log { address: log.address, topics, data })
             }));
-            chain::commit(context, &mut flow);
+            read_randomness |= std::mem::take(&mut context.journaled_state.database.gave_randomness);
+            if keeps_changes {
+                chain::commit(context, &mut flow)
+            } else {
+                _ = context.journaled_state.finalize()
+            }
         }
 
         let result = result.map_err(|invalid| invalid.to_string())?;
@@ -148,6 +160,7 @@ impl Network {
         };
         Ok(Outcome {
             executed,
+            read_randomness,
             destroyed: if flow.self_destructed { flow.removed - fee } else { U256::ZERO },
         })
     }

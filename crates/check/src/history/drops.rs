@@ -1,18 +1,49 @@
-//! Whether a redo had cause to drop each transaction that it did. Promise 7.
+//! Whether a redo had cause to drop or fail each transaction that it did. Promise 7.
 //!
-//! A generator's accounts can always pay. So a drop needs a lost nonce, or a cost that outlasted the redo's time.
+//! A generator's accounts can always pay. So a drop needs a lost nonce, and a failed entry needs a cost that outlasted
+//! the redo's budget. Before rules 4 such a cost dropped a transaction, with its sender's later ones.
 
-use super::{Case, SECOND, index::Attempt};
+use super::{Case, History, SECOND, index::Attempt};
 use crate::findings::report;
 use alloy_primitives::map::{HashMap, HashSet};
-use flotilla_load::history::Micros;
+use flotilla_load::history::{Micros, NEVER};
+use flotilla_protocol::Rules;
 
-/// No redo drops a valid transaction sooner than this.
+/// No redo fails a valid transaction sooner than this.
+const BUDGET: Micros = 2 * SECOND;
+/// Before rules 4, none dropped one sooner than this.
 const GRACE: Micros = 15 * SECOND;
 /// What used only this much ran no code, so it cannot have become costly.
 const PAYMENT_GAS: u64 = 21_000;
 
 pub fn check(case: Case<'_>) {
+    check_drops(case);
+    let Case { history, tally, .. } = case;
+    let sends = history.sends.iter().enumerate();
+    let mut late = 0;
+    for (index, send) in sends.filter(|(_, send)| case.fate(send).is_some_and(|it| it.is_failed_entry())) {
+        let earliest = first_reorg(history).map_or(NEVER, |reorg| send.sent.max(reorg) + BUDGET);
+        if was_payment(history, index) || send.receipted().unwrap_or(NEVER) <= earliest {
+            report!(tally, WrongDrop, "{} has a failed entry on chain {}", send.hash, send.home);
+        } else {
+            late += 1;
+        }
+    }
+    if late > 0 {
+        tally.skip(format!("whether {late} transactions that a long redo failed had become too costly"));
+    }
+}
+
+fn first_reorg(history: &History) -> Option<Micros> {
+    history.faults.iter().filter(|fault| fault.reorgs).map(|fault| fault.start).min()
+}
+
+fn was_payment(history: &History, send: usize) -> bool {
+    let first_receipt = history.changed.get(history.changed.partition_point(|received| received.send < send));
+    first_receipt.is_some_and(|received| received.send == send && received.receipt.gas_used == PAYMENT_GAS)
+}
+
+fn check_drops(case: Case<'_>) {
     let Case { history, ledger, tally, .. } = case;
     // Another generator's transaction, missing from the history, may have taken a nonce.
     if history.drops.is_empty() || !history.complete {
@@ -27,7 +58,6 @@ pub fn check(case: Case<'_>) {
     {
         by_nonce.entry((wait.signer, wait.home, wait.nonce)).or_default().push(attempt);
     }
-    let first_reorg = history.faults.iter().filter(|fault| fault.reorgs).map(|fault| fault.start).min();
 
     let mut late = 0;
     for &(place, told) in &history.drops {
@@ -41,13 +71,14 @@ pub fn check(case: Case<'_>) {
         };
         let is_orphan = (wait.nonce.checked_sub(1).into_iter().flat_map(with_nonce))
             .any(|earlier| ledger.dropped.contains_key(&send_of(earlier).hash));
-        if !ledger.dropped.contains_key(&send.hash) || is_orphan || with_nonce(wait.nonce).any(is_rival) {
+        let Some(is_legacy) = ledger.dropped.get(&send.hash).map(|it| it.rules < Rules::V4) else { continue };
+        if (is_legacy && is_orphan) || with_nonce(wait.nonce).any(is_rival) {
             continue;
         }
-        let first_receipt = history.changed.partition_point(|received| received.send < index);
-        let is_payment = (history.changed.get(first_receipt))
-            .is_some_and(|received| received.send == index && received.receipt.gas_used == PAYMENT_GAS);
-        if is_payment || told < send.sent.max(first_reorg.unwrap_or(0)) + GRACE {
+        if !is_legacy
+            || was_payment(history, index)
+            || told < send.sent.max(first_reorg(history).unwrap_or(0)) + GRACE
+        {
             report!(tally, WrongDrop, "{}, with nonce {} on chain {}", send.hash, wait.nonce, send.home);
         } else {
             late += 1;

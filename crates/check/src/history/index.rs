@@ -394,6 +394,11 @@ impl History {
         self.first_changed(send).into_iter().chain(self.sends[send].receipted()).min()
     }
 
+    /// Whether it may have been given to a reorg, to go first. Nobody waits for the receipt of such a transaction.
+    pub fn may_compete(&self, send: usize) -> bool {
+        self.sends[send].class == Class::Probe && self.first_receipt(send).is_none()
+    }
+
     pub fn setbacks_of(&self, attempt: usize) -> impl Iterator<Item = &Setback> {
         let later = &self.setbacks[self.setbacks.partition_point(|setback| setback.attempt < attempt)..];
         later.iter().take_while(move |setback| setback.attempt == attempt)

@@ -11,6 +11,7 @@ mod probes;
 mod reads;
 mod receipts;
 mod redo;
+mod redone;
 mod reorgs;
 mod resends;
 mod service;
@@ -62,6 +63,7 @@ pub fn judge(history: &History, ledger: &Ledger, evidence: &Evidence<'_>, tally:
         scope.spawn(|_| probes::check(case, &forks));
         scope.spawn(|_| timestamps::check(case, &clock, evidence.params.slot_ms));
         scope.spawn(|_| redo::check(case));
+        scope.spawn(|_| redone::check(case, &forks));
         scope.spawn(|_| drops::check(case));
         scope.spawn(|_| resends::check(case, &forks));
         scope.spawn(|_| outcomes::check(case));

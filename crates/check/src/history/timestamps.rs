@@ -3,10 +3,11 @@
 use super::{Case, SECOND, clock::Clock};
 use crate::findings::report;
 use flotilla_load::history::{Micros, NEVER};
+use flotilla_protocol::Rules;
 use rayon::prelude::*;
 
 /// How far a timestamp may be ahead of the moment at which a client first saw its slot.
-const MAX_AHEAD: Micros = 5 * SECOND;
+pub const MAX_AHEAD: Micros = 5 * SECOND;
 /// How old a timestamp may be when a transaction that runs under it is first sent.
 const MAX_AGE: Micros = 15 * SECOND;
 /// The least by which that age may exceed a slot's length.
@@ -33,12 +34,16 @@ pub fn check(case: Case<'_>, clock: &Clock, slot_ms: u64) {
     tally.compared("timestamps", ledger.slots.len() - 1);
 
     let max_age = MAX_AGE.max(slot_ms * 1000 + SEAL_GRACE);
-    history.sends.par_iter().for_each(|send| {
+    history.sends.par_iter().enumerate().for_each(|(index, send)| {
         let Some(fate) = case.fate(send) else { return };
         // Timestamps are rounded down. A transaction that is redone is not new.
         let latest = ledger.slots[fate.slot as usize].timestamp.saturating_add(1).saturating_mul(SECOND);
         let age = unix(send.sent).saturating_sub(latest);
-        if age > max_age && ledger.revisions(&send.hash, fate) == 0 {
+        // From rules 4 on, nor is a competing one: it takes its place in the first slot that is redone.
+        let [parent, record] = [1, 0].map(|back| &ledger.slots[fate.slot as usize - back]);
+        let competes =
+            || record.rules >= Rules::V4 && record.branch != parent.branch && history.may_compete(index);
+        if age > max_age && ledger.revisions(&send.hash, fate) == 0 && !competes() {
             let (hash, slot) = (send.hash, fate.slot);
             report!(tally, WrongTimestamp, "slot {slot} was {} s old when {hash} was sent", age / SECOND);
         }

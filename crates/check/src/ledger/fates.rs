@@ -9,7 +9,7 @@ use alloy_primitives::{B256, FixedBytes, TxHash};
 use flotilla_load::history::{LogsDigest, Receipt, SignerDigest};
 use flotilla_protocol::Slot;
 use rayon::prelude::*;
-use std::ops::Index;
+use std::{ops::Index, sync::atomic::Ordering::Relaxed};
 
 /// The directory has about one entry for this many transactions.
 const PER_DIRECTORY_ENTRY: usize = 8;
@@ -34,6 +34,7 @@ pub struct Fate {
     gas_used: u32,
     logs: u64,
     pub revisions: u16,
+    pub may_read_randomness: bool,
 }
 
 #[derive(Default)]
@@ -121,7 +122,12 @@ impl Fate {
             gas_used: gas_used.try_into().unwrap_or(u32::MAX),
             logs: logs.finish(),
             revisions,
+            may_read_randomness: published.may_read_randomness.load(Relaxed),
         }
+    }
+
+    pub fn is_failed_entry(&self) -> bool {
+        self.gas_used == 0
     }
 
     /// The receipt that a client should hold, given the hash of its block.

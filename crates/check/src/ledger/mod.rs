@@ -8,7 +8,7 @@ pub use writes::{Held, Writes};
 
 use crate::replay::Staged;
 use alloy_primitives::{B256, TxHash, map::HashMap};
-use flotilla_protocol::{Branch, Chain, Params, RecordHash, RecordHeader, Slot};
+use flotilla_protocol::{Branch, Chain, Params, RecordHash, RecordHeader, Rules, Slot};
 use std::{io, path::Path};
 
 /// A state that clients can see, named by how many frames since genesis lead to it.
@@ -26,6 +26,8 @@ pub struct Ledger {
 pub struct Dropped {
     /// The last point before the first frame that says so.
     pub first_at: Point,
+    /// Those of that frame.
+    pub rules: Rules,
     receipts_lost: u16,
 }
 
@@ -33,6 +35,7 @@ pub struct FinalRecord {
     pub hash: RecordHash,
     pub branch: Branch,
     pub timestamp: u64,
+    pub rules: Rules,
     /// Each chain's block hash and published state root, by chain index.
     pub blocks: Vec<(B256, Option<B256>)>,
     pub end: Point,
@@ -53,7 +56,11 @@ impl Ledger {
         let (slot, start) = (self.newest() + 1, self.end());
         for (first_at, frame) in (start..).zip(frames) {
             for hash in &frame.dropped {
-                let dropped = self.dropped.entry(*hash).or_insert(Dropped { first_at, receipts_lost: 0 });
+                let dropped = self.dropped.entry(*hash).or_insert(Dropped {
+                    first_at,
+                    rules: header.env.rules,
+                    receipts_lost: 0,
+                });
                 dropped.receipts_lost = dropped.receipts_lost.saturating_add(1);
             }
         }
@@ -94,6 +101,13 @@ impl FinalRecord {
             )
         };
         let blocks = (1..=u8::MAX).map_while(Chain::new).take(header.blocks.len()).map(block).collect();
-        Self { hash: header.hash(), branch: header.env.branch, timestamp: header.env.timestamp, blocks, end }
+        Self {
+            hash: header.hash(),
+            branch: header.env.branch,
+            timestamp: header.env.timestamp,
+            rules: header.env.rules,
+            blocks,
+            end,
+        }
     }
 }

@@ -15,7 +15,10 @@ use crate::{
 use alloy_primitives::{I256, U256};
 use flotilla_protocol::{Chain, Key, SlotEnv, Value};
 use rayon::prelude::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 /// For each frame whose replay wrote something other than it published, what the replay wrote.
 type Corrections = Vec<Option<BTreeMap<Chain, Vec<(Key, Value)>>>>;
@@ -80,10 +83,17 @@ impl Replay<'_> {
         for published in &frame.transactions {
             let entry = &published.at_home().0.entry;
             let place = format_args!("slot {slot}.{number}.{}, {}", entry.rank, entry.context.hash);
-            match signers::decode(published, self.signer, self.evidence.params.chain_ids)
-                .and_then(|transaction| network.execute(&transaction))
-            {
-                Ok(Outcome { executed, destroyed }) => {
+            match signers::decode(published, self.signer, self.evidence.params.chain_ids).and_then(
+                |transaction| {
+                    if entry.is_failed_entry() {
+                        network.fail(&transaction)
+                    } else {
+                        network.execute(&transaction)
+                    }
+                },
+            ) {
+                Ok(Outcome { executed, destroyed, read_randomness }) => {
+                    published.may_read_randomness.store(read_randomness, Relaxed);
                     created += U256::from(executed.gas_used) * base_fee + destroyed;
                     compare::transaction(published, &executed, place, tally);
                 }

@@ -8,6 +8,7 @@ mod overload;
 mod probes;
 mod programs;
 mod records;
+mod redone;
 mod run;
 mod shares;
 mod signers;

@@ -82,6 +82,7 @@ pub struct Network {
     pub open: Record,
     /// What the next frame's transactions say of earlier receipts.
     pub revisions: u16,
+    pub makes_failed_entries: bool,
     state: BTreeMap<Chain, BTreeMap<Key, Value>>,
     roots: Vec<B256>,
 }
@@ -95,8 +96,16 @@ impl Network {
         let params = Params { chains: CHAINS, rules, ..Params::default() };
         let state = params.all_chains().iter().map(|chain| (chain, genesis.state(chain))).collect();
         let open = Self::open_after(&RecordHeader::genesis(&params));
-        let mut this =
-            Self { params, genesis, sealed: Vec::new(), open, revisions: 0, state, roots: Vec::new() };
+        let mut this = Self {
+            params,
+            genesis,
+            sealed: Vec::new(),
+            open,
+            revisions: 0,
+            makes_failed_entries: false,
+            state,
+            roots: Vec::new(),
+        };
         this.roots = this.state_roots();
         this
     }
@@ -135,7 +144,11 @@ impl Network {
         let (env, mut machine) = (Env::new(&self.params, &self.open.header.env), Machine::new());
         let (mut overlay, mut batch) = (Overlay::new(&*self), Batch::default());
         for transaction in transactions {
-            if let Ok(outcome) = machine.execute(&env, &overlay, &transaction) {
+            let outcome = match self.makes_failed_entries {
+                true => machine.fail(&env, &overlay, &transaction),
+                false => machine.execute(&env, &overlay, &transaction),
+            };
+            if let Ok(outcome) = outcome {
                 overlay.commit(&outcome.access);
                 let (executed, revisions) = (outcome.executed, self.revisions);
                 batch.transactions.push(Included { transaction: transaction.into(), executed, revisions });

@@ -2,13 +2,13 @@
 
 use crate::{
     assert_finds,
-    network::{Signer, chain},
-    run::{COUNTER, OVERLOADED, Run, SECOND},
+    network::{Network, Signer, chain},
+    run::{COUNTER, OVERLOADED, Run, SECOND, with_counter},
 };
 use alloy_consensus::TxEip1559;
 use flotilla_check::{Findings, Violation::*};
 use flotilla_load::history::{Class::*, *};
-use flotilla_protocol::Transaction;
+use flotilla_protocol::{Rules, Transaction};
 
 #[test]
 fn a_timestamp_that_is_ahead_with_or_without_transactions() {
@@ -83,8 +83,9 @@ fn drop_all(run: &mut Run, revoked: &[(SendId, &Transaction)]) {
 }
 
 /// Signer 0's two transactions are revoked, and dropped this much later. Gives how many of the drops are wrong.
-fn wrong_drops(is_payment: bool, has_rival: bool, after: Micros) -> u64 {
+fn wrong_drops(rules: Rules, is_payment: bool, has_rival: bool, after: Micros) -> u64 {
     let mut run = Run::new();
+    run.network = Network::under(rules, with_counter());
     let (fork, blank) = (run.network.clone(), run.network.blank(Signer(0), chain(1)));
     let rival = Signer(0).sign(TxEip1559 { gas_limit: 30_000, ..blank.clone() });
     let rival_id = has_rival.then(|| run.note_send(&rival, Probe));
@@ -107,12 +108,18 @@ fn wrong_drops(is_payment: bool, has_rival: bool, after: Micros) -> u64 {
 }
 
 #[test]
-fn a_drop_needs_a_lost_nonce_or_time_to_have_proved_too_costly() {
+fn a_drop_needs_a_lost_nonce_of_its_own() {
+    assert_eq!(wrong_drops(Rules::V4, false, false, 16 * SECOND), 2);
+    assert_eq!(wrong_drops(Rules::V4, true, true, 0), 1);
+}
+
+#[test]
+fn before_rules_4_a_drop_needs_a_lost_nonce_or_time_to_have_proved_too_costly() {
     // The second always goes with the first.
-    assert_eq!(wrong_drops(false, false, 14 * SECOND), 1);
-    assert_eq!(wrong_drops(false, false, 16 * SECOND), 0);
-    assert_eq!(wrong_drops(true, false, 16 * SECOND), 1);
-    assert_eq!(wrong_drops(true, true, 0), 0);
+    assert_eq!(wrong_drops(Rules::V3, false, false, 14 * SECOND), 1);
+    assert_eq!(wrong_drops(Rules::V3, false, false, 16 * SECOND), 0);
+    assert_eq!(wrong_drops(Rules::V3, true, false, 16 * SECOND), 1);
+    assert_eq!(wrong_drops(Rules::V3, true, true, 0), 0);
 }
 
 #[test]

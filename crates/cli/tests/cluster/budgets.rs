@@ -125,27 +125,26 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
 }
 
 #[test]
-fn a_redo_drops_only_what_has_become_too_costly_to_end_in_time() {
+fn a_redo_fails_only_what_has_become_too_costly_to_end_in_its_budget() {
     // Together they take well under a second.
-    assert_eq!(spins_dropped_of(5, false), 0);
+    assert_eq!(spins_failed_of(5, false), 0);
 }
 
 /// How many of these end in time depends on the machine. The rules for the rest do not.
 #[test]
-fn hundreds_of_calls_that_have_become_far_costlier_are_dropped_only_once_the_redo_is_overdue() {
-    println!("{} were dropped", spins_dropped_of(401, false));
+fn hundreds_of_calls_that_have_become_far_costlier_fail_only_once_the_budget_is_spent() {
+    println!("{} failed", spins_failed_of(401, false));
 }
 
 #[test]
-fn those_that_wait_until_the_redo_is_overdue_are_dropped_for_their_gas() {
-    assert_ne!(spins_dropped_of(41, true), 0);
+fn those_that_come_after_the_budget_is_spent_fail_for_their_gas() {
+    assert_eq!(spins_failed_of(41, true), 41);
 }
 
 /// Redoes one sender's calls that now need hundreds of times their old gas, and then three others' transactions.
-/// If `is_held`, that sender first chases keys on another chain, so that the calls wait until that is dropped.
-fn spins_dropped_of(count: u64, is_held: bool) -> usize {
-    /// No redo is overdue sooner.
-    const GRACE: Duration = Duration::from_secs(15);
+/// If `is_held`, that sender first chases keys on another chain, so that the calls wait until that has failed.
+fn spins_failed_of(count: u64, is_held: bool) -> usize {
+    const BUDGET: Duration = Duration::from_secs(2);
     let [flag, chaser, spinner, steady] = [0xf0, 0xf1, 0xf2, 0xf3].map(Address::repeat_byte);
     let repeat = |start: Asm, body: Asm| {
         let again = asm().push(20_000).ops(&[GAS, GT]).push(start.0.len() as u64).ops(&[JUMPI, STOP]);
@@ -187,23 +186,23 @@ fn spins_dropped_of(count: u64, is_held: bool) -> usize {
     let before_reorg = Instant::now();
     exits(0, &mut reorg);
 
-    let status = |signed: &Signed| gateway.call(HOME, "flotilla_getTransactionStatus", json!([signed.hash]));
-    let is_dropped = |signed: &Signed| status(signed)["state"] == "dropped";
-    until("one is dropped", || sent[..2].iter().any(is_dropped).then_some(()));
-    assert!(before_reorg.elapsed() >= GRACE, "one was dropped after {:?}", before_reorg.elapsed());
-    for (signed, state) in sent[1..].iter().zip(["dropped", "final", "final"]) {
-        assert_eq!(gateway.reaches(state, signed)["revisions"], 1);
+    let has_failed = |signed: &Signed| gateway.receipt(HOME, signed)["gasUsed"] == "0x0";
+    let last = || gateway.call(HOME, "flotilla_getTransactionStatus", json!([sent[3].hash]));
+    until("the redo ends", || Some(last()).filter(|it| it["revisions"] == 1 && it["state"] != "revoked"));
+    let took = before_reorg.elapsed();
+    assert!((BUDGET..5 * BUDGET).contains(&took), "it took {took:?}");
+    for signed in spins.iter().chain(&sent) {
+        gateway.reaches("final", signed);
     }
+    assert!(sent.iter().all(|signed| gateway.reaches("final", signed)["revisions"] == 1));
+    assert!(sent[1..].iter().map(has_failed).eq([true, false, false]));
 
-    // The chaser was dropped only when nothing before it was owed. A dropped call takes all later nonces with it.
-    let (redone, dropped) = spins.split_at(spins.iter().position(is_dropped).unwrap_or(spins.len()));
-    for (spins, state) in [(redone, "final"), (dropped, "dropped")] {
-        spins.iter().for_each(|spin| _ = gateway.reaches(state, spin));
-    }
-    assert_eq!(status(&sent[0])["revisions"], 1);
+    // Once one call has failed so do the rest, and each still uses its nonce.
+    let failed = Vec::from_iter(spins.iter().map(has_failed));
+    assert!(failed.is_sorted());
     let nonce = gateway.call(HOME, "eth_getTransactionCount", json!([sent[0].signer, "finalized"]));
-    assert_eq!(nonce, format!("{:#x}", redone.len()));
-    dropped.len()
+    assert_eq!(nonce, format!("{count:#x}"));
+    failed.into_iter().filter(|has_failed| *has_failed).count()
 }
 
 #[test]

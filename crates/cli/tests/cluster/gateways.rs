@@ -171,15 +171,14 @@ fn a_restarted_gateway_counts_every_revoked_receipt() {
     revoke(&cluster, &gateway.receipt(SWAP_ON, &competing), &[&trade(1, 0, 20)]);
     gateway.reaches("dropped", &outbid);
 
-    // The rival spends all that the transaction needs. It is valid again once its sender has been paid.
+    // The rival spends all that the transaction needs, so it fails. Paying its sender does not bring it back.
     let most = gateway.balance(SWAP_ON, dev_accounts()[2].address, "latest").to::<u128>() / 4 * 3;
     let resent = payment(2, 1, 3, most);
     let receipt = gateway.send(&payment(2, 0, 3, 1));
     gateway.send(&resent);
     revoke(&cluster, &receipt, &[&payment(2, 0, 3, most)]);
-    gateway.reaches("dropped", &resent);
     gateway.send(&payment(3, 0, 2, most));
-    gateway.send(&resent);
+    assert_eq!(until("it has a receipt", || gateway.offer(&resent))["gasUsed"], "0x0");
 
     let statuses = |gateway: &Gateway| {
         [("final", &competing), ("dropped", &outbid), ("final", &resent)]

@@ -242,7 +242,7 @@ fn mints_whose_cold_keys_follow_a_counter_share_one_round_of_fetching() {
 
 /// Their runs each wait for a key at every step, so that they go on for as many calls as the test likes.
 #[test]
-fn in_a_redo_that_may_be_passed_long_transactions_that_get_no_thread_are_refused() {
+fn in_order_by_signer_long_transactions_that_get_no_thread_are_refused() {
     let duel = &mut duel();
     duel.install(HOME, OTHER, &chaser().0, 0);
     let offer = Vec::from_iter((0..4).map(|sender| send(duel, sender, OTHER, TX_GAS_CAP)));

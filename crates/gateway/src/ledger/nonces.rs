@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, Bytes};
 use flotilla_protocol::{
-    Chain, ChainIds, EncodedPart, MAX_CHAINS, Redo, RedoSource, Transaction, authorities,
+    Chain, ChainIds, EncodedPart, Key, MAX_CHAINS, Redo, RedoSource, Transaction, Value, authorities,
 };
 use foldhash::HashMap;
 use std::sync::OnceLock;
@@ -41,9 +41,14 @@ impl OwedNonces {
     /// What cannot be decoded cannot be redone either.
     fn read(&self, chain: Chain) -> HashMap<Address, u64> {
         let parts = self.parts.iter().filter(|(on, _)| *on == chain);
-        let written = parts.clone().flat_map(|(_, part)| part.decode_surveyed()).flat_map(|it| it.written);
-        let with_code = written.filter(|(_, account)| account.code_hash.is_some());
-        let created = with_code.map(|(address, account)| (address, account.nonce.checked_sub(1), false));
+        let written =
+            parts.clone().flat_map(|(_, part)| part.decode_listed()).flat_map(|it| it.changes.writes);
+        let created = written.filter_map(|written| match written {
+            (Key::Account(address), Value::Account(account)) if account.code_hash.is_some() => {
+                Some((address, account.nonce.checked_sub(1), false))
+            }
+            _ => None,
+        });
         let abandoned = parts.flat_map(|(_, part)| part.decode_senders()).flat_map(|(_, senders)| senders);
         let is_here = |raw: &&Bytes| {
             Transaction::with_signer((*raw).clone(), Address::ZERO, self.ids).is_ok_and(|it| it.home == chain)

@@ -130,12 +130,15 @@ impl<'a> Injector<'a> {
             return self.restart_each(turn, fault).await;
         }
         let note = if fault.kind == FaultKind::Reorg {
-            let competing = rival::competing_swap(self.shared, turn).await?;
+            let competing = match fault.competitor {
+                Some(false) => Vec::new(),
+                Some(true) | None => vec![rival::competing_swap(self.shared, turn).await?],
+            };
             let depth = fault.depth.unwrap_or(0);
             self.sleep_until(at).await;
             self.await_unfinal(depth).await;
             let mut note = self.begin(fault, at, None).await;
-            self.log.reorg(depth, vec![competing]).await?;
+            self.log.reorg(depth, competing).await?;
             note.applied = self.shared.now();
             note
         } else {

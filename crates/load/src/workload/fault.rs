@@ -15,6 +15,8 @@ pub struct Fault {
     pub seconds: Option<f64>,
     /// How many sealed records a reorg drops. Poison that has a depth comes as the competing transaction of such a reorg.
     pub depth: Option<u64>,
+    /// Whether a swap goes first on a reorg's new branch. Omitted: one does.
+    pub competitor: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

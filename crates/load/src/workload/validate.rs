@@ -144,6 +144,11 @@ impl Workload {
             (Some(Target::Chain(chain)), _) => within("target", chain.number(), 1..=self.chains)?,
             _ => {}
         }
+        require(
+            fault.competitor.is_none() || fault.kind == FaultKind::Reorg,
+            "competitor",
+            "only a reorg has one",
+        )?;
         match (fault.depth, fault.kind) {
             (Some(depth), FaultKind::Reorg | FaultKind::Poison) => within("depth", depth, 0..=FINALITY_DEPTH),
             (None, FaultKind::Reorg) => Err(Mistake::new("depth", "a reorg needs one")),

@@ -9,7 +9,7 @@ use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
-use flotilla_protocol::{Branch, Epoch, Frame, Lease, Places, Seal};
+use flotilla_protocol::{Branch, Epoch, Frame, Lease, Seal};
 use futures::{
     StreamExt, TryStreamExt,
     future::join_all,
@@ -73,7 +73,7 @@ enum Input {
 }
 
 enum Unstored {
-    Frame(Arc<Frame>, Places),
+    Frame(Arc<Frame>),
     Seal(Item),
 }
 
@@ -126,12 +126,7 @@ impl Appender {
 
     /// Queues a frame, waiting only if the pipeline is full.
     pub async fn frame(&self, frame: Arc<Frame>) -> Result<(), AppendError> {
-        self.frame_ahead(frame, Vec::new()).await
-    }
-
-    /// The same for one that deals with these places of the redo, beyond its cursor.
-    pub async fn frame_ahead(&self, frame: Arc<Frame>, ahead: Places) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Frame(frame, ahead))).await
+        self.queue(Input::Append(Unstored::Frame(frame))).await
     }
 
     /// Queues a seal.
@@ -229,7 +224,7 @@ impl Pipeline {
 
     async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
         match input {
-            Unstored::Frame(frame, ahead) => {
+            Unstored::Frame(frame) => {
                 let (body, hash) = (Body::pack(&frame), frame.header.hash());
                 self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();
@@ -238,7 +233,10 @@ impl Pipeline {
                     Upload { stores, safety: &self.safety, leader, frame: hash, body: body.packed, turn };
                 let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
-                Ok(Item::frame(frame.header.clone().into(), holders.map_err(AppendError::Invalid)?, ahead))
+                Ok(Item::Frame {
+                    header: frame.header.clone().into(),
+                    holders: holders.map_err(AppendError::Invalid)?,
+                })
             }
             Unstored::Seal(seal) => Ok(seal),
         }

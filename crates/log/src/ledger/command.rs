@@ -100,7 +100,7 @@ pub enum Item {
         next_timestamp: u64,
         rules: Rules,
     },
-    /// A frame that also deals with places of the redo beyond its cursor.
+    /// How releases before 0.4.0 appended a frame that also dealt with places of the redo beyond its cursor.
     FrameAhead {
         header: Arc<FrameHeader>,
         holders: Vec<StoreId>,
@@ -117,13 +117,6 @@ pub enum Item {
 }
 
 impl Item {
-    pub fn frame(header: Arc<FrameHeader>, holders: Vec<StoreId>, ahead: Places) -> Self {
-        match ahead.is_empty() {
-            true => Self::Frame { header, holders },
-            false => Self::FrameAhead { header, holders, ahead },
-        }
-    }
-
     pub fn position(&self) -> Position {
         match self {
             Self::Frame { header, .. } | Self::FrameAhead { header, .. } => header.position,

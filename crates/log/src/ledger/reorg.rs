@@ -74,10 +74,7 @@ impl Ledger {
     /// The open slot's, or a later one that the branch's redo must return to. The log has accepted each before.
     pub fn latest_timestamp(&self) -> u64 {
         let sources = self.recovery.reorg.iter().flat_map(|(reorg, _)| &reorg.redo.sources);
-        sources.fold(self.tip.env().timestamp, |latest, source| match source {
-            RedoSource::Time(time) => latest.max(*time),
-            _ => latest,
-        })
+        sources.filter_map(RedoSource::timestamp).fold(self.tip.env().timestamp, u64::max)
     }
 
     pub(super) fn inject(
@@ -129,8 +126,12 @@ impl Ledger {
         let (mut sources, mut frames) =
             (Vec::from_iter(first.into_iter().map(RedoSource::Competing)), Vec::new());
         let mut time = timestamp;
-        for (ran_at, slot) in slots.chain([(latest, &open_frames[..])]) {
-            for frame in slot.iter().filter(|frame| !frame.chains.is_empty()) {
+        for (slot, (ran_at, listed)) in (fork + 1..).zip(slots.chain([(latest, &open_frames[..])])) {
+            if rules >= Rules::V4 && slot > fork + 1 {
+                time = ran_at;
+                sources.push(RedoSource::Slot { slot, timestamp: ran_at });
+            }
+            for frame in listed.iter().filter(|frame| !frame.chains.is_empty()) {
                 sources.extend(
                     (std::mem::replace(&mut time, ran_at) < ran_at).then_some(RedoSource::Time(ran_at)),
                 );
@@ -141,12 +142,13 @@ impl Ledger {
                     count: frame.transactions.max(1),
                 });
             }
-            frames.extend_from_slice(slot);
+            frames.extend_from_slice(listed);
         }
         let earlier = self.recovery.unfinished().unwrap_or_default();
         // What an earlier redo had not reached was to run no earlier than the open slot.
         sources.extend((time < latest && !earlier.sources.is_empty()).then_some(RedoSource::Time(latest)));
         sources.extend(earlier.timed(self.recovery.cursor).map(|(_, source)| source));
+        while sources.pop_if(|last| matches!(last, RedoSource::Slot { .. })).is_some() {}
         let redo =
             Arc::new(Redo { sources, after_invalid_record: nonce.is_none() || earlier.after_invalid_record });
 

@@ -130,10 +130,10 @@ async fn a_reorg_stops_frames_in_flight_and_keeps_abandoned_bodies() {
     assert_eq!(builder.appender.flush().await, Err(AppendError::Reorged(1)));
 
     let gateway = log.client("gateway-0");
-    assert_eq!(reorg.redo.sources.len(), 1 + 15);
-    for (source, appended) in reorg.redo.sources[1..].iter().zip(&builder.frames[15..]) {
+    assert_eq!(reorg.redo.remaining(0).count(), 1 + 15);
+    for ((_, source), appended) in reorg.redo.remaining(1).zip(&builder.frames[15..]) {
         let RedoSource::Abandoned { frame, .. } = source else { panic!("{source:?}") };
-        assert_eq!(gateway.read_frame(*frame).await.as_ref(), Ok(appended));
+        assert_eq!(gateway.read_frame(frame).await.as_ref(), Ok(appended));
     }
     assert_eq!(gateway.read_record(4, builder.records[3].hash(), ALL).await, Err(LogError::NotFound));
     builder.tip = Tip::open(reorg.open.clone(), CHAINS);

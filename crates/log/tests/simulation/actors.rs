@@ -147,7 +147,9 @@ impl Actor {
             self.oracle.lock().mark("a redo was resumed");
         }
         let load = async |(_, source)| match source {
-            RedoSource::Done(_) | RedoSource::Time(_) => unreachable!("it is not owed"),
+            RedoSource::Done(_) | RedoSource::Time(_) | RedoSource::Slot { .. } => {
+                unreachable!("it is not owed")
+            }
             RedoSource::Competing(raw) => Some(vec![raw.0]),
             RedoSource::Abandoned { frame, skip, count } => {
                 let frame = self.log.read_frame(frame).await.ok()?;

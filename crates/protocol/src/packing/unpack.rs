@@ -98,7 +98,6 @@ impl Reader<'_, '_> {
                 signed.push(SignedEntry {
                     rank: entry.rank,
                     signer: entry.context.signer,
-                    declared: entry.context.declared,
                     raw,
                     gas_used,
                     revisions,

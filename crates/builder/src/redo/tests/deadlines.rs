@@ -1,7 +1,6 @@
 //! Whatever a transaction waits for, it has its outcome in time.
 
 use super::*;
-use crate::redo::claims::Claim;
 use flotilla_protocol::ChainIds;
 
 const REDO: u64 = 16;
@@ -10,12 +9,6 @@ fn builder() -> Bench {
     let mut bench = Bench { commits: true, ..Bench::new() };
     bench.take_over();
     bench
-}
-
-/// A redo that has `owed` at `place`.
-fn survey(bench: &mut Bench, owed: &Transaction, place: u64) {
-    let claims = Survey::claims(&[Source { start: place, ..source(owed) }]);
-    bench.handle(Input::Run(RunNews::Surveyed(claims)));
 }
 
 /// Moves the redo on by one place.
@@ -50,7 +43,7 @@ fn behind_competing_transactions() {
     bench.follow(Event::Reorg(
         Reorg { open: fork.child(1, 0), fork: fork.into(), dropped: Vec::new(), redo }.into(),
     ));
-    survey(&mut bench, &first, 0);
+    bench.owe_at(0, &first);
     bench.submit([&send]);
     expect_refusal(&mut bench, &send, |_| {});
 }
@@ -61,7 +54,7 @@ fn when_only_the_redo_could_pay_for_it() {
     let (owed, spending) = (sign(payer, 0, address(payee), PLENTY), sign(payee, 0, address(payee), 1));
     let mut bench = builder();
     bench.reorg(REDO);
-    survey(&mut bench, &owed, REDO - 1);
+    bench.owe_at(REDO - 1, &owed);
     bench.submit([&spending]);
     expect_refusal(&mut bench, &spending, |_| {});
 }
@@ -71,8 +64,8 @@ fn when_a_second_reorg_comes_just_as_its_wait_for_the_first_ends() {
     let [payer, _, payee] = USERS;
     let (owed, next) = (sign(payer, 0, address(payee), 1), sign(payer, 1, address(payee), 1));
     let mut bench = builder();
-    bench.reorg(REDO);
-    survey(&mut bench, &owed, 0);
+    bench.reorg(1);
+    bench.owe_at(0, &owed);
     bench.submit([&next]);
     bench.commits = false;
     bench.load(&owed);
@@ -80,75 +73,30 @@ fn when_a_second_reorg_comes_just_as_its_wait_for_the_first_ends() {
 
     bench.commits = true;
     bench.reorg(REDO);
-    survey(&mut bench, &owed, REDO - 1);
+    bench.owe_at(REDO - 1, &owed);
     expect_refusal(&mut bench, &next, |_| {});
 }
 
 #[test]
-fn but_an_early_nonce_waits_for_its_gap_as_at_any_other_time() {
+fn no_nonce_is_called_too_high_while_the_redo_is_yet_to_write_its_account() {
     let [payer, bystander, payee] = USERS;
     let owed = sign(payer, 0, address(payee), 1);
-    let [next, early] = [1, 3].map(|nonce| sign(payer, nonce, address(payee), 1));
-    let unclaimed = sign(bystander, 1, address(payee), 1);
+    let sends = [payer, payee, bystander].map(|user| sign(user, 3, address(user), 1));
     for is_stalled in [false, true] {
         let mut bench = builder();
         bench.reorg(1_000);
-        survey(&mut bench, &owed, 999);
-        bench.warm(payer);
-        bench.submit([&next, &early, &unclaimed]);
-        for _ in 0..130 {
-            if is_stalled { bench.submit([]) } else { advance(&mut bench) }
-        }
-        let refusal = |it: &Transaction| {
-            &bench.refusals[bench.refused.iter().position(|hash| *hash == it.hash).unwrap()]
-        };
-        assert!(matches!(refusal(&next), Refusal::Overloaded { reason: Overload::RedoStalled, .. }));
-        // A gateway that has given out the hash offers these again.
-        assert!(matches!(refusal(&early), Refusal::NonceTooHigh { got: 3, .. }), "{:?}", bench.refusals);
-        assert!(matches!(refusal(&unclaimed), Refusal::NonceTooHigh { got: 1, .. }), "{:?}", bench.refusals);
-    }
-}
-
-#[test]
-fn no_nonce_is_called_too_high_while_the_redo_may_run_its_accounts_code() {
-    let [payer, bystander, payee] = USERS;
-    let owed = sign(payer, 0, address(payee), 1);
-    let sends = [payer, bystander].map(|user| sign(user, 2, address(payee), 1));
-    for (is_stalled, is_unreadable) in [(false, false), (true, false), (true, true)] {
-        let mut bench = builder();
-        bench.state = |key| match key {
-            Key::Account(_) => Value::account(Account { code_hash: Some(B256::ZERO), ..rich().as_account() }),
-            _ => Value::Code([&[0xef, 1, 0][..], &[7; 20]].concat().into()),
-        };
-        bench.unreadable = is_unreadable.then(|| Key::Account(address(payer)));
-        bench.reorg(1_000);
-        survey(&mut bench, &owed, 999);
-        bench.warm(payer);
+        bench.owe_at(999, &owed);
         bench.submit(sends.each_ref());
         for _ in 0..130 {
             if is_stalled { bench.submit([]) } else { advance(&mut bench) }
         }
-        let refusals = &bench.refusals;
-        assert!(
-            matches!(refusals[..], [Refusal::Overloaded { .. }, Refusal::Overloaded { .. }]),
-            "{refusals:?}"
+        let for_load = Overload::RedoStalled.retry_in(Duration::from_secs(1));
+        assert_eq!(
+            bench.refusals,
+            [for_load.clone(), for_load, Refusal::NonceTooHigh { expected: 0, got: 3 }]
         );
+        assert_eq!(bench.refused[2], sends[2].hash);
     }
-}
-
-#[test]
-fn nor_while_the_redo_may_give_its_account_code() {
-    let [payer, _, payee] = USERS;
-    let send = sign(payer, 3, address(payee), 1);
-    let mut bench = builder();
-    bench.reorg(REDO * 100);
-    let claim = Claim { until: REDO * 100, highest_nonce: None, delegates: true };
-    let claims = [((home(payer), address(payer)), claim)].into_iter().collect();
-    bench.handle(Input::Run(RunNews::Surveyed(claims)));
-    bench.warm(payer);
-    bench.submit([&send]);
-    (0..130).for_each(|_| bench.submit([]));
-    assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
 }
 
 #[test]
@@ -157,7 +105,7 @@ fn resends_that_a_redo_holds_do_not_stop_the_intake() {
     let owed = sign(payer, 0, address(payee), 1);
     let mut bench = builder();
     bench.reorg(REDO);
-    survey(&mut bench, &owed, REDO - 1);
+    bench.owe_at(REDO - 1, &owed);
     // With the log full each is refused at once, and held since it may be the revoked transaction.
     bench.handle(Input::Run(RunNews::LogHasRoom(false)));
     let resend = |number: u64| {
@@ -175,7 +123,7 @@ fn however_often_a_copy_comes() {
     let (owed, next) = (sign(payer, 0, address(payee), 1), sign(payer, 1, address(payee), 1));
     let mut bench = builder();
     bench.reorg(REDO);
-    survey(&mut bench, &owed, REDO - 1);
+    bench.owe_at(REDO - 1, &owed);
     expect_refusal(&mut bench, &next, |bench| bench.submit([&next]));
 }
 
@@ -189,13 +137,13 @@ fn when_a_shard_neither_answers_nor_fails() {
 }
 
 #[test]
-fn when_it_takes_the_nonce_of_one_that_the_redo_has_dropped() {
+fn when_it_takes_the_nonce_of_one_that_the_redo_has_failed() {
     let [_, _, poor] = USERS;
-    let (dropped, send) = (sign(poor, 0, address(poor), 1), sign(poor, 0, address(poor), 2));
+    let (failed, send) = (sign(poor, 0, address(poor), 1), sign(poor, 0, address(poor), 2));
     let mut bench = builder();
     bench.reorg(REDO);
-    survey(&mut bench, &dropped, 0);
-    bench.load(&dropped);
+    bench.owe_at(0, &failed);
+    bench.load(&failed);
     bench.submit([&send]);
     expect_refusal(&mut bench, &send, |_| {});
 }

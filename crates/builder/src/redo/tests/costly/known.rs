@@ -3,60 +3,23 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "K6:")]
-fn known_k6_a_redo_drops_nothing_that_is_valid() {
-    let owed = [(call(10, 0, CHASER), 22_000), (sign(10, 1, address(2), 1), 21_000)];
-    assert_eq!(redo(&owed).finish(&owed), [0, 1], "K6: a costly call and its sender's payment were dropped");
-}
-
-#[test]
-#[should_panic(expected = "K6:")]
-fn known_k6_an_overdue_redo_drops_nothing_for_its_gas() {
-    let owed = [many_draws(), vec![(sign_with_gas(0, 0, BURNER, 0, 1_000_000), 22_000)]].concat();
-    let held = Key::Account(BURNER);
-    let mut bench = redo_on(Bench { unreadable: Some(held), ..Bench::new() }, &owed);
-    bench.run_for(60.0);
-    assert_eq!(bench.executed.len(), 720);
-    bench.unreadable = None;
-    bench.handle(Input::FetchFailed(vec![(home(0), held)]));
-    assert!(bench.finish(&owed).contains(&720), "K6: it was dropped");
-}
-
-#[test]
-#[should_panic(expected = "K11:")]
-fn known_k11_a_redo_keeps_its_order() {
-    let owed = [(sign_with_gas(10, 0, CHASER, 0, 1_000_000), 22_000), (sign(0, 0, address(2), 1), 21_000)];
-    let order = redo(&owed).finish(&owed);
-    assert_eq!(order.len(), 2);
-    assert_eq!(order, [0, 1], "K11: a payment passed a call that came before it");
-}
-
-#[test]
-#[should_panic(expected = "K27:")]
-fn known_k27_one_costly_call_does_not_shut_out_authorizations() {
-    let (mut bench, sponsored) = (redo(&[(call(10, 0, CHASER), 22_000)]), sign_sponsored(2, 0, 6));
-    bench.seconds_to_answer(&sponsored);
-    assert_eq!(bench.executed, [sponsored.hash], "K27: a stranger's transaction was refused");
-}
-
-#[test]
 #[should_panic(expected = "K17:")]
-fn known_k17_a_redo_of_calls_that_cost_what_they_did_ends_within_its_allowance() {
+fn known_k17_a_redo_of_calls_that_cost_what_they_did_ends_in_seventeen_seconds() {
     let owed = many_draws();
     let mut bench = redo(&owed);
-    bench.run_for(crate::redo::GRACE.as_secs_f64() + 2.0);
+    bench.run_for(17.0);
     assert!(bench.is_redone(), "K17: {} of {} are redone", bench.executed.len(), owed.len());
 }
 
 #[test]
 #[should_panic(expected = "K32:")]
-fn known_k32_a_takeover_just_after_a_reorg_serves_strangers_however_long_the_survey_takes() {
+fn known_k32_a_takeover_just_after_a_reorg_serves_strangers_however_long_its_frames_take_to_read() {
     let (mut bench, send) = (Bench { commits: true, ..Bench::new() }, sign(0, 0, address(2), 1));
     bench.reorg(1);
     bench.take_over();
     bench.submit([&send]);
     bench.run_for(2.0);
-    assert_eq!(bench.executed, [send.hash], "K32: nothing passes until the redo is surveyed");
+    assert_eq!(bench.executed, [send.hash], "K32: nothing passes until the redo's keys are known");
 }
 
 #[test]

@@ -2,10 +2,15 @@
 
 use super::*;
 
+/// A long redo that ends by paying [`PAYEE`].
+fn slow_payment() -> Bench {
+    redo(&[many_draws(), vec![(sign(0, 0, address(PAYEE), PLENTY), 21_000)]].concat())
+}
+
 #[test]
 fn a_refusal_in_a_redo_comes_in_two_seconds() {
     // Only the redo could pay for it.
-    let (mut bench, send) = (redo(&many_draws()), sign(PAYEE, 0, address(2), 1));
+    let (mut bench, send) = (slow_payment(), sign(PAYEE, 0, address(2), 1));
     let seconds = bench.seconds_to_answer(&send);
     assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
     assert!(seconds <= 2.1, "it came after {seconds} s");
@@ -34,7 +39,7 @@ fn a_refusal_for_cold_reads_ends_the_wait_of_the_next_nonce() {
 
 #[test]
 fn ten_seconds_after_its_reorg_a_redo_delays_no_outcome_past_a_second() {
-    let mut bench = redo(&many_draws());
+    let mut bench = slow_payment();
     bench.run_for(9.0);
     // The first waits behind its signer's revoked ones, and only the redo could pay for the second.
     for send in [sign(249, 3, address(2), 1), sign(PAYEE, 0, address(2), 1)] {

@@ -1,0 +1,96 @@
+//! Deciding whether the transaction whose turn has come can run, and what becomes of it if not. No I/O.
+
+use super::{OwedKeys, chunk::Item};
+use alloy_consensus::Transaction as _;
+use flotilla_machine::{Env, Error, Machine, Outcome};
+use flotilla_protocol::{Chain, Key, StateReader, Value};
+use flotilla_view::ChainKey;
+use std::{
+    cell::RefCell,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+pub enum Ruling {
+    /// The engine is to execute it.
+    Run,
+    /// It gets this failed entry, which uses its nonce.
+    Fail(Box<Outcome>),
+    /// Another transaction has its nonce, it never had a receipt for one, or the rules have no failed entries.
+    Drop,
+    /// It cannot run, and its sender's account is not in memory.
+    Wait(Vec<ChainKey>),
+}
+
+#[derive(Default)]
+pub struct Reviewer {
+    machine: Box<Machine>,
+    /// The gas that dry runs have been given, for the caller to limit and reset.
+    pub gas: u64,
+}
+
+impl Reviewer {
+    /// `state` must have every earlier transaction's changes.
+    pub fn rule(
+        &mut self,
+        item: &mut Item,
+        (env, state): (&Env, &impl StateReader),
+        owed: Option<&mut OwedKeys>,
+        is_budget_spent: bool,
+    ) -> Ruling {
+        if self.can_run(item, (env, state), owed, is_budget_spent) {
+            return Ruling::Run;
+        }
+        let transaction = item.transaction.as_ref().filter(|_| item.keeps_nonce);
+        match transaction.map(|transaction| self.machine.fail(env, state, transaction)) {
+            Some(Ok(outcome)) => Ruling::Fail(outcome.into()),
+            Some(Err(Error::Missing(keys))) => Ruling::Wait(keys),
+            Some(Err(Error::Refused(_))) | None => Ruling::Drop,
+        }
+    }
+
+    fn can_run(
+        &mut self,
+        item: &mut Item,
+        (env, state): (&Env, &impl StateReader),
+        owed: Option<&mut OwedKeys>,
+        is_budget_spent: bool,
+    ) -> bool {
+        let Some(transaction) = item.runnable().cloned() else { return false };
+        // With no gas, a dry run only checks that the transaction is valid.
+        let gas = item.cost.dry_run_gas(transaction.envelope.gas_limit(), is_budget_spent);
+        let state = Recorded { state, found: RefCell::default() };
+        let run = AssertUnwindSafe(|| self.machine.burns_over(env, &state, &transaction, gas.unwrap_or(0)));
+        let needs_more_gas = match catch_unwind(run) {
+            Ok(Ok(needs_more_gas)) => needs_more_gas,
+            Ok(Err(Error::Missing(_))) => false,
+            Ok(Err(Error::Refused(_))) | Err(_) => return false,
+        };
+        if let Some(gas) = gas {
+            self.gas += gas;
+            item.cost.note_dry_run(needs_more_gas);
+            // New work could otherwise keep moving the keys that it waits for, at its cost.
+            if let Some(owed) = owed {
+                state.found.take().iter().for_each(|key| owed.add_read(key, item.place + 1));
+            }
+        }
+        // A competing transaction has no receipt to lose, and even new work waits for it.
+        if item.cost.has_exceeded_allowance() && (is_budget_spent || !item.keeps_nonce) {
+            tracing::warn!(transaction = %transaction.hash, "a transaction is too costly to redo");
+            metrics::counter!("flotilla_builder_too_costly_total").increment(1);
+            item.is_barred = true;
+        }
+        !item.is_barred
+    }
+}
+
+/// Notes the keys that a run finds.
+struct Recorded<'a, S> {
+    state: &'a S,
+    found: RefCell<Vec<ChainKey>>,
+}
+
+impl<S: StateReader> StateReader for Recorded<'_, S> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.state.get(chain, key).inspect(|_| self.found.borrow_mut().push((chain, *key)))
+    }
+}

@@ -1,0 +1,49 @@
+//! The slot numbers and timestamps that a redo's transactions ran under, which they get again. No I/O.
+
+use flotilla_protocol::{Redo, RedoSource, Slot, SlotEnv};
+use std::ops::Range;
+
+pub struct Slots {
+    /// In order of place. The branch opens in the first slot, which needs none.
+    starts: Vec<Start>,
+    places: u64,
+}
+
+struct Start {
+    place: u64,
+    slot: Slot,
+    timestamp: u64,
+}
+
+impl Slots {
+    pub fn of(redo: &Redo) -> Self {
+        let start = |(Range { start: place, .. }, source): (_, &RedoSource)| match *source {
+            RedoSource::Slot { slot, timestamp } => Some(Start { place, slot, timestamp }),
+            RedoSource::Time(timestamp) => Some(Start { place, slot: 0, timestamp }),
+            _ => None,
+        };
+        Self { starts: redo.placed().filter_map(start).collect(), places: redo.transactions() }
+    }
+
+    /// The starts up to a place, and those after it.
+    fn split(&self, place: u64) -> (&[Start], &[Start]) {
+        self.starts.split_at(self.starts.partition_point(|start| start.place <= place))
+    }
+
+    /// The places that share a slot with this one.
+    pub fn around(&self, place: u64) -> Range<u64> {
+        let (earlier, later) = self.split(place);
+        earlier.last().map_or(0, |it| it.place)..later.first().map_or(self.places, |it| it.place)
+    }
+
+    /// Whether the slot of this place has come. It has gone by only if the redo has overfilled an earlier one.
+    pub fn has_come(&self, place: u64, open: &SlotEnv) -> bool {
+        self.split(place).0.iter().all(|start| open.slot >= start.slot && open.timestamp >= start.timestamp)
+    }
+
+    /// The timestamp for `slot`, if that opens when the redo is at this place. A seal raises it to the parent's.
+    pub fn timestamp(&self, place: u64, slot: Slot) -> u64 {
+        let reached = self.split(place).0;
+        reached.iter().find(|start| start.slot == slot).or(reached.last()).map_or(0, |it| it.timestamp)
+    }
+}

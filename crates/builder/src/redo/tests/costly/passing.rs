@@ -1,0 +1,103 @@
+//! Which new transactions pass a redo of frames that a builder really made.
+
+use super::*;
+use crate::testing::{sign_creation, sign_delegating};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+/// Whether `new` runs before the redo of `old`. In any case it runs, and `old` keep their results.
+fn passes(old: &[Arc<Transaction>], new: Arc<Transaction>) -> bool {
+    let mut before = idle();
+    old.iter().for_each(|transaction| _ = before.seconds_to_answer(transaction));
+    assert_eq!(before.executed.len(), old.len());
+
+    let mut bench = idle();
+    bench.abandon(&before.frames);
+    bench.submit([&new]);
+    bench.run_for(0.3);
+    let has_passed = !bench.executed.is_empty();
+    bench.load_all();
+    bench.seconds_to_answer(&new);
+    bench.run_for(0.5);
+    assert!(bench.executed.contains(&new.hash));
+    assert!(bench.results.iter().filter(|it| it.context.hash != new.hash).eq(&before.results));
+    has_passed
+}
+
+#[test]
+fn only_what_shares_no_written_key_with_the_redo_passes() {
+    let (read, write) = (|user| sign(user, 0, ORACLE, 0), |user| sign_call(user, 0, ORACLE, bytes!("01")));
+    assert!(passes(&[read(0)], read(2)));
+    assert!(!passes(&[read(0)], write(2)));
+    assert!(!passes(&[write(0)], read(2)));
+    assert!(!passes(&[write(0)], write(2)));
+    assert!(passes(&[write(0)], sign(2, 0, address(6), 1)));
+}
+
+#[test]
+fn nothing_takes_an_owed_address_or_reaches_it_before_its_code() {
+    assert!(!passes(&[sign_creation(10, 0)], sign(0, 0, address(10).create(0), 1)));
+    assert!(!passes(&[call(10, 0, FACTORY)], call(0, 0, FACTORY)));
+    assert!(passes(&[call(10, 0, FACTORY)], sign_creation(0, 0)));
+}
+
+#[test]
+fn an_authorization_waits_only_for_its_own_signers() {
+    assert!(passes(&[sign(0, 0, address(8), 1)], sign_sponsored(2, 0, 6)));
+    assert!(!passes(&[sign(0, 0, address(8), 1)], sign_sponsored(2, 0, 0)));
+    // It had no effect, and would have one after its signer's send.
+    assert!(!passes(&[sign_delegating(2, 0, (0, 1), ORACLE)], sign(0, 0, address(8), 1)));
+}
+
+#[test]
+fn a_successor_knows_of_reads_that_only_a_redone_frame_lists() {
+    let mut before = idle();
+    [0, 2].into_iter().for_each(|user| _ = before.seconds_to_answer(&sign(user, 0, ORACLE, 0)));
+    let mut bench = idle();
+    bench.abandon(&before.frames);
+    bench.load_sources(0..1);
+    bench.take_over();
+    assert_eq!(bench.start.as_ref().unwrap().cursor, 1);
+    bench.read_owed_keys();
+
+    let (write, stranger) = (sign_call(6, 0, ORACLE, bytes!("01")), sign(8, 0, address(10), 1));
+    bench.submit([&write, &stranger]);
+    assert_eq!(bench.executed[1..], [stranger.hash]);
+}
+
+/// Payments, deployments, factories, delegations and contracts that share state, among few users.
+fn anything(rng: &mut StdRng, bench: &Bench) -> Arc<Transaction> {
+    let [user, other] = [(); 2].map(|()| 2 * rng.random_range(0..60));
+    let nonce = |user| bench.value((home(user), Key::Account(address(user)))).as_account().nonce;
+    let made = [address(other), address(other).create(0), FACTORY.create(rng.random_range(0..4))];
+    match rng.random_range(0..9) {
+        0 => sign_creation(user, nonce(user)),
+        1 => {
+            sign_delegating(user, nonce(user), (other, nonce(other)), *[FACTORY, ORACLE].choose(rng).unwrap())
+        }
+        2 => sign_call(user, nonce(user), ORACLE, vec![1; rng.random_range(1..9)].into()),
+        3..6 => call(user, nonce(user), *[FACTORY, ORACLE, LOTTERY, READER].choose(rng).unwrap()),
+        _ => sign(user, nonce(user), *made.choose(rng).unwrap(), u64::MAX / 3),
+    }
+}
+
+#[test]
+fn whatever_is_sent_meanwhile_no_revoked_result_changes() {
+    let (mut passed, mut waited) = (0, 0);
+    for seed in 0..24 {
+        let (mut rng, mut before, mut bench) = (StdRng::seed_from_u64(seed), idle(), idle());
+        for _ in 0..10 {
+            before.submit([(); 3].map(|()| anything(&mut rng, &before)).each_ref());
+        }
+        bench.abandon(&before.frames);
+        for source in 0..before.frames.len() {
+            let new = anything(&mut rng, &bench);
+            bench.submit([&new]);
+            *if bench.executed.contains(&new.hash) { &mut passed } else { &mut waited } += 1;
+            bench.load_sources(source..source + 1);
+        }
+        bench.finish(&[]);
+        let redone = bench.results.iter().filter(|it| before.executed.contains(&it.context.hash));
+        assert!(redone.eq(&before.results), "seed {seed}");
+    }
+    assert!(passed >= 24 && waited >= 24, "{passed} passed, and {waited} waited");
+}

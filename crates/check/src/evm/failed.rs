@@ -1,0 +1,38 @@
+//! Failed entries, as "After a reorg" in `docs/promises.md` has them.
+
+use super::{ChainEvm, Invalid, Network, Outcome, tx_env};
+use alloy_primitives::U256;
+use alloy_sol_types::{Revert, SolError};
+use flotilla_protocol::{Account, Executed, Key, Rules, Transaction, TxContext, Value};
+use revm::handler::{EthFrame, Handler, MainnetHandler};
+
+impl Network {
+    /// Uses a transaction's nonce without running it.
+    pub fn fail(&mut self, transaction: &Transaction) -> Result<Outcome, String> {
+        if self.rules < Rules::V4 {
+            return Err("it used no gas".into());
+        }
+        let Transaction { hash, signer, home, .. } = *transaction;
+        self.context(home).tx = tx_env(self.rules, transaction);
+        let valid =
+            MainnetHandler::<ChainEvm, Invalid, EthFrame>::default().validate(&mut self.chains[home.index()]);
+        valid.map_err(|invalid| invalid.to_string())?;
+        // Fresh randomness may be what made it too costly.
+        let read_randomness = self.run(transaction, false).is_ok_and(|outcome| outcome.read_randomness);
+
+        let state = &mut self.context(home).journaled_state.database.state;
+        let sender = state.get(Key::Account(signer)).as_account();
+        let nonce = transaction.nonce().checked_add(1).filter(|next| *next > sender.nonce);
+        let nonce = nonce.ok_or("its nonce is used")?;
+        state.set(Key::Account(signer), Value::account(Account { nonce, ..sender }));
+        let (declared, gas_price) = (self.declaration(transaction), self.params.base_fee.into());
+        let executed = Executed {
+            context: TxContext { hash, signer, home, declared, gas_price, success: false },
+            gas_used: 0,
+            output: Revert::from("revoked by a reorg, and could not run again").abi_encode().into(),
+            logs: Vec::new(),
+            journal: Vec::new(),
+        };
+        Ok(Outcome { executed, destroyed: U256::ZERO, read_randomness })
+    }
+}

@@ -1,0 +1,128 @@
+//! Faults planted in a redo's order, slots and results.
+
+use crate::{
+    assert_finds,
+    network::{Network, Signer, chain},
+    run::{COUNTER, Run, SECOND, with_counter},
+};
+use alloy_consensus::TxEip1559;
+use alloy_primitives::TxKind;
+use flotilla_check::{Findings, Violation::*};
+use flotilla_load::history::{Class::*, *};
+use flotilla_protocol::{Rules, Transaction};
+use revm::bytecode::opcode::*;
+
+type Revoked = (SendId, Transaction);
+type Fields = fn(TxEip1559) -> TxEip1559;
+
+const PAY: Fields = |blank| blank;
+const COUNT: Fields = |blank| TxEip1559 { to: COUNTER.into(), ..blank };
+const DRAW: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [DIFFICULTY].into(), ..blank };
+const LOOK_BACK: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [PUSH0, BLOCKHASH].into(), ..blank };
+
+/// Each of these has a signer of its own and a receipt, which a reorg revokes. `then` plays the redo.
+fn judge<const N: usize>(
+    rules: Rules,
+    sends: [Fields; N],
+    then: impl Fn(&mut Run, &[Revoked; N]),
+) -> Findings {
+    let (mut run, mut signers) = (Run::new(), (0..).map(Signer));
+    run.network = Network::under(rules, with_counter());
+    let fork = run.network.clone();
+    let revoked = sends.map(|fields| {
+        let signer = signers.next().unwrap();
+        let transaction = signer.sign(fields(run.network.blank(signer, chain(1))));
+        let id = run.note_send(&transaction, Other);
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        (id, transaction)
+    });
+    run.reorg(fork);
+    then(&mut run, &revoked);
+    run.judge()
+}
+
+fn redo(run: &mut Run, (id, transaction): &Revoked) {
+    run.answer(*id, Outcome::Revoked);
+    run.network.revisions = 1;
+    let receipt = run.execute(transaction);
+    run.answer(*id, receipt);
+    run.network.revisions = 0;
+}
+
+fn fail(run: &mut Run, revoked: &Revoked) {
+    run.network.makes_failed_entries = true;
+    redo(run, revoked);
+    run.network.makes_failed_entries = false;
+}
+
+fn compete(run: &mut Run) {
+    let (_, competing) = run.send(4, Probe);
+    run.execute(&competing);
+}
+
+#[test]
+fn a_redo_in_another_order_or_slot_or_at_a_later_time() {
+    for (rules, count) in [(Rules::V3, 0), (Rules::V4, 1)] {
+        assert_finds(&judge(rules, [PAY; 2], |run, all| all.iter().for_each(|it| redo(run, it))), &[]);
+        let swapped = judge(rules, [PAY; 2], |run, all| all.iter().rev().for_each(|it| redo(run, it)));
+        assert_finds(&swapped, &[RedoOvertaken][..count]);
+        let moved = judge(rules, [PAY], |run, [payment]| {
+            compete(run);
+            run.seal(1);
+            run.network.header().env.timestamp += 1;
+            redo(run, payment);
+        });
+        assert_finds(&moved, &[ReceiptChanged][..count]);
+        let late = judge(rules, [PAY], |run, [payment]| {
+            (run.now, run.network.header().env.timestamp) = (8 * SECOND, 8);
+            redo(run, payment);
+        });
+        assert_finds(&late, &[WrongTimestamp][..count]);
+    }
+}
+
+#[test]
+fn only_a_competitor_may_crowd_a_transaction_into_the_next_slot() {
+    for (has_competitor, expected) in [(true, &[][..]), (false, &[ReceiptChanged])] {
+        let findings = judge(Rules::V4, [PAY], |run, [payment]| {
+            has_competitor.then(|| compete(run));
+            run.seal(1);
+            redo(run, payment);
+        });
+        assert_finds(&findings, expected);
+    }
+}
+
+#[test]
+fn a_result_changes_only_after_a_competitor_or_a_read_of_randomness() {
+    let after = |rules, first: Fields, intruder: fn(&mut Run)| {
+        judge(rules, [first, COUNT, DRAW], |run, all| {
+            intruder(run);
+            all.iter().for_each(|it| redo(run, it));
+        })
+    };
+    let new_send = |run: &mut Run| _ = run.transact(4, Other);
+    assert_finds(&after(Rules::V4, PAY, new_send), &[ReceiptChanged]);
+    assert_finds(&after(Rules::V3, PAY, new_send), &[]);
+    assert_finds(&after(Rules::V4, PAY, compete), &[]);
+    assert_finds(&after(Rules::V4, DRAW, new_send), &[]);
+    assert_finds(&after(Rules::V4, LOOK_BACK, new_send), &[]);
+}
+
+#[test]
+fn a_failed_entry_needs_a_cause_and_the_time_to_have_spent_the_budget() {
+    let failed = |fields, has_competitor: bool, seconds: u64| {
+        judge(Rules::V4, [fields], |run, [revoked]| {
+            has_competitor.then(|| compete(run));
+            run.now += seconds * SECOND;
+            fail(run, revoked);
+            run.transact(0, Other);
+        })
+    };
+    assert_finds(&failed(COUNT, true, 2), &[]);
+    assert_finds(&failed(DRAW, false, 2), &[]);
+    assert_finds(&failed(COUNT, false, 2), &[ReceiptChanged]);
+    assert_finds(&failed(COUNT, true, 1), &[WrongDrop]);
+    assert_finds(&failed(PAY, true, 2), &[WrongDrop]);
+}

@@ -1,0 +1,66 @@
+// What a redo keeps: each revoked transaction's place and result, and its nonce even if it can no longer run.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { decodeErrorResult, keccak256, parseEther } from "viem";
+import { openSocket } from "./socket.mjs";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+await useOwnCluster("--chains", "2", "--slot-ms", "2000");
+const { calldata, eventually, newCounter, newUser, reached, rpc, socketUrl } = await import("./support.mjs");
+const { reorg, skip } = await import("./tools/operator.mjs");
+
+/** The receipt that a redo gives in place of this one. @param {any} old */
+const redone = (old) =>
+  eventually(async () => {
+    const receipt = await rpc(1, "eth_getTransactionReceipt", old.transactionHash).catch(() => null);
+    return receipt?.blockHash !== old.blockHash && receipt;
+  });
+
+test("with no competitor, revoked transactions keep their block number, timestamp, gas and logs", { skip }, async () => {
+  const [to, alice, bob] = [await newCounter(1), await newUser(1), await newUser(1)];
+  /** @param {any} receipt */
+  const facts = async ({ blockNumber, status, gasUsed, logs }) => {
+    await reached("latest", blockNumber);
+    const { timestamp } = await rpc(1, "eth_getBlockByNumber", blockNumber, false);
+    return { blockNumber, timestamp, status, gasUsed, data: logs[0].data };
+  };
+  const add = { to, data: calldata("add", 1n) };
+  await reached("latest", BigInt(await rpc(1, "eth_blockNumber")) + 3n);
+  const [receipts, before] = /** @type {any[][]} */ ([[], []]);
+  for (const nonce of [0, 1]) {
+    receipts.push(await rpc(1, "eth_sendRawTransactionSync", await alice.sign(nonce, add)));
+    before.push(await facts(receipts[nonce]));
+  }
+
+  // It abandons empty slots before theirs too.
+  await reorg(4);
+  await rpc(1, "eth_sendRawTransactionSync", await bob.sign(0, add));
+  assert.deepEqual(await Promise.all(receipts.map(async (old) => facts(await redone(old)))), before);
+});
+
+test("a payment that a reorg leaves without funds fails in its place, and its nonce stays used", { skip }, async (t) => {
+  const [{ sign, address }, value] = [await newUser(1), parseEther("0.6")];
+  await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+  const socket = await openSocket(socketUrl(1));
+  t.after(socket.close);
+  const revisions = await socket.subscribe("flotilla_revisions", {});
+  const [sends, receipts] = [[await sign(0), await sign(1, { value }), await sign(2)], /** @type {any[]} */ ([])];
+  for (const raw of sends) receipts.push(await rpc(1, "eth_sendRawTransactionSync", raw));
+
+  await reorg(3, await sign(0, { value }));
+  const [failed, next, hash] = [await redone(receipts[1]), await redone(receipts[2]), keccak256(sends[1])];
+  assert.deepEqual([failed.status, failed.gasUsed, failed.blockNumber, next.status], ["0x0", "0x0", receipts[1].blockNumber, "0x1"]);
+  assert.equal(await rpc(1, "eth_getTransactionCount", address, "pending"), "0x3");
+  assert.deepEqual(await rpc(1, "eth_sendRawTransactionSync", sends[1]), failed);
+  const revised = await eventually(() => revisions.flat().find((item) => item.transactionHash === hash));
+  assert.deepEqual([revised.status, revised.dropped], ["0x0", undefined]);
+
+  await reached("finalized", failed.blockNumber);
+  const { state, revisions: lost } = await rpc(1, "flotilla_getTransactionStatus", hash);
+  assert.deepEqual([state, lost], ["final", 1]);
+  const trace = await rpc(1, "debug_traceTransaction", hash, { tracer: "callTracer" });
+  assert.deepEqual([trace.gasUsed, trace.error], ["0x0", "execution reverted"]);
+  assert.deepEqual(decodeErrorResult({ data: trace.output }).args, ["revoked by a reorg, and could not run again"]);
+});
