@@ -5,7 +5,7 @@
 //! requests are in flight go together.
 
 use crate::{replicas::NodeId, shards::FetchError};
-use flotilla_protocol::rpc::shard::{Locate, Sighting, Sought};
+use flotilla_protocol::rpc::shard::{Locate, ShardError, Sighting, Sought};
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::{Semaphore, oneshot};
@@ -26,18 +26,28 @@ struct Line {
 }
 
 impl Lookups {
-    /// `ask` is used only if this lookup begins a batch.
+    /// `ask` is used only if this lookup begins a batch, or must go alone.
     pub async fn locate<F: Future<Output = Answer<Vec<Sighting>>> + Send>(
         &self,
         holders: &[NodeId],
         sought: Sought,
-        ask: impl FnOnce(Vec<Sought>) -> F + Send + 'static,
+        ask: impl FnOnce(Vec<Sought>) -> F + Clone + Send + 'static,
     ) -> Answer<Sighting> {
         let (line, (reply, answer)) = (self.line(holders), oneshot::channel());
         if line.join(sought, reply) {
+            let ask = ask.clone();
             tokio::spawn(async move { line.send_oldest(ask).await });
         }
-        answer.await.unwrap_or(Err(FetchError::Stopped))
+        match answer.await.unwrap_or(Err(FetchError::Stopped)) {
+            // One lookup that an index cannot answer fails its whole batch.
+            Err(FetchError::Refused { error: ShardError::Failed(_), .. }) => {
+                match ask(vec![sought]).await?[..] {
+                    [sighting] => Ok(sighting),
+                    _ => Err(FetchError::Stopped),
+                }
+            }
+            answer => answer,
+        }
     }
 
     fn line(&self, holders: &[NodeId]) -> Arc<Line> {
@@ -131,6 +141,18 @@ mod tests {
             [1, 1, Locate::MOST, 1400 - 2 - Locate::MOST],
             "nobody waits for the last 100"
         );
+    }
+
+    #[tokio::test]
+    async fn a_lookup_that_fails_takes_no_other_with_it() {
+        let failure =
+            || FetchError::Refused { node: "chain-0".into(), error: ShardError::Failed("lost".into()) };
+        let ask = move |batch: Vec<Sought>| async move {
+            batch.iter().map(|it| if it.through == 1 { Err(failure()) } else { Ok(sighting(it)) }).collect()
+        };
+        let lookups = Lookups::default();
+        let answers = join_all([1, 2].map(|number| lookups.locate(&[0], sought(number), ask))).await;
+        assert_eq!(answers, [Err(failure()), Ok(sighting(&sought(2)))]);
     }
 
     #[tokio::test]

@@ -10,6 +10,7 @@ mod directory;
 mod examples;
 mod gateways;
 mod harness;
+mod index;
 mod keys;
 mod known;
 mod load;

@@ -12,7 +12,7 @@ use flotilla_protocol::{
     Chain, ChainSet, Slot,
     rpc::shard::{Location, Sought, StoredPart},
 };
-use futures::future::{join, ready, try_join_all};
+use futures::future::{join, join_all, ready, try_join_all};
 use tokio::time::timeout;
 
 /// A part, with its block and the number of its frame.
@@ -226,17 +226,19 @@ impl Mirror {
         through: Option<Slot>,
     ) -> Result<Option<(Chain, Location)>, RpcError> {
         let Some(through) = through else { return Ok(None) };
-        let asked = try_join_all(
-            chains.iter().map(|chain| self.view.shards().locate(Sought::new(chain, hash, through))),
-        );
-        let answers = chains.iter().zip(asked.await?);
+        let asked =
+            join_all(chains.iter().map(|chain| self.view.shards().locate(Sought::new(chain, hash, through))));
+        let asked = asked.await;
+        let answers =
+            chains.iter().zip(&asked).filter_map(|(chain, answer)| Some((chain, answer.as_ref().ok()?)));
         // A chain node may be ahead of this gateway, whose other answers would then contradict this one.
         let mut known =
             answers.filter_map(|(chain, sighting)| Some((chain, sighting.location?, sighting.is_unproved)));
         let finalized = self.ledger()?.heights().finalized;
         let Some((chain, location, is_unproved)) = known.find(|(_, location, _)| location.slot <= finalized)
         else {
-            return Ok(None);
+            // It is unknown only if every chain says so.
+            return asked.into_iter().find_map(Result::err).map_or(Ok(None), |error| Err(error.into()));
         };
         if is_unproved && self.stored_entry(chain, location, &hash).await?.is_none() {
             return Err(RpcError::unavailable("a chain node's transaction index is being rebuilt"));
