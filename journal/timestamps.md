@@ -19,7 +19,7 @@ None but the last was built. Each of the others fails on one wrong clock.
 The builder's own clock is left out, because it often shares a machine with a voter and would give that machine two votes. It only breaks the tie when
 just two voters answer. Between readings it counts on with the monotonic clock, so the sequencer still reads no clock and its simulation has time.
 
-Version 0.3.0 replaced the median, so that [two clocks may be wrong](bugs/K12-two-wrong-clocks.md).
+Version 0.3.0 replaced the median, so that [two clocks may be wrong](bugs/K12-two-wrong-clocks.md). Since then [the voters count the time](network-time.md).
 
 The leader also refuses a seal that is 5 s ahead of every voter that answers. That is for a builder's bug, not for its clock. It is outside the ledger, so old entries apply as before.
 A seal whose timestamp is behind the open slot's changes nothing and passes, which is how a network that 0.1.0 left in the future goes on running.

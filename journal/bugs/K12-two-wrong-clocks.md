@@ -1,5 +1,7 @@
 # K12: two wrong voter clocks moved time ahead for good (fixed in part)
 
+**Closed** by [counting time on the voters](../network-time.md). What follows describes 0.3.0.
+
 **Found by** a model's reading of the code. Timestamps were the median of three voters' clocks, and never go back.
 
 **Fix.** Each node tells how far its wall clock has been set against its monotonic one. A builder believes the clocks that have agreed with the network's time and were not set since, its own included,

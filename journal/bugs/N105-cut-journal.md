@@ -1,5 +1,7 @@
 # N105: a bad block in a chain node's journal silently lost its index
 
+**Closed** by [proving the index whole](../proved-null.md), which says what is left. What follows describes 0.3.0.
+
 **Found by** a model tester of the operator's tools. Final transactions were `unknown`.
 
 **Cause.** fjall cuts its journal at the first entry that does not decode. That undid a manifest, while the removal of its rows was in a table already.

@@ -1,5 +1,7 @@
 # N338: a minority of clocks that drifted moved time ahead (fixed in part)
 
+**Closed** by [counting time on the voters](../network-time.md). What follows describes 0.3.0.
+
 **Found by** a model tester of the core, which slewed two of six machines' clocks ahead at 1/12. After 200 s final timestamps were 15 s ahead.
 
 **Cause.** A slew moves the monotonic clock too, so such a clock does not look set and stays sound. Sound clocks on two machines were believed without asking the rest, though another sound one disagreed.

@@ -1,5 +1,7 @@
 # N390: a bad block in a chain node's journal still lost its index in silence
 
+**Closed** by [proving the index whole](../proved-null.md), which says what is left. What follows describes 0.3.0.
+
 **Found by** a model tester of the core. The node was ready, and final transactions had a `null` receipt. N105's fix was incomplete.
 
 **Cause.** fjall cuts a journal at the damage, and puts each keyspace into tables apart. The head is written at every slot, so it was in a table while the same slots' index was only in the journal. N105's count is in the head's keyspace, so it survived too. Roots show the loss only if those slots wrote to the node's shards.

@@ -1,5 +1,7 @@
 # N7 and K5: a damaged index object was accepted, and nothing rebuilt it
 
+**Closed** by [proving the index whole](../proved-null.md), which says what is left. What follows describes 0.3.0.
+
 **Found by** model testers of restore and of the code's assumptions. One torn PUT, and after the chain nodes were replaced, final receipts failed for good.
 
 **Cause.** A retry took an object whose first byte existed for whole. The rows were then pruned, and copies took the list of chunks on trust.

@@ -3,7 +3,7 @@
 #![cfg(target_os = "linux")]
 
 use crate::{
-    SWAP_ON,
+    SWAP_ON, fees_paid,
     harness::{Cluster, Restarted, exits, until},
     trade,
 };
@@ -88,6 +88,11 @@ fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vou
     std::thread::sleep(std::time::Duration::from_secs(3));
     assert!(exits(0, &mut cluster.command(&["status"])).contains("time stopped at"));
     assert_eq!(cluster.status()["sealed_slot"], stopped["sealed_slot"]);
+    let serves_reads = |node: &Value| node["role"] == "builder" || node["state"] == "ready";
+    status_once(&cluster, "the rest are ready", |status| {
+        status["nodes"].as_array().unwrap().iter().all(serves_reads)
+    });
+    assert_eq!(fees_paid(&cluster.gateway(0), "latest"), 3);
 
     exits(0, &mut cluster.command(&["vouch", "--time"]));
     assert_final_time(&cluster, 3, 1);

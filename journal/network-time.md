@@ -1,0 +1,46 @@
+# The voters count the time
+
+## The problem
+
+Timestamps never go back, so wall clocks that were ahead moved time for good ([K12](bugs/K12-two-wrong-clocks.md), [N338](bugs/N338-drifting-clocks.md)).
+Five fixes had grown into three voting rules among all machines' clocks, and three expected failures showed what was left.
+No vote can do better: clocks that are all ahead look the same as a long stop. Only the operator knows which it was.
+
+## The design
+
+- Each voter counts the network's time on its monotonic clock, and reads the others' clocks four times a second. Builders ask the leader.
+- A count slews towards the voters' median wall clock by at most a tenth. It ignores a median that is over an hour away.
+- A voter with no count, or one that is over 2 s off, takes the count nearest to the median. That one rule covers a restart, a paused virtual machine and the spread of a vouch.
+- If no voter has a count, the leader jumps to the median through the log. Such jumps share an hour, which comes back over a day of running. Past it nothing is sealed until `vouch --time`, or until the clocks are corrected.
+- `up` vouches for its own machine's clock for as long as it runs.
+
+## Options
+
+Only the design above was built. These lost on paper.
+
+| Option | Why not |
+|---|---|
+| Take at most an hour of any gap | Clocks that are a year ahead gain an hour at each restart. |
+| Take any gap under an hour, and remember none | Clocks that gain 50 minutes between restarts add up. |
+| Run on from the old time after a long stop | Deadlines that have passed would be met. So it waits. A running network does go on, because its monotonic clocks say that no time was lost. |
+| Only the leader counts | Each election is then a gap, and wrong clocks would stop the network at the first. |
+| Number each setting of the count, and take the newest | A paused voter has the newest number and a stale count. |
+| Slew at NTP's 0.05% | chrony can slew a monotonic clock by 8.3%, which was N338. |
+| `up` trusts only `CLOCK_BOOTTIME` while it runs | A paused virtual machine can stop that clock too. |
+| `vouch --time` refuses if the operator's own clock differs | The interface has no such condition. `status` shows the date to check. |
+
+## What it costs
+
+- One command after a stop of over an hour, or after several in a day that add up to that.
+- A correction of most clocks by 30 s took effect at once, and now takes 5 minutes.
+- Two of three voters that are wrong by under an hour are followed at a tenth. Other machines could outvote them before. That lead passes once they are corrected.
+- With one of three voters down, the slower of the other two clocks leads.
+- A new network, and one under `up`, takes whatever the clocks show.
+- Each voter makes four small calls a second to each other one. Builders call only the leader.
+
+The change added 925 lines and deleted 718, tests included. `client/clocks.rs` is gone, and so are two twin requests.
+
+## Tests
+
+`cli/tests/cluster/clocks.rs` sets every process's clock a year ahead, running and across a restart. `log/tests/cluster/time.rs` has rolling
+restarts, and stops that add up. `server/time/steer.rs` has drift, silence and pauses.
