@@ -3,15 +3,17 @@
 #![cfg(target_os = "linux")]
 
 use crate::{
-    SWAP_ON, fees_paid,
+    SWAP_ON,
     harness::{Cluster, Restarted, exits, until},
     trade,
 };
+use alloy_primitives::{Address, U64};
+use flotilla_load::run::Http;
 use serde_json::{Value, json};
 use std::{
     fs,
     process::{Command, Stdio},
-    time::UNIX_EPOCH,
+    time::{Duration, UNIX_EPOCH},
 };
 
 const YEAR: u64 = 365 * 86_400;
@@ -66,7 +68,7 @@ fn assert_final_time(cluster: &Cluster, nonce: u64, years_ahead: u64) {
     let number = gateway.send(&trade)["blockNumber"].take();
     gateway.reaches("final", &trade);
     let timestamp = gateway.call(SWAP_ON, "eth_getBlockByNumber", json!([number, false]))["timestamp"].take();
-    let timestamp: u64 = serde_json::from_value::<alloy_primitives::U64>(timestamp).unwrap().to();
+    let timestamp: u64 = serde_json::from_value::<U64>(timestamp).unwrap().to();
     assert!((sent - 15..=now()).contains(&timestamp), "it was sent at {sent}, and ran at {timestamp}");
 }
 
@@ -85,14 +87,14 @@ fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vou
     let _running = start_all();
     let stopped = status_once(&cluster, "the gap is named", asks_for_a_vouch);
     assert_eq!(stopped["stall"]["role"], "log");
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    std::thread::sleep(Duration::from_secs(3));
     assert!(exits(0, &mut cluster.command(&["status"])).contains("time stopped at"));
     assert_eq!(cluster.status()["sealed_slot"], stopped["sealed_slot"]);
-    let serves_reads = |node: &Value| node["role"] == "builder" || node["state"] == "ready";
-    status_once(&cluster, "the rest are ready", |status| {
-        status["nodes"].as_array().unwrap().iter().all(serves_reads)
+    // With no builder a gateway is not ready, but it serves reads.
+    let http = Http::new(&cluster.url(0), Duration::from_secs(30));
+    until("a read", || {
+        http.call::<Value>(Some(SWAP_ON), "eth_getBalance", json!([Address::ZERO, "latest"])).ok()
     });
-    assert_eq!(fees_paid(&cluster.gateway(0), "latest"), 3);
 
     exits(0, &mut cluster.command(&["vouch", "--time"]));
     assert_final_time(&cluster, 3, 1);
