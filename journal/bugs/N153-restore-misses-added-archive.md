@@ -1,5 +1,7 @@
 # N153: chain machines restored without an archive that was added later
 
+**Closed** by [named histories](../histories.md).
+
 **Found by** a model tester of the operator's tools. Those machines used `DIR/restore`, never agreed with the log's, and were advised to use `--force`.
 
 **Cause.** `plan --add --archive` and the manual said to copy the config only to the log's machines.

@@ -1,5 +1,7 @@
 # N194: after a vouch, a change of leader could still make a reorg
 
+**Closed** by [named histories](../histories.md).
+
 **Found by** a model tester of the fixes. It is what [N180](N180-vouch-reorgs-again.md) left.
 
 **Cause.** Whether a vouch needs a new branch is each voter's own view. The first leader had heard every voter and needed none. The others kept their requirement for good, and met it when they first led.

@@ -1,5 +1,7 @@
 # N2: a copied directory wrote into its original's archive
 
+**What was left is closed, if the original has a final slot of its own,** by [named histories](../histories.md).
+
 **Found by** model testers of restore and of the manual. After `cp -a net copy; flotilla up --dir copy`, the copy's records went into `net/archive`, and the
 advised `restore` made its payments final in the original. A moved directory lost its history.
 

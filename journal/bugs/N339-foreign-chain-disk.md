@@ -1,5 +1,7 @@
 # N339: `restore` took another cluster's chain disk for its own (fixed in part)
 
+**Closed** by [named histories](../histories.md).
+
 **Found by** a model tester of the operator's tools. One chain node had a staging cluster's volume. `restore` took its later branch for a restore's, and `--force` replaced the network's whole history with staging's.
 
 **Cause.** A voter's log names its cluster, but a chain store did not. Only the first record links to genesis, and a store soon drops that.

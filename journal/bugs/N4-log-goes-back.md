@@ -1,5 +1,7 @@
 # N4: the log went back unnoticed
 
+**What was left is closed, down to the open slot (K1),** by [named histories](../histories.md).
+
 **Found by** a model tester of the log. Two voters of three lost their disks while the third was behind. 243 receipts vanished with no reorg, and the network hung.
 
 **Cause.** Rejoining took the survivor's log for the floor, as if no peer could have forgotten anything, and the survivor never doubted itself. With five voters the same mistake

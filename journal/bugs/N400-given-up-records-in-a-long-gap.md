@@ -1,5 +1,7 @@
 # N400: `restore` filled a long gap from a history that was given up
 
+**N426 and N427 are closed** by [named histories](../histories.md).
+
 **Found by** a model tester of the operator's tools. The 280 records after an earlier restore's fork were damaged or missing, and a machine that had missed that restore ran first.
 It wrote 24 of its own records. The machine with the true ones could not replace them, and after `--force` gateways served them as final: about 210 of 8,226 answers changed.
 

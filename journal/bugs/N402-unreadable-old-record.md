@@ -1,5 +1,7 @@
 # N402: an old record that could not be read still stopped `restore`
 
+**Closed** by [named histories](../histories.md).
+
 **Found by** a model tester of the operator's tools, with a server that answered 403 for old records, as for cold storage. N388's fix had missed two readers.
 
 **Cause.** The search for splits read from the first record on, and the check of each branch read the records beside its first slot. Both passed any error up.

@@ -1,5 +1,7 @@
 # N403: `restore` went back to a given-up history that had a snapshot (fixed in part)
 
+**Closed** by [named histories](../histories.md).
+
 **Found by** a model tester of the operator's tools. A network was restored from a backup of its archive. The lost archive, which was longer, turned up, and the files that the live one lacked were copied in.
 With every disk lost, `restore` took the longer history and printed no `LOST:`. All 99 final payments since the first restore were gone.
 

@@ -1,5 +1,7 @@
 # N404: after two restores by 0.2.0, the given-up history can be taken for the live one (open)
 
+**Closed** by [named histories](../histories.md).
+
 **Found by** a model tester of the operator's tools. A machine had missed the second of two restores by 0.2.0, which was from an older backup. After an upgrade and the loss of the other voters,
 `restore --force` set the live history aside: all 773 final payments. It printed `LOST:`, and the files were renamed, not deleted.
 

@@ -1,5 +1,7 @@
 # N429 and N430: a third round of `restore`, and code 4 for a resend in calm time (open)
 
+**N429 is closed** by [named histories](../histories.md).
+
 No fix was tried for either, and neither has an expected failure. Nothing is lost, and both answers are true.
 
 | Id | Found by | What happened |

@@ -3,7 +3,7 @@
 
 use crate::{
     holdings::{Holdings, Mark, VoterLog},
-    tree::{Path, Point, Tree},
+    tree::{Path, Point, Tree, only},
 };
 use flotilla_chain::{Soundness, snapshot_sources};
 use flotilla_protocol::{Shard, Slot};
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// What the operator has allowed.
 #[derive(Clone, Copy, Default)]
 pub struct Consent {
-    /// Keep the history that ends here, and give up all else.
+    /// Keep the history that has this record. If the restored one ends there, this accepts its losses too.
     pub to: Option<Point>,
     /// Accept the losses of the only history.
     pub force: bool,
@@ -30,7 +30,8 @@ pub struct Snapshot {
 }
 
 pub struct Evidence {
-    /// It has each disk's newest final record and each mark's base, and a span ends just before each mark's `from`.
+    /// It has each disk's newest final record and each mark's base, and spans end just before each mark's `from`
+    /// and at the slot of [`Consent::to`].
     pub tree: Tree,
     pub disks: BTreeMap<String, Holdings>,
     /// Of the history that the last restore kept. Merged archives can have several.
@@ -92,7 +93,7 @@ pub enum Refusal {
          give it up, with --force or --to:{0}"
     )]
     Loss(String),
-    #[error("--to names none of the choices:{0}")]
+    #[error("--to must name a record that just one history has, and that can be brought back:{0}")]
     NoSuchChoice(String),
 }
 
@@ -101,15 +102,15 @@ impl Evidence {
         let mut choices = self.choices(consent);
         let list = || String::from_iter(self.histories().iter().map(|path| self.describe(path, consent)));
         let is_sole = matches!(&self.histories()[..], [path] if self.marks().all(|mark| mark.fits(path)));
-        let choice = match consent.to {
-            _ if choices.is_empty() => return Err(Refusal::Nothing(list())),
-            Some(to) => {
-                choices.into_iter().find(|it| it.end == to).ok_or_else(|| Refusal::NoSuchChoice(list()))?
-            }
-            None if !is_sole => return Err(Refusal::Several(list())),
-            None if !consent.force && !choices[0].losses.is_empty() => return Err(Refusal::Loss(list())),
-            None => choices.remove(0),
+        let choice = match (consent.to, choices.pop()) {
+            (None, None) => return Err(Refusal::Nothing(list())),
+            (None, Some(_)) if !is_sole => return Err(Refusal::Several(list())),
+            (Some(_), None) => return Err(Refusal::NoSuchChoice(list())),
+            (_, Some(choice)) => choice,
         };
+        if !choice.losses.is_empty() && !consent.force && consent.to != Some(choice.end) {
+            return Err(Refusal::Loss(list()));
+        }
         match choice.intact {
             Some(voter) if is_sole && choice.misfits.is_empty() => {
                 Err(Refusal::NotBehind(voter, choice.end.slot))
@@ -118,8 +119,15 @@ impl Evidence {
         }
     }
 
+    /// With [`Consent::to`], just the one that ends at that record, or else that of the only history which has it.
     pub fn choices(&self, consent: Consent) -> Vec<Choice> {
-        self.histories().iter().filter_map(|path| self.choice(path, consent)).collect()
+        let histories = self.histories();
+        let mut all = histories.iter().filter_map(|path| self.choice(path, consent));
+        let Some(to) = consent.to else { return all.collect() };
+        let with_record = || self.choice(only(histories.iter().filter(|path| path.contains(to)))?, consent);
+        Vec::from_iter(
+            all.find(|it| it.end == to).or_else(|| with_record().filter(|it| it.end.slot > to.slot)),
+        )
     }
 
     pub fn marks(&self) -> impl Iterator<Item = &Mark> {

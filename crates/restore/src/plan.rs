@@ -9,7 +9,7 @@ use crate::{
     remains::{Framed, Remains},
     round::{PIECES, Round},
     survey::Survey,
-    tree::Path,
+    tree::{Path, Point},
 };
 use alloy_primitives::B256;
 use flotilla_archive::Archive;
@@ -28,6 +28,8 @@ pub struct Plan {
     pub newest_archived: Slot,
     /// By node, a digest of the holdings that the decision rests on.
     gathered: BTreeMap<String, B256>,
+    /// What the operator named the history by.
+    named: Option<Point>,
     misfits: BTreeSet<String>,
     /// `None` if the voters keep their logs.
     log: Option<NewLog>,
@@ -49,7 +51,7 @@ fn digest(holdings: &Holdings) -> B256 {
 impl Plan {
     /// Decides, makes the archive hold that history alone, and leaves the plan there.
     pub async fn make(cluster: &Cluster, round: &Round<'_>, consent: Consent) -> Result<Self> {
-        let mut survey = Survey::of(cluster, round).await?;
+        let mut survey = Survey::of(cluster, round, consent.to).await?;
         let choice = survey.decide(consent).await?;
         let (path, end) = (survey.evidence.tree.path(choice.end), choice.end.slot);
         let mut report = String::from_iter(choice.losses.iter().map(|loss| format!("LOST: {loss}\n")));
@@ -74,7 +76,15 @@ impl Plan {
         };
         let gathered = survey.evidence.disks.iter().map(|(node, it)| (node.clone(), digest(it))).collect();
         let mark = Mark::of(history, Some(choice.end));
-        let mut plan = Self { mark, newest_archived: end, gathered, misfits: choice.misfits, log, report };
+        let mut plan = Self {
+            mark,
+            newest_archived: end,
+            gathered,
+            named: consent.to,
+            misfits: choice.misfits,
+            log,
+            report,
+        };
         round.close(&mut plan).await?;
         Ok(plan)
     }
@@ -87,7 +97,9 @@ impl Plan {
                 || self.is_applied(disk)
         };
         let is_as_asked = self.log.is_some() || !consent.force && !consent.replace_log;
-        is_as_asked && consent.to.is_none_or(|to| Some(to) == self.mark.base) && disks.iter().all(is_weighed)
+        is_as_asked
+            && [None, self.named, self.mark.base].contains(&consent.to)
+            && disks.iter().all(is_weighed)
     }
 
     fn is_applied(&self, disk: &Disk) -> bool {

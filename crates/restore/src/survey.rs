@@ -37,12 +37,12 @@ pub struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     /// Only reads.
-    pub async fn of(cluster: &Cluster, round: &'a Round<'a>) -> Result<Self> {
+    pub async fn of(cluster: &Cluster, round: &'a Round<'a>, named: Option<Point>) -> Result<Self> {
         let (archives, mut listed) = (round.archive.copies(), Vec::new());
         for archive in archives.iter() {
             listed.push(archive.slots().await?);
         }
-        let (slots, evidence) = outline(cluster, round, &listed);
+        let (slots, evidence) = outline(cluster, round, &listed, named);
         let mut snapshots = list_snapshots(round, &evidence.shards).await?;
         let (unreadable, reheaded) = Default::default();
         let mut survey =
@@ -150,9 +150,8 @@ impl<'a> Survey<'a> {
                 }
             }
         }
-        let needed_from =
-            self.evidence.choices(consent).into_iter().filter(|it| consent.to.is_none_or(|to| to == it.end));
-        let needed_from = needed_from.map(|choice| choice.bases.needed_from).max().unwrap_or(0);
+        let choices = self.evidence.choices(consent);
+        let needed_from = choices.iter().map(|choice| choice.bases.needed_from).max().unwrap_or(0);
         if let Some(((slot, _), cause)) = self.unreadable.range((needed_from, 0)..).next() {
             return Err(Error::Unreadable(*slot, cause.to_string()));
         }
@@ -213,7 +212,12 @@ impl<'a> Survey<'a> {
 }
 
 /// The slots that anything is known of, and the evidence that needs no record read.
-fn outline(cluster: &Cluster, round: &Round, listed: &[BTreeSet<Slot>]) -> (BTreeSet<Slot>, Evidence) {
+fn outline(
+    cluster: &Cluster,
+    round: &Round,
+    listed: &[BTreeSet<Slot>],
+    named: Option<Point>,
+) -> (BTreeSet<Slot>, Evidence) {
     let disks =
         BTreeMap::from_iter(round.inventories.iter().map(|(node, it)| (node.clone(), it.holdings.clone())));
     let mut slots = BTreeSet::from_iter(listed.iter().flatten().copied());
@@ -225,9 +229,9 @@ fn outline(cluster: &Cluster, round: &Round, listed: &[BTreeSet<Slot>]) -> (BTre
     let restores = Vec::from_iter(round.last_plans.iter().map(|plan| telling(plan.mark)));
     slots.extend(restores.iter().filter_map(|mark| Some(mark.base?.slot)));
 
-    let ends =
-        disks.values().flat_map(|disk| &disk.marks).chain(&restores).map(|mark| mark.from - 1).collect();
-    let tree = Tree::new(RecordHeader::genesis(&cluster.params), ends);
+    let ends = disks.values().flat_map(|disk| &disk.marks).chain(&restores).map(|mark| mark.from - 1);
+    let tree =
+        Tree::new(RecordHeader::genesis(&cluster.params), ends.chain(named.map(|it| it.slot)).collect());
     let chains = cluster.params.all_chains().iter();
     let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();
     let (snapshots, newest_archived) = (BTreeMap::new(), round.newest_archived);

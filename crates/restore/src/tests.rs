@@ -228,6 +228,16 @@ fn the_higher_branch_is_not_taken_for_the_later_history() {
 }
 
 #[test]
+fn a_record_names_a_history_only_if_no_other_has_it() {
+    let ((given_up, live), mut mix) = (given_up_and_live(), Mix::default());
+    mix.archive(0, &live, 1..=30).archive(1, &given_up, 1..=40);
+    assert_eq!(mix.decide(live.to(5)).unwrap().end, live.at(30));
+    assert!(matches!(mix.decide(live.to(4)), Err(Refusal::NoSuchChoice(_))));
+    mix.archive(0, &live, 32..=35);
+    assert!(matches!(mix.decide(live.to(5)), Err(Refusal::Loss(_))));
+}
+
+#[test]
 fn nothing_is_kept_from_across_a_gap_that_no_hash_spans() {
     let ((given_up, live), mut mix) = (given_up_and_live(), Mix::default());
     mix.archive(0, &given_up, 1..=50).chain_disk("stale", &given_up, 1..=70);
@@ -255,7 +265,7 @@ fn another_networks_unlabelled_disk_is_never_a_choice() {
     for slots in [1..=30, 400..=430] {
         let mut mix = Mix::default();
         mix.chain_disk("chain", &foreign, slots.clone());
-        assert!(matches!(mix.decide(foreign.to(*slots.end())), Err(Refusal::Nothing(_))));
+        assert!(matches!(mix.decide(foreign.to(*slots.end())), Err(Refusal::NoSuchChoice(_))));
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Args {
     /// Do not wait for these nodes, whose machines are gone for good
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     without: Vec<String>,
-    /// Keep the history that ends at this record, out of those that a refusal lists, and give up all else
+    /// Keep the history that has this final record, and give up the others. A refusal lists the choices
     #[arg(long, value_name = "SLOT:HASH")]
     to: Option<Point>,
     /// Write a new log although a voter is not behind

@@ -315,6 +315,7 @@ impl Ledger {
             verified: self.verified,
             finalized: self.finalized,
             archived: self.archived,
+            history: self.history().id,
             redo_cursor: self.recovery.cursor(),
             index: self.changed,
         }
@@ -379,6 +380,7 @@ pub struct Status {
     pub verified: Slot,
     pub finalized: Slot,
     pub archived: Slot,
+    pub history: HistoryId,
     /// How many transactions of this branch's redo are dealt with.
     pub redo_cursor: u64,
     /// That of the newest event other than a heartbeat.

@@ -97,6 +97,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "active_builder": status.lease.holder,
             "epoch": status.lease.epoch,
             "log_leader": status.leader,
+            "history": status.history.to_string(),
             "branch": status.branch,
             "rules": releases.rules,
             "sealed_slot": status.sealed,
@@ -132,6 +133,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         println!("archived    up to slot {}", status.archived);
         archive_faults.iter().for_each(|(node, fault)| println!("            {node}: {fault}"));
     }
+    println!("history     {}", status.history);
     println!("branch      {}", status.branch);
     releases::print(&releases);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());

@@ -43,6 +43,9 @@ fn a_sealed_slot_comes_back_from_the_voters_or_from_chain_nodes_that_have_starte
         lose(&network);
         network.restore_all(flags);
         network.resume_with(&sealed);
+        assert!(
+            CHAIN_NODES.iter().all(|node| !network.path(&format!("data/{node}/store/leftovers")).exists())
+        );
         assert!(network.cluster.stop());
     };
     survive(&["--replace-log"], &|network| {
@@ -63,6 +66,37 @@ fn a_sealed_slot_comes_back_from_the_voters_or_from_chain_nodes_that_have_starte
         let refusal = exits(1, &mut network.cluster.command(&["up"]));
         assert!(refusal.contains("--replace-log"), "{refusal}");
     });
+}
+
+#[test]
+fn old_voters_that_lack_only_sealed_slots_wait_and_a_restore_brings_those_back() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.kill("verifier");
+    let before = until("finality has stopped", || {
+        Some(network.cluster.status()).filter(|status| status["final_slot"] == status["verified_slot"])
+    });
+    fs::create_dir(network.path("old")).unwrap();
+    for voter in VOTERS {
+        network.cluster.node(voter).suspend();
+        copy(&network.path("data").join(voter), &network.path("old"));
+        network.cluster.node(voter).resume();
+    }
+    let names = VOTERS.into_iter().chain(CHAIN_NODES);
+    let nodes = Vec::from_iter(names.map(|name| network.cluster.node(name)));
+    let sealed = network.stop_once_sealed();
+    network.lose_voters();
+    VOTERS.iter().for_each(|voter| copy(&network.path("old").join(voter), &network.path("data")));
+
+    let started = Vec::from_iter(nodes.iter().map(crate::harness::Restarted::once_stopped));
+    until("the voters say what they lack", || {
+        let said = network.cluster.command(&["status"]).output().unwrap().stderr;
+        String::from_utf8_lossy(&said).contains("saw sealed").then_some(())
+    });
+    drop(started);
+    network.restore_all(&[]);
+    network.resume_with(&sealed);
+    assert_ne!(network.cluster.status()["history"], before["history"]);
 }
 
 #[test]
