@@ -40,8 +40,8 @@ pub struct Plan {
 #[derive(Serialize, Deserialize)]
 struct NewLog {
     ledger: Vec<u8>,
-    /// The names of the remains that have its frames.
-    pieces: Vec<String>,
+    /// The slots and names of the remains that have its sealed records and its frames.
+    pieces: Vec<(Slot, String)>,
 }
 
 fn digest(holdings: &Holdings) -> B256 {
@@ -102,6 +102,11 @@ impl Plan {
             && disks.iter().all(is_weighed)
     }
 
+    /// The names of what it brought back of an unfinal slot. The next restore may have no disk with that.
+    pub fn pieces(&self, slot: Slot) -> impl Iterator<Item = &String> {
+        self.log.iter().flat_map(|log| &log.pieces).filter(move |(of, _)| *of == slot).map(|(_, name)| name)
+    }
+
     fn is_applied(&self, disk: &Disk) -> bool {
         self.log.as_ref().zip(disk.ledger()).is_some_and(|(log, ledger)| log.ledger == ledger.encode())
     }
@@ -120,7 +125,7 @@ impl Plan {
                 }
                 if let Some(NewLog { ledger, pieces }) = log {
                     let voter = NewVoter::create(&data_dir).await?;
-                    for name in pieces {
+                    for (_, name) in pieces {
                         voter.add(archive.take::<Remains>(PIECES, name).await?.frames.values()).await?;
                     }
                     voter.finish(cluster, &Ledger::decode(ledger)?).await?;
@@ -139,7 +144,7 @@ async fn new_log(
     round: &Round<'_>,
     survey: &Survey<'_>,
     choice: &Choice,
-) -> Result<(Ledger, Vec<String>, u64)> {
+) -> Result<(Ledger, Vec<(Slot, String)>, u64)> {
     let (path, newest) = (survey.evidence.tree.path(choice.end), round.archive.info(choice.end.slot).await?);
     assert_eq!(newest.header.hash(), choice.end.hash, "the archive has the kept history alone");
     let marks = Vec::from_iter(survey.evidence.marks().filter(|mark| mark.fits(&path)));
@@ -157,8 +162,9 @@ async fn new_log(
     let last = unfinal.last().map_or(&newest, |framed| &framed.listing.info).header.clone();
 
     let (mut listings, mut pieces) = (Vec::new(), Vec::new());
-    for Framed { listing, frames } in unfinal {
-        pieces.push(round.archive.leave(PIECES, listing.info.header.slot(), &frames).await?);
+    for Framed { listing, remains } in unfinal {
+        let slot = listing.info.header.slot();
+        pieces.push((slot, round.archive.leave(PIECES, slot, &remains).await?));
         listings.push(listing);
     }
     let mut owed = LastLedger::owed_after(&ledgers, &last);
@@ -167,7 +173,9 @@ async fn new_log(
         for slot in BTreeSet::from_iter(owed.slots()) {
             remains.merge(survey.remains(slot).await?);
         }
-        pieces.push(round.archive.leave(PIECES, last.slot() + 1, &owed.limit_to(cluster, remains)).await?);
+        for (slot, frames) in owed.limit_to(cluster, remains).into_slots() {
+            pieces.push((slot, round.archive.leave(PIECES, slot, &frames).await?));
+        }
     }
     let redone = owed.as_ref().map_or(0, |owed| owed.reorg.redo.transactions());
     let owed = owed.filter(|_| redone > 0).map(|owed| (owed.reorg, owed.frames));

@@ -7,7 +7,7 @@ use flotilla_log::{
 };
 use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, Frame, FrameHash, FrameHeader, Params, PartInfo, Record, RecordHash,
-    RecordHeader, SlotInfo, Tip, cluster::Cluster,
+    RecordHeader, Slot, SlotInfo, Tip, cluster::Cluster,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -75,6 +75,15 @@ impl Remains {
         by_record.into_iter().filter_map(make).collect()
     }
 
+    /// Its frames alone, by slot.
+    pub fn into_slots(self) -> BTreeMap<Slot, Self> {
+        let mut slots = BTreeMap::<_, Self>::new();
+        for (hash, frame) in self.frames {
+            slots.entry(frame.header.position.slot).or_default().frames.insert(hash, frame);
+        }
+        slots
+    }
+
     /// The record, if every block is here.
     pub fn record(&self, header: &Arc<RecordHeader>) -> Option<Record> {
         let framed = Vec::from_iter(self.frames.values().filter_map(|last| self.blocks_up_to(last, header)));
@@ -114,7 +123,7 @@ impl Remains {
 /// A record as the log keeps it until it is archived.
 pub struct Framed {
     pub listing: Listing,
-    pub frames: Remains,
+    pub remains: Remains,
 }
 
 impl Framed {
@@ -131,16 +140,17 @@ impl Framed {
             }
         }
         let mut tip = Tip::open(info.header.env.clone(), cluster.params.chains);
-        let (mut listed, mut frames) = (Vec::new(), Remains::default());
+        let (mut listed, mut remains) = (Vec::new(), Remains::default());
         for index in 0..info.header.frames {
             let (parts, body) = by_frame.remove(&index).unwrap_or_default();
             let header = FrameHeader { epoch: 0, position: tip.position(), redo_cursor: 0, parts };
             tip.extend(&header).ok()?;
             listed.push(FrameRef::new(header.hash(), &header, holders(cluster, index as usize)));
-            frames.frames.insert(header.hash(), Frame { header, body }.into());
+            remains.frames.insert(header.hash(), Frame { header, body }.into());
         }
-        (*tip.record() == *info.header)
-            .then(|| Self { listing: Listing { info, frames: listed.into() }, frames })
+        remains.headers.push(info.clone());
+        (tip.record().blocks == info.header.blocks)
+            .then(|| Self { listing: Listing { info, frames: listed.into() }, remains })
     }
 }
 

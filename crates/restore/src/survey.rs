@@ -124,12 +124,13 @@ impl<'a> Survey<'a> {
         Ok(remains.headers)
     }
 
-    /// What all disks have of a slot.
+    /// What all disks, and the last restore, have of a slot.
     pub async fn remains(&self, slot: Slot) -> Result<Remains> {
         let mut remains =
             Remains { headers: self.reheaded.get(&slot).cloned().unwrap_or_default(), ..Remains::default() };
-        for name in BTreeSet::from_iter(self.round.inventories.values().filter_map(|it| it.pieces.get(&slot)))
-        {
+        let gathered = self.round.inventories.values().filter_map(|it| it.pieces.get(&slot));
+        let planned = self.round.last_plans.iter().flat_map(|plan| plan.pieces(slot));
+        for name in BTreeSet::from_iter(gathered.chain(planned)) {
             remains.merge(self.round.archive.take(PIECES, name).await?);
         }
         Ok(remains)
