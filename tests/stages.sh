@@ -25,4 +25,4 @@ passed() {
 trap 'echo; cat "$scratch/stages"; echo "$0 took $SECONDS s"; rm -rf "$scratch"' EXIT
 
 # One selection of packages throughout, so that everything is compiled once.
-nextest() { cargo nextest run --locked --workspace "$@"; }
+nextest() { cargo nextest run --locked --workspace --tests "$@"; }

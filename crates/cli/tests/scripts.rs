@@ -16,7 +16,10 @@ fn main() {
     let mut tests = Vec::new();
 
     for file in names_in("tests/clients", ".test.mjs") {
-        tests.push(Trial::test(format!("clients::{file}"), move || clients("--start", &file)));
+        // These keep every core busy, and time a bystander meanwhile.
+        let is_timed = ["floods", "heavy-readers", "many-readers", "memory"].contains(&file.as_str());
+        let stage = if is_timed { "timed::" } else { "" };
+        tests.push(Trial::test(format!("{stage}clients::{file}"), move || clients("--start", &file)));
     }
     for file in ["viem", "transport", "executed-logs", "reorg"] {
         tests.push(Trial::test(format!("clients::sending::{file}"), || clients("--start-sending", file)));
