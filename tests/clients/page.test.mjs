@@ -6,28 +6,42 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { keccak256, toHex } from "viem";
+import { encodeErrorResult, encodeFunctionData, keccak256, parseAbi, toHex } from "viem";
 import { GATEWAY, SYSTEM, calldata, chainId, newCounter, newUser, rpc } from "./support.mjs";
+import { paused, reorg, skip as noOperator } from "./tools/operator.mjs";
 
 const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));
 const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
+const skip = !executablePath && "no Chromium";
 
-test("the status page shows the network and follows a transaction", { skip: !executablePath && "no Chromium" }, async (t) => {
+/** @param {import("node:test").TestContext} t */
+async function open(t) {
   const browser = await chromium.launch({ executablePath });
-  t.after(() => browser.close());
   const page = await browser.newPage();
   /** @type {Error[]} */
   const errors = [];
   page.on("pageerror", (error) => errors.push(error));
+  t.after(() => browser.close().then(() => assert.deepEqual(errors, [])));
+  await page.goto(GATEWAY);
+  /** @param {string} hash */
+  const follow = async (hash) => {
+    await page.getByLabel("Transaction hash").fill(hash);
+    await page.getByRole("button", { name: "Follow" }).click();
+  };
+  /** @param {RegExp} text */
+  const health = (text, timeout = 30_000) => page.getByRole("alert").getByText(text).waitFor({ timeout });
+  return { page, follow, health };
+}
+
+test("the status page shows the network and follows a transaction", { skip }, async (t) => {
+  const { page, follow } = await open(t);
   const [near, far, { client }] = [await newCounter(1), await newCounter(3), await newUser(1)];
   /** @type {import("viem").AccessList} */
   const accessList = [{ address: SYSTEM, storageKeys: [toHex(chainId(3), { size: 32 })] }];
   const data = calldata("addBoth", BigInt(chainId(3)), far, 1n, 2n);
   const { transactionHash } = await client.sendTransactionSync({ to: near, data, accessList });
 
-  await page.goto(GATEWAY);
-  await page.getByLabel("Transaction hash").fill(transactionHash);
-  await page.getByRole("button", { name: "Follow" }).click();
+  await follow(transactionHash);
 
   await page.getByRole("row", { name: new RegExp(`chain 1 → 3 ${far} .* succeeded`) }).waitFor();
   await page.locator("#slots .final").first().waitFor();
@@ -40,10 +54,87 @@ test("the status page shows the network and follows a transaction", { skip: !exe
   // Followed before it is sent, so only the page's own refresh can show its outcome.
   const { sign } = await newUser(1);
   const unlucky = await sign(0, { to: near, data: calldata("add", 13n), gas: 100_000n });
-  await page.getByLabel("Transaction hash").fill(keccak256(unlucky));
-  await page.getByRole("button", { name: "Follow" }).click();
+  await follow(keccak256(unlucky));
   await page.getByRole("status").getByText("unknown").waitFor();
   await rpc(1, "eth_sendRawTransactionSync", unlucky);
   await page.getByRole("status").getByText(/^final in slot \d+, on chains 1; reverted: unlucky$/).waitFor();
-  assert.deepEqual(errors, []);
+});
+
+test("it marks only the calls that failed, each with its reason as text", { skip }, async (t) => {
+  const { page, follow } = await open(t);
+  const [near, far, { client, sign }] = [await newCounter(1), await newCounter(3), await newUser(1)];
+  const abi = parseAbi(["function run((uint256, address, uint256, bytes)[])", "error Error(string)"]);
+  const markup = "<img src=x onerror=alert(1)> é";
+  const error = encodeErrorResult({ abi, errorName: "Error", args: [markup] }).slice(2);
+  // Its code reverts with the 100 bytes that follow its ten.
+  const { contractAddress: rude } = await client.sendTransactionSync({ data: `0x606e8060095f395ff36064600a5f3960645ffd${error}` });
+  /** @param {[number, any, bigint][]} legs */
+  const run = (...legs) => ({
+    to: SYSTEM,
+    gas: 400_000n,
+    data: encodeFunctionData({ abi, functionName: "run", args: [legs.map(([chain, to, amount]) => /** @type {const} */ ([BigInt(chainId(chain)), to, 0n, calldata("add", amount)]))] }),
+  });
+  /** @type {[object, string, RegExp][]} */
+  const cases = [
+    [run([3, far, 1n], [1, near, 13n]), "unlucky", /^worked, but undone/],
+    [run([1, near, 1n], [3, far, 13n]), "unlucky", /^failed: unlucky$/],
+    [run([3, far, 1n], [1, rude, 0n]), markup, /^worked, but undone/],
+  ];
+  for (const [index, [fields, reason, farResult]] of cases.entries()) {
+    const { transactionHash } = await rpc(1, "eth_sendRawTransactionSync", await sign(1 + index, fields));
+    await follow(transactionHash);
+    const [whole, leg] = [/^the transaction/, /^chain 1 → 3/].map((name) => page.getByRole("row", { name }));
+    assert.equal(await whole.getByRole("cell").last().textContent(), `failed: ${reason}`);
+    const result = `${await leg.getByRole("cell").last().textContent()}`;
+    assert.match(result, farResult);
+    assert.equal((await leg.getAttribute("class")) === "failed", result.startsWith("failed"));
+  }
+});
+
+test("a lookup that fails leaves nothing of the last one", { skip }, async (t) => {
+  const { page, follow } = await open(t);
+  const [near, far, { client }] = [await newCounter(1), await newCounter(3), await newUser(1)];
+  /** @type {import("viem").AccessList} */
+  const accessList = [{ address: SYSTEM, storageKeys: [toHex(chainId(3), { size: 32 })] }];
+  const { transactionHash } = await client.sendTransactionSync({ to: near, data: calldata("addBoth", BigInt(chainId(3)), far, 1n, 2n), accessList });
+  await follow(transactionHash);
+  await page.getByRole("row", { name: /chain 1 → 3 .* succeeded/ }).waitFor();
+
+  const other = keccak256("0x");
+  await page.route("**/any", (route) => (route.request().postData()?.includes(other) ? route.abort() : route.continue()));
+  await follow(other);
+
+  await page.getByRole("status").getByText(/failed/i).waitFor();
+  assert.equal(await page.locator("#path tr, #chains .touched").count(), 0);
+});
+
+test("it says what a stalled network waits for, and shows no rate or builder then", { skip: skip || noOperator }, async (t) => {
+  const { page, health } = await open(t);
+  await health(/^Healthy/);
+  await paused("builder", async () => {
+    await health(/^Stalled for \d+ s: no builder is active/);
+    assert.deepEqual(await page.locator("#rate, #builder").allTextContents(), ["–", "none"]);
+  });
+  await health(/^Healthy/);
+  await paused("verifier", () => health(/^Stalled for \d+ s: finality waits for slot \d+/));
+  await health(/^Healthy/);
+});
+
+test("a hung gateway's figures are shown as old", { skip: skip || noOperator }, async (t) => {
+  const { page, health } = await open(t);
+  await health(/^Healthy/);
+  await paused("gateway", async () => {
+    await health(/^Unknown: this gateway/, 6_000);
+    assert.match(`${await page.locator("#age").textContent()}`, /^Figures from [3-9] s ago/);
+    assert.deepEqual(await page.locator(".stale :is(#rate, #builder)").allTextContents(), ["–", "–"]);
+  });
+  await health(/^Healthy/);
+});
+
+test("a reorg is listed on a page that was opened after it", { skip: skip || noOperator }, async (t) => {
+  await reorg(1);
+  const { page } = await open(t);
+  const [{ forkSlot, records }] = (await rpc(1, "flotilla_getStatus")).reorgs;
+  assert.equal(records, 1);
+  await page.getByRole("row", { name: new RegExp(`^\\d+ s ago ${forkSlot.toLocaleString("en")} 1 \\d+$`) }).waitFor();
 });

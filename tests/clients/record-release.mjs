@@ -51,7 +51,7 @@ async function until(holds) {
 }
 
 /** @type {(functionName: (typeof ABI)[number]["name"], ...args: any) => { to: Hex, data: Hex }} */
-const system = (functionName, ...args) => ({ to: SYSTEM, data: encodeFunctionData({ abi: ABI, functionName, args }) });
+const system = (functionName, ...args) => ({ to: SYSTEM, data: encodeFunctionData({ abi: ABI, functionName, args: /** @type {any} */ (args) }) });
 
 let nonce = 0;
 
@@ -78,6 +78,7 @@ async function sendEdgeCases() {
     system("open", chainId(2), codeless),
     { to: proxyOf(2, codeless) },
   ];
+  /** @type {import("viem").AccessList} */
   const accessList = [{ address: SYSTEM, storageKeys: CHAINS.map(id) }];
   const slots = new Set();
   for (const call of calls) {

@@ -12,6 +12,7 @@ use crate::{
 use alloy_primitives::{B256, U64};
 use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainIds, ChainSet, StorageAccess, codec};
 use serde_json::{Value, json};
+use std::time::Instant;
 
 /// How many times its entries' size a journal takes while it is made.
 const JOURNAL_BYTES: usize = 4;
@@ -20,6 +21,15 @@ impl Api {
     pub(super) async fn network_status(&self) -> Reply {
         self.mirror.catch_up().await?;
         let (lease, wait) = (self.mirror.lease(), self.sender.longest_wait());
+        let (progress, now) = (self.mirror.progress(), Instant::now());
+        let reorgs = progress.reorgs.iter().map(|reorg| {
+            json!({
+                "agoMs": (now - reorg.at).as_millis(),
+                "forkSlot": reorg.fork,
+                "records": reorg.records,
+                "revoked": reorg.revoked,
+            })
+        });
         let ledger = self.mirror.ledger()?;
         let (heights, open) = (ledger.heights(), ledger.open_env());
         Ok(Json::of(&json!({
@@ -33,6 +43,12 @@ impl Api {
             "chains": self.mirror.params.chains,
             "longestWaitMs": wait.as_millis(),
             "slotMs": self.mirror.params.slot_ms,
+            "chainIdBase": self.chain_ids(),
+            "builderActive": lease.holder.is_some() && progress.hears_builder(now),
+            "sealedAgoMs": (now - progress.sealed_at).as_millis(),
+            "redoing": ledger.is_redoing(),
+            "stall": progress.stall(&self.mirror.params, heights, now),
+            "reorgs": Vec::from_iter(reorgs),
         })))
     }
 

@@ -6,6 +6,7 @@
 mod history;
 mod parts;
 mod position;
+mod progress;
 mod revised;
 mod roots;
 mod state;
@@ -29,9 +30,10 @@ use flotilla_view::SharedView;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use parts::Parts;
 use position::{Position, behind};
+use progress::{Progress, SeenReorg};
 use quick_cache::sync::Cache;
 use revised::Revised;
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 use tokio::sync::{broadcast, watch};
 
 /// Headers of final slots, at about 20 KB each. The longest fee history must fit, or each would fetch them all.
@@ -66,6 +68,7 @@ struct Head {
     ledger: Ledger,
     lease: Lease,
     caught_up: bool,
+    progress: Progress,
 }
 
 impl Head {
@@ -95,7 +98,12 @@ impl Mirror {
             position: Position::new(log.clone()),
             log,
             view,
-            head: RwLock::new(Head { ledger, lease: Lease::default(), caught_up: false }),
+            head: RwLock::new(Head {
+                ledger,
+                lease: Lease::default(),
+                caught_up: false,
+                progress: Progress::new(Instant::now()),
+            }),
             sealed: watch::Sender::new(()),
             executed: watch::Sender::new(()),
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
@@ -118,7 +126,8 @@ impl Mirror {
     /// Adds a frame to the ledger.
     pub fn extend(&self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
         let (parts, is_redoing) = {
-            let ledger = &mut self.head.write().ledger;
+            let Head { ledger, progress, .. } = &mut *self.head.write();
+            progress.heard_builder(Instant::now());
             (ledger.extend(frame, parts)?, ledger.is_redoing())
         };
         self.revised.executed(&parts);
@@ -146,6 +155,8 @@ impl Mirror {
         let mut head = self.head.write();
         let was_closed = !head.may_answer();
         view.observe(event);
+        let now = Instant::now();
+        head.progress.observe(event, now);
         match event {
             Event::Start { base, open } => {
                 head.ledger.restart(base.clone(), open.clone());
@@ -160,7 +171,9 @@ impl Mirror {
             Event::Final { slot } => evicted = head.ledger.finalize(*slot),
             Event::Reorg(reorg) => {
                 let revoked = head.ledger.reorg(reorg);
-                tracing::warn!(fork = reorg.fork.slot(), records = reorg.dropped.len(), revoked, "reorg");
+                let (fork, records) = (reorg.fork.slot(), reorg.dropped.len());
+                head.progress.add_reorg(SeenReorg { at: now, fork, records, revoked });
+                tracing::warn!(fork, records, revoked, "reorg");
                 metrics::counter!("flotilla_gateway_revoked_total").increment(revoked);
                 _ = self.reorgs.send(Upheaval::Reorg { reorg: reorg.clone(), revoked });
             }
@@ -201,6 +214,10 @@ impl Mirror {
     /// Whether the events are live ones, and not a replay after a `Start`.
     pub fn has_caught_up(&self) -> bool {
         self.head.read().caught_up
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.head.read().progress.clone()
     }
 
     pub fn lease(&self) -> Lease {

@@ -1,0 +1,120 @@
+//! What the log's events say of the network's health. Ages are by this gateway's monotonic clock.
+
+use crate::ledger::Heights;
+use flotilla_protocol::{Event, FINALITY_DEPTH, Params, Slot, cluster::Role};
+use serde::Serialize;
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+/// A takeover, or a seal's lateness, of up to this long is no stall.
+const GRACE: Duration = Duration::from_secs(2);
+const KEPT_REORGS: usize = 16;
+
+#[derive(Clone)]
+pub struct Progress {
+    builder_heard: Instant,
+    pub sealed_at: Instant,
+    verified_at: Instant,
+    /// Newest first.
+    pub reorgs: VecDeque<SeenReorg>,
+}
+
+#[derive(Clone, Copy)]
+pub struct SeenReorg {
+    pub at: Instant,
+    pub fork: Slot,
+    pub records: usize,
+    pub revoked: u64,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Stall {
+    /// The role that the network waits for.
+    pub role: Role,
+    pub cause: String,
+    pub seconds: u64,
+}
+
+impl Progress {
+    pub fn new(now: Instant) -> Self {
+        Self { builder_heard: now, sealed_at: now, verified_at: now, reorgs: VecDeque::new() }
+    }
+
+    pub fn heard_builder(&mut self, now: Instant) {
+        self.builder_heard = now;
+    }
+
+    pub fn observe(&mut self, event: &Event, now: Instant) {
+        match event {
+            Event::Heartbeat | Event::Epoch(_) => self.heard_builder(now),
+            Event::Sealed { .. } => (self.builder_heard, self.sealed_at) = (now, now),
+            Event::Verified { .. } => self.verified_at = now,
+            _ => {}
+        }
+    }
+
+    pub fn add_reorg(&mut self, reorg: SeenReorg) {
+        self.reorgs.push_front(reorg);
+        self.reorgs.truncate(KEPT_REORGS);
+    }
+
+    pub fn stall(&self, params: &Params, heights: Heights, now: Instant) -> Option<Stall> {
+        let overdue = |since: Instant, allowed: Duration, role, cause| {
+            let age = now.duration_since(since);
+            (age > allowed).then_some(Stall { role, cause, seconds: age.as_secs() })
+        };
+        let a_slot = Duration::from_millis(params.slot_ms) + GRACE;
+        let unverified = || {
+            let mut cause = format!(
+                "finality waits for slot {}, which needs a verifier and a copy of every shard",
+                heights.verified + 1
+            );
+            if heights.sealed - heights.finalized >= params.max_unfinal_slots {
+                cause += ", and new transactions are refused";
+            }
+            overdue(self.verified_at, a_slot, Role::Verifier, cause)
+                .filter(|_| heights.sealed - heights.verified > FINALITY_DEPTH)
+        };
+        let unsealed = format!("the builder does not seal slot {}", heights.sealed + 1);
+        overdue(self.builder_heard, GRACE, Role::Builder, "no builder is active".into())
+            .or_else(unverified)
+            .or_else(|| overdue(self.sealed_at, a_slot, Role::Builder, unsealed))
+    }
+
+    pub fn hears_builder(&self, now: Instant) -> bool {
+        now.duration_since(self.builder_heard) <= GRACE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_names_the_first_role_that_is_overdue() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let cause = |[builder, sealed, verified]: [u64; 3], unverified: u64| {
+            let progress = Progress {
+                builder_heard: at(builder),
+                sealed_at: at(sealed),
+                verified_at: at(verified),
+                ..Progress::new(start)
+            };
+            let heights = Heights { sealed: 10 + unverified, verified: 10, finalized: 6 };
+            progress.stall(&Params::default(), heights, at(60)).map(|stall| (stall.seconds, stall.cause))
+        };
+        assert_eq!(cause([59, 57, 56], 1), None);
+        assert_eq!(cause([60, 60, 59], 8), None, "verifiers that lag still move finality");
+        assert_eq!(cause([50, 50, 50], 1), Some((10, "no builder is active".into())));
+        assert_eq!(cause([60, 50, 50], 0), Some((10, "the builder does not seal slot 11".into())));
+        let waiting = "finality waits for slot 11, which needs a verifier and a copy of every shard";
+        assert_eq!(cause([60, 60, 40], 8), Some((20, waiting.into())));
+        assert_eq!(
+            cause([60, 50, 0], 28),
+            Some((60, format!("{waiting}, and new transactions are refused")))
+        );
+    }
+}
