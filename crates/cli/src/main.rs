@@ -77,8 +77,7 @@ enum Command {
 fn main() {
     let command = Command::parse();
     if matches!(command, Command::Node(_)) {
-        // Every slot frees what the next will need. Handing that back to the OS would mean faulting it in again.
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+        memory::keep_freed();
     }
     let outcome = match command {
         Command::Demo(args) => block_on(demo::run(args)),
