@@ -53,6 +53,11 @@ impl ColdKeys {
         self.outage(key, now).is_some_and(|it| it.first.is_some_and(|first| it.last >= first + HOPELESS))
     }
 
+    /// Whether there is room for these keys, and hope that they will come.
+    pub fn can_wait_for(&self, keys: &[ChainKey], now: Instant) -> bool {
+        !self.is_full() && !keys.iter().any(|key| self.is_hopeless(key, now))
+    }
+
     /// Whether a key of its chain has just been given up on.
     pub fn is_failing(&self, key: &ChainKey, now: Instant) -> bool {
         self.outage(key, now).is_some()

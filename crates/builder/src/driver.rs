@@ -71,6 +71,9 @@ impl Driver {
             }
             let awake = Instant::now();
             self.feed();
+            // The shards answer while the frame executes.
+            self.sequencer.fetch(Instant::now());
+            self.perform();
 
             let fed = Instant::now();
             self.sequencer.step(fed);

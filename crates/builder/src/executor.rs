@@ -1,6 +1,7 @@
 //! The engines, and the choice between them.
 
 use crate::{
+    chase::CHASE_TIME,
     checked::{Checked, Checker},
     faults::{self, Faults},
     read_ahead::ReadAhead,
@@ -9,7 +10,7 @@ use crate::{
 use alloy_primitives::TxHash;
 use flotilla_engine::{Engine, Limits, Options, Outcome, Pulse, Scout, Stats};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
-
+use flotilla_view::ChainKey;
 use std::{
     io,
     num::NonZeroUsize,
@@ -117,6 +118,15 @@ impl Executor {
     ) {
         // A standby lacks the keys of many senders, and in strict order the first of those would hold up the rest.
         self.fast.execute(state, env, transactions, Limits { time: REHEARSAL_TIME, ..Limits::NONE });
+    }
+
+    /// See [`Engine::missing_keys`].
+    pub fn missing_keys(
+        &mut self,
+        state: &impl StateReader,
+        env: &SlotEnv,
+    ) -> impl FnMut(&Transaction) -> Vec<ChainKey> {
+        self.fast.missing_keys(state, env, CHASE_TIME)
     }
 
     /// With `is_checked` the order is strict, and every result is one that the plain machine has given too.

@@ -13,6 +13,7 @@
 mod admission;
 mod assembler;
 mod budget;
+mod chase;
 mod checked;
 mod clock;
 mod cold;

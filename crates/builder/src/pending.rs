@@ -36,7 +36,9 @@ pub struct Pending {
     pub is_long: bool,
     /// Its number in the pool's order of arrival.
     pub place: u64,
+    /// The rounds of fetching that it has waited for after a turn, and [without one](crate::chase).
     pub fetch_rounds: u8,
+    pub skipped_turns: u16,
     /// Of EIP-7702, which act for other signers.
     pub has_authorizations: bool,
     /// It did not pass its trial, so it must never reach the pool.
@@ -59,12 +61,18 @@ impl Pending {
             is_long: false,
             place: 0,
             fetch_rounds: 0,
+            skipped_turns: 0,
             is_set_aside: false,
         }
     }
 
     pub fn sender(&self) -> Sender {
         self.sender
+    }
+
+    /// How many rounds of fetching it has waited for.
+    pub fn rounds(&self) -> usize {
+        usize::from(self.fetch_rounds) + usize::from(self.skipped_turns)
     }
 
     pub fn bytes(&self) -> usize {

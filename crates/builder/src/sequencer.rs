@@ -206,8 +206,11 @@ impl Sequencer {
         }
     }
 
-    /// Asks for the cold keys that have gathered, if they are due.
+    /// Asks for the cold keys that have gathered, or that follow from those which have just come, if they are due.
     pub fn fetch(&mut self, now: Instant) {
+        if let Some(term) = &mut self.term {
+            term.chase(&mut self.head, &mut self.executor, now);
+        }
         let pause = if self.term.is_some() { FETCH_PAUSE } else { STANDBY_FETCH_PAUSE };
         if let Some(keys) = self.head.cold.take_batch(now, pause) {
             self.effects.push(Effect::Fetch { window: self.window(), keys });
@@ -357,8 +360,10 @@ impl Sequencer {
             Ok(keys) => keys,
             Err(keys) => return self.retry(keys, now),
         };
-        for waiter in keys.iter().flat_map(|key| self.head.cold.arrived(key)) {
-            self.term.iter_mut().for_each(|term| term.key_arrived(waiter));
+        for waiters in keys.iter().map(|key| self.head.cold.arrived(key)) {
+            if let Some(term) = &mut self.term {
+                term.key_arrived(waiters);
+            }
         }
     }
 

@@ -41,10 +41,10 @@ pub use scout::Scout;
 
 use alloy_primitives::TxHash;
 use flotilla_machine::{Env, Machine};
-use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
+use flotilla_protocol::{Chain, Key, Params, SlotEnv, StateReader, Transaction};
 use parallel::Parallel;
-use plain::Plain;
-use std::{io, sync::Arc};
+use plain::{Plain, Stopped};
+use std::{io, sync::Arc, time::Duration};
 
 pub struct Engine {
     params: Params,
@@ -108,6 +108,30 @@ impl Engine {
         match &mut self.kind {
             Kind::Serial(machine) => serial::execute(machine, plain, state, transactions, limits),
             Kind::Parallel(parallel) => parallel.execute(plain, state, transactions, limits),
+        }
+    }
+
+    /// Gives a function that runs a transaction on the calling thread, only for the keys that it misses, in ascending order.
+    /// All its runs share `time`, and one that is cut short before a miss gives none.
+    pub fn missing_keys(
+        &mut self,
+        state: &impl StateReader,
+        slot: &SlotEnv,
+        time: Duration,
+    ) -> impl FnMut(&Transaction) -> Vec<(Chain, Key)> {
+        let Self { params, kind, clock, pulse } = self;
+        let machine = match kind {
+            Kind::Serial(machine) => machine,
+            Kind::Parallel(parallel) => parallel.machine(),
+        };
+        let mut begun = None;
+        move |transaction| {
+            let (env, deadline) = begun.get_or_insert_with(|| (Env::new(params, slot), clock.now() + time));
+            let (plain, left) = (Plain { env, clock, pulse }, deadline.checked_sub(clock.now()));
+            match left.map(|left| plain.execute_within(machine, state, transaction, left)) {
+                Some(Err(Stopped::LeftOut(LeftOut::Missing(keys)))) => keys,
+                _ => Vec::new(),
+            }
         }
     }
 

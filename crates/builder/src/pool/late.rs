@@ -14,7 +14,7 @@ const SWEEP: Duration = Duration::from_millis(5);
 /// A large pool stretches that, to keep the cost to a few percent.
 const SWEEP_PER_SENDER: Duration = Duration::from_nanos(500);
 /// A transaction that has needed more rounds of fetching than this is late of its own making, and not a shard's.
-const USUAL_FETCH_ROUNDS: u8 = 8;
+const USUAL_FETCH_ROUNDS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Deadline {
@@ -44,7 +44,7 @@ impl Deadline {
             Wait::Nonce(_) => None,
             Wait::Turn(_) | Wait::Keys(..) | Wait::Redo if !self.has_passed(first) => None,
             Wait::Redo => Some(Delay::Redo),
-            _ if first.fetch_rounds > USUAL_FETCH_ROUNDS => Some(Delay::Chase),
+            _ if first.rounds() > USUAL_FETCH_ROUNDS => Some(Delay::Chase),
             // A shard is to blame only for most of the wait.
             Wait::Keys(_, asked) if now - asked >= asked - first.since => Some(Delay::Shard),
             Wait::Turn(_) | Wait::Keys(..) | Wait::Refusal => Some(Delay::Turn),

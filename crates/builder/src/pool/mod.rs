@@ -194,6 +194,21 @@ impl Pool {
         }
     }
 
+    /// The first transaction of a sender that one more answer would put back in line.
+    pub fn awaiting_one_key(&self, ticket: Ticket) -> Option<&Pending> {
+        let queue = self.queues.get(&ticket.sender).filter(|queue| queue.ticket == ticket.number)?;
+        matches!(queue.wait, Wait::Keys(1, _)).then(|| &queue.transactions[0])
+    }
+
+    /// Has such a sender wait for another key instead.
+    pub fn skip_turn(&mut self, ticket: Ticket, now: Instant) {
+        let queue = self.queues.get_mut(&ticket.sender).filter(|queue| queue.ticket == ticket.number);
+        let Some(Queue { transactions, wait, .. }) = queue else { return };
+        assert!(matches!(wait, Wait::Keys(1, _)), "it would lose an answer");
+        *wait = Wait::Keys(1, now);
+        transactions[0].skipped_turns = transactions[0].skipped_turns.saturating_add(1);
+    }
+
     /// Removes all of a sender's transactions, since none could run without the first.
     pub fn evict(&mut self, ticket: Ticket) -> VecDeque<Pending> {
         let transactions = self.unseat(ticket).unwrap_or_default();

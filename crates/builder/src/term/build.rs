@@ -239,7 +239,7 @@ impl Term {
             if let Some(until) = self.passing(&head.view).withheld_until(&keys) {
                 head.cold.warm(&head.view, keys, now);
                 self.pool.await_redo(waiter, until);
-            } else if head.cold.is_full() || keys.iter().any(|key| head.cold.is_hopeless(key, now)) {
+            } else if !head.cold.can_wait_for(&keys, now) {
                 // These show when the shards are back.
                 head.cold.warm(&head.view, keys, now);
                 self.key_failed(waiter);

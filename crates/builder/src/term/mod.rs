@@ -11,7 +11,9 @@ mod time;
 use crate::{
     admission::Admission,
     budget::Budget,
+    chase::Chase,
     effect::{Effect, RunStart},
+    executor::Executor,
     head::Head,
     outbox::Outbox,
     pending::Pending,
@@ -34,6 +36,7 @@ const RESERVING_RETRY: Duration = Duration::from_millis(10);
 pub struct Term {
     pub epoch: Epoch,
     pool: Pool,
+    chase: Chase,
     admission: Admission,
     gauge: Gauge,
     outbox: Outbox,
@@ -111,6 +114,7 @@ impl Term {
         Self {
             epoch,
             pool: Pool::new(gauge.tuning),
+            chase: Chase::default(),
             admission: Admission::new(pool_bytes, now),
             gauge,
             outbox: Outbox::default(),
@@ -169,8 +173,13 @@ impl Term {
         }
     }
 
-    pub fn key_arrived(&mut self, waiter: Ticket) {
-        self.pool.answer(waiter);
+    pub fn key_arrived(&mut self, waiters: impl Iterator<Item = Ticket>) {
+        self.chase.key_arrived(&mut self.pool, waiters);
+    }
+
+    pub fn chase(&mut self, head: &mut Head, executor: &mut Executor, now: Instant) {
+        let env = self.run.env.as_ref().unwrap_or(head.tip.env());
+        self.chase.advance(&mut self.pool, &mut head.cold, executor.missing_keys(&head.view, env), now);
     }
 
     pub fn key_failed(&mut self, waiter: Ticket) {

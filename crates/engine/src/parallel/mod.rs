@@ -31,6 +31,7 @@ use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
 use contention::Contention;
 use crew::Crew;
+use flotilla_machine::Machine;
 use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
 use guess::{Lacking, Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson, Programs};
@@ -130,6 +131,11 @@ impl Parallel {
                 }
             }
         }
+    }
+
+    /// The calling thread's.
+    pub fn machine(&mut self) -> &mut Machine {
+        &mut self.scratch[0].get_mut().machine
     }
 
     pub fn reserving(&self) -> Option<TxHash> {

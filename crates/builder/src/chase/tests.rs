@@ -1,0 +1,133 @@
+use super::{Chase, ROUNDS_PER_TURN};
+use crate::{
+    assembler::{Linker, Lister},
+    cold::ColdKeys,
+    effect::{Effect, Job},
+    executor::Executor,
+    faults::Faults,
+    pending::Pending,
+    pool::Pool,
+    sequencer::{Input, Sequencer},
+    testing::{home, pending, sign, sign_with_gas},
+};
+use alloy_primitives::{Address, TxHash, U256, hex, keccak256};
+use flotilla_engine::LeftOut;
+use flotilla_protocol::{Account, Event, Key, Lease, Overload, Params, Refusal, Transaction, Value};
+use flotilla_view::Fetched;
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const LIST: Address = Address::repeat_byte(9);
+/// Follows as many links from slot 0 as the call's value.
+const CODE: [u8; 15] = hex!("345f5b549060019003908160025700");
+
+fn walk(user: u8, links: u64) -> Arc<Transaction> {
+    sign_with_gas(user, 0, LIST, links, 100_000 + 2_200 * links)
+}
+
+fn stored(key: &Key) -> Value {
+    match key {
+        Key::Storage(_, slot) => Value::word(keccak256(slot.to_be_bytes::<32>()).into()),
+        Key::Code(_) => Value::Code(CODE.into()),
+        Key::Account(address) => {
+            let code_hash = (*address == LIST).then(|| keccak256(CODE));
+            Value::account(Account { balance: U256::from(u64::MAX), code_hash, nonce: 0 })
+        }
+    }
+}
+
+/// Gives a new builder two calls and a payment every 5 ms, with shards that answer in 2 ms. Returns, for each call, the
+/// millisecond in which it succeeded, or its refusal.
+fn start_cold(calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refusal>> {
+    let (params, start) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
+    let mut sequencer = Sequencer::new("this".into(), params.clone(), 16, Executor::serial(&params), start);
+    let logged = |event| Input::Log { index: 0, event, digest: None };
+    let mut inputs = vec![
+        (0, logged(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 })),
+        (0, logged(Event::Epoch(Lease { epoch: 1, holder: Some("this".into()) }))),
+    ];
+    let (mut arrivals, mut assembler, mut outcomes) = (calls.chunks(2), None, HashMap::<TxHash, _>::new());
+    for ms in 0..1_000 {
+        let now = start + Duration::from_millis(ms);
+        if ms % 5 == 0 {
+            let batch =
+                arrivals.next().into_iter().flatten().cloned().chain([sign(0, ms / 5, Address::ZERO, 1)]);
+            let transactions = batch.map(|transaction| Pending::new(transaction, 0, now)).collect();
+            inputs.push((ms, Input::Submitted { epoch: 1, transactions }));
+        }
+        inputs.extract_if(.., |(due, _)| *due <= ms).for_each(|(_, input)| sequencer.handle(input, now));
+        sequencer.fetch(now);
+        sequencer.step(now);
+        sequencer.fetch(now);
+        for effect in sequencer.take_effects() {
+            match effect {
+                Effect::StartRun(run) => {
+                    assembler = Some((Lister::new(&run.tip), Linker { epoch: 1, tip: run.tip }));
+                }
+                Effect::Publish(Job::Frame { id, batch, .. }) => {
+                    assert!(batch.transactions.iter().all(|it| it.executed.context.success));
+                    outcomes.extend(batch.transactions.iter().map(|it| (it.transaction.hash, Ok(ms))));
+                    let (lister, linker) = assembler.as_mut().unwrap();
+                    let frame =
+                        linker.frame(lister.draft(batch).share_out(&Faults::default(), 1)[0].encode(), 0);
+                    id.set(frame.header.hash()).unwrap();
+                    inputs.push((ms + 10, logged(Event::Frame(frame.into()))));
+                }
+                Effect::Fetch { keys, .. } => {
+                    let values = keys.iter().map(|(_, key)| stored(key)).collect();
+                    inputs.push((ms + 2, Input::Fetched(Fetched { slot: 0, keys, values })));
+                }
+                Effect::Refuse { refusals, .. } => {
+                    outcomes.extend(refusals.into_iter().map(|(it, why)| (it.transaction.hash, Err(why))));
+                }
+                _ => {}
+            }
+        }
+    }
+    calls.iter().map(|call| outcomes[&call.hash].clone()).collect()
+}
+
+#[test]
+fn a_new_builder_serves_every_walk_of_a_cold_list_within_a_round_trip_for_each_link() {
+    for (callers, links) in [(1, 60), (200, 60), (200, 150)] {
+        let calls = Vec::from_iter((1..=callers).map(|user| walk(user, links)));
+        for (place, outcome) in (0..).zip(start_cold(&calls)) {
+            let waited = outcome.unwrap() - place / 2 * 5;
+            assert!(waited <= links * 5 / 2, "call {place} of {callers} took {waited} ms for {links} links");
+        }
+    }
+}
+
+#[test]
+fn a_walk_that_outlasts_the_deadline_is_refused_for_cold_reads_and_holds_up_no_short_one() {
+    // These three are on one chain, and come together.
+    let outcomes = start_cold(&[walk(2, 1_000), walk(4, 8), walk(6, 1_000)]);
+    assert!(matches!(outcomes[1], Ok(..=50)), "{outcomes:?}");
+    for long in [&outcomes[0], &outcomes[2]] {
+        assert!(matches!(long, Err(Refusal::Overloaded { reason: Overload::ColdReads, .. })), "{long:?}");
+    }
+}
+
+#[test]
+fn a_round_costs_two_runs_however_many_wait() {
+    let (mut pool, mut cold, mut chase) = (Pool::default(), ColdKeys::default(), Chase::default());
+    let (now, link) = (Instant::now(), |number: usize| (home(0), Key::Storage(LIST, U256::from(number))));
+    (0..100).for_each(|user| pool.insert(pending(user, 0, 0, now)).unwrap());
+    let (offer, misses) = (pool.offer(u64::MAX), (0..100).map(|at| (at, LeftOut::Missing(vec![link(1)]))));
+    for (waiter, _) in pool.settle(offer, misses.collect(), now).missing {
+        cold.want(link(1), Some(waiter), now);
+    }
+    for round in 1..=ROUNDS_PER_TURN {
+        let mut runs = 0;
+        let missing = |_: &Transaction| {
+            runs += 1;
+            vec![link(round + 1)]
+        };
+        chase.key_arrived(&mut pool, cold.arrived(&link(round)));
+        chase.advance(&mut pool, &mut cold, missing, now);
+        assert_eq!((runs, pool.runnable()), if round < ROUNDS_PER_TURN { (2, 0) } else { (0, 100) });
+    }
+}
