@@ -254,14 +254,13 @@ pub fn despite_deadlines(
     (send(), met)
 }
 
-/// A stall is rare, so a test's thread may resend one send once, and one more for every twenty sends. Every start is cold,
-/// so any send may be resent once for its cold reads.
+/// A stall is rare, so a test's thread may resend one send once, and one more for every twenty sends.
 fn despite_a_rare_stall(send: impl Fn() -> Result<Value, RpcFailure>) -> Result<Value, RpcFailure> {
     const SENDS_PER_STALL: u32 = 20;
     thread_local!(static CREDIT: Cell<u32> = const { Cell::new(SENDS_PER_STALL) });
     let has_credit = CREDIT.get() >= SENDS_PER_STALL;
-    let (answer, reasons) = despite_deadlines(if has_credit { &STALLS } else { &["cold_reads"] }, 1, send);
-    let has_stalled = reasons.iter().any(|reason| reason != "cold_reads");
+    let (answer, reasons) = despite_deadlines(&STALLS, has_credit.into(), send);
+    let has_stalled = !reasons.is_empty();
     CREDIT.set(CREDIT.get() + 1 - u32::from(has_stalled) * SENDS_PER_STALL);
     answer
 }
@@ -349,6 +348,6 @@ fn only_a_rare_stall_is_a_reason_to_send_again() {
     assert!(passes(&[&["execution"], &[]]));
     assert!(!passes(&[&["execution", "execution"]]));
     assert!(!passes(&[&["execution"], &[], &["shard_unavailable"]]));
-    assert!(passes(&[&["execution"], &["cold_reads"]]) && !passes(&[&["cold_reads", "cold_reads"]]));
+    assert!(!passes(&[&["cold_reads"], &["cold_reads"]]) && !passes(&[&["cold_reads", "cold_reads"]]));
     assert!(!passes(&[&["redo_stalled"]]));
 }
