@@ -7,11 +7,11 @@ import { concat, encodePacked, keccak256, slice, toHex } from "viem";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "3", "--slot-ms", "300", "--chain-id-base", "1900000000");
-const { FAUCET, chainId, compile, connect, newUser, rpc } = await import("./support.mjs");
+const { FAUCET, chainId, compileFile, connect, newUser, rpc } = await import("./support.mjs");
 const { call, chainIds, declaring, read, system } = await import("./contracts.mjs");
 const { skip } = await import("./tools/operator.mjs");
 
-const { abi, bytecode } = compile("Traveller");
+const { abi, bytecode } = compileFile("chain-ids/Traveller.sol").Traveller;
 const deployer = await newUser(1);
 const deploy = async (/** @type {number} */ chain) => (await newUser(chain, deployer.key)).client.sendTransactionSync({ data: bytecode });
 const [{ contractAddress }] = await Promise.all([1, 2].map(deploy));
