@@ -1,5 +1,7 @@
 # N159 and K30: coins at a proxy were lost for good
 
+Closed by version 4 of the rules, in which waiting coins have no payer: see [Crossings fail safely](../safe-crossings.md).
+
 **Found by** a model tester of the clients. An exchange opened a proxy and had the receipt. After a reorg a customer's payment passed the redo of that `open`, met no code, and succeeded.
 A SELFDESTRUCT to an open proxy stranded coins too.
 

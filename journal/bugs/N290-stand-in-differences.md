@@ -1,4 +1,6 @@
-# N290 to N292: the Foundry stand-in differed from a cluster (N290 is open)
+# N290 to N292: the Foundry stand-in differed from a cluster
+
+N290 is closed: see [Crossings fail safely](../safe-crossings.md).
 
 **Found by** a model tester of applications, who ran the same calls on both.
 
