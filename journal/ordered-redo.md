@@ -35,8 +35,15 @@ The abandoned frames must still be read before anything passes (K32), and a stan
 
 ## Slots and time
 
-Three wishes conflict when a redo is slow: old timestamps for revoked transactions, recent ones for new transactions, and prompt receipts. The last gives way. New sends are refused while the
-open slot is over 13 s old. After a reorg of three slots, that takes a redo which is slower than the slots first were.
+Three wishes conflict when a redo is slow: old timestamps for revoked transactions, recent ones for new transactions, and prompt receipts.
+
+| Once the slot being redone is over 13 s old | Verdict |
+|---|---|
+| Move the timestamp | The old way. Deadlines that had been met then failed. |
+| Refuse every new send | Built first, in `d047b64`. A slow redo, or one dead shard, then stops the whole network, and a takeover gives no receipt in 2 s. |
+| **Run only what does not read the slot's number, time or randomness** | Built. Such a transaction has the same result in any slot, and only its block looks old. The rest wait for the redo's next slot. |
+
+Only the plain machine reports those reads, so new work is serial meanwhile, and a call of over 10 ms waits too.
 
 A successor used to take the open slot for full if its gas allowed that, and sealed it. That would have moved every later transaction. In a redo it now counts only gas and stored bytes, which the log knows.
 So one slot can get the other budgets once for each builder, but only if its transactions have grown that much heavier.

@@ -1,13 +1,17 @@
 //! Unpacks a record into frames of transactions, checking its structure.
 
-use crate::findings::{Tally, report};
+use crate::{
+    evm::SlotReads,
+    findings::{Tally, report},
+};
 use alloy_primitives::{Bytes, TxHash};
 use flotilla_protocol::{
     BlockSummary, Chain, EncodedPart, Entry, EntryKind, Key, Params, Part, PartInfo, Record, RecordHeader,
     Slot, Value, codec::DecodeError,
 };
+use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::{collections::BTreeMap, sync::atomic::AtomicBool};
+use std::collections::BTreeMap;
 
 /// One frame, as its record has it.
 #[derive(Default)]
@@ -24,8 +28,8 @@ pub struct Published {
     /// In ascending order of chain.
     pub entries: Vec<Listed>,
     home: usize,
-    /// Until its replay shows that it reads neither `prevrandao` nor a block's hash.
-    pub may_read_randomness: AtomicBool,
+    /// `None` until it is replayed.
+    pub slot_reads: Mutex<Option<SlotReads>>,
 }
 
 impl Published {
@@ -111,9 +115,7 @@ fn assemble(slot: Slot, number: u32, parts: Vec<(u32, Part)>, tally: &Tally) -> 
     for ((rank, home), entries) in grouped {
         let at_home = entries.iter().position(|listed| listed.chain == home);
         match at_home.filter(|at| entries[*at].entry.kind != EntryKind::Guest) {
-            Some(home) => {
-                frame.transactions.push(Published { entries, home, may_read_randomness: true.into() })
-            }
+            Some(home) => frame.transactions.push(Published { entries, home, slot_reads: None.into() }),
             None => {
                 let (chain, hash) = (entries[0].chain, entries[0].entry.context.hash);
                 let place = format_args!("slot {slot}.{number}.{rank}");

@@ -54,14 +54,20 @@ pub struct Engine {
 }
 
 enum Kind {
-    Serial(Box<Machine>),
+    Serial(Box<Machine>, Option<LeftOut>),
     Parallel(Box<Parallel>),
 }
 
 impl Engine {
     /// Runs every transaction in the machine, one after another, on the calling thread.
     pub fn serial(params: Params) -> Self {
-        Self::new(params, Kind::Serial(Box::default()))
+        Self::new(params, Kind::Serial(Box::default(), None))
+    }
+
+    /// A serial engine that includes only what has the same result in any slot. A transaction that reads its slot's number,
+    /// time or randomness, or that outlasts a call's time limit, is left out with `verdict`.
+    pub fn for_stale_slots(params: Params, verdict: LeftOut) -> Self {
+        Self::new(params, Kind::Serial(Box::default(), Some(verdict)))
     }
 
     /// Fails if its threads cannot start.
@@ -106,7 +112,9 @@ impl Engine {
     ) -> Outcome {
         let plain = Plain { env, clock: &self.clock, pulse: &self.pulse };
         match &mut self.kind {
-            Kind::Serial(machine) => serial::execute(machine, plain, state, transactions, limits),
+            Kind::Serial(machine, stale) => {
+                serial::execute(machine, stale.as_ref(), plain, state, transactions, limits)
+            }
             Kind::Parallel(parallel) => parallel.execute(plain, state, transactions, limits),
         }
     }
@@ -121,7 +129,7 @@ impl Engine {
     ) -> impl FnMut(&Transaction) -> Vec<(Chain, Key)> {
         let Self { params, kind, clock, pulse } = self;
         let machine = match kind {
-            Kind::Serial(machine) => machine,
+            Kind::Serial(machine, _) => machine,
             Kind::Parallel(parallel) => parallel.machine(),
         };
         let mut begun = None;
@@ -138,7 +146,7 @@ impl Engine {
     /// A serial engine's scout knows no programs.
     pub fn scout(&self) -> Scout {
         match &self.kind {
-            Kind::Serial(_) => scout::Guide::default().scout(),
+            Kind::Serial(..) => scout::Guide::default().scout(),
             Kind::Parallel(parallel) => parallel.guide.scout(),
         }
     }
@@ -159,7 +167,7 @@ impl Engine {
     /// The long transaction that has its keys reserved. It loses them, and so its run, unless it is soon offered again.
     pub fn reserving(&self) -> Option<TxHash> {
         match &self.kind {
-            Kind::Serial(_) => None,
+            Kind::Serial(..) => None,
             Kind::Parallel(parallel) => parallel.reserving(),
         }
     }
@@ -167,7 +175,7 @@ impl Engine {
     /// All zeros for a serial engine.
     pub fn stats(&self) -> Stats {
         match &self.kind {
-            Kind::Serial(_) => Stats::default(),
+            Kind::Serial(..) => Stats::default(),
             Kind::Parallel(parallel) => parallel.stats,
         }
     }

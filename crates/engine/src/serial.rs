@@ -2,15 +2,17 @@
 
 use crate::{
     LeftOut, Limits, Load, Outcome,
-    plain::{AsIfNext, Plain},
+    plain::{AsIfNext, Plain, Stopped},
     roll::Roll,
 };
 use flotilla_machine::{Machine, Overlay};
 use flotilla_protocol::{Batch, Included, StateReader, Transaction, weight};
 use std::sync::Arc;
 
+/// If `stale` is given, that is the verdict on a transaction that reads its slot, or takes too long to tell.
 pub fn execute(
     machine: &mut Machine,
+    stale: Option<&LeftOut>,
     plain: Plain,
     state: &impl StateReader,
     transactions: &[Arc<Transaction>],
@@ -25,8 +27,15 @@ pub fn execute(
             obstacle if index > 0 && roll.deadlines.stops_new_work() => {
                 Err(obstacle.unwrap_or(LeftOut::NoRoom))
             }
-            None => plain.execute(machine, &overlay, transaction),
-            Some(LeftOut::Behind) => {
+            None => match stale {
+                None => plain.execute(machine, &overlay, transaction),
+                Some(stale) => match plain.execute_within(machine, &overlay, transaction, limits.time) {
+                    Ok(outcome) if !machine.has_read_slot() => Ok(outcome),
+                    Ok(_) | Err(Stopped::Long(_)) => Err(stale.clone()),
+                    Err(Stopped::LeftOut(why)) => Err(why),
+                },
+            },
+            Some(LeftOut::Behind) if stale.is_none() => {
                 match plain.execute(machine, &AsIfNext(&overlay, transaction), transaction) {
                     Err(missing @ LeftOut::Missing(_)) => Err(missing),
                     _ => Err(LeftOut::Behind),

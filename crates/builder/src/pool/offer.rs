@@ -275,6 +275,9 @@ impl Pool {
                     settled.missing.push((self.seat(sender, queue, Wait::Keys(keys.len(), now)), keys));
                 }
             }
+            Some(LeftOut::Refused(Refusal::Overloaded { reason: Overload::RedoStalled, .. })) => {
+                self.await_next_slot(sender, queue)
+            }
             Some(LeftOut::Refused(Refusal::Overloaded { reason, .. })) => self.shed(queue, reason, settled),
             Some(LeftOut::Refused(Refusal::NonceTooHigh { expected, .. })) => {
                 self.await_nonce(sender, queue, expected, now, &mut settled.refused);

@@ -15,6 +15,8 @@ pub(super) struct RedoWaits {
     /// `None` if there is no redo, or its keys are not known yet.
     owed: Option<OwedKeys>,
     cursor: u64,
+    /// The cursor at which the slot that is being redone ends.
+    slot_end: u64,
     /// With the cursor that each waits for.
     parked: BinaryHeap<Reverse<(u64, Ticket)>>,
 }
@@ -80,13 +82,21 @@ impl Pool {
 
     /// Has a sender that waits for keys wait for the redo's cursor instead.
     pub fn await_redo(&mut self, ticket: Ticket, until: u64) {
-        assert!(until > self.redo.cursor, "nothing would end the wait");
         let Some(mut transactions) = self.unseat(ticket) else { return };
         transactions[0].fetch_rounds = transactions[0].fetch_rounds.saturating_sub(1);
         self.park(ticket.sender, transactions, until);
     }
 
+    pub fn redo_slot_ends_at(&mut self, cursor: u64) {
+        self.redo.slot_end = cursor;
+    }
+
+    pub(super) fn await_next_slot(&mut self, sender: Sender, transactions: VecDeque<Pending>) {
+        self.park(sender, transactions, self.redo.slot_end);
+    }
+
     fn park(&mut self, sender: Sender, transactions: VecDeque<Pending>, until: u64) {
+        assert!(until > self.redo.cursor, "nothing would end the wait");
         let ticket = self.seat(sender, transactions, Wait::Redo);
         self.redo.parked.push(Reverse((until, ticket)));
     }

@@ -12,7 +12,7 @@ use crate::{
 };
 use flotilla_engine::{Limits, Load, Outcome};
 use flotilla_machine::Env;
-use flotilla_protocol::{Batch, Chain, Changes, Overload, SlotEnv};
+use flotilla_protocol::{Batch, Chain, Changes, Overload, Rules, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
@@ -50,8 +50,12 @@ impl Term {
 
     fn new_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let env = self.open_slot(head, now)?;
-        (self.pool.has_work() && self.is_recent(head, env, now) && !self.is_blocked_by_redo(head, now))
-            .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
+        let may_be_stale =
+            env.rules >= Rules::V4 && self.run.redo.as_ref().is_some_and(|redo| redo.needs_slot(env));
+        (self.pool.has_work()
+            && (may_be_stale || self.is_recent(head, env, now))
+            && !self.is_blocked_by_redo())
+        .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
     }
 
     pub fn resting_until(&self) -> Option<Instant> {
@@ -100,7 +104,7 @@ impl Term {
     fn give_up_waits(&mut self, head: &Head, now: Instant) {
         let is_stalled = self.run.redo.as_ref().is_some_and(|redo| redo.is_stalled(now));
         let is_closed = self.is_closed(head);
-        let blocks_all = is_stalled && (is_closed || self.is_blocked_by_redo(head, now));
+        let blocks_all = is_stalled && (is_closed || self.is_blocked_by_redo());
         self.admission.tick(is_closed || blocks_all, now);
         if is_stalled {
             let evicted =
@@ -119,7 +123,7 @@ impl Term {
 
     /// The reason is whatever kept each waiting.
     fn refuse_late(&mut self, head: &Head, cutoff: Instant, now: Instant) {
-        let is_blocked = self.is_blocked_by_redo(head, now);
+        let is_blocked = self.is_blocked_by_redo();
         for (delay, late) in self.pool.evict_late(cutoff, now) {
             match delay {
                 Delay::Redo => self.shed(late, Overload::RedoStalled),
@@ -204,9 +208,12 @@ impl Term {
         if executor.will_schedule(offer.transactions.len()) {
             offer.interleave();
         }
-        let outcome = self
-            .passing(&head.view)
-            .execute(|state| executor.execute(state, env, &offer.transactions, limits, false));
+        let outcome = if self.is_recent(head, env, now) {
+            self.passing(&head.view)
+                .execute(|state| executor.execute(state, env, &offer.transactions, limits, false))
+        } else {
+            self.execute_in_stale_slot(&head.view, env, &offer.transactions, limits)
+        };
         self.reserving = executor.reserving();
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));

@@ -80,7 +80,7 @@ impl Run {
         let run = Self {
             env: Some(head.tip.env().clone()),
             budget: if redo.is_some() { Budget::in_redo(head.tip.record()) } else { budget },
-            redo: redo.as_ref().map(|start| Redoing::new(start, head.redo_budget, now)),
+            redo: redo.as_ref().map(|start| Redoing::new(start, head, now)),
             redo_cursor: head.redo_cursor,
             seal_at: if may_continue {
                 head.opened + Duration::from_millis(head.params.slot_ms)

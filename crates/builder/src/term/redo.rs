@@ -11,11 +11,14 @@ use crate::{
     pending::Pending,
     redo::{Chunk, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
 };
-use flotilla_engine::{Limits, Order};
+use flotilla_engine::{Engine, LeftOut, Limits, Order, Outcome};
 use flotilla_machine::Env;
-use flotilla_protocol::{Refusal, Slot, SlotEnv, TX_GAS_CAP};
+use flotilla_protocol::{Overload, Refusal, Slot, SlotEnv, TX_GAS_CAP, Transaction};
 use flotilla_view::View;
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// How long one of a redo's frames may execute.
 const FRAME_TIME: Duration = Duration::from_millis(25);
@@ -23,10 +26,14 @@ const FRAME_TIME: Duration = Duration::from_millis(25);
 const TURN: Duration = Duration::from_millis(30);
 /// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
 const STALL: Duration = Duration::from_secs(3);
+/// The pool holds a sender with this verdict until the redo reaches its next slot.
+const NEEDS_RECENT_SLOT: LeftOut = LeftOut::Refused(Overload::RedoStalled.retry_in(Duration::ZERO));
 
 pub struct Redoing {
     queue: RedoQueue,
     slots: Slots,
+    /// Executes new transactions while the slot that is being redone is too old for them to read its time.
+    stale_engine: Engine,
     /// Then the plain machine [checks](crate::checked) every result.
     after_invalid_record: bool,
     /// When its first attempt since the last frame of new transactions began.
@@ -39,9 +46,10 @@ pub struct Redoing {
 }
 
 impl Redoing {
-    pub fn new(start: &RedoStart, budget: Duration, now: Instant) -> Self {
+    pub fn new(start: &RedoStart, head: &Head, now: Instant) -> Self {
         Self {
-            queue: RedoQueue::new(start, budget),
+            queue: RedoQueue::new(start, head.redo_budget),
+            stale_engine: Engine::for_stale_slots(head.params.clone(), NEEDS_RECENT_SLOT),
             slots: Slots::of(&start.redo),
             after_invalid_record: start.redo.after_invalid_record,
             turn_began: None,
@@ -111,12 +119,23 @@ impl Term {
         Passing::new(view, self.run.redo.as_ref().map(owed))
     }
 
-    /// Whether every new transaction waits for the redo: for its keys to be known, for its competing transactions, or for
-    /// it to reach a slot whose timestamp is recent.
-    pub(super) fn is_blocked_by_redo(&self, head: &Head, now: Instant) -> bool {
-        let is_too_old = || !self.is_recent(head, self.run.env.as_ref().unwrap_or(head.tip.env()), now);
-        let blocks = |redo: &Redoing| self.pool.owed().is_none() || redo.queue.is_leading() || is_too_old();
-        self.run.redo.as_ref().is_some_and(blocks)
+    /// Executes new transactions in a slot that only the redo keeps open. Those that would see how old it is must wait.
+    pub(super) fn execute_in_stale_slot(
+        &mut self,
+        view: &View,
+        env: &SlotEnv,
+        offer: &[Arc<Transaction>],
+        limits: Limits,
+    ) -> Outcome {
+        let redo = self.run.redo.as_mut().expect("any other stale slot is sealed");
+        self.pool.redo_slot_ends_at(redo.slot_end());
+        let passing = Passing::new(view, self.pool.owed().map(|owed| (owed, redo.queue.cursor())));
+        passing.execute(|state| redo.stale_engine.execute(state, env, offer, limits))
+    }
+
+    /// Whether every new transaction waits for the redo: for its keys to be known, or for its competing transactions.
+    pub(super) fn is_blocked_by_redo(&self) -> bool {
+        self.run.redo.as_ref().is_some_and(|redo| self.pool.owed().is_none() || redo.queue.is_leading())
     }
 
     /// The gas that new transactions must leave in the open slot, for the redo's to fit there again.

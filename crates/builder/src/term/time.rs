@@ -1,7 +1,7 @@
 //! Which timestamp a slot gets, and when that ends it. No I/O.
 //!
 //! New transactions need a recent timestamp, and a redo's need the ones that they had. When both cannot be had, the
-//! redo's win, and new ones wait.
+//! redo's win, and new ones run only if they do not read it.
 
 use super::Term;
 use crate::head::Head;

@@ -26,9 +26,17 @@ pub type ChainEvm = MainnetEvm<ChainContext>;
 pub struct Store {
     pub state: ChainState,
     pub slot: SlotEnv,
-    /// Set when `prevrandao` or a block's hash is read.
-    pub gave_randomness: bool,
+    /// What the transaction under way has read on this chain.
+    pub slot_reads: SlotReads,
     analysed: Analysed,
+}
+
+/// What a transaction has read of its slot.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SlotReads {
+    /// `prevrandao`, or a block's hash.
+    pub randomness: bool,
+    pub timestamp: bool,
 }
 
 type Analysed = Rc<RefCell<HashMap<B256, Bytecode>>>;
@@ -46,7 +54,7 @@ pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common
     let Common { journal, memory, analysed } = common;
     let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id(ids));
     let rules = slot.rules;
-    let store = Store { state, slot, analysed, gave_randomness: false };
+    let store = Store { state, slot, analysed, slot_reads: SlotReads::default() };
     let mut evm = Context::mainnet()
         .with_cfg(cfg)
         .with_block(block)
@@ -59,6 +67,7 @@ pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common
     instructions[opcode::SLOAD as usize] = Instruction::new(sload);
     instructions[opcode::SSTORE as usize] = Instruction::new(sstore);
     instructions[opcode::DIFFICULTY as usize] = Instruction::new(prevrandao);
+    instructions[opcode::TIMESTAMP as usize] = Instruction::new(timestamp);
     if rules >= Rules::V3 {
         instructions[opcode::SELFDESTRUCT as usize] = Instruction::new(selfdestruct);
     }
@@ -82,8 +91,13 @@ fn sstore(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
 }
 
 fn prevrandao(step: Step<'_>) -> InstructionExecResult {
-    step.host.journaled_state.database.gave_randomness = true;
+    step.host.journaled_state.database.slot_reads.randomness = true;
     block_info::difficulty(step)
+}
+
+fn timestamp(step: Step<'_>) -> InstructionExecResult {
+    step.host.journaled_state.database.slot_reads.timestamp = true;
+    block_info::timestamp(step)
 }
 
 fn selfdestruct(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
@@ -162,7 +176,7 @@ impl Database for Store {
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
-        self.gave_randomness = true;
+        self.slot_reads.randomness = true;
         Ok(self.slot.ancestor_hash(self.state.chain(), number))
     }
 }

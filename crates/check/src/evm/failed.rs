@@ -18,7 +18,7 @@ impl Network {
             MainnetHandler::<ChainEvm, Invalid, EthFrame>::default().validate(&mut self.chains[home.index()]);
         valid.map_err(|invalid| invalid.to_string())?;
         // Fresh randomness may be what made it too costly.
-        let read_randomness = self.run(transaction, false).is_ok_and(|outcome| outcome.read_randomness);
+        let slot_reads = self.run(transaction, false).map(|outcome| outcome.slot_reads).unwrap_or_default();
 
         let state = &mut self.context(home).journaled_state.database.state;
         let sender = state.get(Key::Account(signer)).as_account();
@@ -33,6 +33,6 @@ impl Network {
             logs: Vec::new(),
             journal: Vec::new(),
         };
-        Ok(Outcome { executed, destroyed: U256::ZERO, read_randomness })
+        Ok(Outcome { executed, destroyed: U256::ZERO, slot_reads })
     }
 }

@@ -11,6 +11,8 @@ mod frames;
 mod journal;
 mod system;
 
+pub use chain::SlotReads;
+
 use crate::state::ChainState;
 use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::{Address, Bytes, U256};
@@ -59,8 +61,7 @@ pub struct Outcome {
     pub executed: Executed,
     /// Native coin that `SELFDESTRUCT` burned.
     pub destroyed: U256,
-    /// Whether it read `prevrandao` or a block's hash.
-    pub read_randomness: bool,
+    pub slot_reads: SlotReads,
 }
 
 impl Network {
@@ -118,7 +119,7 @@ impl Network {
         }
 
         let result = self.transact(home);
-        let (mut logs, mut flow, mut read_randomness) = (Vec::new(), CoinFlow::default(), false);
+        let (mut logs, mut flow, mut slot_reads) = (Vec::new(), CoinFlow::default(), SlotReads::default());
         for chain in declared.iter() {
             let context = self.context(chain);
             let emitted = match &result {
@@ -133,7 +134,9 @@ impl Network {
                 let (topics, data) = log.data.split();
                 (chain, Log { address: log.address, topics, data })
             }));
-            read_randomness |= std::mem::take(&mut context.journaled_state.database.gave_randomness);
+            let here = std::mem::take(&mut context.journaled_state.database.slot_reads);
+            slot_reads.randomness |= here.randomness;
+            slot_reads.timestamp |= here.timestamp;
             if keeps_changes {
                 chain::commit(context, &mut flow)
             } else {
@@ -160,7 +163,7 @@ impl Network {
         };
         Ok(Outcome {
             executed,
-            read_randomness,
+            slot_reads,
             destroyed: if flow.self_destructed { flow.removed - fee } else { U256::ZERO },
         })
     }

@@ -80,7 +80,7 @@ impl<'a> Redone<'a> {
 fn causes_of_change(Case { history, ledger, .. }: Case<'_>) -> Vec<FateId> {
     let competing = (0..history.sends.len()).filter(|send| history.may_compete(*send));
     let random =
-        (0..).zip(&ledger.fates.all).filter(|(_, fate)| fate.revisions > 0 && fate.may_read_randomness);
+        (0..).zip(&ledger.fates.all).filter(|(_, fate)| fate.revisions > 0 && fate.slot_reads.randomness);
     let mut causes = history.unvouched.clone();
     causes.extend(competing.filter_map(|send| history.sends[send].fate()).chain(random.map(|(id, _)| id)));
     causes.sort_unstable();

@@ -1,9 +1,10 @@
 //! The slots' timestamps against the clients' clock. Promise 11.
 
 use super::{Case, SECOND, clock::Clock};
-use crate::findings::report;
+use crate::{findings::report, ledger::FateId};
+use alloy_primitives::map::HashMap;
 use flotilla_load::history::{Micros, NEVER};
-use flotilla_protocol::Rules;
+use flotilla_protocol::{Rules, Slot};
 use rayon::prelude::*;
 
 /// How far a timestamp may be ahead of the moment at which a client first saw its slot.
@@ -33,17 +34,25 @@ pub fn check(case: Case<'_>, clock: &Clock, slot_ms: u64) {
     }
     tally.compared("timestamps", ledger.slots.len() - 1);
 
+    let redone = (0..).zip(&ledger.fates.all).filter(|(_, fate)| fate.revisions > 0);
+    let last_redone = HashMap::<Slot, FateId>::from_iter(redone.map(|(id, fate)| (fate.slot, id)));
     let max_age = MAX_AGE.max(slot_ms * 1000 + SEAL_GRACE);
     history.sends.par_iter().enumerate().for_each(|(index, send)| {
-        let Some(fate) = case.fate(send) else { return };
+        let Some((id, fate)) = send.fate().zip(case.fate(send)) else { return };
         // Timestamps are rounded down. A transaction that is redone is not new.
         let latest = ledger.slots[fate.slot as usize].timestamp.saturating_add(1).saturating_mul(SECOND);
         let age = unix(send.sent).saturating_sub(latest);
         // From rules 4 on, nor is a competing one: it takes its place in the first slot that is redone.
         let [parent, record] = [1, 0].map(|back| &ledger.slots[fate.slot as usize - back]);
-        let competes =
-            || record.rules >= Rules::V4 && record.branch != parent.branch && history.may_compete(index);
-        if age > max_age && ledger.revisions(&send.hash, fate) == 0 && !competes() {
+        let competes = || record.branch != parent.branch && history.may_compete(index);
+        // One that passes a redo shares its slot, which does no harm unless it reads the time.
+        let passes = || {
+            last_redone.get(&fate.slot) > Some(&id)
+                || ledger.dropped.values().any(|it| (fate.before..record.end).contains(&it.first_at))
+        };
+        let is_excused =
+            || record.rules >= Rules::V4 && (competes() || (!fate.slot_reads.timestamp && passes()));
+        if age > max_age && ledger.revisions(&send.hash, fate) == 0 && !is_excused() {
             let (hash, slot) = (send.hash, fate.slot);
             report!(tally, WrongTimestamp, "slot {slot} was {} s old when {hash} was sent", age / SECOND);
         }

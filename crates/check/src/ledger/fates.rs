@@ -2,6 +2,7 @@
 
 use super::Point;
 use crate::{
+    evm::SlotReads,
     findings::{Tally, report},
     record::{Published, PublishedFrame},
 };
@@ -9,7 +10,7 @@ use alloy_primitives::{B256, FixedBytes, TxHash};
 use flotilla_load::history::{LogsDigest, Receipt, SignerDigest};
 use flotilla_protocol::Slot;
 use rayon::prelude::*;
-use std::{ops::Index, sync::atomic::Ordering::Relaxed};
+use std::ops::Index;
 
 /// The directory has about one entry for this many transactions.
 const PER_DIRECTORY_ENTRY: usize = 8;
@@ -34,7 +35,8 @@ pub struct Fate {
     gas_used: u32,
     logs: u64,
     pub revisions: u16,
-    pub may_read_randomness: bool,
+    /// If another share replays it, whatever would excuse it.
+    pub slot_reads: SlotReads,
 }
 
 #[derive(Default)]
@@ -122,7 +124,10 @@ impl Fate {
             gas_used: gas_used.try_into().unwrap_or(u32::MAX),
             logs: logs.finish(),
             revisions,
-            may_read_randomness: published.may_read_randomness.load(Relaxed),
+            slot_reads: published
+                .slot_reads
+                .lock()
+                .unwrap_or(SlotReads { randomness: true, timestamp: false }),
         }
     }
 

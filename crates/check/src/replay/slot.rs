@@ -15,10 +15,7 @@ use crate::{
 use alloy_primitives::{I256, U256};
 use flotilla_protocol::{Chain, Key, SlotEnv, Value};
 use rayon::prelude::*;
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// For each frame whose replay wrote something other than it published, what the replay wrote.
 type Corrections = Vec<Option<BTreeMap<Chain, Vec<(Key, Value)>>>>;
@@ -92,8 +89,8 @@ impl Replay<'_> {
                     }
                 },
             ) {
-                Ok(Outcome { executed, destroyed, read_randomness }) => {
-                    published.may_read_randomness.store(read_randomness, Relaxed);
+                Ok(Outcome { executed, destroyed, slot_reads }) => {
+                    *published.slot_reads.lock() = Some(slot_reads);
                     created += U256::from(executed.gas_used) * base_fee + destroyed;
                     compare::transaction(published, &executed, place, tally);
                 }

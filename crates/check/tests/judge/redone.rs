@@ -126,3 +126,25 @@ fn a_failed_entry_needs_a_cause_and_the_time_to_have_spent_the_budget() {
     assert_finds(&failed(COUNT, true, 1), &[WrongDrop]);
     assert_finds(&failed(PAY, true, 2), &[WrongDrop]);
 }
+
+#[test]
+fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_reading_the_time() {
+    const READ_TIME: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [TIMESTAMP].into(), ..blank };
+    let sent_late = |rules, fields: Fields, passes: bool| {
+        judge(rules, [PAY], |run, [revoked]| {
+            (!passes).then(|| redo(run, revoked));
+            let new = Signer(4).sign(fields(run.network.blank(Signer(4), chain(1))));
+            let id = run.note_send(&new, Other);
+            run.now += 20 * SECOND;
+            let Some(Item::Sent(sent)) = run.items.last_mut() else { unreachable!() };
+            (sent.scheduled, sent.sent) = (run.now, run.now);
+            let receipt = run.execute(&new);
+            run.answer(id, receipt);
+            passes.then(|| redo(run, revoked));
+        })
+    };
+    assert_finds(&sent_late(Rules::V4, PAY, true), &[]);
+    assert_finds(&sent_late(Rules::V4, READ_TIME, true), &[WrongTimestamp]);
+    assert_finds(&sent_late(Rules::V4, PAY, false), &[WrongTimestamp]);
+    assert_finds(&sent_late(Rules::V3, PAY, true), &[WrongTimestamp]);
+}

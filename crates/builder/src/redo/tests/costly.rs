@@ -38,6 +38,9 @@ const TELL: Bytes = bytes!("36600a575f545f5fa100" "5b365f55");
 /// Burns its gas down to 700,000.
 const SPINNER: Address = Address::repeat_byte(0xc8);
 const SPIN: Bytes = bytes!("5b5a620aae60105f57");
+/// Reads the timestamp.
+const CLOCK: Address = Address::repeat_byte(0xc9);
+const TIME: Bytes = bytes!("42");
 /// The user with no coin.
 const PAYEE: u8 = 4;
 
@@ -50,11 +53,12 @@ fn state(key: &Key) -> Value {
         Key::Account(BURNER) => Value::account(contract(&BURN)),
         Key::Account(FACTORY) => Value::account(contract(&MAKE)),
         Key::Account(ORACLE) => Value::account(contract(&TELL)),
+        Key::Account(CLOCK) => Value::account(contract(&TIME)),
         Key::Account(SPINNER) => Value::account(contract(&SPIN)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
         Key::Code(hash) => {
-            let known = [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, TELL, SPIN];
+            let known = [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, TELL, SPIN, TIME];
             known.into_iter().find(|it| keccak256(it) == hash).map_or(Value::Absent, Value::Code)
         }
         Key::Storage(CHASER | READER | LOTTERY | BURNER, slot) => Value::Word(slot | U256::ONE),
@@ -216,17 +220,18 @@ fn calls_that_have_grown_spend_the_budget_though_none_of_them_waits() {
 }
 
 #[test]
-fn a_slow_redo_keeps_its_slot_open_and_nothing_new_runs_there_once_that_is_old() {
-    let owed = [(sign_with_gas(10, 0, CHASER, 0, 1_000_000), 22_000)];
-    let mut bench = redo(&owed);
-    // The present is far from the redo's timestamp.
+fn a_slow_redo_keeps_its_slot_open_and_once_that_is_old_serves_only_what_does_not_read_the_time() {
+    let mut bench = redo(&[(sign_with_gas(10, 0, CHASER, 0, 1_000_000), 22_000)]);
     bench.handle(Input::Time(Clock { time: Duration::from_secs(1_000), read_at: bench.now }));
-    while bench.executed.is_empty() {
-        assert_eq!(bench.seals, 0);
-        bench.submit([&sign(0, 0, address(2), 1)]);
-    }
-    assert_eq!(bench.executed, [owed[0].0.hash]);
-    assert_eq!(bench.refusals[0], Overload::RedoStalled.retry_in(Duration::from_secs(1)));
+    bench.take_over();
+    bench.read_owed_keys();
+    bench.load_all();
+    let (payment, timed) = (sign(0, 0, address(2), 1), call(6, 0, CLOCK));
+    bench.submit([&timed, &payment]);
+    assert_eq!(bench.executed, [payment.hash]);
+    assert!(bench.seconds_to_answer(&timed) < 2.0);
+    assert_eq!(bench.refusals, [Overload::RedoStalled.retry_in(Duration::from_secs(1))]);
+    assert!(bench.seals == 0 && !bench.is_redone());
 }
 
 #[test]
