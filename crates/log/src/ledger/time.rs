@@ -32,9 +32,10 @@ impl Ledger {
         self.latest_timestamp().max(self.time_jump.to)
     }
 
-    /// The jump to a later time, if the allowance covers it. A new network starts at any time.
+    /// The jump to a later time, if the allowance covers it. A new network starts at any time, and so does one that was
+    /// restored to its first slot, which has none.
     pub fn allowed_time_jump(&self, to: u64) -> Option<TimeJump> {
-        if self.sealed_slot() == 0 {
+        if self.sealed_slot() == 0 || self.last_known_time() == 0 {
             return Some(TimeJump { to, unconfirmed: 0 });
         }
         let (last, from) = (self.time_jump, self.last_known_time());
@@ -47,6 +48,13 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_log_whose_slots_have_no_time_starts_at_any() {
+        let mut ledger = Ledger::genesis(Default::default(), Vec::new());
+        ledger.tip.seal(0);
+        assert!(ledger.allowed_time_jump(1_800_000_000).is_some());
+    }
 
     #[test]
     fn the_allowance_comes_back_over_a_day_of_running() {
