@@ -14,7 +14,13 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Fewer bytes a transaction](record-bytes.md)
 - [Budgets for frames and slots](budgets.md)
 - [Changing the execution rules of a running network](execution-rules.md)
-- [Whose clock sets the timestamp](timestamps.md)
+- [Whose clock sets the timestamp](timestamps.md). Partly superseded by the next entry.
+- [The voters count the time](network-time.md)
+- [Each network has its own chain ids](chain-ids.md)
+- [The seal fixes what a block shows](sealed-blocks.md)
+- [Crossings fail safely](safe-crossings.md)
+- [Coin logs](coin-logs.md)
+- [Revert data in receipts](revert-reasons.md)
 
 ## Execution
 
@@ -42,9 +48,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [Builder failover](failover.md). Partly superseded: gateways now [name the suspects first](naming-suspects.md).
 - [Naming suspects first](naming-suspects.md)
-- [Redoing a reorg](redo.md). Partly superseded: a slow redo now [gives up its order](costly-redos.md).
+- [Redoing a reorg](redo.md). Partly superseded by the next entry.
+- [A redo keeps its order](ordered-redo.md)
 - [The redo of a rejected record](checked-redo.md)
-- [A transaction that is cheap at first and costly in a redo](costly-redos.md)
+- [A transaction that is cheap at first and costly in a redo](costly-redos.md). Superseded by [the ordered redo](ordered-redo.md).
 - [Getting new receipts after a reorg](receipts-after-a-reorg.md)
 - [Long backlogs: a big reorg, and a takeover on top of it](long-backlogs.md). Partly superseded: its unbounded waits now have [a last deadline](receipts-and-refusals.md#after-a-takeover).
 
@@ -53,7 +60,12 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The log's rules, and how followers and standbys learn of them](log-rules.md)
 - [Moving frames: transport, striping and reads](log-transport.md)
 - [Voters that come back with an empty or old disk](log-old-disks.md)
-- [Keeping what is final when the disks are gone](restore.md)
+- [Keeping what is final when the disks are gone](restore.md). Partly superseded by the next entry.
+- [Named histories, and a restore that never guesses](histories.md)
+- [An archive has an id](archive-ids.md)
+- [Two archives, each mended from the other](two-archives.md)
+- [A hung S3, and S3's conflicts](s3-faults.md)
+- [A handover ends the lease, and libraries' formats are pinned](lease-and-pins.md)
 
 ## State and verification
 
@@ -95,5 +107,5 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Limits near faults](limits-near-faults.md)
 - [One simulation of the whole cluster](simulation.md)
 - [Testing power cuts without a second machine](power-cuts.md)
-- [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../README.md#known-issues) list what is still open.
+- [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../docs/reference/known-issues.md) list what is still open.
 - [Review](review.md)

@@ -1,7 +1,7 @@
 # Scaling out
 
 Five steps: many processes on one machine, 40,000 tx/s on separate machines, the highest rate, one chain at 50 GB, and all 64.
-[Performance](../docs/performance.md) has the results, and this entry what each step taught us. [All 64 at full size](five-hundred-nodes.md)
+`docs/performance.md` at `e3bcd87` has the results, and this entry what each step taught us. [All 64 at full size](five-hundred-nodes.md)
 has its own. The machines are rented virtual ones, whose traffic crosses a user-space tunnel that costs CPU for each packet.
 
 ## What grows with the node count

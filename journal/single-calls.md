@@ -71,7 +71,7 @@ The profile is flat, and its hot instructions are loads: the hot fragments alone
 
 Next would be shorter encodings, constants read in place, and running arbitrages that share no pool at once.
 
-- **`bots.toml` is not yet all served,** and the V3 rush has shown no gain on a cluster ([figures](../docs/execution.md#figures)). That run had 100,000 a second on one
+- **`bots.toml` is not yet all served,** and the V3 rush has shown no gain on a cluster (`docs/execution.md` at `02d2c3d` has the figures). That run had 100,000 a second on one
   slow machine and a rush of only 6 s, which includes learning its paths. I did not find out which of these held the pool back.
 - **Tidewater's mix gained nothing measurable.** It costs the calling thread 2.4 µs, where flat drafts promise 0.8. Those were not built. A draft still
   points into its worker's memory, so it cannot cross a network. A sequence's guess is the nearest thing: keys, values seen and values written, checked by value.

@@ -1,7 +1,7 @@
 # Two steps toward the full size
 
 All 64 chains at 50 GB cost 11 core-hours a minute, so we tried its two halves apart: the node count with small state, and one chain at its real size.
-[Performance](../docs/performance.md#large-state) has the results. No code was changed for these runs.
+`docs/performance.md` at `02d2c3d` has the results. No code was changed for these runs.
 
 ## 512 chain nodes: the seal is the tail
 

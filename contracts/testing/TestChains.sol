@@ -7,7 +7,7 @@ import {Dispatcher} from "./Dispatcher.sol";
 import {COIN_LOGGER, CoinLogger, MockChains} from "./MockChains.sol";
 import {World} from "./World.sol";
 
-/// Lets `forge test` cross chains. docs/testing-contracts.md lists where it differs from a cluster.
+/// Lets `forge test` cross chains. docs/build/testing.md lists where it differs from a cluster.
 library TestChains {
     address private constant CREATE2_FACTORY = 0x4e59b44847b379578588920cA78FbF26c0B4956C;
 

@@ -1,6 +1,7 @@
 # Bugs
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
+[The known issues](../../docs/reference/known-issues.md) list what is still open.
 
 - [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
 - [K2: old disks served a fork](K2-old-disks-fork.md)
@@ -8,12 +9,13 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K7: a sending gateway passed on the builder's receipts unchecked](K7-unchecked-receipts.md)
 - [K9: a gateway gave a receipt that a reorg had already revoked](K9-receipt-already-revoked.md)
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
-- [K13: a restarted gateway forgets its pending and refused sends (open)](K13-forgotten-sends.md)
-- [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
-- [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
+- [K12: two wrong voter clocks moved time ahead for good](K12-two-wrong-clocks.md)
+- [K13: a restarted gateway forgets its pending and refused sends](K13-forgotten-sends.md)
+- [K14: a block's `stateRoot` changes under its hash](K14-state-root.md)
 - [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
-- [K17 and K27: a redo has no bound in time (open)](K17-redo-has-no-bound.md)
+- [K17 and K27: a redo has no bound in time (K17 is open)](K17-redo-has-no-bound.md)
 - [K18: a valid slot could need more memory than a verifier has](K18-verifier-memory.md)
+- [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K20: the archive grows for ever (open)](K20-growth.md)
 - [K21: a failing disk killed a chain node with SIGBUS](K21-sigbus.md)
 - [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
@@ -22,6 +24,14 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
 - [K32: a takeover in a redo took up to 3.9 s (fixed in part)](K32-slow-takeover-in-a-redo.md)
 - [K33, K35 to K41 and K43 to K45: outcomes came late (fixed in part)](K33-late-outcomes.md)
+- [K34: sends with no definite outcome after a gateway's partition](K34-generator-discarded-an-answer.md)
+- [K42 and K43: of sixteen long calls to an idle cluster, at most one ran (fixed in part)](K42-long-calls-take-turns.md)
+- [K58: the simulation passed seeds that broke promises](K58-simulation-excused-breaches.md)
+- [K59 and K68: seeds depended on the machine, and one never ended (partly open)](K59-seeds-depended-on-the-machine.md)
+- [K60, K61 and K62: `check` excused too much (fixed in part)](K60-excuses-in-check.md)
+- [K63: tests that were loosened since 0.1.0](K63-loosened-tests.md)
+- [K64: the builder's simulation let signers pass each other in any redo (fixed in part)](K64-judge-allowed-passing.md)
+- [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
@@ -122,6 +132,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
 - [N97: the Foundry stand-in let a constructor call `run`](N97-stand-in-constructor.md)
 - [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
+- [N99: a builder that reached only the log's leader kept its epoch for over 3 s](N99-builder-reaches-only-the-leader.md)
 - [N101: a holder with a hung or full disk counted as a copy](N101-hung-holder.md)
 - [N102: machines without the mount confirmed each other's records](N102-bare-mount-points.md)
 - [N103 and N104: every copy in one zone, or on one machine](N103-copies-together.md)
@@ -169,154 +180,144 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N151: a drained chain node that was switched off stopped every cold start](N151-drained-node-stops-log.md)
 - [N152: `restore` printed the same line everywhere, but the voters refused each other](N152-restore-with-unequal-configs.md)
 - [N153: chain machines restored without an archive that was added later](N153-restore-misses-added-archive.md)
-- [N170: `eth_call`s with large outputs took a gateway past 8 GiB](N170-uncounted-call-outputs.md)
-- [N171: batches of `eth_feeHistory` took 3.3 GiB, and made sends late](N171-fee-history.md)
-- [N172: stock Ponder could not backfill a busy contract](N172-ponder-cannot-narrow.md)
-- [N173: a silent new connection was kept for 120 s](N173-silent-connection.md)
-- [N174: `eth_getLogs` times out on a slow archive (open)](N174-logs-from-a-slow-archive.md)
-- [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
-- [N221: a payment passed the redo of its contract's deployment](N221-payment-passes-deployment.md)
-- [N222: the fix for N221 held up unrelated deployments](N222-unrelated-deployments-held.md)
-- [N223: a redo gave a factory's address to another owner](N223-factory-address.md)
-- [N224: calls pass a revoked change of delegate, or a proxy's first `open`](N224-changed-delegate.md)
-- [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
-- [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
 - [N155: a log leader with a hung disk stopped the network](N155-hung-leader.md)
+- [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
 - [N157: with one slow disk, the log never elected a leader](N157-slow-disks-elect-nobody.md)
 - [N158: a stuck verifier slowed finality with short slots (fixed in part)](N158-stuck-verifier.md)
-- [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)
 - [N159 and K30: coins at a proxy were lost for good](N159-coins-at-a-proxy.md)
 - [N160: a busy block cannot be traced whole (fixed in part)](N160-block-too-large-to-trace.md)
 - [N161: a planned cluster's archive was rewritten to `./archive`](N161-archive-url-rewritten.md)
 - [N162: `verify` called an export in a newer format invalid](N162-newer-format-called-invalid.md)
 - [N163: the manual's proof checker threw on a repeated key](N163-proof-with-a-repeated-key.md)
-- [N180: after a vouch, a later change of leader made a reorg](N180-vouch-reorgs-again.md)
 - [N164: a trial with no time limit could hold up a redo for good](N164-trial-with-no-limit.md)
 - [N165, N199 and N218: a builder that could not ask its standbys kept its epoch](N165-one-shard-and-standby.md)
 - [N166: a nonce that a delegated account's CREATE had made next waited 5 s](N166-nonce-used-by-create.md)
 - [N167: suspended calls took all client memory, and evicted a connection](N167-suspended-calls-evict.md)
 - [N168: an estimate called a valid `run` reverted if its gas depended on the price](N168-estimate-and-gas-price.md)
 - [N169: a gateway that could not reach the builder stayed ready](N169-ready-without-a-builder.md)
+- [N170: `eth_call`s with large outputs took a gateway past 8 GiB](N170-uncounted-call-outputs.md)
+- [N171: batches of `eth_feeHistory` took 3.3 GiB, and made sends late](N171-fee-history.md)
+- [N172: stock Ponder could not backfill a busy contract](N172-ponder-cannot-narrow.md)
+- [N173: a silent new connection was kept for 120 s](N173-silent-connection.md)
+- [N174: `eth_getLogs` times out on a slow archive (open)](N174-logs-from-a-slow-archive.md)
 - [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
 - [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
-- [N334: in a redo, the `pending` nonce left out a revoked CREATE](N334-pending-nonce-and-a-revoked-create.md)
-- [N349: a proof at `safe` failed with a definite error at a reorg](N349-proof-at-safe-in-a-reorg.md)
 - [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)
+- [N180: after a vouch, a later change of leader made a reorg](N180-vouch-reorgs-again.md)
 - [N181: `restore` put back a voter's log from before an earlier restore](N181-log-from-before-a-restore.md)
 - [N182: `restore` brought back slots that a reorg had dropped](N182-restore-undoes-a-reorg.md)
 - [N183: after `restore --force`, old blocks came from a history that was given up](N183-given-up-records-before-a-gap.md)
 - [N190: with full disks a lone builder retook its epoch again and again](N190-epoch-loop.md)
 - [N191: with syncs of 800 ms or more an election took over 10 s](N191-slow-election.md)
+- [N192: a chain node's start deleted the last copy of final slots](N192-start-deletes-last-copy.md)
 - [N194: after a vouch, a change of leader could still make a reorg](N194-vouch-seen-in-part.md)
 - [N195 and K28: revoked keys worked again after a restore (fixed in part)](N195-revocations-after-a-restore.md)
+- [N196: an estimate called a valid `run` reverted if its code looked at the sender's balance](N196-estimate-and-balance.md)
+- [N197 and N198: a leader that could call out but not be called stopped the network](N197-leader-that-cannot-be-called.md)
+- [N200: a final block read as unverified after a restore that lost nothing](N200-final-slot-restored-as-sealed.md)
+- [N201: a second restore demanded `--force` for slots that were already given up](N201-claim-with-no-header.md)
+- [N202: `check` took a vouch for 2⁵¹ reorgs](N202-vouch-counted-as-many-reorgs.md)
+- [N203: `revoke --reissue` gave no way on if the log was down and the key's file deleted](N203-reissue-with-no-key-file.md)
 - [N208: with two verifiers, a late verdict stalled a dispute for good](N208-late-share-stalls-a-dispute.md)
-- [N99: a builder that reached only the log's leader kept its epoch for over 3 s](N99-builder-reaches-only-the-leader.md)
-- [K12: two wrong voter clocks moved time ahead for good (fixed in part)](K12-two-wrong-clocks.md)
 - [N209: one wrong clock kept timestamps stale with no limit](N209-one-clock-holds-time-back.md)
 - [N210: a restored log forgot a revocation that late chain nodes remembered](N210-revocations-from-late-chain-nodes.md)
 - [N211: a chain node could not be copied while its index was doubted](N211-doubted-index-blocks-a-copy.md)
 - [N216: one unanswered upload on each log node stopped archiving for an hour](N216-unanswered-upload.md)
 - [N217: `verify --gateway` called an honest record invalid after a reorg](N217-verify-across-a-reorg.md)
-- [N192: a chain node's start deleted the last copy of final slots](N192-start-deletes-last-copy.md)
-- [N196: an estimate called a valid `run` reverted if its code looked at the sender's balance](N196-estimate-and-balance.md)
-- [N200: a final block read as unverified after a restore that lost nothing](N200-final-slot-restored-as-sealed.md)
-- [N201: a second restore demanded `--force` for slots that were already given up](N201-claim-with-no-header.md)
-- [N202: `check` took a vouch for 2⁵¹ reorgs](N202-vouch-counted-as-many-reorgs.md)
-- [N203: `revoke --reissue` gave no way on if the log was down and the key's file deleted](N203-reissue-with-no-key-file.md)
+- [N219: a few seconds of archive errors made a chain node replay from genesis](N219-snapshot-passed-over.md)
+- [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
+- [N221: a payment passed the redo of its contract's deployment](N221-payment-passes-deployment.md)
+- [N222: the fix for N221 held up unrelated deployments](N222-unrelated-deployments-held.md)
+- [N223: a redo gave a factory's address to another owner](N223-factory-address.md)
+- [N224: calls pass a revoked change of delegate, or a proxy's first `open`](N224-changed-delegate.md)
+- [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N231: stock clients reported two payments where one was made](N231-nonce-freed-unseen.md)
 - [N233: records and cached blocks were counted only once they were made](N233-records-and-cached-blocks.md)
 - [N234: an estimate ran on after its request had ended](N234-estimate-outlives-its-request.md)
 - [N235: many long cold walks at once all timed out](N235-walks-starve-each-other.md)
-- [N242: with no archive, `restore` needed ten times the history on every machine](N242-every-voters-log-on-every-machine.md)
-- [N197 and N198: a leader that could call out but not be called stopped the network](N197-leader-that-cannot-be-called.md)
-- [N219: a few seconds of archive errors made a chain node replay from genesis](N219-snapshot-passed-over.md)
-- [N243: the manual's cure for a move to new rules did not work for a dead voter](N243-dead-voter-and-new-rules.md)
-- [N244: a write whose mount went made the archive's folder in the bare mount point](N244-mount-goes-during-a-write.md)
-- [N245: a node that reached no holder of some shard grew without bound](N245-view-grows-without-a-shard.md)
-- [N246: a change of shards waited for more state than the node kept](N246-change-waits-for-another-window.md)
 - [N236: after a restore a gateway briefly called a final payment not final](N236-answers-before-restored-finality.md)
 - [N237: ethers confirmed two payments for one, if a reorg dropped the first](N237-dropped-send-frees-its-nonce.md)
 - [N238: the `pending` nonce ignored an authorization if its sponsor had an earlier send in flight](N238-sponsor-with-an-earlier-send.md)
 - [N239: one client's long cold walks slow another's call (fixed in part)](N239-one-client-takes-every-room.md)
+- [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)
+- [N242: with no archive, `restore` needed ten times the history on every machine](N242-every-voters-log-on-every-machine.md)
+- [N243: the manual's cure for a move to new rules did not work for a dead voter](N243-dead-voter-and-new-rules.md)
+- [N244: a write whose mount went made the archive's folder in the bare mount point](N244-mount-goes-during-a-write.md)
+- [N245: a node that reached no holder of some shard grew without bound](N245-view-grows-without-a-shard.md)
+- [N246: a change of shards waited for more state than the node kept](N246-change-waits-for-another-window.md)
 - [N250: a gateway that only sends closed connections for large replies](N250-relayed-replies-evict.md)
-- [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)
 - [N251, N280 to N282: a gateway that fell far behind freed a dropped send's nonce](N251-drop-missed-when-far-behind.md)
+- [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)
 - [N257: two wrong clocks of four or five moved time ahead while others were silent](N257-half-of-the-clocks.md)
 - [N265: long competing transactions take a takeover past 2 s (open)](N265-competing-calls-delay-a-takeover.md)
 - [N266: a redo held an invalid transaction behind a hidden account](N266-spent-nonce-held.md)
-- [K34: sends with no definite outcome after a gateway's partition](K34-generator-discarded-an-answer.md)
-- [K64: the builder's simulation let signers pass each other in any redo (fixed in part)](K64-judge-allowed-passing.md)
-- [K63: tests that were loosened since 0.1.0](K63-loosened-tests.md)
-- [N293, N294: a late code 4, or anyone's status query, freed a dropped send's nonce](N294-strangers-free-a-nonce.md)
-- [N295: a chain or log node that was cut off or far behind stayed ready](N295-ready-while-behind.md)
-- [K42 and K43: of sixteen long calls to an idle cluster, at most one ran (fixed in part)](K42-long-calls-take-turns.md)
+- [N270: a send that has its hash can be deferred past 1 s](N270-deferred-past-the-limit.md)
+- [N271: `check` never judged a stock wallet's send](N271-plain-sends-unjudged.md)
+- [N275: a takeover among other faults, or on slowed machines, takes over 2 s (open)](N275-takeover-among-faults.md)
+- [N276: a resend of a pending early nonce was definitely refused](N276-joined-resend-refused.md)
+- [N277: `check` wanted a notice of a reorg that came while nobody was subscribed](N277-reorg-between-subscriptions.md)
 - [N285 and N286: slow links between voters stopped the log, or every takeover (fixed in part)](N285-far-leader.md)
 - [N287: a node panicked if its standard error could not be written](N287-unwritable-log.md)
 - [N288: accounts after an `--alloc` file's first JSON value were dropped](N288-trailing-json.md)
 - [N289: two `revoke` commands at once shut out two voters of three](N289-two-revocations.md)
+- [N290 to N292: the Foundry stand-in differed from a cluster](N290-stand-in-differences.md)
+- [N293, N294: a late code 4, or anyone's status query, freed a dropped send's nonce](N294-strangers-free-a-nonce.md)
+- [N295: a chain or log node that was cut off or far behind stayed ready](N295-ready-while-behind.md)
 - [N296 and N297: `restore` gave up final records that a damaged chain disk had whole](N296-head-gone-back.md)
-- [K60, K61 and K62: `check` excused too much (fixed in part)](K60-excuses-in-check.md)
-- [N270: a send that has its hash can be deferred past 1 s (open)](N270-deferred-past-the-limit.md)
-- [N271: `check` never judged a stock wallet's send](N271-plain-sends-unjudged.md)
-- [K58: the simulation passed seeds that broke promises](K58-simulation-excused-breaches.md)
-- [K59 and K68: seeds depended on the machine, and one never ended (partly open)](K59-seeds-depended-on-the-machine.md)
-- [N275: a takeover among other faults, or on slowed machines, takes over 2 s (open)](N275-takeover-among-faults.md)
-- [N276: a resend of a pending early nonce was definitely refused](N276-joined-resend-refused.md)
-- [N277: `check` wanted a notice of a reorg that came while nobody was subscribed](N277-reorg-between-subscriptions.md)
 - [N298: a lost or cut archived record went unnoticed until its copies had expired](N298-archived-records-probed-once.md)
 - [N299: a hung archive mount stopped archiving with no alert](N299-hung-archive-counts-no-failure.md)
 - [N300: an estimate said "insufficient funds" for a sender that was not in memory](N300-estimate-takes-a-miss-for-no-limit.md)
 - [N301 to N304: four small faults of commands](N301-small-faults-of-commands.md)
-- [N290 to N292: the Foundry stand-in differed from a cluster (N290 is open)](N290-stand-in-differences.md)
 - [N305: `cast run` fails after a transaction from another chain (open)](N305-cast-run-after-a-guest.md)
 - [N310: a follower that was far from the log could never catch up](N310-far-follower.md)
 - [N311: two verifiers that each lacked a different shard did not cover for each other](N311-crossed-verifiers.md)
 - [N312: a paused gateway gave receipts that a reorg had revoked seconds before](N312-stale-confirmation.md)
 - [N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)](N313-bad-links-to-the-leader.md)
-- [N321: a handover to a distant voter never succeeded](N321-distant-heir.md)
-- [N360: a far leader handed over to a voter that its callers did not reach](N360-heir-that-nobody-reaches.md)
-- [N361: a log node that was cut off was ready without the bodies that it had missed](N361-ready-after-a-cut.md)
-- [N337: the network stopped while its clocks were half corrected](N337-disputed-clocks-stop-seals.md)
-- [N338: a minority of clocks that drifted moved time ahead (fixed in part)](N338-drifting-clocks.md)
-- [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
 - [N316, N320: a send that had its hash was refused while it waited for an earlier nonce](N316-hashed-send-lost.md)
 - [N317: a call of over 600 ms that read a busy word was refused at every resend (fixed in part)](N317-long-call-on-a-busy-word.md)
 - [N318: a new account's first send had no outcome until a slow redo ended](N318-first-send-waits-for-a-redo.md)
 - [N319: payments to a delegated account were refused while a redo owed it a send](N319-payments-to-a-delegated-account.md)
+- [N321: a handover to a distant voter never succeeded](N321-distant-heir.md)
 - [N321, N322: what testers of the log's leader left open](N317-costs-of-the-deadline.md)
-- [N331: in a redo, a delegated account's `CREATE` took the nonce of its own revoked payment](N331-cheap-send-loses-its-nonce.md)
-- [N370 to N375: the judge and the tests excused more than the promises allow](N370-tests-grown-loose.md)
 - [N323 to N327 and N336: small faults in what clients are told](N323-small-faults-for-clients.md)
-- [N330: a reorg just after the clocks were set back stopped the network](N330-redo-after-clocks-go-back.md)
-- [N332 and N333: `restore` handled a damaged record worse than a missing one](N332-damaged-records-in-a-restore.md)
-- [N335: the manual's proof checker accepted a false proof](N335-proof-checker-accepts-false.md)
-- [N339: `restore` took another cluster's chain disk for its own (fixed in part)](N339-foreign-chain-disk.md)
 - [N328: `restore` could not make an old slot's header after four reorgs there (fixed in part)](N328-header-search-ends-early.md)
 - [N329: replacing every log machine while finality waited stopped the network for good](N329-archived-slots-said-to-be-on-the-log.md)
+- [N330: a reorg just after the clocks were set back stopped the network](N330-redo-after-clocks-go-back.md)
+- [N331: in a redo, a delegated account's `CREATE` took the nonce of its own revoked payment](N331-cheap-send-loses-its-nonce.md)
+- [N332 and N333: `restore` handled a damaged record worse than a missing one](N332-damaged-records-in-a-restore.md)
+- [N334: in a redo, the `pending` nonce left out a revoked CREATE](N334-pending-nonce-and-a-revoked-create.md)
+- [N335: the manual's proof checker accepted a false proof](N335-proof-checker-accepts-false.md)
+- [N337: the network stopped while its clocks were half corrected](N337-disputed-clocks-stop-seals.md)
+- [N338: a minority of clocks that drifted moved time ahead](N338-drifting-clocks.md)
+- [N339: `restore` took another cluster's chain disk for its own](N339-foreign-chain-disk.md)
+- [N349: a proof at `safe` failed with a definite error at a reorg](N349-proof-at-safe-in-a-reorg.md)
+- [N360: a far leader handed over to a voter that its callers did not reach](N360-heir-that-nobody-reaches.md)
+- [N361: a log node that was cut off was ready without the bodies that it had missed](N361-ready-after-a-cut.md)
+- [N370 to N375: the judge and the tests excused more than the promises allow](N370-tests-grown-loose.md)
 - [N380: the order book's bot missed its own trades](N380-maker-misses-own-trades.md)
 - [N382: a cold builder refused at the deadline, not on arrival](N382-misses-counted-as-service.md)
-- [N383 and N385: a call to a delegated account took coin that its revoked send needed (N385 is fixed in part)](N383-coin-owed-on-another-chain.md)
+- [N383 and N385: a call to a delegated account took coin that its revoked send needed](N383-coin-owed-on-another-chain.md)
 - [N384, N386, N387, N414 to N416 and N422: what testers of the gateway's further offers found](N384-gateway-follow-ups.md)
 - [N388 and N389: two more faults of `restore` at damaged records](N332-damaged-records-in-a-restore.md#what-a-model-tester-of-this-fix-found)
-- [N410: after a gateway's restart in a redo, `flotilla_revisions` called a final deposit dropped](N410-false-drop-after-a-restart.md)
-- [N411, N412 and N420: stock viem lost a filter's logs when it gave up a poll](N411-polls-that-viem-gives-up.md)
-- [N413: a revoked transaction's receipt was `null` at once](N413-null-before-the-redo.md)
-- [N417: in a redo, one sweep of a delegated account shuts out all payments to it (open)](N417-sweep-shuts-out-payments.md)
-- [N418: `--alloc` dropped a genesis file's `chainAlloc`](N288-trailing-json.md)
 - [N390: a bad block in a chain node's journal still lost its index in silence](N390-cut-journal-loses-index.md)
 - [N391: a cancelled split kept its nodes from taking new shards](N391-cancelled-split-blocks-repair.md)
 - [N392: `shards replace` waited for finality beside a copy that was cut off from the log](N392-replace-beside-stuck-copy.md)
 - [N400: `restore` filled a long gap from a history that was given up](N400-given-up-records-in-a-long-gap.md)
 - [N401: mending a run of damaged records took a quadratic number of requests](N401-mending-was-quadratic.md)
 - [N402: an old record that could not be read still stopped `restore`](N402-unreadable-old-record.md)
-- [N403: `restore` went back to a given-up history that had a snapshot (fixed in part)](N403-given-up-snapshot.md)
-- [N404: after two restores by 0.2.0, the given-up history can be taken for the live one (open)](N404-two-restores-by-0-2-0.md)
+- [N403: `restore` went back to a given-up history that had a snapshot](N403-given-up-snapshot.md)
+- [N404: after two restores by 0.2.0, the given-up history can be taken for the live one](N404-two-restores-by-0-2-0.md)
 - [N405: a replaced chain node copied blocks without their headers](N405-copied-blocks-lack-headers.md)
-- [N424: just after a burst of final slots, a sound log was "not answering"](N424-header-lost-in-a-burst.md)
+- [N410: after a gateway's restart in a redo, `flotilla_revisions` called a final deposit dropped](N410-false-drop-after-a-restart.md)
+- [N411, N412 and N420: stock viem lost a filter's logs when it gave up a poll](N411-polls-that-viem-gives-up.md)
+- [N413: a revoked transaction's receipt was `null` at once](N413-null-before-the-redo.md)
+- [N417: in a redo, one sweep of a delegated account shuts out all payments to it (now by design)](N417-sweep-shuts-out-payments.md)
+- [N418: `--alloc` dropped a genesis file's `chainAlloc`](N288-trailing-json.md)
 - [N421: `--alloc` refused an empty `chainAlloc`](N288-trailing-json.md)
 - [N423: a long S3 read was not made again](N216-unanswered-upload.md)
+- [N424: just after a burst of final slots, a sound log was "not answering"](N424-header-lost-in-a-burst.md)
 - [N425: a flipped bit in a list of tables lost a chain node's index](N390-cut-journal-loses-index.md)
-- [N426 and N427: `restore --force` can keep records that were given up (open)](N400-given-up-records-in-a-long-gap.md)
+- [N426 and N427: `restore --force` can keep records that were given up](N400-given-up-records-in-a-long-gap.md)
 - [N428: `shards replace` waits beside a copy that verifiers cannot reach (open)](N392-replace-beside-stuck-copy.md)
-- [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time (open)](N429-found-by-the-last-checks.md)
+- [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time (N430 is open)](N429-found-by-the-last-checks.md)

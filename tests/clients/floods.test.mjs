@@ -1,4 +1,4 @@
-// With what its allocator keeps, a flooded gateway takes at most the 2 GiB that the README sets aside for clients.
+// With what its allocator keeps, a flooded gateway takes at most the 2 GiB that the manual sets aside for clients.
 // @ts-check
 
 import { createConnection } from "node:net";

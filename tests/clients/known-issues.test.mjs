@@ -1,4 +1,4 @@
-// Expected failures, for the README's known issues. They share a cluster of their own.
+// Expected failures, for the manual's known issues. They share a cluster of their own.
 // @ts-check
 
 import assert from "node:assert/strict";

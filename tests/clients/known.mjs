@@ -1,4 +1,4 @@
-// Tests of the bugs that the README lists as known issues.
+// Tests of the bugs that the manual lists as known issues.
 // @ts-check
 
 import assert from "node:assert/strict";

@@ -109,7 +109,7 @@ test("an argument that a method does not take is refused", async () => {
 });
 
 test("every method in the manual refuses a surplus argument", async () => {
-  const manual = readFileSync(join(import.meta.dirname, "../../docs/json-rpc.md"), "utf8");
+  const manual = readFileSync(join(import.meta.dirname, "../../docs/reference/json-rpc.md"), "utf8");
   const named = new Set(manual.match(/\b((eth|net|web3|debug)_|flotilla_get)\w+(?=[`(])/g));
   for (const name of ["eth_getProof", "eth_subscribe"]) named.delete(name);
   assert.ok(named.size > 45);

@@ -15,7 +15,7 @@ pub(crate) const OUTCOME_RULE: &str = "outcome times";
 
 macro_rules! violations {
     ($($promise:literal $variant:ident $name:literal: $meaning:literal,)*) => {
-        /// A way in which a history can break one of the promises in `docs/promises.md`.
+        /// A way in which a history can break one of the promises in `docs/design/promises.md`.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
         pub enum Violation {
             $(#[doc = $meaning] #[serde(rename = $name)] $variant,)*

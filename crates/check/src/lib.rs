@@ -1,7 +1,7 @@
 //! The judge: checks what clients were told against a serial replay of the final records.
 //!
 //! It shares no scheduler, cache, trie or cross-chain code with the nodes. Its EVM is one stock revm for
-//! each chain, joined by a second implementation of the crossing rules. `docs/promises.md` lists the checks.
+//! each chain, joined by a second implementation of the crossing rules. `docs/design/promises.md` lists the checks.
 
 mod evm;
 mod findings;

@@ -1,4 +1,4 @@
-//! Every bound on what clients can make a gateway hold or do. `docs/json-rpc.md` lists them for users.
+//! Every bound on what clients can make a gateway hold or do. `docs/reference/limits.md` lists them for users.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! revm supplies the instructions, the gas schedule and the precompiles. This crate supplies the host under
 //! them, so that all chains share one undo log, and the frames round them, so that a call can change chains.
-//! `docs/contracts.md` states the rules of crossing.
+//! `docs/reference/crossings.md` states the rules of crossing.
 //!
 //! A [`Machine`] never changes the state that it reads. It returns an [`Access`], which an [`Overlay`]
 //! accumulates. It runs signed transactions ([`Machine::execute`]), unsigned ones ([`Machine::call`]), or one

@@ -51,7 +51,7 @@ impl Overload {
         Refusal::Overloaded { retry_after_ms: wait.as_millis() as u32, reason: self }
     }
 
-    /// As errors and metrics give it. `docs/overload.md` lists these for users.
+    /// As errors and metrics give it. `docs/reference/errors.md` lists these for users.
     pub const fn name(self) -> &'static str {
         match self {
             Self::Connections => "connections",

@@ -38,7 +38,7 @@ impl Rules {
     pub const V2: Self = Self::V1.next();
     /// Those of release 0.3.0.
     pub const V3: Self = Self::V2.next();
-    /// `docs/upgrading.md` lists what each changes. Once a version is released, its results never change.
+    /// `docs/operate/upgrade.md` lists what each changes. Once a version is released, its results never change.
     pub const V4: Self = Self::V3.next();
     pub const NEWEST: Self = Self::V4;
 

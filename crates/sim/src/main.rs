@@ -1,7 +1,7 @@
 //! Runs a whole cluster of unchanged nodes, the load generator and `check` in one deterministic simulation.
 //!
 //! A seed gives a `scenario`: the cluster, its hardware and its workload. The `nemesis` breaks it meanwhile, and the
-//! `os` decides the order of everything. Each seed has a process of its own. See `docs/simulation.md`.
+//! `os` decides the order of everything. Each seed has a process of its own. See `CONTRIBUTING.md`.
 
 #[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 #[path = "."]

@@ -1,4 +1,4 @@
-//! A crossing or a leg. The numbered steps are those of "A crossing" in `docs/contracts.md`.
+//! A crossing or a leg. The numbered steps are those of "A crossing" in `docs/reference/crossings.md`.
 
 use super::{
     Network, abi,

@@ -1,4 +1,4 @@
-//! Failed entries, as "After a reorg" in `docs/promises.md` has them.
+//! Failed entries, as "After a reorg" in `docs/design/promises.md` has them.
 
 use super::{ChainEvm, Invalid, Network, Outcome, tx_env};
 use alloy_primitives::U256;

@@ -1,4 +1,4 @@
-//! A second implementation of the combined machine, written from `docs/contracts.md` alone.
+//! A second implementation of the combined machine, written from `docs/reference/crossings.md` alone.
 //!
 //! Each chain has its own stock revm, which does all that Ethereum specifies. Calls nest on the Rust stack.
 //! A frame takes a snapshot of the other declared chains when it starts, and restores it if it fails.
@@ -168,7 +168,7 @@ impl Network {
         })
     }
 
-    /// A transaction's output as "Records" in `docs/formats.md` has it.
+    /// A transaction's output as "Records" in `docs/reference/formats.md` has it.
     fn recorded(&self, output: Bytes, success: bool, gas_limit: u64) -> Bytes {
         if self.rules == Rules::V1 || output.len() < 1_024 {
             return output;

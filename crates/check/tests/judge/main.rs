@@ -26,7 +26,7 @@ fn counts(findings: &Findings) -> Vec<(Violation, u64)> {
 
 #[test]
 fn every_violation_is_documented_and_planted() {
-    let docs = include_str!("../../../../docs/promises.md");
+    let docs = include_str!("../../../../docs/design/promises.md");
     let planted = [
         include_str!("records.rs"),
         include_str!("histories.rs"),

@@ -227,7 +227,11 @@ fn an_archive_that_other_machines_share_keeps_its_url_though_it_is_in_the_direct
 
 /// The manual's one block of shell commands that has `text`.
 pub fn printed(text: &str) -> &'static str {
-    let blocks = include_str!("../../../../docs/running-a-cluster.md").split("```sh\n").skip(1);
+    let pages = [
+        include_str!("../../../../docs/operate/deploy.md"),
+        include_str!("../../../../docs/operate/maintain.md"),
+    ];
+    let blocks = pages.into_iter().flat_map(|page| page.split("```sh\n").skip(1));
     let mut blocks = blocks.filter_map(|rest| rest.split("```").next()).filter(|block| block.contains(text));
     let block = blocks.next().unwrap_or_else(|| panic!("the manual has no `{text}`"));
     assert_eq!(blocks.next(), None);

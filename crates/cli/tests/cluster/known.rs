@@ -1,4 +1,4 @@
-//! Expected failures, for the README's known issues.
+//! Expected failures, for the manual's known issues.
 
 use crate::{
     gateways::payment,

@@ -166,7 +166,9 @@ fn restore(release: &Release) {
 
 #[test]
 fn the_version_is_the_changelogs_newest() {
-    let newest = include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
+    let mut headings =
+        include_str!("../../../../CHANGELOG.md").lines().filter_map(|line| line.strip_prefix("## "));
+    let newest = headings.find(|heading| *heading != "Unreleased");
     assert_eq!(exits(0, &mut flotilla(&["--version"])).trim(), format!("flotilla {}", newest.unwrap()));
 }
 

@@ -1,4 +1,4 @@
-//! The costs in `docs/contracts.md`.
+//! The costs in `docs/reference/crossings.md`.
 
 use crate::{asm::*, network::*};
 use alloy_consensus::TxEip1559;

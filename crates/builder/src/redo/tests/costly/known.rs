@@ -1,4 +1,4 @@
-//! Expected failures, for the README's known issues. Time is the bench's own, and a round of cold reads takes 10 ms.
+//! Expected failures, for the manual's known issues. Time is the bench's own, and a round of cold reads takes 10 ms.
 
 use super::*;
 
