@@ -35,7 +35,7 @@ pub struct Step {
     /// It goes backwards, since a reorg has abandoned the slot.
     pub removed: bool,
     /// Unless the slot is open or abandoned.
-    header: Option<SlotHeader>,
+    pub header: Option<SlotHeader>,
     /// In ascending order, whichever way the step goes.
     groups: Vec<Group>,
 }
@@ -141,12 +141,6 @@ impl Step {
             true => (&[][..], &self.groups[..self.groups.partition_point(|it| has_begun(&it))]),
         };
         ahead.iter().chain(behind.iter().rev())
-    }
-
-    /// The block that a step of one chain adds, if it passes all of it.
-    pub fn block(&self, chain: Chain) -> Option<Block> {
-        let parts = self.groups.iter().flat_map(|group| &group.parts).map(|part| part.stored.clone());
-        Some(Block { chain, header: self.header.clone()?, state_root: None, parts: parts.collect() })
     }
 }
 

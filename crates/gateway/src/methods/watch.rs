@@ -73,8 +73,8 @@ impl Watch {
         let totals = header.totals(chain);
         match self {
             Self::Logs(query, _) => totals.logs > 0 && query.covers(&header.block(chain)),
-            Self::Headers | Self::Transactions { .. } => totals.listed > 0,
-            Self::BlockHashes | Self::Revisions(..) => false,
+            Self::Transactions { .. } => totals.listed > 0,
+            Self::BlockHashes | Self::Headers | Self::Revisions(..) => false,
         }
     }
 }
@@ -115,7 +115,7 @@ impl Api {
     ) -> Result<Page, RpcError> {
         let mut items = Items { list: Vec::new(), charge: Connection::current().charge(0) };
         let first = step.groups_from(from).next().map(|group| group.parts[0].block);
-        let block = || chains.iter().find_map(|chain| step.block(chain));
+        let sealed = chains.iter().next().zip(step.header.as_ref());
         match watch.clone() {
             Watch::Logs(query, _) if first.is_some_and(|block| query.covers(&block)) => {
                 let cache = self.part_logs.clone();
@@ -128,12 +128,16 @@ impl Api {
                 return self.workers.run(move || transactions(&step, from, in_full, items)).await;
             }
             Watch::BlockHashes => {
-                if let Some(block) = block() {
-                    items.push(Json::of(&block.header.block(block.chain).hash))?;
+                if let Some((chain, header)) = sealed {
+                    items.push(Json::of(&header.block(chain).hash))?;
                 }
             }
             Watch::Headers => {
-                if let Some(block) = block() {
+                if let Some((chain, header)) = sealed {
+                    // Only the mirror gives a block with its state root, as of one moment.
+                    let block = self.mirror.block(chain, header.slot()).await?;
+                    let block =
+                        block.filter(|it| it.header.hash == header.hash).ok_or(RpcError::Superseded)?;
                     items.push(self.render_block(block, Contents::HeaderOnly).await?)?;
                 }
             }
