@@ -10,7 +10,6 @@ use super::{
     watch::Watch,
 };
 use crate::{
-    clients::hold,
     error::RpcError,
     ledger::{Cursor, Reach},
     message::Params,
@@ -20,9 +19,6 @@ use alloy_primitives::Bytes;
 use alloy_rpc_types_eth::Filter;
 use flotilla_protocol::Chain;
 use token::{Scope, Token};
-
-/// How many times a token's text is in memory while it is read or written.
-const TOKEN_COPIES: usize = 3;
 
 impl Api {
     pub(super) async fn logs_after(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
@@ -35,13 +31,7 @@ impl Api {
             return Err(reversed_range());
         }
         let scope = Scope::new(chains, &filter);
-        let given = match params.optional::<Bytes>(1)? {
-            Some(bytes) => {
-                hold(TOKEN_COPIES * Token::decoded_bytes(&bytes)?)?;
-                Some(self.workers.run(move || Token::decode(scope, &bytes)).await?)
-            }
-            None => None,
-        };
+        let given = params.optional::<Bytes>(1)?.map(|bytes| Token::decode(scope, &bytes)).transpose()?;
         self.mirror.catch_up().await?;
         let heights = self.mirror.ledger()?.heights();
         let final_before = |cursor: Cursor| self.cursor_before(cursor.slot.min(heights.finalized + 1));
@@ -65,15 +55,18 @@ impl Api {
                     let changes = changes?;
                     let anchor =
                         if changes.is_on_branch { final_before(feed.cursor).await? } else { token.anchor };
-                    token.follow(&changes.slots, feed.cursor, anchor);
                     let has_more = !changes.is_complete;
-                    break (Some(changes.into_items().collect()), has_more);
+                    let follow = move || {
+                        token.follow(&changes.slots, feed.cursor, anchor);
+                        Ok((token, changes.into_items().collect()))
+                    };
+                    let logs;
+                    (token, logs) = self.workers.run(follow).await?;
+                    break (Some(logs), has_more);
                 }
             }
         };
-        hold(TOKEN_COPIES * token.carried_bytes())?;
-        let from = token.cursor.slot;
-        let cursor = self.workers.run(move || Ok(token.encode(scope))).await?;
+        let (from, cursor) = (token.cursor.slot, token.encode(scope));
         let Some(logs) = logs else { return Err(RpcError::RemovalsUnknown { from, cursor }) };
         let end = format!(r#","cursor":"{cursor}","hasMore":{has_more}}}"#);
         Ok(Json::array(logs).enclosed(&[r#"{"logs":"#], &end))
@@ -81,18 +74,15 @@ impl Api {
 
     /// Takes a token back to the current branch by what it carries, and gives the removals. `None` if it lacks some.
     async fn leave_branch(&self, token: &mut Token) -> Result<Option<Vec<Json>>, RpcError> {
-        let mut standing = Vec::new();
-        for place in [token.anchor].into_iter().chain(token.unfinal_slots()) {
-            match self.mirror.header(place.slot).await?.filter(|header| place.is_in(&header.record.env)) {
-                Some(header) => standing.push(header),
-                None => break,
-            }
-        }
-        let cursor = match &standing[..] {
-            [] => return Err(RpcError::OtherHistory),
-            [_] => token.anchor,
-            [.., last] => Cursor::after(last),
+        let header_of = async |place: Cursor| {
+            Ok::<_, RpcError>(self.mirror.header(place.slot).await?.filter(|it| place.is_in(&it.record.env)))
         };
-        token.rewind(standing.len() - 1, cursor)
+        header_of(token.anchor).await?.ok_or(RpcError::OtherHistory)?;
+        let (mut kept, mut cursor) = (0, token.anchor);
+        for place in token.unfinal_slots() {
+            let Some(header) = header_of(place).await? else { break };
+            (kept, cursor) = (kept + 1, Cursor::after(&header));
+        }
+        token.rewind(kept, cursor)
     }
 }

@@ -9,13 +9,11 @@ use alloy_primitives::{B256, Bytes};
 use alloy_rpc_types_eth::Filter;
 use flotilla_protocol::{ChainSet, Slot, codec};
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde_json::value::RawValue;
 use std::collections::BTreeSet;
 
 /// The JSON that a token carries at most. Compressed and in hex, it must fit a request.
 const CARRIED_BYTES: usize = 2 << 20;
-/// Leaves room for thousands of unfinal slots.
-const DECODED_BYTES: usize = CARRIED_BYTES + (512 << 10);
 const CHECK_BYTES: usize = 8;
 
 /// The chains, addresses and topics that a token was made for. With any others it would remove the wrong logs.
@@ -37,8 +35,40 @@ pub struct Token {
 struct Given {
     slot: Cursor,
     count: usize,
-    /// The JSON of the first of them, or of all. Only a whole step's are added.
-    logs: Vec<String>,
+    /// They begin with its first log. They may lack the last, or have more, whose removals the client has had.
+    runs: Vec<Run>,
+}
+
+/// One step's logs as a JSON array. It is compressed once, and opened only to give removals.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Run {
+    count: u32,
+    json_bytes: u32,
+    compressed: Bytes,
+}
+
+impl Run {
+    fn of(logs: &[Json]) -> Self {
+        let json = Json::array(logs.iter().cloned()).to_string();
+        let compressed = zstd::bulk::compress(json.as_bytes(), 1).expect("it has room").into();
+        Self { count: logs.len() as u32, json_bytes: json.len() as u32, compressed }
+    }
+
+    fn removals(&self) -> Option<Vec<Json>> {
+        let json = zstd::bulk::decompress(&self.compressed, self.json_bytes as usize).ok()?;
+        let logs: Vec<&RawValue> = serde_json::from_slice(&json).ok()?;
+        let removal = |log: &RawValue| {
+            let (before, after) = log.get().split_once(r#","removed":false"#)?;
+            Some(format!(r#"{before},"removed":true{after}"#).into())
+        };
+        logs.into_iter().map(removal).collect()
+    }
+}
+
+impl Given {
+    fn is_carried(&self) -> bool {
+        self.runs.iter().map(|run| run.count as usize).sum::<usize>() >= self.count
+    }
 }
 
 impl Scope {
@@ -65,13 +95,12 @@ impl Token {
         for SlotChanges { from, removed, items } in changes.iter().filter(|it| it.from.slot >= anchor.slot) {
             let (slot, room) = (from.at_end(), CARRIED_BYTES.saturating_sub(self.carried_bytes()));
             let last = self.unfinal.pop_if(|given| given.slot == slot);
-            let mut given = last.unwrap_or(Given { slot, count: 0, logs: Vec::new() });
+            let mut given = last.unwrap_or(Given { slot, count: 0, runs: Vec::new() });
             if *removed {
                 given.count = given.count.saturating_sub(items.len());
-                given.logs.truncate(given.count);
             } else {
-                if given.logs.len() == given.count && items.iter().map(Json::len).sum::<usize>() <= room {
-                    given.logs.extend(items.iter().map(Json::to_string));
+                if given.is_carried() && items.iter().map(|log| log.len() + 1).sum::<usize>() < room {
+                    given.runs.push(Run::of(items));
                 }
                 given.count = given.count.saturating_add(items.len());
             }
@@ -79,8 +108,8 @@ impl Token {
         }
     }
 
-    pub fn carried_bytes(&self) -> usize {
-        self.unfinal.iter().flat_map(|given| &given.logs).map(String::len).sum()
+    fn carried_bytes(&self) -> usize {
+        self.unfinal.iter().flat_map(|given| &given.runs).map(|run| run.json_bytes as usize).sum()
     }
 
     pub fn unfinal_slots(&self) -> Vec<Cursor> {
@@ -92,35 +121,62 @@ impl Token {
     pub fn rewind(&mut self, kept: usize, cursor: Cursor) -> Result<Option<Vec<Json>>, RpcError> {
         let gone = self.unfinal.split_off(kept);
         self.cursor = cursor;
-        let removal = |log: &String| {
-            let mut log: Map<_, _> = serde_json::from_str(log).map_err(|_| invalid())?;
-            log.insert("removed".into(), Value::Bool(true));
-            Ok(Json::of(&log))
-        };
-        let removals = || gone.iter().flat_map(|given| &given.logs).rev().map(removal).collect();
-        gone.iter().all(|given| given.logs.len() == given.count).then(removals).transpose()
+        if !gone.iter().all(Given::is_carried) {
+            return Ok(None);
+        }
+        let mut removals = Vec::new();
+        for Given { count, runs, .. } in gone {
+            let runs = runs.iter().map(Run::removals).collect::<Option<Vec<_>>>().ok_or_else(invalid)?;
+            removals.extend(runs.into_iter().flatten().take(count));
+        }
+        removals.reverse();
+        Ok(Some(removals))
     }
 
     pub fn encode(&self, scope: Scope) -> Bytes {
-        let mut bytes = zstd::bulk::compress(&codec::encode(self), 1).expect("it has room");
+        let mut bytes = codec::encode(self);
         bytes.extend(scope.check(&bytes));
         bytes.into()
-    }
-
-    pub fn decoded_bytes(bytes: &[u8]) -> Result<usize, RpcError> {
-        let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
-        Ok(size.filter(|size| *size <= DECODED_BYTES as u64).ok_or_else(invalid)? as usize)
     }
 
     pub fn decode(scope: Scope, bytes: &[u8]) -> Result<Self, RpcError> {
         let checked = bytes.split_last_chunk().filter(|(body, check)| scope.check(body) == **check);
         let (body, _) = checked.ok_or_else(invalid)?;
-        let plain = zstd::bulk::decompress(body, Self::decoded_bytes(body)?).map_err(|_| invalid())?;
-        let token: Self = codec::decode(&plain).map_err(|_| invalid())?;
-        token.unfinal.is_sorted_by(|a, b| a.slot.slot < b.slot.slot).then_some(token).ok_or_else(invalid)
+        let token: Self = codec::decode(body).map_err(|_| invalid())?;
+        let is_ordered = token.unfinal.is_sorted_by(|a, b| a.slot.slot < b.slot.slot);
+        (is_ordered && token.carried_bytes() <= CARRIED_BYTES).then_some(token).ok_or_else(invalid)
     }
 }
 
 fn invalid() -> RpcError {
     RpcError::invalid_params("invalid cursor: it is damaged, or was made for another URL, address or topics")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::Story;
+
+    fn log(nth: usize, removed: bool) -> String {
+        format!(r#"{{"nth":{nth},"removed":{removed}}}"#)
+    }
+
+    #[test]
+    fn it_removes_only_what_its_client_still_holds_and_forgets_what_is_final() {
+        let mut story = Story::new(0);
+        let slots = [(); 3].map(|()| Cursor::before(&story.seal().env));
+        let step = |slot: usize, logs: &[usize], removed| SlotChanges {
+            from: slots[slot],
+            removed,
+            items: logs.iter().map(|nth| log(*nth, removed).into()).collect(),
+        };
+        let (mut token, scope) =
+            (Token::new(1, slots[0], slots[0]), Scope::new(ChainSet::EMPTY, &Filter::new()));
+        token.follow(&[step(0, &[0], false), step(1, &[1], false), step(2, &[2], false)], slots[2], slots[0]);
+        token.follow(&[step(2, &[3, 4], false), step(2, &[4], true)], slots[2], slots[1]);
+
+        let removals =
+            Token::decode(scope, &token.encode(scope)).unwrap().rewind(0, slots[1]).unwrap().unwrap();
+        assert_eq!(Vec::from_iter(removals.iter().map(Json::to_string)), [3, 2, 1].map(|nth| log(nth, true)));
+    }
 }
