@@ -1,4 +1,6 @@
-# K13: a restarted gateway forgets its pending and refused sends (open)
+# K13: a restarted gateway forgets its pending and refused sends
+
+**Closed** by [No hash before the commit](../hash-after-commit.md).
 
 **Found by.** A model's review of the manual. A model tester showed it with an early nonce and a restart.
 

@@ -1,5 +1,7 @@
 # N231: stock clients reported two payments where one was made
 
+The mechanism below was deleted by [No hash before the commit](../hash-after-commit.md).
+
 **Found by** a model fixer of the gateway, from a lead.
 
 **How it showed.** With the chain nodes paused for 11 s, a payment got its hash and was then refused. The next one took the same `pending` nonce, and ran.

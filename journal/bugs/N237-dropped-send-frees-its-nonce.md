@@ -1,5 +1,7 @@
 # N237: ethers confirmed two payments for one, if a reorg dropped the first
 
+The mechanism below was deleted by [No hash before the commit](../hash-after-commit.md).
+
 **Closed** by [the ordered redo](../ordered-redo.md).
 
 **Found by** a model tester of the fixes to sends.

@@ -1,5 +1,7 @@
 # N251: a gateway that fell far behind freed a dropped send's nonce
 
+The mechanism below was deleted by [No hash before the commit](../hash-after-commit.md).
+
 **Found by** a model tester of the fixes. A gateway was paused for 100 s, while a reorg dropped a payment and 17,000 frames passed. Stock ethers then confirmed two equal payments where one was made.
 
 **Cause.** [N237](N237-dropped-send-frees-its-nonce.md)'s guard heard of drops only in frames that the gateway read. A follower that is too far behind starts again at the final slot.

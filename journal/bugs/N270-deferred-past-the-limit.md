@@ -1,4 +1,6 @@
-# N270: a send that has its hash can be deferred past 1 s (open)
+# N270: a send that has its hash can be deferred past 1 s
+
+**Closed** by [No hash before the commit](../hash-after-commit.md).
 
 **Found by** the model that made `load` send `eth_sendRawTransaction`. With no fault, one outcome took 1,088 ms in five surges, each with about 120 plain sends.
 

@@ -1,5 +1,7 @@
 # N293, N294: a late code 4, or anyone's status query, freed a dropped send's nonce
 
+The mechanism below was deleted by [No hash before the commit](../hash-after-commit.md).
+
 **Found by** a model tester of the clients. Both made a stock client confirm two withdrawals for one. N293 took a sync send that got code 4 after its frame was read. N294 took only a payee who looked the hash up.
 
 **Cause.** [The guard](N231-nonce-freed-unseen.md) guessed what the sender knew. It took a waiting request for a delivered receipt, and any status query for the sender's.

@@ -1,5 +1,7 @@
 # N316, N320: a send that had its hash was refused while it waited for an earlier nonce
 
+The mechanism below was deleted by [No hash before the commit](../hash-after-commit.md).
+
 **Found by** model testers of [the deadline](K33-late-outcomes.md), which caused both. In N316 nonce 0 was refused and resent as advised. Nonce 1 was `refused` by then, and the rest were stuck.
 In N320 a queue of 2,500 cold calls from one account was refused after its hashes, at 7 s.
 
