@@ -3,13 +3,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { decodeErrorResult, keccak256, parseEther } from "viem";
 import { openSocket } from "./socket.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--slot-ms", "2000");
 const { calldata, eventually, newCounter, newUser, reached, rpc, socketUrl } = await import("./support.mjs");
-const { reorg, skip } = await import("./tools/operator.mjs");
+const { paused, reorg, skip } = await import("./tools/operator.mjs");
 
 /** The receipt that a redo gives in place of this one. @param {any} old */
 const redone = (old) =>
@@ -63,4 +64,20 @@ test("a payment that a reorg leaves without funds fails in its place, and its no
   const trace = await rpc(1, "debug_traceTransaction", hash, { tracer: "callTracer" });
   assert.deepEqual([trace.gasUsed, trace.error], ["0x0", "execution reverted"]);
   assert.deepEqual(decodeErrorResult({ data: trace.output }).args, ["revoked by a reorg, and could not run again"]);
+});
+
+test("while a redo waits for chain nodes in a slot that has grown old, a stranger's payments go on", { skip }, async () => {
+  const [alice, bob] = [await newUser(1), await newUser(1)];
+  await rpc(1, "eth_sendRawTransactionSync", await bob.sign(0, { to: bob.address }));
+  await reached("latest", BigInt(await rpc(1, "eth_blockNumber")) + 2n);
+  // It reads the balance of the account that `prevrandao` names, which is another on each branch.
+  const old = await rpc(1, "eth_sendRawTransactionSync", await alice.sign(0, { to: undefined, data: "0x4431" }));
+  await paused("chain", async () => {
+    await reorg(1);
+    await sleep(15_000);
+    const passed = await rpc(1, "eth_sendRawTransactionSync", await bob.sign(1, { to: bob.address }));
+    assert.equal(passed.blockNumber, old.blockNumber);
+  });
+  const { blockNumber, status } = await redone(old);
+  assert.deepEqual([blockNumber, status], [old.blockNumber, "0x1"]);
 });

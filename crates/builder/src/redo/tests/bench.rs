@@ -1,0 +1,212 @@
+//! A sequencer on its own, with the log and the shards played by hand.
+
+use super::*;
+
+pub struct Bench {
+    pub sequencer: Sequencer,
+    pub now: Instant,
+    pub branch: u64,
+    pub start: Option<RedoStart>,
+    /// The redo whose keys are being read for the next run, and the one whose keys were for this run.
+    pub ahead: Option<RedoStart>,
+    pub taken: Option<RedoStart>,
+    pub executed: Vec<TxHash>,
+    pub results: Vec<Executed>,
+    pub frames: Vec<Arc<Frame>>,
+    pub abandoned: Vec<Arc<Frame>>,
+    pub refused: Vec<TxHash>,
+    pub refusals: Vec<Refusal>,
+    /// Its shard never answers for this account.
+    pub unreadable: Option<Key>,
+    pub after_invalid_record: bool,
+    /// Whether the log commits frames.
+    pub commits: bool,
+    pub cursor: u64,
+    pub seals: u64,
+    /// What the shards hold.
+    pub state: fn(&Key) -> Value,
+    /// One of these is submitted before each step.
+    pub stream: VecDeque<Arc<Transaction>>,
+    pub assembler: Option<(Lister, Linker)>,
+}
+
+impl Bench {
+    /// A standby that has caught up.
+    pub fn new() -> Self {
+        Self::with(Executor::serial)
+    }
+
+    pub fn with(executor: fn(&Params) -> Executor) -> Self {
+        let (params, now) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
+        let sequencer = Sequencer::new("this".into(), params.clone(), 1, executor(&params), now);
+        let mut bench = Self {
+            sequencer,
+            now,
+            branch: 0,
+            start: None,
+            ahead: None,
+            taken: None,
+            executed: Vec::new(),
+            results: Vec::new(),
+            frames: Vec::new(),
+            abandoned: Vec::new(),
+            refused: Vec::new(),
+            refusals: Vec::new(),
+            unreadable: None,
+            after_invalid_record: false,
+            commits: false,
+            cursor: 0,
+            seals: 0,
+            state: only_coin,
+            stream: VecDeque::new(),
+            assembler: None,
+        };
+        bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
+        bench
+    }
+
+    pub fn take_over(&mut self) {
+        self.follow(Event::Epoch(Lease { epoch: 1, holder: Some("this".into()) }));
+    }
+
+    pub fn reorg(&mut self, transactions: u64) {
+        self.reorg_with(vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: transactions }]);
+    }
+
+    /// A reorg that revokes these frames, whose keys are then read.
+    pub fn abandon(&mut self, frames: &[Arc<Frame>]) {
+        let source = |it: &Arc<Frame>| RedoSource::Abandoned {
+            frame: it.header.hash(),
+            skip: 0,
+            count: it.header.transactions().max(1),
+        };
+        self.abandoned = frames.into();
+        self.reorg_with(frames.iter().map(source).collect());
+        self.read_owed_keys();
+    }
+
+    pub fn body(&self, hash: &B256) -> Arc<Frame> {
+        self.abandoned.iter().find(|frame| frame.header.hash() == *hash).unwrap().clone()
+    }
+
+    pub fn read_owed_keys(&mut self) {
+        let owed = OwedKeys::of(self.start.as_ref().unwrap(), |hash| self.body(hash));
+        self.handle(Input::Run(RunNews::OwedKeys(owed)));
+    }
+
+    pub fn load_all(&mut self) {
+        self.load_sources(0..usize::MAX);
+    }
+
+    pub fn load_sources(&mut self, which: Range<usize>) {
+        let sources = self.start.as_ref().unwrap().sources().take(which.end).skip(which.start);
+        let sources = Vec::from_iter(sources.map(|source| Source::new(source, |hash| self.body(hash))));
+        self.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
+    }
+
+    /// After its committed frames.
+    pub fn value(&self, (chain, key): ChainKey) -> Value {
+        let parts =
+            self.frames.iter().rev().flat_map(|frame| &frame.body).map(|it| it.decode_changes().unwrap());
+        let mut writes = parts.filter(|(on, _)| *on == chain).flat_map(|(_, changes)| changes.writes);
+        writes.find(|(written, _)| *written == key).map_or_else(|| (self.state)(&key), |(_, value)| value)
+    }
+
+    pub fn reorg_with(&mut self, sources: Vec<RedoSource>) {
+        self.branch += 1;
+        let fork = Arc::new(RecordHeader::genesis(&Params::default()));
+        let redo = Redo { sources, after_invalid_record: self.after_invalid_record }.into();
+        self.follow(Event::Reorg(
+            Reorg { open: fork.child(self.branch, 0), fork, dropped: Vec::new(), redo }.into(),
+        ));
+    }
+
+    pub fn follow(&mut self, event: Event) {
+        self.handle(Input::Log { index: 0, event, digest: None });
+    }
+
+    /// Also lets a tenth of a second pass.
+    pub fn handle(&mut self, input: Input) {
+        self.sequencer.handle(input, self.now);
+        for _ in 0..10 {
+            self.now += Duration::from_millis(10);
+            if let Some(transaction) = self.stream.pop_front() {
+                let transactions = vec![Pending::new(transaction, 0, self.now)];
+                self.sequencer.handle(Input::Submitted { epoch: 1, transactions }, self.now);
+            }
+            self.sequencer.step(self.now);
+            self.sequencer.wait_for_engine();
+            self.sequencer.fetch(self.now);
+            self.sequencer.take_effects().into_iter().for_each(|effect| self.perform(effect));
+        }
+    }
+
+    pub fn perform(&mut self, effect: Effect) {
+        match effect {
+            Effect::StartRun(start) => {
+                (self.start, self.taken) = (start.redo, self.ahead.take());
+                self.assembler =
+                    Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
+            }
+            Effect::Publish(Job::Frame { id, batch, redo_cursor }) => {
+                self.results.extend(batch.transactions.iter().map(|included| included.executed.clone()));
+                self.cursor = redo_cursor;
+                self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
+                if let Some((lister, linker)) = self.assembler.as_mut().filter(|_| self.commits) {
+                    let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode();
+                    let frame = linker.frame(body, redo_cursor);
+                    id.set(frame.header.hash()).unwrap();
+                    self.frames.push(frame.into());
+                    let event = Event::Frame(self.frames.last().unwrap().clone());
+                    self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
+                }
+            }
+            Effect::ReadOwedKeys(redo) => self.ahead = redo,
+            Effect::Publish(Job::Seal { .. }) => self.seals += 1,
+            Effect::Refuse { refusals, .. } => {
+                self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
+                self.refusals.extend(refusals.into_iter().map(|(_, refusal)| refusal));
+            }
+            Effect::Fetch { mut keys, .. } => {
+                keys.retain(|(_, key)| Some(*key) != self.unreadable);
+                let values = keys.iter().map(|(_, key)| (self.state)(key)).collect();
+                self.sequencer.handle(Input::Fetched(Fetched { slot: 0, keys, values }), self.now);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn submit<const N: usize>(&mut self, transactions: [&Arc<Transaction>; N]) {
+        let transactions = transactions.map(|it| Pending::new(it.clone(), 0, self.now)).into();
+        self.handle(Input::Submitted { epoch: 1, transactions });
+    }
+
+    /// Fetches a user's account, as the prefetcher does before it passes a send on.
+    pub fn warm(&mut self, user: u8) {
+        self.perform(Effect::Fetch { window: 0..=0, keys: vec![(home(user), Key::Account(address(user)))] });
+    }
+
+    /// The redo's keys are those of this payment, which has its first place.
+    pub fn owe(&mut self, owed: &Arc<Transaction>) {
+        self.owe_at(0, owed);
+    }
+
+    pub fn owe_at(&mut self, start: u64, owed: &Arc<Transaction>) {
+        let (mut keys, slots) = (OwedKeys::default(), Slots::of(&self.start.as_ref().unwrap().redo));
+        keys.add(Listing::of(&Source { start, ..source(owed) }, ChainIds::TEST), &slots);
+        self.handle(Input::Run(RunNews::OwedKeys(keys)));
+    }
+
+    pub fn load(&mut self, owed: &Arc<Transaction>) {
+        self.handle(Input::Run(RunNews::Redo(Chunk::of(&[source(owed)], ChainIds::TEST))));
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
+        self.submit([]);
+    }
+
+    pub fn suspects(&self) -> u64 {
+        self.start.as_ref().unwrap().suspects
+    }
+}
