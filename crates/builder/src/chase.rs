@@ -16,17 +16,16 @@ use crate::{
 };
 use flotilla_protocol::Transaction;
 use flotilla_view::ChainKey;
-use std::{
-    cmp::Reverse,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-/// How long these runs may keep a frame waiting. Senders that they do not reach take their turns.
+/// No run takes longer than this, and none starts once they have together.
 pub const CHASE_TIME: Duration = Duration::from_millis(2);
+/// A smaller group that there is no time for takes its turns. Those of a larger one would cost far more than its runs.
+const LARGE_GROUP: usize = 8;
 /// Most misses are a transaction's last. So a run is worth it only for senders that have had this many rounds in all.
 const LEAST_ROUNDS: usize = 4;
-/// A sender takes a turn after every so many rounds, since its own path may have left the others'.
-const ROUNDS_PER_TURN: usize = 16;
+/// A sender takes a turn after so many rounds, since its own path may have left the others'.
+const TURNS_AFTER: [usize; 3] = [16, 64, 256];
 
 #[derive(Default)]
 pub struct Chase {
@@ -39,7 +38,7 @@ impl Chase {
         let (mut group, mut rounds) = (Vec::new(), 0);
         for waiter in waiters {
             match pool.awaiting_one_key(waiter) {
-                Some(first) if !first.is_long && !first.rounds().is_multiple_of(ROUNDS_PER_TURN) => {
+                Some(first) if !first.is_long && !TURNS_AFTER.contains(&first.rounds()) => {
                     rounds += first.rounds();
                     group.push(waiter);
                 }
@@ -53,33 +52,49 @@ impl Chase {
         }
     }
 
-    /// Has each group wait for its next key, or else get back in line. `missing` runs a transaction for the keys that it lacks.
+    pub fn has_work(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    /// Has groups wait for their next keys, or else get back in line. `missing` runs a transaction for the keys that it
+    /// lacks, until it has no more time.
     pub fn advance(
         &mut self,
         pool: &mut Pool,
         cold: &mut ColdKeys,
-        mut missing: impl FnMut(&Transaction) -> Vec<ChainKey>,
+        mut missing: impl FnMut(&Transaction) -> Option<Vec<ChainKey>>,
         now: Instant,
     ) {
-        self.groups.sort_by_key(|group| Reverse(group.len()));
-        for group in self.groups.drain(..) {
-            let mut members = group.iter().filter_map(|waiter| pool.awaiting_one_key(*waiter));
-            let mut keys = members.next().map(|first| missing(&first.transaction)).unwrap_or_default();
-            if let Some(last) = members.next_back().filter(|_| !keys.is_empty()) {
-                let others = missing(&last.transaction);
-                keys.retain(|key| others.binary_search(key).is_ok());
+        for group in std::mem::take(&mut self.groups) {
+            match next_keys(&group, pool, &mut missing).as_deref() {
+                None if group.len() >= LARGE_GROUP => self.groups.push(group),
+                // They wait for one of the keys. If another is slower, the next runs show that.
+                Some(keys @ [next, ..]) if cold.can_wait_for(keys, now) => {
+                    for waiter in group {
+                        pool.skip_turn(waiter, now);
+                        cold.want(*next, Some(waiter), now);
+                    }
+                    keys.iter().for_each(|key| cold.want(*key, None, now));
+                    cold.hurry();
+                }
+                _ => group.into_iter().for_each(|waiter| pool.answer(waiter)),
             }
-            let Some(&next) = keys.first().filter(|_| cold.can_wait_for(&keys, now)) else {
-                group.into_iter().for_each(|waiter| pool.answer(waiter));
-                continue;
-            };
-            // They wait for one of the keys. If another is slower, the next runs show that.
-            for waiter in group {
-                pool.skip_turn(waiter, now);
-                cold.want(next, Some(waiter), now);
-            }
-            keys.into_iter().for_each(|key| cold.want(key, None, now));
-            cold.hurry();
         }
     }
+}
+
+/// The keys that the first and the last of a group both miss. Far along a shared path, the first speaks for all.
+fn next_keys(
+    group: &[Ticket],
+    pool: &Pool,
+    mut missing: impl FnMut(&Transaction) -> Option<Vec<ChainKey>>,
+) -> Option<Vec<ChainKey>> {
+    let mut members = group.iter().filter_map(|waiter| pool.awaiting_one_key(*waiter));
+    let Some(first) = members.next() else { return Some(Vec::new()) };
+    let mut keys = missing(&first.transaction)?;
+    let last = members.next_back().filter(|_| !keys.is_empty() && first.rounds() < TURNS_AFTER[0]);
+    if let Some(others) = last.and_then(|last| missing(&last.transaction)) {
+        keys.retain(|key| others.binary_search(key).is_ok());
+    }
+    Some(keys)
 }

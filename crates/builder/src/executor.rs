@@ -125,7 +125,7 @@ impl Executor {
         &mut self,
         state: &impl StateReader,
         env: &SlotEnv,
-    ) -> impl FnMut(&Transaction) -> Vec<ChainKey> {
+    ) -> impl FnMut(&Transaction) -> Option<Vec<ChainKey>> {
         self.fast.missing_keys(state, env, CHASE_TIME)
     }
 

@@ -120,13 +120,13 @@ impl Engine {
     }
 
     /// Gives a function that runs a transaction on the calling thread, only for the keys that it misses, in ascending order.
-    /// All its runs share `time`, and one that is cut short before a miss gives none.
+    /// A run is cut short after `time`. Once that has passed since the first began, the function gives `None`.
     pub fn missing_keys(
         &mut self,
         state: &impl StateReader,
         slot: &SlotEnv,
         time: Duration,
-    ) -> impl FnMut(&Transaction) -> Vec<(Chain, Key)> {
+    ) -> impl FnMut(&Transaction) -> Option<Vec<(Chain, Key)>> {
         let Self { params, kind, clock, pulse } = self;
         let machine = match kind {
             Kind::Serial(machine, _) => machine,
@@ -135,11 +135,12 @@ impl Engine {
         let mut begun = None;
         move |transaction| {
             let (env, deadline) = begun.get_or_insert_with(|| (Env::new(params, slot), clock.now() + time));
-            let (plain, left) = (Plain { env, clock, pulse }, deadline.checked_sub(clock.now()));
-            match left.map(|left| plain.execute_within(machine, state, transaction, left)) {
-                Some(Err(Stopped::LeftOut(LeftOut::Missing(keys)))) => keys,
+            let run = || match (Plain { env, clock, pulse }).execute_within(machine, state, transaction, time)
+            {
+                Err(Stopped::LeftOut(LeftOut::Missing(keys))) => keys,
                 _ => Vec::new(),
-            }
+            };
+            (!clock.has_reached(*deadline)).then(run)
         }
     }
 

@@ -1,4 +1,4 @@
-use super::{Chase, ROUNDS_PER_TURN};
+use super::{Chase, TURNS_AFTER};
 use crate::{
     assembler::{Linker, Lister},
     cold::ColdKeys,
@@ -112,7 +112,7 @@ fn a_walk_that_outlasts_the_deadline_is_refused_for_cold_reads_and_holds_up_no_s
 }
 
 #[test]
-fn a_round_costs_two_runs_however_many_wait() {
+fn a_round_costs_two_runs_however_many_wait_and_though_time_runs_out() {
     let (mut pool, mut cold, mut chase) = (Pool::default(), ColdKeys::default(), Chase::default());
     let (now, link) = (Instant::now(), |number: usize| (home(0), Key::Storage(LIST, U256::from(number))));
     (0..100).for_each(|user| pool.insert(pending(user, 0, 0, now)).unwrap());
@@ -120,14 +120,15 @@ fn a_round_costs_two_runs_however_many_wait() {
     for (waiter, _) in pool.settle(offer, misses.collect(), now).missing {
         cold.want(link(1), Some(waiter), now);
     }
-    for round in 1..=ROUNDS_PER_TURN {
+    for round in 1..=TURNS_AFTER[0] {
         let mut runs = 0;
         let missing = |_: &Transaction| {
             runs += 1;
-            vec![link(round + 1)]
+            Some(vec![link(round + 1)])
         };
         chase.key_arrived(&mut pool, cold.arrived(&link(round)));
+        chase.advance(&mut pool, &mut cold, |_| None, now);
         chase.advance(&mut pool, &mut cold, missing, now);
-        assert_eq!((runs, pool.runnable()), if round < ROUNDS_PER_TURN { (2, 0) } else { (0, 100) });
+        assert_eq!((runs, pool.runnable()), if round < TURNS_AFTER[0] { (2, 0) } else { (0, 100) });
     }
 }

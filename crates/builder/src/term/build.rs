@@ -40,7 +40,7 @@ impl Term {
     /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let frames = self.redo_due(head, now).into_iter().chain(self.new_due(head, now));
-        frames.chain(self.seal_due(head, now)).min()
+        frames.chain(self.seal_due(head, now)).chain(self.chase.has_work().then_some(now)).min()
     }
 
     fn redo_due(&self, head: &Head, now: Instant) -> Option<Instant> {
@@ -60,7 +60,7 @@ impl Term {
 
     pub fn resting_until(&self) -> Option<Instant> {
         let until = self.run.frame_at.min(self.run.rested_at).min(self.run.seal_at);
-        (self.run.redo.is_none() && !self.has_full_frame()).then_some(until)
+        (self.run.redo.is_none() && !self.has_full_frame() && !self.chase.has_work()).then_some(until)
     }
 
     /// Notes that a round of transactions has come, so that the next frame has nothing more to wait for.
