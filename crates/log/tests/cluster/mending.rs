@@ -117,6 +117,19 @@ async fn the_log_keeps_its_copy_of_a_record_that_it_can_no_longer_read_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "K4:")]
+async fn known_k4_an_old_record_that_a_lone_archive_loses_is_written_again() {
+    let (mut log, mut builder, [dir]) = with_archived_slots(small_segments()).await;
+    drop_from_every_node(&mut log, &mut builder, 2).await;
+    let lost = record(&log, &dir, 2);
+    fs::remove_file(&lost).unwrap();
+    log.start_all().await;
+    builder.verified_slots(&log, 1).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(lost.exists(), "K4: no copy is left to write it from");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_old_large_record_that_either_archive_loses_or_changes_is_read_and_mended_from_the_other() {
     let (mut log, mut builder, dirs) = with_archived_slots::<2>(small_segments()).await;
     let parts = ALL.iter().map(|chain| (chain, vec![chain.number(); 1 << 18].into()));

@@ -102,7 +102,7 @@ fn nor_does_one_that_no_leader_has_answered() {
     let reorgs =
         |seed| crate::simulate(seed, async |dice| next_leader_reorgs_after_a_vouch(dice, true).await);
     // About one seed in eight elects that voter.
-    assert!(!(0..60).any(reorgs));
+    assert!(!(0..200).any(reorgs));
 }
 
 #[test]

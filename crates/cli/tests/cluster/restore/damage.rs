@@ -27,20 +27,18 @@ impl Copies {
         &mut self.network
     }
 
-    /// The archive lacks the second trade, and only damaged disks have it.
+    /// The archive lacks the second trade, and only damaged disks have it. The restored cluster must serve both.
     fn survive(&mut self, flags: &[&str], damage: impl Fn(&Network)) -> String {
         self.fresh();
         self.network.unarchive_from(self.trades[1]);
         damage(&self.network);
         let printed = self.network.restore(0, flags);
         assert_eq!(changed(&self.records), 0, "{printed}");
-        printed
-    }
-
-    fn go_on(&mut self) {
+        assert!(flags.contains(&"--force") || !printed.contains("LOST"), "{printed}");
         self.network.cluster.resume(&[]);
         self.network.go_on();
         assert!(self.network.cluster.stop());
+        printed
     }
 }
 
@@ -89,7 +87,14 @@ fn damaged_logs_give_what_is_whole_in_them() {
         assert!(!network.path("data/log-0/log.before-restore-1").exists());
     });
     assert!(printed.contains("LOST: the data of log-0"), "{printed}");
-    copies.go_on();
+
+    // Whole chain nodes do not show that the damaged disk had nothing more.
+    let printed = copies.survive(&["--force"], |network| {
+        network.lose(&VOTERS[1..]);
+        damage_journal(network, "log-0", "raft", 70);
+        assert!(network.restore(1, &["--replace-log"]).contains("the data of log-0 is damaged"));
+    });
+    assert!(printed.contains("LOST: the data of log-0"), "{printed}");
 }
 
 #[test]
@@ -110,7 +115,6 @@ fn damaged_stores_give_what_is_whole_in_them() {
         network.lose_voters();
         in_histories(network, |name| name == "version", |path| fs::write(path, "no version").unwrap());
     });
-    copies.go_on();
 
     // This takes the stores' heads back silently.
     let lose_half = |path: &Path| {
@@ -124,7 +128,6 @@ fn damaged_stores_give_what_is_whole_in_them() {
         network.lose_voters();
         in_histories(network, |name| name.ends_with(".jnl"), lose_half);
     });
-    copies.go_on();
 }
 
 #[test]
@@ -154,6 +157,10 @@ fn records_that_are_nowhere_are_given_up_only_on_the_operators_word() {
     let refusal = network.restore(1, &["--force"]);
     assert!(refusal.contains("on the disks of chain-0") && choices(&refusal).len() == 1, "{refusal}");
     network.restore(0, &["--to", choices(&refusal)[0]]);
+    network.told.truncate(1);
+    network.cluster.resume(&[]);
+    network.go_on();
+    network.stop_once_archived();
     network.lose_voters();
     network.restore_all(&[]);
 }

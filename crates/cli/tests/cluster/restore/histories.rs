@@ -17,6 +17,11 @@ fn archived(network: &Network) -> Records {
     network.records((1..1000).filter(|&slot| network.record(slot).exists()))
 }
 
+/// The slot in an argument for `--to`.
+fn end_of(choice: &str) -> usize {
+    choice.split_once(':').unwrap().0.parse().unwrap()
+}
+
 fn blocks(network: &Network, last: u64) -> Vec<Value> {
     let (gateway, chain) = (network.cluster.gateway(0), Chain::new(1).unwrap());
     (1..=last)
@@ -30,15 +35,20 @@ struct Life {
     blocks: Vec<Value>,
 }
 
+/// Starts a new history, from a backup of the archive.
+fn go_back_to_the_fork(network: &mut Network) {
+    fs::remove_dir_all(network.path("data")).unwrap();
+    network.unarchive_from(FORK + 1);
+    network.restore_all(&[]);
+    network.cluster.resume(&[]);
+}
+
 /// Each later one began with a restore to [`FORK`] from a backup of the archive, and the first is the longest.
 fn three_histories(network: &mut Network) -> [Life; 3] {
     [(0, 40), (1, 15), (2, 15)].map(|(number, length)| {
         if number > 0 {
             network.load("0");
-            fs::remove_dir_all(network.path("data")).unwrap();
-            network.unarchive_from(FORK + 1);
-            network.restore_all(&[]);
-            network.cluster.resume(&[]);
+            go_back_to_the_fork(network);
         }
         network.await_final(length);
         let blocks = blocks(network, length);
@@ -61,6 +71,9 @@ fn a_mix_of_three_histories_and_two_networks_is_refused_or_serves_one_history() 
     network.lose(&["chain-0"]);
     copy(&foreign.path("data/chain-0"), &network.path("data"));
     assert!(network.restore(1, &["--force"]).contains("another cluster's"));
+    // It has left no trace.
+    network.lose(&["chain-0"]);
+    network.restore_all(&["--replace-log"]);
     // As a release before 0.3.0 would have left it.
     let mut files = fs::read_dir(foreign.path("data/chain-0/store")).unwrap().flatten();
     fs::remove_file(
@@ -90,13 +103,19 @@ fn a_mix_of_three_histories_and_two_networks_is_refused_or_serves_one_history() 
 
         let before = (folders(&network), archived(&network));
         let printed = network.restore(is_mixed.into(), &["--force"]);
-        if is_mixed {
+        let end = if is_mixed {
             assert!((folders(&network), archived(&network)) == before, "seed {seed}: {printed}");
             let choices = choices(&printed);
-            network.restore(0, &["--replace-log", "--to", choices[dice.random_range(0..choices.len())]]);
-        }
+            let choice = choices[dice.random_range(0..choices.len())];
+            network.restore(0, &["--replace-log", "--to", choice]);
+            end_of(choice)
+        } else {
+            assert!(!printed.contains("LOST"), "seed {seed}: {printed}");
+            lives[usual].records.len()
+        };
         *if is_mixed { &mut chosen } else { &mut forced } += 1;
         let kept = archived(&network);
+        assert!(kept.len() >= end, "seed {seed} kept {} of {end} records: {printed}", kept.len());
         let life = lives.iter().find(|life| life.records.iter().zip(&kept).all(|(own, kept)| own == kept));
         let life = life.unwrap_or_else(|| panic!("seed {seed} left a mix in the archive: {printed}"));
         if seed % 6 == 1 {
@@ -108,6 +127,18 @@ fn a_mix_of_three_histories_and_two_networks_is_refused_or_serves_one_history() 
         }
     }
     assert!(chosen > 5 && forced > 5, "{chosen} and {forced}");
+
+    // Damaged records are not mended from the disks of a history that was given up.
+    network.load("1");
+    network.lose(&nodes);
+    copy(&network.path("0/data/chain-0"), &network.path("data"));
+    let (_, damaged) = lives[1].records.split_last().unwrap();
+    damaged.iter().for_each(|(path, _)| fs::write(path, []).unwrap());
+    network.restore(1, &["--force"]);
+    for (path, whole) in damaged {
+        let now = fs::read(path).unwrap();
+        assert!(now.is_empty() || now == *whole, "{} is of the other history", path.display());
+    }
 
     // A copy of the cluster has written on in its archive, and the original's voters are intact.
     network.load("1");
@@ -125,4 +156,64 @@ fn a_mix_of_three_histories_and_two_networks_is_refused_or_serves_one_history() 
     network.cluster.resume(&[]);
     network.await_final(lives[0].records.len() as u64);
     assert_eq!(blocks(&network, lives[1].blocks.len() as u64), lives[1].blocks);
+}
+
+/// No header lists an ancestor across such a gap, and a snapshot makes the records before it needless.
+#[test]
+fn a_long_gap_is_filled_only_with_the_records_that_lead_to_its_end() {
+    let mut network = Network::brisk();
+    let old_end = network.run_past(10);
+    let given_up = network.records(FORK + 1..=old_end);
+    go_back_to_the_fork(&mut network);
+    let gap = FORK + 1..=old_end + 261;
+    let last = network.run_past(gap.end() + 5);
+    let whole = network.records(1..=last);
+    network.lose_voters();
+    network.save("saved");
+    let keep_the_longest = || {
+        let refusal = network.restore(1, &["--force"]);
+        let longest = choices(&refusal).into_iter().max_by_key(|choice| end_of(choice));
+        network.restore(0, &["--to", longest.expect(&refusal)])
+    };
+
+    gap.clone().for_each(|slot| fs::write(network.record(slot), []).unwrap());
+    put_back(&given_up);
+    keep_the_longest();
+    assert_eq!(changed(&whole), 0);
+
+    // Now no disk can fill it.
+    network.load("saved");
+    for slot in gap {
+        fs::remove_file(network.record(slot)).unwrap();
+        for node in CHAIN_NODES {
+            fs::remove_file(network.path(&format!("data/{node}/store/records/{slot}"))).ok();
+        }
+    }
+    put_back(&given_up);
+    let printed = keep_the_longest();
+    assert!(printed.contains("LOST") && given_up.iter().all(|(path, _)| !path.exists()), "{printed}");
+}
+
+#[test]
+fn a_snapshot_does_not_bring_back_a_history_that_was_given_up() {
+    let mut network = Network::brisk();
+    let old_end = network.run_past(network.first_snapshot());
+    let given_up = network.records(1..=old_end);
+    go_back_to_the_fork(&mut network);
+    let last = network.run_past(10);
+    let live = archived(&network);
+    put_back(&given_up[last as usize..]);
+    network.save("merged");
+    // Earlier releases left no plan of a restore.
+    for has_plan in [true, false] {
+        network.load("merged");
+        fs::remove_dir_all(network.path("data")).unwrap();
+        if !has_plan {
+            fs::remove_dir_all(network.folder().join("salvage")).unwrap();
+        }
+        let refusal = network.restore(1, &["--force"]);
+        let choice = choices(&refusal).into_iter().find(|choice| end_of(choice) == live.len());
+        network.restore(0, &["--to", choice.expect(&refusal)]);
+        assert!(archived(&network) == live, "{refusal}");
+    }
 }

@@ -33,6 +33,9 @@ fn machines_put_together_what_none_has_whole_and_all_follow_one_decision() {
     network.gather(&nodes);
     assert!(network.restore(1, &["--name", "log-2"]).contains("is not behind"));
     assert!(!network.path("data/log-2/log").exists());
+    network.resume_with(&sealed);
+    assert!(network.cluster.stop());
+    network.told.truncate(2);
 
     // A disk that turns up after the decision is not set aside for it.
     network.load("saved");

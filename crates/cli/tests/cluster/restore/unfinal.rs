@@ -56,6 +56,15 @@ fn a_sealed_slot_comes_back_from_the_voters_or_from_chain_nodes_that_have_starte
     survive(&[], &|network| {
         network.lose_voters();
         network.refuses_to_start();
+        network.restore_all(&[]);
+        for node in CHAIN_NODES {
+            let blocks = network.path(&format!("data/{node}/store/blocks/{}", slot_of(&sealed)));
+            assert!(blocks.exists(), "{node} has dropped the slot");
+        }
+    });
+    survive(&[], &|network| {
+        network.lose_voters();
+        network.refuses_to_start();
         // The second restore has only what the first left in the archive.
         network.restore_all(&[]);
         fs::remove_dir_all(network.path("data")).unwrap();
