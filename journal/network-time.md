@@ -12,11 +12,11 @@ No vote can do better: clocks that are all ahead look the same as a long stop. O
 - A count slews towards the voters' median wall clock by at most a tenth. It ignores a median that is over an hour away.
 - A voter with no count, or one that is over 2 s off, takes the count nearest to the median. That one rule covers a restart, a paused virtual machine and the spread of a vouch.
 - If no voter has a count, the leader jumps to the median through the log. Such jumps share an hour, which comes back over a day of running. Past it nothing is sealed until `vouch --time`, or until the clocks are corrected.
-- `up` vouches for its own machine's clock for as long as it runs.
+- `up` vouches for its own machine's clock as it is at the start, and later while it keeps within an hour of `CLOCK_BOOTTIME`. That clock counts a suspension, and cannot be set.
 
 ## Options
 
-Only the design above was built. These lost on paper.
+These lost on paper, apart from the one for `up`.
 
 | Option | Why not |
 |---|---|
@@ -26,7 +26,7 @@ Only the design above was built. These lost on paper.
 | Only the leader counts | Each election is then a gap, and wrong clocks would stop the network at the first. |
 | Number each setting of the count, and take the newest | A paused voter has the newest number and a stale count. |
 | Slew at NTP's 0.05% | chrony can slew a monotonic clock by 8.3%, which was N338. |
-| `up` trusts only `CLOCK_BOOTTIME` while it runs | A paused virtual machine can stop that clock too. |
+| `up` vouches for any clock while it runs | This was built first, because a paused virtual machine can stop `CLOCK_BOOTTIME` too. A test then moved final timestamps by a year. After such a pause the network now runs on with late timestamps, which a vouch or a restart of `up` corrects. |
 | `vouch --time` refuses if the operator's own clock differs | The interface has no such condition. `status` shows the date to check. |
 
 ## What it costs
@@ -35,7 +35,7 @@ Only the design above was built. These lost on paper.
 - A correction of most clocks by 30 s took effect at once, and now takes 5 minutes.
 - Two of three voters that are wrong by under an hour are followed at a tenth. Other machines could outvote them before. That lead passes once they are corrected.
 - With one of three voters down, the slower of the other two clocks leads.
-- A new network, and one under `up`, takes whatever the clocks show.
+- A new network takes whatever the clocks show. So does `up` at its start: it must resume after a year's stop with no command, and that has the same disks and clocks as a clock that is a year ahead.
 - Each voter makes four small calls a second to each other one. Builders call only the leader.
 
 The change added 925 lines and deleted 718, tests included. `client/clocks.rs` is gone, and so are two twin requests.

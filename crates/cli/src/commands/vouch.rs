@@ -2,8 +2,10 @@
 
 use crate::{cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_log::{CLOCK_TOLERANCE, LogClient, Vouch, date};
+use flotilla_log::{CLOCK_TOLERANCE, LogClient, Vouch, date, ledger::MAX_TIME_GAP};
+use flotilla_net::WallClock;
 use futures::future::join_all;
+use nix::time::ClockId;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -58,15 +60,22 @@ async fn vouch_for_time(log: &LogClient) -> Result<()> {
 }
 
 /// Keeps a cluster that runs on this machine at this machine's time, through stops and suspensions.
+///
+/// The time since boot counts a suspension, and nobody can set it. A wall clock that has moved over an hour against it
+/// has been set, and only the operator can vouch for that.
 pub async fn keep_to_own_clock(dir: ClusterDir) {
+    let since_boot = || Duration::from(ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock"));
+    let wall = WallClock::default();
+    let booted = wall.now().saturating_sub(since_boot());
     let watch = async || -> Result<()> {
         let operator = Operator::open(&dir)?;
         let log = operator.log();
         loop {
-            let (time, own) = (log.time().await?, operator.net.clock.now());
+            let (time, own) = (log.time().await?, wall.now());
+            let was_set = own.abs_diff(booted + since_boot()) > MAX_TIME_GAP;
             let is_own =
                 |time: Option<Duration>| time.is_some_and(|time| time.abs_diff(own) <= CLOCK_TOLERANCE);
-            if is_own(time.clocks()) && !is_own(time.now()) {
+            if !was_set && is_own(time.clocks()) && !is_own(time.now()) {
                 log.vouch_for_time(own).await?;
             }
             sleep(WATCH_INTERVAL).await;

@@ -17,6 +17,8 @@ use std::{
 };
 
 const YEAR: u64 = 365 * 86_400;
+const AHEAD: &str = "DAYS_AHEAD";
+const SUSPENDED: &str = "DAYS_SUSPENDED";
 
 fn stopped_cluster() -> Cluster {
     let mut cluster = Cluster::up(&["--slot-ms", "400"]);
@@ -31,19 +33,14 @@ fn stopped_cluster() -> Cluster {
     cluster
 }
 
-fn set_years_ahead(cluster: &Cluster, years: usize) {
-    fs::File::options()
-        .create(true)
-        .append(true)
-        .open(cluster.dir.path().join("days"))
-        .unwrap()
-        .set_len(365 * years as u64)
-        .unwrap();
+/// `cause` is [`AHEAD`] or [`SUSPENDED`].
+fn add_a_year(cluster: &Cluster, cause: &str) {
+    fs::File::create_new(cluster.dir.path().join(cause)).unwrap().set_len(365).unwrap();
 }
 
 fn start(cluster: &Cluster, arguments: &[&str]) -> Restarted {
     let (dir, mut command) = (cluster.dir.path(), cluster.command(arguments));
-    command.env("LD_PRELOAD", dir.join("days.so")).env("DAYS_AHEAD", dir.join("days"));
+    command.env("LD_PRELOAD", dir.join("days.so")).envs([AHEAD, SUSPENDED].map(|it| (it, dir.join(it))));
     Restarted(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
 }
 
@@ -79,7 +76,7 @@ fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vou
         || Vec::from_iter(cluster.nodes().iter().map(|it| start(&cluster, &["node", "--name", &it.name])));
     let running = start_all();
     assert_final_time(&cluster, 1, 0);
-    set_years_ahead(&cluster, 1);
+    add_a_year(&cluster, AHEAD);
     status_once(&cluster, "the gap is named", asks_for_a_vouch);
     assert_final_time(&cluster, 2, 0);
 
@@ -103,11 +100,11 @@ fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vou
 #[test]
 fn up_needs_no_command_after_a_year_stopped_or_suspended() {
     let cluster = stopped_cluster();
-    set_years_ahead(&cluster, 1);
+    add_a_year(&cluster, AHEAD);
     let _up = start(&cluster, &["up"]);
     assert_final_time(&cluster, 1, 1);
     let later = cluster.status()["time"]["network"].as_u64().unwrap() + YEAR;
-    set_years_ahead(&cluster, 2);
+    add_a_year(&cluster, SUSPENDED);
     let moved =
         status_once(&cluster, "time has moved", |status| status["time"]["network"].as_u64() >= Some(later));
     let sealed = moved["sealed_slot"].as_u64().unwrap();
@@ -115,4 +112,25 @@ fn up_needs_no_command_after_a_year_stopped_or_suspended() {
         status["sealed_slot"].as_u64() > Some(sealed + 3)
     });
     assert_final_time(&cluster, 2, 2);
+}
+
+#[test]
+fn no_timestamp_follows_a_clock_that_is_set_ahead_while_up_runs() {
+    let cluster = stopped_cluster();
+    let _up = start(&cluster, &["up"]);
+    assert_final_time(&cluster, 1, 0);
+    add_a_year(&cluster, AHEAD);
+    std::thread::sleep(Duration::from_secs(3));
+    assert_final_time(&cluster, 2, 0);
+    status_once(&cluster, "the gap is named", asks_for_a_vouch);
+}
+
+/// No disk or clock tells this from a year's stop, after which `up` must resume.
+#[test]
+#[should_panic(expected = "and ran at")]
+fn known_k12_no_timestamp_follows_a_clock_that_is_ahead_when_up_starts() {
+    let cluster = stopped_cluster();
+    add_a_year(&cluster, AHEAD);
+    let _up = start(&cluster, &["up"]);
+    assert_final_time(&cluster, 1, 0);
 }
