@@ -40,11 +40,22 @@ My first version served found entries only in theory. Gateways batch lookups, an
 ## What it costs
 
 - Two more syncs for each final slot, and a file of about 20 bytes for each busy bucket. I did not measure the effect on finality.
-- An upgraded node reads every record once. Until then an unknown hash gives an error, and for good if records were moved off. A restart begins the archived part again.
-- A row that vanishes from a bucket that this process has already compared is noticed only when it is archived, or at the next start.
+- An upgraded node reads every record once. Until then an unknown hash gives an error, and a send with a used nonce has an unknown outcome. If the network has had a reorg, `flotilla_getTransactionStatus` fails too, since it counts drops. A restart begins the archived part again.
+- A row that vanishes from a bucket that this process has already compared is noticed only when it is archived, or at the next start. Damage does not cause that, because lsm-tree checks each block that it reads from a table, and journals are read only at a start. `no_damage_to_a_table_…` flips a bit and zeroes 512 bytes at every offset of an open table. It would take another valid block of the same size in the same place, bad memory or a bug. Comparing at each miss would show those, but reads thousands of rows for each poll.
 - Two executed transactions whose hashes share 128 bits would keep their bucket unproved. Finding such a pair takes about 2⁶⁴ tries.
 
 It replaced the counts of heads and prunings, and the doubts about restored manifests. It is not smaller: 946 lines were added and 465 deleted, without tests.
+
+## Records that were moved off
+
+The first rebuild needed every record. So a network that had moved some off, or lost them, never gave `null` again after its upgrade.
+No proof exists for such slots. The rebuild now keeps the old runs' rows for them, and makes the rest from the records.
+
+- A record counts as gone only if two machines find no object for it in any archive. One that is damaged or out of reach still holds up the rebuild.
+- A transaction in a gone record keeps its row, so it still gives an error. It gives `null` only if an earlier release had lost that row, and gave `null` too.
+- Rows that 0.2.0 may have taken from a given-up history are not kept.
+
+Failing for good guards that one case, at the price of every poll for a receipt. Skipping the gone slots would make all their transactions unknown.
 
 ## Tests
 

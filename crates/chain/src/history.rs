@@ -5,6 +5,7 @@
 //! | `head` | `head` | the store's version, then [`Head`] |
 //! | `head` | `index`, shard | the [`Manifest`] of its archived index |
 //! | `head` | `proved`, shard | that manifest's last slot, unless it is unproved |
+//! | `head` | `trusted`, shard | from release 0.3.0: not zero if that manifest is of the log's history |
 //! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
 //! | `index` | see [`Table`] | |
 //!
@@ -40,6 +41,7 @@ const UNPLACED_VERSION: u8 = 4;
 const HEAD_KEY: &str = "head";
 const MANIFEST_KEY: &[u8] = b"index";
 const PROVED_KEY: &[u8] = b"proved";
+const TRUSTED_KEY: &[u8] = b"trusted";
 /// The least that the database allows. A restart replays this much.
 const JOURNAL_BYTES: u64 = 64 << 20;
 
@@ -81,8 +83,8 @@ fn shard_key(shard: Shard) -> [u8; 3] {
     [shard.chain.number(), shard.index, shard.bits + 1]
 }
 
-fn proved_key(shard: Shard) -> Vec<u8> {
-    [PROVED_KEY, &shard_key(shard)].concat()
+fn key_of(name: &[u8], shard: Shard) -> Vec<u8> {
+    [name, &shard_key(shard)].concat()
 }
 
 pub fn corrupt() -> Error {
@@ -102,6 +104,18 @@ fn read_head(keyspace: &Keyspace) -> Result<Head> {
         Some([version, ..]) => Err(Error::Version(*version)),
         _ => Err(corrupt()),
     }
+}
+
+/// Rows are mostly hashes, which do not compress. Filters and indexes are paged through the cache, so that memory does
+/// not grow with history.
+pub fn keyspace_options(budget: Budget) -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(budget.history_buffer())
+        .data_block_compression_policy(CompressionPolicy::disabled())
+        .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+        .index_block_pinning_policy(PinningPolicy::new([true, false]))
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
 }
 
 #[derive(Clone)]
@@ -125,22 +139,12 @@ impl History {
                 .open()
         };
         let database = crate::database::recover(dir, open)?;
-        // Rows are mostly hashes, which do not compress. Filters and indexes are paged through the
-        // cache, so that memory does not grow with history.
-        let rows = || {
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(budget.history_buffer())
-                .data_block_compression_policy(CompressionPolicy::disabled())
-                .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-                .index_block_pinning_policy(PinningPolicy::new([true, false]))
-                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        };
+        let rows = || keyspace_options(budget);
         let apart = KvSeparationOptions::default().compression(CompressionType::None);
         let (head, mut manifests) = (database.keyspace("head", rows)?, BTreeMap::new());
         for row in head.prefix(MANIFEST_KEY) {
             let (shard, mut manifest): (_, Manifest) = decode(&row.value()?)?;
-            let proved = head.get(proved_key(shard))?.map_or(Ok(0), |through| decode(&through))?;
+            let proved = head.get(key_of(PROVED_KEY, shard))?.map_or(Ok(0), |through| decode(&through))?;
             manifest.is_unproved = manifest.through != proved;
             manifests.insert(shard, Arc::new(manifest));
         }
@@ -212,6 +216,13 @@ impl History {
             .unwrap_or_default()
     }
 
+    /// Whether release 0.3.0 knew the shard's manifest to be of the log's history.
+    pub fn was_trusted(&self, shard: Shard) -> Result<bool> {
+        let read = |bits| self.head.get(key_of(TRUSTED_KEY, shard.ancestor(bits))).transpose();
+        let through = (0..=shard.bits).rev().find_map(read).transpose()?;
+        Ok(through.map_or(Ok(0), |through| decode::<Slot>(&through))? > 0)
+    }
+
     /// Whether some of a shard's index is known to need a rebuild.
     pub fn is_unproved(&self, shard: Shard) -> bool {
         self.archived_parts(shard).into_iter().any(|part| {
@@ -230,13 +241,9 @@ impl History {
 
     pub fn set_manifest(&self, shard: Shard, manifest: Manifest) -> Result<()> {
         let mut batch = self.batch();
-        batch.rows.insert(
-            &self.head,
-            [MANIFEST_KEY, &shard_key(shard)].concat(),
-            codec::encode(&(shard, &manifest)),
-        );
+        batch.rows.insert(&self.head, key_of(MANIFEST_KEY, shard), codec::encode(&(shard, &manifest)));
         let proved = if manifest.is_unproved { 0 } else { manifest.through };
-        batch.rows.insert(&self.head, proved_key(shard), codec::encode(&proved));
+        batch.rows.insert(&self.head, key_of(PROVED_KEY, shard), codec::encode(&proved));
         batch.commit()?;
         self.manifests.lock().insert(shard, manifest.into());
         Ok(())
@@ -253,8 +260,9 @@ impl History {
         }
         let is_foreign = |shard: &Shard| !tablets.iter().any(|tablet| tablet.overlaps(*shard));
         for (shard, _) in self.manifests.lock().extract_if(.., |shard, _| is_foreign(shard)) {
-            batch.rows.remove(&self.head, [MANIFEST_KEY, &shard_key(shard)].concat());
-            batch.rows.remove(&self.head, proved_key(shard));
+            for name in [MANIFEST_KEY, PROVED_KEY, TRUSTED_KEY] {
+                batch.rows.remove(&self.head, key_of(name, shard));
+            }
         }
         batch.commit()?;
         let mut ranges =

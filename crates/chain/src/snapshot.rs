@@ -33,7 +33,7 @@ const ENTRY_COST: u64 = 256;
 /// and replaying [`INDEX_SLOTS`](crate::INDEX_SLOTS) empty slots.
 const EMPTY_COST: u64 = 1 << 20;
 /// No restored log is on an earlier branch.
-const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
+pub const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
 
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {

@@ -398,6 +398,11 @@ pub enum Source {
 pub struct CheckArchived(pub Slot, pub RecordHash);
 request!(CheckArchived, "log.check_archived", Result<(), StoreError>);
 
+/// False only if every archive answers, and none has an object for this slot, whole or not.
+#[derive(Serialize, Deserialize)]
+pub struct HasRecord(pub Slot);
+request!(HasRecord, "log.has_record", Result<bool, StoreError>);
+
 /// Answered once the node has seen every archive's id, with the number of records that its scrub could not mend.
 #[derive(Serialize, Deserialize)]
 pub struct CheckArchives {

@@ -6,9 +6,10 @@
 //!
 //! A transaction is called unknown only if both parts are proved whole. The database's rows must match their
 //! [tallies](tally). A run is written only from rows that do, and each read of it is checked against its hash. Whatever
-//! is not proved is made again from the records.
+//! is not proved is made again from the records, unless those were [moved off](moved_off).
 
 mod lookup;
+mod moved_off;
 mod rebuild;
 mod recent;
 mod run;

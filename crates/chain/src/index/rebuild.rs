@@ -47,12 +47,20 @@ impl Archiver<'_> {
         after: Slot,
         last: Slot,
     ) -> Result<BTreeMap<Shard, Manifest>, Failure> {
+        if after < last && self.log.is_moved_off(after + 1).await? {
+            return self.pass_moved_off(manifests, after + 1, last).await;
+        }
         let shards = Vec::from_iter(manifests.keys().copied());
         let mut slots = pin!(self.blocks(after, last, |_| shards.clone()));
         let (mut series, mut rows, mut through) = (BTreeMap::<Shard, [Vec<Row>; 2]>::new(), 0, after);
         while rows < self.chunk_rows
-            && let Some(blocks) = slots.try_next().await?
+            && let Some(blocks) = slots.next().await
         {
+            let blocks = match blocks {
+                // The next step begins at this record, which may be moved off.
+                Err(_) if through > after => break,
+                blocks => blocks?,
+            };
             for block in &blocks {
                 for &shard in &block.shards {
                     let series = series.entry(shard).or_default().iter_mut();

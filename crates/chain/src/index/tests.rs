@@ -1,10 +1,10 @@
 //! Runs of many chunks, through merges and a split, against a model.
 
-use super::{Archiver, Finder, Manifest, prefix_of, run::ROW_BYTES};
+use super::{Archiver, Finder, Manifest, Prefix, Table, prefix_of, run::ROW_BYTES};
 use crate::{
     budget::Budget,
     files::StoreDir,
-    history::{Head, History},
+    history::{Head, History, keyspace_options},
     ledger::block::Rows,
 };
 use alloy_primitives::B256;
@@ -15,7 +15,7 @@ use flotilla_protocol::{
     cluster::Role,
     rpc::shard::{Location, Sighting, Sought},
 };
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, os::unix::fs::FileExt};
 
 async fn log_with_archive(archive: &tempfile::TempDir) -> TestLog {
     let params = Params::default();
@@ -139,6 +139,43 @@ async fn whichever_row_is_lost_no_answer_is_wrong_and_no_run_lacks_it() {
         }
     }
     assert_eq!(answers(&open()).await, right);
+}
+
+/// A bucket is compared with its tally once. From then on, the database's checksums must show any damage.
+#[test]
+fn no_damage_to_a_table_hides_a_row_from_a_node_that_is_running() {
+    let data = tempfile::tempdir().unwrap();
+    let database = fjall::Database::builder(data.path()).cache_size(0).open().unwrap();
+    let keyspace = database.keyspace("index", || keyspace_options(Budget::new(1, 1))).unwrap();
+    let (table, here) = (Table { database, keyspace }, Location { slot: 1, frame: 3 });
+    let keys = Vec::from_iter((0..400).map(|_| rand::random::<Prefix>()));
+    let (entries, mut batch) = (keys.iter().map(|key| (*key, 3)).collect(), table.database.batch());
+    let rows = Rows { chain: CHAIN, shards: vec![WHOLE], slot: 1, entries, drops: BTreeMap::new() };
+    table.insert(&mut batch, &rows).unwrap();
+    batch.commit().unwrap();
+    table.keyspace.rotate_memtable_and_wait().unwrap();
+    // In the last level, a table's filter and index are read from the disk too.
+    table.keyspace.major_compact().unwrap();
+    let refusals = |one_in| {
+        let found = keys.iter().step_by(one_in).map(|key| table.unbroken_listings(CHAIN, key));
+        found.filter(|found| found.as_ref().map(|found| assert_eq!(found[0], [here])).is_err()).count()
+    };
+    let files = fs::read_dir(table.keyspace.path().join("tables")).unwrap();
+    let path = files.map(|file| file.unwrap().path()).max().unwrap();
+    let (whole, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    let mut noticed = 0;
+    for (at, byte) in whole.iter().enumerate() {
+        let end = whole.len().min(at + 512);
+        for damage in [vec![byte ^ 1 << (at % 8)], vec![0; end - at]] {
+            file.write_all_at(&damage, at as u64).unwrap();
+            noticed += usize::from(refusals(40) > 0);
+            file.write_all_at(&whole[at..end], at as u64).unwrap();
+        }
+    }
+    assert!(noticed > whole.len() / 2, "the damaged bytes were not read");
+    assert_eq!(refusals(1), 0);
+    file.set_len(whole.len() as u64 / 2).unwrap();
+    assert!(table.keyspace.major_compact().is_err() && refusals(1) > 0);
 }
 
 #[test]

@@ -16,13 +16,19 @@ impl Rig {
         });
     }
 
-    /// Leaves the store and the snapshots as releases before 0.4.0 did. The manifests have none of this history's rows.
-    fn age_store(&self) {
+    /// Leaves the store and the snapshots as releases before 0.4.0 did. Unless release 0.3.0 `trusted` the manifests,
+    /// they have none of this history's rows.
+    fn age_store(&self, trusted: bool) {
         fs::remove_file(self.store("whole").join("tallies")).unwrap();
         self.in_database(|keyspace| {
             let head = keyspace("head");
-            head.prefix("proved").for_each(|row| head.remove(row.key().unwrap()).unwrap());
-            for (key, row) in head.prefix("index").map(|row| row.into_inner().unwrap()) {
+            for (key, row) in head.prefix("proved").map(|row| row.into_inner().unwrap()) {
+                if trusted {
+                    head.insert([b"trusted", &key["proved".len()..]].concat(), row).unwrap();
+                }
+                head.remove(key).unwrap();
+            }
+            for (key, row) in head.prefix("index").map(|row| row.into_inner().unwrap()).filter(|_| !trusted) {
                 let (start, _) = postcard::take_from_bytes::<(Shard, Slot)>(&row[1..]).unwrap();
                 head.insert(key, codec::encode(&(start, [(); 2].map(|()| Vec::<u8>::new())))).unwrap();
             }
@@ -177,39 +183,80 @@ async fn known_n81_lookups_are_answered_while_a_lost_index_is_rebuilt() {
 }
 
 /// `whole` is stopped. After the restore, only the archive has the first records.
-async fn with_an_old_store() -> Rig {
+async fn with_an_old_store(trusted: bool) -> Rig {
     let mut rig = Rig::with(None, Some(4)).await;
     rig.advance(6).await;
     rig.restore_log().await;
     rig.start("whole", GENESIS).await;
     rig.stop_once_indexed().await;
-    rig.age_store();
+    rig.age_store(trusted);
     rig
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_earlier_releases_index_is_rebuilt_once_whatever_it_lacks() {
-    let mut rig = with_an_old_store().await;
+    let mut rig = with_an_old_store(false).await;
     rig.lose_rows(5);
     rig.restart_and_expect_everything().await;
 
     rig.stop("whole").await;
-    lose_the_first_record(&rig);
+    move_off(&rig, 1);
     rig.start("whole", Filled(0)).await;
     assert_eq!(rig.refusals_of_lookups().await, 0);
 }
 
-/// No index can be rebuilt without it.
-fn lose_the_first_record(rig: &Rig) {
+fn move_off(rig: &Rig, slot: Slot) {
     // With this header, the voters would write the record again.
-    fs::remove_file(rig.store("whole").join("records/1")).unwrap();
-    fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
+    fs::remove_file(rig.store("whole").join(format!("records/{slot}"))).unwrap();
+    fs::remove_file(rig.archived().join(format!("{slot:012}.record"))).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_releases_rows_are_kept_for_records_that_were_moved_off() {
+    for gone in [&[1, 2, 4][..], &[1, 2, 3, 4, 5, 6]] {
+        let mut rig = with_an_old_store(true).await;
+        gone.iter().for_each(|&slot| move_off(&rig, slot));
+        rig.start("whole", Filled(0)).await;
+        rig.refusals_of_lookups().await;
+        let last = rig.wait_for_final("whole").await;
+        for (chain, _) in CHAINS {
+            assert_eq!(rig.locate(Sought::new(chain, Default::default(), last)).await, Sighting::default());
+            let listings: usize = (1..=last).map(|slot| 2 * rig.model.at(slot).block(chain).count()).sum();
+            assert_eq!(
+                usize::from(rig.locate(Sought::drops(chain, OFTEN_DROPPED, last)).await.drops),
+                listings
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_may_be_of_a_history_that_was_given_up_are_not_kept() {
+    let mut rig = with_an_old_store(false).await;
+    (1..=6).for_each(|slot| move_off(&rig, slot));
+    rig.start("whole", Filled(0)).await;
+    rig.assert_unproved("whole").await;
+}
+
+/// Its rebuild cannot get past the first record, which is damaged.
+async fn with_an_unproved_index() -> Rig {
+    let rig = with_an_old_store(false).await;
+    move_off(&rig, 1);
+    fs::write(rig.archived().join(format!("{:012}.record", 1)), "damaged").unwrap();
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "being rebuilt")]
+async fn known_n81_drops_are_counted_while_an_earlier_releases_index_is_rebuilt() {
+    let mut rig = with_an_unproved_index().await;
+    rig.start("whole", Filled(0)).await;
+    rig.locate(Sought::drops(CHAINS[0].0, OFTEN_DROPPED, 1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unproved_index_finds_what_it_has_and_stays_unproved_in_copies_and_snapshots() {
-    let mut rig = with_an_old_store().await;
-    lose_the_first_record(&rig);
+    let mut rig = with_an_unproved_index().await;
     fs::remove_dir_all(rig.store("whole")).unwrap();
     rig.place(&[("left", &[]), ("right", &[])], true).await;
     rig.start("whole", Filled(0)).await;

@@ -1,10 +1,10 @@
 //! Chain nodes' objects in the archive. Log nodes read and write them, so nobody else needs the archive's keys.
 
 use super::{LogClient, LogError, stores::Store};
-use crate::messages::{CheckObject, GetObject, ListObjects, PutObject, Source, StoreError};
+use crate::messages::{CheckObject, GetObject, HasRecord, ListObjects, PutObject, Source, StoreError};
 use bytes::Bytes;
 use flotilla_archive::{ObjectState, object_names};
-use flotilla_protocol::{codec, rpc::Request};
+use flotilla_protocol::{Slot, codec, rpc::Request};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -74,6 +74,11 @@ impl LogClient {
     /// The last parts of the names in a folder. A cluster with no archive has none.
     pub async fn list_objects(&self, folder: &str) -> Result<Vec<String>, LogError> {
         find(&self.in_turn(folder), &ListObjects(folder.into()), |names| !names.is_empty()).await
+    }
+
+    /// Whether an archived slot's record has left every archive. One that is damaged or out of reach has not.
+    pub async fn is_moved_off(&self, slot: Slot) -> Result<bool, LogError> {
+        Ok(!find(&self.in_turn(&slot.to_string()), &HasRecord(slot), |has| *has).await?)
     }
 
     fn in_turn(&self, name: &str) -> Vec<Arc<Store>> {

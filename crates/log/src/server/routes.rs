@@ -120,6 +120,12 @@ pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
         .add(Some(Role::Log), |node, _, CheckArchived(slot, hash)| async move {
             Ok(node.archive()?.check(slot, hash).await?)
         })
+        .add(Some(Role::Chain), |node, _, HasRecord(slot)| async move {
+            match node.archive()?.info(slot).await {
+                Err(error) if error.is_loss() => Ok(!error.is_not_found()),
+                found => Ok(found.map(|_| true)?),
+            }
+        })
         .add(None, |node, _, CheckArchives { within }| async move {
             timeout(within, node.archive()?.check_id()).await.or(Err(ArchiveError::Silent))??;
             Ok(node.unmended.load(Relaxed))

@@ -1,0 +1,85 @@
+//! Takes a rebuild past records that have left the archive.
+//!
+//! Their rows cannot be made again, so they are kept from the old manifest. A transaction of theirs is then still not
+//! called unknown, unless a release before 0.4.0 had already lost its row.
+
+use super::{Archiver, Manifest, prefixes_in, upkeep::Draft};
+use crate::{error::Failure, in_thread, snapshot::FIRST_RESTORED_BRANCH, transfer::final_record};
+use flotilla_protocol::{Shard, Slot};
+use std::collections::BTreeMap;
+
+impl Archiver<'_> {
+    /// The manifests end just before `first`, which is moved off. They go on to the end of that gap, or to `last`.
+    pub(super) async fn pass_moved_off(
+        &self,
+        manifests: BTreeMap<Shard, Manifest>,
+        first: Slot,
+        last: Slot,
+    ) -> Result<BTreeMap<Shard, Manifest>, Failure> {
+        let (through, mut passed) = (self.end_of_gap(first, last).await?, BTreeMap::new());
+        for &shard in manifests.keys() {
+            if !self.is_of_this_history(shard, through).await? {
+                return Err(Failure::Unusable(format!(
+                    "the index of {shard} may be from before a restore; put back records {first} to {through}"
+                )));
+            }
+        }
+        for (shard, manifest) in manifests {
+            passed.insert(shard, self.keep_old_rows(shard, manifest, through).await?);
+        }
+        tracing::warn!(
+            first,
+            through,
+            "the archive lacks these records, so their rows of the index are kept"
+        );
+        Ok(passed)
+    }
+
+    /// It takes growing steps, so a few records that are left within a long gap may count as part of it.
+    async fn end_of_gap(&self, first: Slot, last: Slot) -> Result<Slot, Failure> {
+        let (mut end, mut step) = (first, 1);
+        while step > 0 {
+            let is_within = end + step <= last && self.log.is_moved_off(end + step).await?;
+            (end, step) = if is_within { (end + step, 2 * step) } else { (end, step / 2) };
+        }
+        Ok(end)
+    }
+
+    /// After a restore, release 0.2.0 could take its manifest from a snapshot of the history that was given up.
+    async fn is_of_this_history(&self, shard: Shard, through: Slot) -> Result<bool, Failure> {
+        let history = self.history.clone();
+        if !history.manifest(shard).is_unproved || in_thread(move || history.was_trusted(shard)).await? {
+            return Ok(true);
+        }
+        let (next, _) = final_record(self.log, through + 1).await.map_err(Failure::Log)?;
+        Ok(next.env.branch < FIRST_RESTORED_BRANCH)
+    }
+
+    async fn keep_old_rows(
+        &self,
+        shard: Shard,
+        mut manifest: Manifest,
+        through: Slot,
+    ) -> Result<Manifest, Failure> {
+        let (slots, keys) = (manifest.through + 1..=through, prefixes_in(shard));
+        for (series, runs) in self.history.manifest(shard).within(shard).runs.into_iter().enumerate() {
+            for run in runs {
+                let (mut drafts, mut is_last) = (Draft::of_each_series(), false);
+                for chunk in run.0 {
+                    let (_, mut rows) = self.read(chunk).await?;
+                    is_last |= rows.iter().flat_map(|row| &row.locations).any(|it| it.slot > through);
+                    rows.retain_mut(|row| {
+                        row.locations.retain(|location| slots.contains(&location.slot));
+                        keys.contains(&row.key) && !row.locations.is_empty()
+                    });
+                    self.add(&mut drafts[series], rows).await?;
+                }
+                manifest = self.append(shard, manifest, drafts).await?;
+                if is_last {
+                    break;
+                }
+            }
+        }
+        Ok(Manifest { through, ..manifest })
+    }
+}
