@@ -10,6 +10,7 @@
 use crate::{
     error::{At, Error, Result},
     files::{StoreDir, sync},
+    legacy,
 };
 use fjall::Database;
 use std::{
@@ -36,7 +37,7 @@ pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> 
             File::create(&mark).at(&mark).and_then(|_| sync(store.path()))?;
         }
     }
-    if mark.try_exists().at(&mark)? {
+    if mark.try_exists().at(&mark)? || legacy::has_cut_journal(store) {
         return Err(Error::corrupt(&dir));
     }
     opened

@@ -4,7 +4,6 @@
 //! store/history/     the newest final slot, recent writes and the recent transaction index
 //! store/tallies      the count and checksum of that index
 //! store/journal-cut  there once the database has lost part of an older journal
-//! store/has-archive  there once the log has been seen to archive
 //! store/tables/      one table for each tablet
 //! store/index/       some chunks of the archived index
 //! store/blocks/      one file for each recent slot

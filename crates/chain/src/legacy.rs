@@ -2,15 +2,20 @@
 //!
 //! The blocks give its summaries, the witnesses its roots, and the parent most of the rest. What is left has few likely
 //! values, and the record's hash, which is beside the witnesses, tells the right ones.
+//!
+//! It also reads the mark with which release 0.3.0 refused a store.
 
-use crate::ledger::block;
+use crate::{
+    files::{self, StoreDir},
+    ledger::block,
+};
 use flotilla_protocol::{
     BlockSummary, Chain, ChainRoots, EncodedPart, MAX_SHARD_BITS, Params, PartInfo, RecordHash, RecordHeader,
     Rules, Shard, Slot, SlotEnv, SlotInfo, Totals,
 };
 use flotilla_trie::{combine, verify};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs::File};
 
 /// The search covers a pause this long after the parent,
 const PAUSE_SECONDS: usize = 24 * 3600;
@@ -97,9 +102,26 @@ fn roots_of(chain: Chain, slot: Slot, parts: &[EncodedPart], pieces: &[&Unheaded
     Some(ChainRoots { before: combine(&before), after: combine(&shards), shards })
 }
 
+/// Whether release 0.3.0 saw the database cut an older journal.
+pub fn has_cut_journal(store: &StoreDir) -> bool {
+    let path = store.path().join("prunings");
+    File::open(&path).is_ok_and(|file| matches!(files::read_footer(&file, &path), Ok(u64::MAX)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_store_that_an_earlier_release_found_corrupt_stays_refused() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = StoreDir::incoming(data.path()).unwrap();
+        for count in [7, u64::MAX] {
+            files::write_footer(&mut File::create(dir.path().join("prunings")).unwrap(), 0, &count).unwrap();
+            let opened = crate::history::History::open(&dir, crate::budget::Budget::new(1, 1));
+            assert_eq!(matches!(opened, Err(crate::Error::Corrupt(_))), count == u64::MAX);
+        }
+    }
 
     fn is_searched(pause: u64, reorgs: u64) -> bool {
         let params = Params { rules: Rules::V2, timestamp: 0, chains: 1, ..Params::default() };
