@@ -42,7 +42,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [One loop for flow](flow-control.md). Partly superseded: the verifiers' pace now [follows the verdicts' delay](refusing-below-capacity.md).
 - [Overload and storms](overload.md). Superseded: its meters and allowances are replaced by [windows](flow-control.md).
 - [Receipts and refusals](receipts-and-refusals.md). Partly superseded: its queues' limits, by [windows](flow-control.md).
-- [Early nonces](early-nonces.md)
+- [Early nonces](early-nonces.md). Partly superseded by the next entry.
+- [No hash before the commit](hash-after-commit.md)
 
 ## Takeovers and reorgs
 
@@ -71,6 +72,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [The state store: rows, buckets, or neither](state-store.md). Partly superseded: its one file for each shard, by [tablets](full-size-state.md#checkpoints-tablets).
 - [Chain nodes at full size](full-size-state.md). Partly superseded: its copying of shards and its growing index, by [moving shards](moving-shards.md).
+- [Proving that a transaction is unknown](proved-null.md)
 - [Witness design](witness-design.md)
 - [Verifying the largest slot](large-slots.md)
 - [What a signature costs, and paying less](signatures.md)
@@ -84,6 +86,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Making gateways scale](gateway-costs.md)
 - [Gateways that only send](sending-gateways.md)
 - [Sharing a gateway among its clients](sharing-a-gateway.md)
+- [One cursor for all feeds](one-feed-cursor.md)
+- [A status page that tells the truth](status-page.md)
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
 
