@@ -1,5 +1,7 @@
 # N382: a cold builder refused at the deadline, not on arrival
 
+[A builder's first second](../cold-start.md) has since removed two causes of this backlog.
+
 **Found by** CI, on a slow host. In `bots.toml` at a fortieth of its rate, 380 sends were refused in the first two seconds, each after over 600 ms.
 
 **Cause.** Gateways refuse on arrival once the builder reports a wait of 300 ms, and two things hid that wait. A turn that only missed keys counted as service, so with three misses a transaction a line seemed four times as fast as it was.
