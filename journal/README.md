@@ -35,6 +35,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md). Superseded by [executing once](executing-once.md). Its reserve of memory is removed.
 - [The builder's threads](builder-threads.md)
 - [The view, and cold reads](view-and-cold-reads.md)
+- [A builder's first second](cold-start.md)
 - [Relayed reads](relayed-reads.md)
 
 ## Load and refusals
