@@ -11,7 +11,7 @@ use crate::{
         FileDisk,
         journal::{Journal, Label, Write},
     },
-    server::{Archive, Halt, Host, Tuning, run_on},
+    server::{Archive, Halt, Host, Tuning, offline, run_on},
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
@@ -112,6 +112,11 @@ impl TestLog {
         task.abort();
         if let Ok(Err(error)) = task.await {
             panic!("{name} had failed: {error}");
+        }
+        // Its last disk operations outlive the task, and hold this lock.
+        let disk = offline::folder(&self.nodes.node(name).data_dir);
+        if disk.exists() {
+            FileDisk::open(&disk).await.expect("a stopped node frees its disk");
         }
     }
 

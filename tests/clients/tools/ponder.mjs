@@ -10,9 +10,12 @@ import { PACKAGES, project, start } from "./process.mjs";
  */
 export async function startPonder(t, folder, env) {
   const command = [join(PACKAGES, "ponder/dist/esm/bin/ponder.js"), "start", "--schema", "test", "--hostname", "127.0.0.1", "--log-format", "json"];
-  const ponder = start(command, { cwd: project(folder), env: { ...env, PONDER_TELEMETRY_DISABLED: "true" } });
+  // No node uses this port of the cluster's range, and another file's Ponder cannot choose it.
+  const own = process.env.FLOTILLA_PORT ? ["--port", `${Number(process.env.FLOTILLA_PORT) + 998}`] : [];
+  const ponder = start([...command, ...own], { cwd: project(folder), env: { ...env, PONDER_TELEMETRY_DISABLED: "true" } });
   t.after(ponder.stop);
   const [, port] = await ponder.printed(/"port":(\d+)/);
   await ponder.printed(/Started live indexing/);
-  return { rows: async () => (await fetch(`http://127.0.0.1:${port}/seen`)).json() };
+  // A busy Ponder may close an idle connection just as a request arrives on it, so none is used twice.
+  return { rows: async () => (await fetch(`http://127.0.0.1:${port}/seen`, { headers: { connection: "close" } })).json() };
 }
