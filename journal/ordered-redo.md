@@ -59,6 +59,10 @@ New work leaves the redo its gas, and half of each other budget. Competitors may
 
 The price is a looser bound: 2 s, plus what the old branch paid for, plus 200,000 gas and 8 rounds for each transaction. Slow honest redos remain (K17, K33).
 
+At first a transaction that had used over 2 million gas had no limit, to keep long dry runs off the execution thread. But a caught `INVALID` burns that much in no time, and 100 such calls that then
+spun to the cap held a redo for over 76 s on a busy machine. Now a long run is charged when its result shows an excess, and once the budget is spent a dry run gets the whole allowance.
+Time within allowances is still bounded only in gas.
+
 Dry runs of the next transaction add what it reads now to the owed keys. So new work cannot keep moving its keys, which is what pausing all sends was for.
 
 ## Failed entries

@@ -1,4 +1,6 @@
-# N417: in a redo, one sweep of a delegated account shuts out all payments to it (open)
+# N417: in a redo, one sweep of a delegated account shuts out all payments to it
+
+**Now by design:** [the ordered redo](../ordered-redo.md) holds back payments to any account that it has yet to write. The rules and tests below are gone.
 
 **Found by** a model tester of [N383's fix](N383-coin-owed-on-another-chain.md). Plain payments are refused with `redo_stalled` until that account's revoked sends are redone.
 

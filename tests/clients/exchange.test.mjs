@@ -105,7 +105,9 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
   const { sign, address: payer } = await newUser(2);
   await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
   const [opening, rival] = [await sign(0), await sign(0, { value: parseEther("0.6") })];
-  const batch = await Promise.all(Array.from({ length: BATCH }, (_, nth) => sign(1 + nth, { ...deposits[2], gas: 500_000n, maxFeePerGas: 10n ** 12n })));
+  /** @param {number} first */
+  const signBatch = (first) => Promise.all(Array.from({ length: BATCH }, (_, nth) => sign(first + nth, { ...deposits[2], gas: 500_000n, maxFeePerGas: 10n ** 12n })));
+  let batch = await signBatch(1);
   const sendBatch = async () => {
     const calls = batch.map((raw, id) => ({ jsonrpc: "2.0", id, method: "eth_sendRawTransactionSync", params: [raw] }));
     const given = /** @type {any[]} */ ([]);
@@ -132,12 +134,15 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
   }));
   await connect(2, FAUCET).sendTransactionSync({ to: payer, value: parseEther("0.6") });
   assert.deepEqual(new Set((await sendBatch()).map(({ status }) => status)), new Set(["0x0"]));
+  batch = await signBatch(1 + BATCH);
+  const fresh = await sendBatch();
+  for (const book of [receipts, lateReceipts]) book.push(...fresh);
 
   for (const { transactionHash } of receipts) {
     await eventually(async () => ["final", "dropped"].includes((await rpc(2, "flotilla_getTransactionStatus", transactionHash)).state));
   }
   const final = bookOfLogs(await rpc(2, "eth_getLogs", { ...criteria, fromBlock: "0x0", toBlock: "finalized" }));
-  assert.ok(final.length >= 2 * ROUNDS && final.length < receipts.length - BATCH, `${final.length} deposits stand`);
+  assert.ok(final.length >= 2 * ROUNDS + BATCH && final.length < receipts.length - BATCH, `${final.length} deposits stand`);
   for (const { feeds, revisions, poll } of desks) {
     await poll();
     for (const feed of feeds) assert.deepEqual(bookOfLogs(feed), final);

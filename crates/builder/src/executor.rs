@@ -8,8 +8,8 @@ use crate::{
     stage::Stage,
 };
 use alloy_primitives::TxHash;
-use flotilla_engine::{Engine, Limits, Options, Outcome, Pulse, Scout, Stats};
-use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
+use flotilla_engine::{Engine, LeftOut, Limits, Options, Outcome, Pulse, Scout, Stats};
+use flotilla_protocol::{Overload, Params, SlotEnv, StateReader, Transaction};
 use flotilla_view::ChainKey;
 use std::{
     io,
@@ -19,9 +19,13 @@ use std::{
 };
 
 const REHEARSAL_TIME: Duration = Duration::from_millis(5);
+/// The pool holds a sender with this verdict until the redo reaches its next slot.
+const NEEDS_RECENT_SLOT: LeftOut = LeftOut::Refused(Overload::RedoStalled.retry_in(Duration::ZERO));
 
 pub struct Executor {
     fast: Engine,
+    /// Executes new transactions while the slot that is being redone is too old for them to read its time.
+    pub for_stale_slots: Engine,
     /// For the redo of a record that verifiers found invalid, in case the fast engine was the cause.
     /// `None` if that engine is itself serial.
     checker: Option<Checker>,
@@ -39,6 +43,7 @@ impl Executor {
         let pulse = Pulse::default();
         Ok(Self {
             fast: Engine::parallel(params.clone(), options)?.with_pulse(pulse.clone()),
+            for_stale_slots: Engine::for_stale_slots(params.clone(), NEEDS_RECENT_SLOT),
             checker: Some(Checker::start(params, options.threads.get(), &pulse)?),
             params: params.clone(),
             spare: Some(Options { use_programs: false, ..options }),
@@ -53,6 +58,8 @@ impl Executor {
     pub fn serial(params: &Params) -> Self {
         let clock = flotilla_engine::Clock::stepping(Duration::from_micros(50));
         Self {
+            for_stale_slots: Engine::for_stale_slots(params.clone(), NEEDS_RECENT_SLOT)
+                .with_clock(clock.clone()),
             fast: Engine::serial(params.clone()).with_clock(clock),
             checker: None,
             params: params.clone(),

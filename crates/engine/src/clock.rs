@@ -74,7 +74,7 @@ impl Pulse {
         self.0.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn beat(&self) {
+    pub fn beat(&self) {
         self.0.fetch_add(1, Ordering::Relaxed);
     }
 }

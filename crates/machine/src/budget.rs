@@ -44,10 +44,15 @@ impl Machine {
         state: &impl StateReader,
         transaction: &Transaction,
         gas: u64,
+        on_progress: &dyn Fn(),
     ) -> Result<bool, Error> {
         let tx = Tx::signed(env, transaction);
+        let is_spent = || {
+            on_progress();
+            false
+        };
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
-        (run.budget.precompile_gas, run.gas_to_burn) = (gas, gas);
+        (run.budget, run.gas_to_burn) = (Budget { is_spent: &is_spent, precompile_gas: gas }, gas);
         run.transact(&tx).map(|_| run.is_stopped)
     }
 }

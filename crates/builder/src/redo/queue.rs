@@ -9,7 +9,7 @@ use super::{
     review::{Reviewer, Ruling},
 };
 use crate::cold::ColdKeys;
-use flotilla_engine::{LeftOut, Load, Outcome};
+use flotilla_engine::{LeftOut, Load, Outcome, Pulse};
 use flotilla_machine::{Env, Overlay};
 use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, Transaction, weight};
 use flotilla_view::{ChainKey, View};
@@ -59,6 +59,7 @@ pub struct Setting<'a> {
     /// The first place that belongs in a later slot.
     pub end: u64,
     pub now: Instant,
+    pub pulse: Pulse,
 }
 
 #[derive(Default)]
@@ -176,7 +177,7 @@ impl RedoQueue {
     fn fail_or_drop(&mut self, setting: &mut Setting) -> (Progress, bool) {
         let (mut progress, mut state, mut can_next_run) =
             (Progress::default(), Overlay::new(setting.view), false);
-        self.reviewer.gas = 0;
+        (self.reviewer.gas, self.reviewer.pulse) = (0, setting.pulse.clone());
         for _ in 0..self.fitting(self.offer_size, setting.end) {
             let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
             match self.reviewer.rule(item, (setting.env, &state), owed, self.budget.is_spent()) {
@@ -252,12 +253,16 @@ impl RedoQueue {
         dealt_with.into_iter().for_each(|entry| self.pop_into(entry, &mut progress));
 
         let mut share = excess as f64 / gas.max(1) as f64;
+        if progress.places > 0 {
+            self.budget.end_long_run(share);
+        }
+        let is_running = matches!(stop, Some(LeftOut::Running | LeftOut::Throttled { .. }));
         if let Some(verdict) = stop {
             let next = &mut self.items[0];
             setting.wait(next, verdict);
             share = if next.cost.has_exceeded_allowance() { 1.0 } else { share };
         }
-        self.budget.start(share, setting.now);
+        self.budget.start(share, is_running, setting.now);
         progress
     }
 

@@ -2,6 +2,7 @@
 
 use super::{OwedKeys, chunk::Item};
 use alloy_consensus::Transaction as _;
+use flotilla_engine::Pulse;
 use flotilla_machine::{Env, Error, Machine, Outcome};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::ChainKey;
@@ -26,6 +27,8 @@ pub struct Reviewer {
     machine: Box<Machine>,
     /// The gas that dry runs have been given, for the caller to limit and reset.
     pub gas: u64,
+    /// Shows that a long dry run is not a hang.
+    pub pulse: Pulse,
 }
 
 impl Reviewer {
@@ -59,7 +62,9 @@ impl Reviewer {
         // With no gas, a dry run only checks that the transaction is valid.
         let gas = item.cost.dry_run_gas(transaction.envelope.gas_limit(), is_budget_spent);
         let state = Recorded { state, found: RefCell::default() };
-        let run = AssertUnwindSafe(|| self.machine.burns_over(env, &state, &transaction, gas.unwrap_or(0)));
+        let run = AssertUnwindSafe(|| {
+            self.machine.burns_over(env, &state, &transaction, gas.unwrap_or(0), &|| self.pulse.beat())
+        });
         let needs_more_gas = match catch_unwind(run) {
             Ok(Ok(needs_more_gas)) => needs_more_gas,
             Ok(Err(Error::Missing(_))) => false,
@@ -67,7 +72,7 @@ impl Reviewer {
         };
         if let Some(gas) = gas {
             self.gas += gas;
-            item.cost.note_dry_run(needs_more_gas);
+            item.cost.note_dry_run(gas, needs_more_gas);
             // New work could otherwise keep moving the keys that it waits for, at its cost.
             if let Some(owed) = owed {
                 state.found.take().iter().for_each(|key| owed.add_read(key, item.place + 1));

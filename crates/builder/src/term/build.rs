@@ -212,7 +212,7 @@ impl Term {
             self.passing(&head.view)
                 .execute(|state| executor.execute(state, env, &offer.transactions, limits, false))
         } else {
-            self.execute_in_stale_slot(&head.view, env, &offer.transactions, limits)
+            self.execute_in_stale_slot(&head.view, executor, env, &offer.transactions, limits)
         };
         self.reserving = executor.reserving();
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);

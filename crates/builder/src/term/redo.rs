@@ -11,9 +11,9 @@ use crate::{
     pending::Pending,
     redo::{Chunk, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
 };
-use flotilla_engine::{Engine, LeftOut, Limits, Order, Outcome};
+use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
-use flotilla_protocol::{Overload, Refusal, Slot, SlotEnv, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{Refusal, Slot, SlotEnv, TX_GAS_CAP, Transaction};
 use flotilla_view::View;
 use std::{
     sync::Arc,
@@ -26,14 +26,10 @@ const FRAME_TIME: Duration = Duration::from_millis(25);
 const TURN: Duration = Duration::from_millis(30);
 /// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
 const STALL: Duration = Duration::from_secs(3);
-/// The pool holds a sender with this verdict until the redo reaches its next slot.
-const NEEDS_RECENT_SLOT: LeftOut = LeftOut::Refused(Overload::RedoStalled.retry_in(Duration::ZERO));
 
 pub struct Redoing {
     queue: RedoQueue,
     slots: Slots,
-    /// Executes new transactions while the slot that is being redone is too old for them to read its time.
-    stale_engine: Engine,
     /// Then the plain machine [checks](crate::checked) every result.
     after_invalid_record: bool,
     /// When its first attempt since the last frame of new transactions began.
@@ -49,7 +45,6 @@ impl Redoing {
     pub fn new(start: &RedoStart, head: &Head, now: Instant) -> Self {
         Self {
             queue: RedoQueue::new(start, head.redo_budget),
-            stale_engine: Engine::for_stale_slots(head.params.clone(), NEEDS_RECENT_SLOT),
             slots: Slots::of(&start.redo),
             after_invalid_record: start.redo.after_invalid_record,
             turn_began: None,
@@ -123,14 +118,15 @@ impl Term {
     pub(super) fn execute_in_stale_slot(
         &mut self,
         view: &View,
+        executor: &mut Executor,
         env: &SlotEnv,
         offer: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
-        let redo = self.run.redo.as_mut().expect("any other stale slot is sealed");
+        let redo = self.run.redo.as_ref().expect("any other stale slot is sealed");
         self.pool.redo_slot_ends_at(redo.slot_end());
         let passing = Passing::new(view, self.pool.owed().map(|owed| (owed, redo.queue.cursor())));
-        passing.execute(|state| redo.stale_engine.execute(state, env, offer, limits))
+        passing.execute(|state| executor.for_stale_slots.execute(state, env, offer, limits))
     }
 
     /// Whether every new transaction waits for the redo: for its keys to be known, or for its competing transactions.
@@ -176,7 +172,15 @@ impl Term {
                     let limits = Limits { time: FRAME_TIME, order: Order::Strict, ..limits };
                     let (view, cold, owed) = (&head.view, &mut head.cold, self.pool.owed_mut());
                     let (end, is_checked) = (redo.slot_end(), redo.after_invalid_record);
-                    let setting = Setting { env: &Env::new(&head.params, env), view, cold, owed, end, now };
+                    let setting = Setting {
+                        env: &Env::new(&head.params, env),
+                        view,
+                        cold,
+                        owed,
+                        end,
+                        now,
+                        pulse: executor.pulse(),
+                    };
                     redo.queue
                         .attempt(setting, |offer| executor.execute(view, env, offer, limits, is_checked))
                 }

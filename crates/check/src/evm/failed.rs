@@ -14,8 +14,10 @@ impl Network {
         }
         let Transaction { hash, signer, home, .. } = *transaction;
         self.context(home).tx = tx_env(self.rules, transaction);
-        let valid =
-            MainnetHandler::<ChainEvm, Invalid, EthFrame>::default().validate(&mut self.chains[home.index()]);
+        let (revm, evm) =
+            (MainnetHandler::<ChainEvm, Invalid, EthFrame>::default(), &mut self.chains[home.index()]);
+        // Only the checks that need no state.
+        let valid = revm.validate_env(evm).and_then(|()| revm.validate_initial_tx_gas(evm));
         valid.map_err(|invalid| invalid.to_string())?;
         // Fresh randomness may be what made it too costly.
         let slot_reads = self.run(transaction, false).map(|outcome| outcome.slot_reads).unwrap_or_default();

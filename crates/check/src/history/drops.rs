@@ -6,7 +6,7 @@
 use super::{Case, History, SECOND, index::Attempt};
 use crate::findings::report;
 use alloy_primitives::map::{HashMap, HashSet};
-use flotilla_load::history::{Micros, NEVER};
+use flotilla_load::history::{FaultNote, Micros, NEVER};
 use flotilla_protocol::Rules;
 
 /// No redo fails a valid transaction sooner than this.
@@ -22,7 +22,10 @@ pub fn check(case: Case<'_>) {
     let sends = history.sends.iter().enumerate();
     let mut late = 0;
     for (index, send) in sends.filter(|(_, send)| case.fate(send).is_some_and(|it| it.is_failed_entry())) {
-        let earliest = first_reorg(history).map_or(NEVER, |reorg| send.sent.max(reorg) + BUDGET);
+        // A reorg's note ends once it is applied, and another fault's may cause one at any later time.
+        let may_have_revoked = |it: &&FaultNote| it.reorgs && (it.kind != "reorg" || send.sent <= it.applied);
+        let reorg = history.faults.iter().filter(may_have_revoked).map(|fault| fault.start).min();
+        let earliest = reorg.map_or(NEVER, |reorg| send.sent.max(reorg) + BUDGET);
         if was_payment(history, index) || send.receipted().unwrap_or(NEVER) <= earliest {
             report!(tally, WrongDrop, "{} has a failed entry on chain {}", send.hash, send.home);
         } else {

@@ -4,9 +4,10 @@ use crate::{
     assert_finds,
     network::{Network, Signer, chain},
     run::{COUNTER, Run, SECOND, with_counter},
+    signers::drop_all,
 };
 use alloy_consensus::TxEip1559;
-use alloy_primitives::TxKind;
+use alloy_primitives::{TxKind, U256};
 use flotilla_check::{Findings, Violation::*};
 use flotilla_load::history::{Class::*, *};
 use flotilla_protocol::{Rules, Transaction};
@@ -54,6 +55,17 @@ fn fail(run: &mut Run, revoked: &Revoked) {
     run.network.makes_failed_entries = true;
     redo(run, revoked);
     run.network.makes_failed_entries = false;
+}
+
+/// Sends a new transaction 20 s later, which runs in the same slot.
+fn send_late(run: &mut Run, fields: Fields) {
+    let new = Signer(4).sign(fields(run.network.blank(Signer(4), chain(1))));
+    let id = run.note_send(&new, Other);
+    run.now += 20 * SECOND;
+    let Some(Item::Sent(sent)) = run.items.last_mut() else { unreachable!() };
+    (sent.scheduled, sent.sent) = (run.now, run.now);
+    let receipt = run.execute(&new);
+    run.answer(id, receipt);
 }
 
 fn compete(run: &mut Run) {
@@ -133,13 +145,7 @@ fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_readin
     let sent_late = |rules, fields: Fields, passes: bool| {
         judge(rules, [PAY], |run, [revoked]| {
             (!passes).then(|| redo(run, revoked));
-            let new = Signer(4).sign(fields(run.network.blank(Signer(4), chain(1))));
-            let id = run.note_send(&new, Other);
-            run.now += 20 * SECOND;
-            let Some(Item::Sent(sent)) = run.items.last_mut() else { unreachable!() };
-            (sent.scheduled, sent.sent) = (run.now, run.now);
-            let receipt = run.execute(&new);
-            run.answer(id, receipt);
+            send_late(run, fields);
             passes.then(|| redo(run, revoked));
         })
     };
@@ -147,4 +153,45 @@ fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_readin
     assert_finds(&sent_late(Rules::V4, READ_TIME, true), &[WrongTimestamp]);
     assert_finds(&sent_late(Rules::V4, PAY, false), &[WrongTimestamp]);
     assert_finds(&sent_late(Rules::V3, PAY, true), &[WrongTimestamp]);
+}
+
+#[test]
+fn an_earlier_reorg_spends_nothing_of_a_later_ones_budget() {
+    let findings = judge(Rules::V4, [], |run, []| {
+        run.seal(1);
+        let (fork, revoked) = (run.network.clone(), run.transact(0, Other));
+        run.now += 3 * SECOND;
+        run.reorg(fork);
+        compete(run);
+        fail(run, &revoked);
+    });
+    assert_finds(&findings, &[WrongDrop]);
+}
+
+#[test]
+fn a_failed_entry_replays_without_funds_or_after_a_gap() {
+    let mut network = Network::new(with_counter());
+    (network.revisions, network.makes_failed_entries) = (1, true);
+    let blank = network.blank(Signer(0), chain(1));
+    let unfunded = TxEip1559 { max_fee_per_gas: u128::MAX >> 24, value: U256::MAX >> 1, ..blank.clone() };
+    let failed = [unfunded, TxEip1559 { nonce: 3, ..blank }].map(|fields| Signer(0).sign(fields));
+    assert_eq!(network.frame(failed.into()).len(), 2);
+    network.seal();
+    assert_finds(&network.check(None), &[]);
+}
+
+#[test]
+fn a_drop_shows_that_a_redo_was_unfinished_only_for_what_came_before_it() {
+    // Nothing here gives cause for the drop.
+    for (passes, expected) in [(true, &[WrongDrop][..]), (false, &[WrongDrop, WrongTimestamp])] {
+        let findings = judge(Rules::V4, [PAY], |run, [(id, revoked)]| {
+            (!passes).then(|| drop_all(run, &[(*id, revoked)]));
+            send_late(run, PAY);
+            // No seal may come between.
+            let now = std::mem::replace(&mut run.now, SECOND);
+            passes.then(|| drop_all(run, &[(*id, revoked)]));
+            run.now = now;
+        });
+        assert_finds(&findings, expected);
+    }
 }

@@ -74,7 +74,7 @@ fn passing(signer: u8, goes_first: bool, is_dropped: bool) -> Findings {
     run.judge()
 }
 
-fn drop_all(run: &mut Run, revoked: &[(SendId, &Transaction)]) {
+pub fn drop_all(run: &mut Run, revoked: &[(SendId, &Transaction)]) {
     let filler = Signer(3).sign(run.network.blank(Signer(3), chain(1)));
     run.note_send(&filler, Probe);
     let hashes = revoked.iter().map(|(_, transaction)| transaction.hash);

@@ -171,8 +171,12 @@ fn spins_failed_of(count: u64, is_held: bool) -> usize {
         at_the_cap(1, 0, |tx| TxEip1559 { chain_id: FAR.id(ChainIds::TEST), to: chaser.into(), ..tx });
     let held_from = is_held.then(|| slot_of(&gateway.send(&holder)));
     let spins = Vec::from_iter((0..count).map(|nonce| call(1, nonce, spinner)));
-    for spin in &spins[..spins.len() - 1] {
-        gateway.submit(spin);
+    // Each waits for its commit. One at a time, they could spread over more slots than a reorg reaches.
+    for together in spins[..spins.len() - 1].chunks(40) {
+        let cluster = &cluster;
+        std::thread::scope(|threads| {
+            together.iter().for_each(|spin| _ = threads.spawn(move || cluster.gateway(0).submit(spin)))
+        });
     }
     let sent = [call(1, count - 1, spinner), call(0, 0, chaser), call(2, 0, steady), payment];
     let slots = sent.each_ref().map(|signed| slot_of(&gateway.send(signed)));

@@ -210,6 +210,15 @@ fn gas_alone_fails_a_call_only_if_it_has_grown_and_the_budget_is_spent() {
 }
 
 #[test]
+fn a_call_that_first_used_millions_of_gas_has_an_allowance_too() {
+    let runs = |gas_before| {
+        let owed = [(sign_with_gas(10, 0, SPINNER, 0, 12_000_000), gas_before)];
+        redo_on(with_budget_spent(), &owed).finish(&owed) == [0]
+    };
+    assert_eq!([2_200_000, 5_000_000, 5_800_000].map(runs), [false, false, true]);
+}
+
+#[test]
 fn calls_that_have_grown_spend_the_budget_though_none_of_them_waits() {
     let owed =
         Vec::from_iter((0..3_000).map(|nonce| (sign_with_gas(10, nonce, SPINNER, 0, 1_200_000), 22_000)));

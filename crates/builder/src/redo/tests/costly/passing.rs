@@ -101,3 +101,15 @@ fn whatever_is_sent_meanwhile_no_revoked_result_changes() {
     }
     assert!(passed >= 24 && waited >= 24, "{passed} passed, and {waited} waited");
 }
+
+#[test]
+fn a_key_is_owed_on_every_chain_that_a_revoked_transaction_reached() {
+    // A `run` with one leg, which pays user 3 on the other chain.
+    let (chain, to) = (U256::from(home(3).id(ChainIds::TEST)), address(3).into_word().into());
+    let [none, one, word, data] = [0, 1, 32, 128].map(U256::from);
+    let legs = [word, one, word, chain, to, one, data, none].map(|it| it.to_be_bytes::<32>());
+    let input = [&keccak256("run((uint256,address,uint256,bytes)[])")[..4], legs.as_flattened()].concat();
+    let run = [sign_call(0, 0, flotilla_protocol::SYSTEM_ADDRESS, input.into())];
+    assert!(!passes(&run, sign(3, 0, address(5), 1)));
+    assert!(passes(&run, sign(7, 0, address(5), 1)));
+}
