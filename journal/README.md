@@ -89,6 +89,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Sharing a gateway among its clients](sharing-a-gateway.md)
 - [One cursor for all feeds](one-feed-cursor.md)
 - [A status page that tells the truth](status-page.md)
+- [CI in under 20 minutes](ci.md)
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
 
