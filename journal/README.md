@@ -66,6 +66,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Named histories, and a restore that never guesses](histories.md)
 - [An archive has an id](archive-ids.md)
 - [Two archives, each mended from the other](two-archives.md)
+- [Archived records are tied to the log by hashes](archive-ancestry.md)
 - [A hung S3, and S3's conflicts](s3-faults.md)
 - [A handover ends the lease, and libraries' formats are pinned](lease-and-pins.md)
 

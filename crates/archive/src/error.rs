@@ -35,6 +35,8 @@ pub enum ArchiveError {
     NotStored(String),
     #[error("the archived record of slot {slot} is damaged: {cause}")]
     Damaged { slot: Slot, cause: DecodeError },
+    #[error("no hashes lead from the log to the archived record of slot {0}; put back the records after it")]
+    Unlinked(Slot),
     #[error("{0} and its spares are damaged: remove them")]
     DamagedObject(String),
     #[error(

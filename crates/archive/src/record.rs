@@ -1,6 +1,6 @@
 //! Records. Each is one object: the index's length and CRC-32 (`u32` each, little-endian), the encoded [`Index`], and
 //! then each chain's encoded list of parts. So one chain can be read alone. Readers check the parts against the
-//! record's hash. A whole record is never replaced by another.
+//! record's hash. Only [`Archive::replace`] puts one whole record in the place of another.
 
 use crate::{
     Archive, ArchiveError, BULK_BYTES, compute,
@@ -10,7 +10,7 @@ use crate::{
 };
 use bytes::{Buf, Bytes};
 use flotilla_protocol::{
-    Chain, ChainSet, EncodedPart, Record, RecordHash, Slot, SlotInfo,
+    Chain, ChainSet, EncodedPart, Record, RecordHash, RecordHeader, Slot, SlotInfo,
     codec::{self, DecodeError},
 };
 use futures::future::try_join_all;
@@ -44,8 +44,7 @@ impl Archive {
     /// is set aside.
     pub async fn write(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
         let (slot, hash) = (info.header.slot(), info.header.hash());
-        let size = info.header.blocks.iter().map(|block| block.bytes).sum();
-        let bytes = compute(size, || encode(info, record)).await?;
+        let bytes = encoded(info, record).await?;
         // Neither archive gets a record that the other contradicts.
         let needs = self
             .on_each(|store| async move { Ok((store, self.stored(store, slot).need(hash).await)) })
@@ -58,6 +57,20 @@ impl Archive {
         futures::future::join_all(Vec::from_iter(writes)).await.into_iter().collect()
     }
 
+    /// Writes `record` over one of another history, whose bytes are set aside.
+    pub async fn replace(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
+        let (slot, hash) = (info.header.slot(), info.header.hash());
+        let bytes = &encoded(info, record).await?;
+        let writes = self.on_each(|store| async move {
+            let need = match self.stored(store, slot).need(hash).await {
+                Err(ArchiveError::OtherRecord(_)) => Ok(Some(Existing::Replace)),
+                need => need,
+            };
+            self.stored(store, slot).write(need, bytes.clone()).await
+        });
+        writes.await.map(drop)
+    }
+
     /// Reads all of a slot's object in every archive. Each must be the record with this hash.
     pub async fn check(&self, slot: Slot, hash: RecordHash) -> Result<(), ArchiveError> {
         self.on_each(|store| self.stored(store, slot).check(Some(hash))).await.map(drop)
@@ -65,10 +78,15 @@ impl Archive {
 
     /// Reads all of a slot's object in some archive that has it whole, by its own header.
     pub async fn check_whole(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
-        self.on_any(|store| self.stored(store, slot).check(None)).await
+        Ok(self.on_any(|store| self.stored(store, slot).check(None)).await?.0)
     }
 
-    /// The same for a small record. Of a large one it reads the index and the last byte.
+    /// The same, and nothing may follow the record. Such bytes harm no reader, but something has changed the object.
+    pub async fn check_exact(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
+        self.on_any(|store| self.stored(store, slot).check_exact(None)).await
+    }
+
+    /// Reads all of a small record. Of a large one it reads the index and the last byte.
     pub async fn probe(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
         self.on_any(|store| self.stored(store, slot).probe()).await
     }
@@ -78,8 +96,24 @@ impl Archive {
         self.on_any(|store| self.stored(store, slot).record()).await
     }
 
+    /// It may be of any history.
     pub async fn info(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
-        Ok(self.on_any(|store| self.stored(store, slot).index()).await?.0)
+        self.info_if(slot, |_| true).await
+    }
+
+    /// A record whose header `is_own` refuses counts as damaged.
+    pub async fn info_if(
+        &self,
+        slot: Slot,
+        is_own: impl Fn(&RecordHeader) -> bool,
+    ) -> Result<SlotInfo, ArchiveError> {
+        let is_own = &is_own;
+        self.on_any(|store| async move {
+            let stored = self.stored(store, slot);
+            let (info, _) = stored.index().await?;
+            is_own(&info.header).then_some(info).ok_or_else(|| stored.damaged("it is of another history"))
+        })
+        .await
     }
 
     /// For each of the chains, the piece of its encoded parts that is in `page`, were they all joined. It is not checked.
@@ -117,7 +151,7 @@ impl Stored<'_> {
 
     /// How the record with this hash must be written, if it must.
     async fn need(self, hash: RecordHash) -> Result<Option<Existing>, ArchiveError> {
-        match self.check(Some(hash)).await {
+        match self.check_exact(Some(hash)).await {
             Ok(_) => Ok(None),
             Err(ArchiveError::NotFound(_)) => Ok(Some(Existing::Keep)),
             Err(ArchiveError::Damaged { .. }) => Ok(Some(Existing::Replace)),
@@ -160,12 +194,18 @@ impl Stored<'_> {
         is_stored.then_some(()).ok_or_else(|| ArchiveError::NotStored(aside.to_string()))
     }
 
-    async fn check(self, hash: Option<RecordHash>) -> Result<SlotInfo, ArchiveError> {
+    async fn check_exact(self, hash: Option<RecordHash>) -> Result<SlotInfo, ArchiveError> {
+        let ((info, layout), size) = (self.check(hash).await?, self.store.size(&self.path()).await?);
+        let is_exact = layout.last().is_some_and(|(_, last)| last.end == size);
+        is_exact.then_some(info).ok_or_else(|| self.damaged("bytes follow its end"))
+    }
+
+    async fn check(self, hash: Option<RecordHash>) -> Result<(SlotInfo, Layout), ArchiveError> {
         let (info, layout) = self.index().await?;
         if hash.is_some_and(|hash| hash != info.header.hash()) {
             return Err(ArchiveError::OtherRecord(self.slot));
         }
-        self.read_blocks(&info, &layout, drop).await.map(|()| info)
+        self.read_blocks(&info, &layout, drop).await.map(|()| (info, layout))
     }
 
     async fn probe(self) -> Result<SlotInfo, ArchiveError> {
@@ -243,6 +283,11 @@ impl Stored<'_> {
         }
         try_join_all(reads).await
     }
+}
+
+async fn encoded(info: SlotInfo, record: Record) -> Result<PutPayload, ArchiveError> {
+    let size = info.header.blocks.iter().map(|block| block.bytes).sum();
+    compute(size, || encode(info, record)).await
 }
 
 fn encode(info: SlotInfo, record: Record) -> PutPayload {

@@ -302,6 +302,11 @@ impl Ledger {
         self.work_version
     }
 
+    /// The newest final slot's.
+    pub(crate) fn final_header(&self) -> &Arc<RecordHeader> {
+        self.sealed[self.place(self.finalized)].header()
+    }
+
     pub fn listing(&self, slot: Slot) -> Option<&Listing> {
         self.held(slot).map(|sealed| &sealed.listing)
     }
@@ -348,7 +353,7 @@ impl Ledger {
         let frames = |frames: &[FrameRef]| {
             frames.iter().filter(|_| with_frames).cloned().map(Notice::Frame).collect::<Vec<_>>()
         };
-        let base = self.sealed[self.place(self.finalized)].header().clone();
+        let base = self.final_header().clone();
         let mut notices = vec![Notice::Other(Event::Start { base, open: env_after(self.finalized).clone() })];
         for Listing { info, frames: slot_frames } in self.unfinal().map(|sealed| &sealed.listing) {
             let slot = info.header.slot();

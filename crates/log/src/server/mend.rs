@@ -1,4 +1,4 @@
-//! Writes a record again to an archive that has lost or damaged it.
+//! Writes a record again to an archive that has lost or damaged it, or has another history's in its place.
 //!
 //! The copy comes from the log's disks, the other archive or the chain nodes, and is checked against the log's hash.
 
@@ -21,6 +21,8 @@ enum Failure {
     Archive(#[from] ArchiveError),
     #[error("no archive or node that answers has a copy; put it back from a backup")]
     NoCopy,
+    #[error("it has another history's record there, which stays until it has the log's next one")]
+    OtherHistory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,35 +48,43 @@ impl Mender {
     }
 
     async fn mend(&self, copies: &[Archive], slot: Slot) -> Result<Outcome, Failure> {
-        let (mut hashes, mut lacking) = (Vec::new(), Vec::new());
-        let checks = join_all(Vec::from_iter(copies.iter().map(|copy| copy.check_whole(slot)))).await;
+        let (hash, mut lacking, mut is_contested) = (self.own_hash(slot).await?, Vec::new(), false);
+        let checks = join_all(Vec::from_iter(copies.iter().map(|copy| copy.check_exact(slot)))).await;
         for (copy, check) in copies.iter().zip(checks) {
             match check {
+                Ok(found) if found.header.hash() == hash => {}
+                // Unless the archive goes on with this log's history, the log may be the one that was given up.
+                Ok(_) => match copy.info_if(slot + 1, |child| child.env.parent == hash).await {
+                    Ok(_) => lacking.push(copy),
+                    Err(_) => is_contested = true,
+                },
                 Err(error) if error.is_loss() => lacking.push(copy),
-                whole => hashes.push(whole?.header.hash()),
+                Err(error) => return Err(error.into()),
             }
         }
         if !lacking.is_empty() {
-            let (info, record) = self.find_copy(slot).await?;
-            hashes.push(info.header.hash());
+            let (info, record) = self.find_copy(slot, hash).await?;
             for archive in &lacking {
-                archive.write(info.clone(), record.clone()).await?;
+                archive.replace(info.clone(), record.clone()).await?;
                 metrics::counter!("flotilla_log_archive_mended_total").increment(1);
                 tracing::warn!(slot, %archive, "the archive lacked a record, which has been written again");
             }
         }
-        if hashes.iter().any(|hash| *hash != hashes[0]) {
-            return Err(ArchiveError::Diverged(slot).into());
+        if is_contested {
+            return Err(Failure::OtherHistory);
         }
         Ok(if lacking.is_empty() { Outcome::Whole } else { Outcome::Mended })
     }
 
-    async fn find_copy(&self, slot: Slot) -> Result<(SlotInfo, Record), Failure> {
-        // An old slot's own header comes from an archive, so its child is the better witness.
-        let hash = match self.log.header(slot + 1).await {
+    /// The child names a record even if that is lost.
+    async fn own_hash(&self, slot: Slot) -> Result<RecordHash, LogError> {
+        Ok(match self.log.header(slot + 1).await {
             Ok(Some(child)) => child.header.env.parent,
             _ => self.log.header(slot).await?.ok_or(LogError::NotFound)?.header.hash(),
-        };
+        })
+    }
+
+    async fn find_copy(&self, slot: Slot, hash: RecordHash) -> Result<(SlotInfo, Record), Failure> {
         if let Some(copy) = self.copy_on_log(slot, hash).await {
             return Ok(copy);
         }

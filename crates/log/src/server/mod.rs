@@ -2,6 +2,7 @@
 
 pub mod offline;
 
+mod ancestry;
 mod archiver;
 mod arrivals;
 mod attendance;
@@ -187,11 +188,13 @@ where
         Voter::open(node, &host, store, shelves.log.clone(), hangs.clone(), Halt(halt)).await?
     {
         own_voter = Some(voter.clone());
-        router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
+        let ancestry = |archive| ancestry::Ancestry::new(archive, voter.feed.clone(), shelves.store.clone());
+        let ancestry = host.archive.clone().map(ancestry).map(Arc::new);
+        router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone(), ancestry.clone());
         tasks.spawn(running);
-        if let Some(archive) = host.archive.clone() {
+        if let Some((archive, ancestry)) = host.archive.clone().zip(ancestry) {
             let mender = mend::Mender { node: node.clone(), log: shelves.log.clone() };
-            tasks.spawn(scrub::run(archive, mender, shelves.clone()));
+            tasks.spawn(scrub::run(archive, ancestry, mender, shelves.clone()));
         }
     }
     tasks.spawn(Keeper::new(node.clone(), shelves, own_voter, hangs).run());

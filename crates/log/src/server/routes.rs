@@ -2,6 +2,7 @@
 
 use super::{
     Archive, ArchiveError, Voter,
+    ancestry::Ancestry,
     arrivals::{Arrival, Arrivals},
     guard,
     pacer::Pacer,
@@ -187,7 +188,12 @@ async fn keep(node: &Shelves, caller: Caller, body: Body, share: Option<Share>) 
     node.store.put(body).await
 }
 
-pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
+pub(super) fn of_voter(
+    router: Router,
+    voter: Arc<Voter>,
+    shelves: Arc<Shelves>,
+    ancestry: Option<Arc<Ancestry>>,
+) -> Router {
     let router = Routes(router, voter.clone())
         .add(None, |voter, caller, AwaitLead(seen)| async move {
             voter.searches.note(&caller);
@@ -268,7 +274,7 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         trust.hear_for(name, progress);
         std::future::ready(())
     });
-    Routes(router, Arc::new((voter, shelves)))
+    Routes(router, Arc::new((voter, shelves, ancestry)))
         .add(None, |node, caller, request| async move { poll(&node.0, &node.1.pacer, caller, request).await })
         .add(Some(Role::Log), |node, _, request| async move {
             reach::of_leader(&node.0, &node.1.store, request).await
@@ -276,7 +282,10 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         .add(Some(Role::Log), |node, _, request| async move {
             reach::of_held(&node.0, &node.1.store, request).await
         })
-        .add(None, |node, _, request| async move { lookup(&node.0, &node.1, request).await })
+        .add(
+            None,
+            |node, _, request| async move { lookup(&node.0, &node.1, node.2.as_deref(), request).await },
+        )
         .0
 }
 
@@ -450,6 +459,7 @@ async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Dut
 async fn lookup(
     voter: &Voter,
     shelves: &Shelves,
+    ancestry: Option<&Ancestry>,
     Lookup { slot, with_frames }: Lookup,
 ) -> Result<Found, NotLeader> {
     if with_frames && voter.lead(|_, _| ()).is_err() {
@@ -471,7 +481,7 @@ async fn lookup(
     if !with_frames && slot > status.finalized || slot > status.sealed {
         is_leader?;
     }
-    let archive = shelves.archive.as_ref().filter(|_| slot <= status.archived);
+    let archive = ancestry.filter(|_| slot <= status.archived);
     match held {
         // Nobody restores an archived slot's bodies, though the ledger may list it for as long as finality waits.
         Some(listing) if slot > 0 && archive.is_some() => return Ok(Found::InArchive(trim(listing))),

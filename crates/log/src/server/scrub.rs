@@ -1,10 +1,12 @@
-//! Reads the archives again without end, at a bounded rate, and mends what one of them has lost or damaged.
+//! Reads the archives again without end, at a bounded rate, and mends what one of them has lost or damaged. A
+//! record of another history counts as damaged.
 //!
 //! A pass reads every object whole. On a large archive it takes days, by when no node has a copy of what was young at
 //! its start. So each round also probes some young records, which is what protects a lone archive.
 
 use super::{
     Archive, ArchiveError, Error,
+    ancestry::Ancestry,
     mend::{Mender, Outcome},
     routes::Shelves,
 };
@@ -38,10 +40,16 @@ const SWEEPS: [(u64, u64); 3] = [(1 << 8, 8), (1 << 12, 8), (YOUNG_SLOTS, 32)];
 const YOUNG_SLOTS: u64 = 1 << 16;
 const PARALLEL_PROBES: usize = 16;
 
-pub(super) async fn run(archive: Archive, mender: Mender, shelves: Arc<Shelves>) -> Result<(), Error> {
+pub(super) async fn run(
+    archive: Archive,
+    ancestry: Arc<Ancestry>,
+    mender: Mender,
+    shelves: Arc<Shelves>,
+) -> Result<(), Error> {
     let mut next_round = Instant::now() + ROUND;
     let mut scrub = Scrub {
         archive,
+        ancestry,
         mender,
         sweeps: Sweeps::default(),
         pass: (0..0).chain(0..0),
@@ -65,6 +73,7 @@ pub(super) async fn run(archive: Archive, mender: Mender, shelves: Arc<Shelves>)
 
 struct Scrub {
     archive: Archive,
+    ancestry: Arc<Ancestry>,
     mender: Mender,
     sweeps: Sweeps,
     /// The slots that this pass has yet to read.
@@ -102,9 +111,10 @@ impl Scrub {
     }
 
     async fn probe_young(&mut self, copies: &[Archive], archived: Slot) {
+        let ancestry = &self.ancestry;
         let probe = |slot| async move {
             let found = join_all(Vec::from_iter(copies.iter().map(|copy| copy.probe(slot)))).await;
-            agreed(found).is_none().then_some(slot)
+            agreed(ancestry, found).await.is_none().then_some(slot)
         };
         let probes = stream::iter(self.sweeps.advance(archived)).map(probe).buffer_unordered(PARALLEL_PROBES);
         self.suspects.slots.extend(probes.filter_map(ready).collect::<Vec<_>>().await);
@@ -113,6 +123,7 @@ impl Scrub {
     async fn read_records(&mut self, copies: &[Archive], archived: Slot) {
         let end = Instant::now() + ROUND;
         if self.pass.clone().next().is_none() {
+            self.ancestry.prepare().await;
             // Voters start at different places, and so does one that restarts before its passes end.
             let seed = codec::digest("scrub", &(&self.mender.node.spec.name, archived));
             let first = 1 + u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")) % archived;
@@ -120,8 +131,8 @@ impl Scrub {
         }
         for _ in 0..PASS_OBJECTS {
             let Some(slot) = self.budgets[0].allows(end).then(|| self.pass.next()).flatten() else { break };
-            let found = join_all(Vec::from_iter(copies.iter().map(|copy| copy.check_whole(slot)))).await;
-            match agreed(found) {
+            let found = join_all(Vec::from_iter(copies.iter().map(|copy| copy.check_exact(slot)))).await;
+            match agreed(&self.ancestry, found).await {
                 Some(info) => self.budgets[0].spend(info.header.blocks.iter().map(|block| block.bytes).sum()),
                 None => _ = self.suspects.slots.insert(slot),
             }
@@ -154,10 +165,11 @@ fn report(error: &ArchiveError) {
     tracing::error!(%error, "cannot scrub the archive");
 }
 
-/// The record that every archive has.
-fn agreed(found: Vec<Result<SlotInfo, ArchiveError>>) -> Option<SlotInfo> {
+/// The record that every archive has, if it is the log's.
+async fn agreed(ancestry: &Ancestry, found: Vec<Result<SlotInfo, ArchiveError>>) -> Option<SlotInfo> {
     let mut found: Vec<_> = found.into_iter().collect::<Result<_, _>>().ok()?;
-    found.pop().filter(|last| found.iter().all(|other| other.header == last.header))
+    let info = found.pop().filter(|last| found.iter().all(|other| other.header == last.header))?;
+    ancestry.is_own(&info).await.then_some(info)
 }
 
 /// The operator may move the oldest records off. One whose parent is still there was lost instead.

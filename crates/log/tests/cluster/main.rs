@@ -1,5 +1,6 @@
 //! The log on real sockets and disks.
 
+mod ancestry;
 mod archive;
 mod basics;
 mod faults;

@@ -10,6 +10,7 @@ use flotilla_protocol::{RecordHeader, Slot};
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 use tempfile::TempDir;
@@ -72,9 +73,9 @@ async fn expect_file(path: &Path, whole: &[u8]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn old_records_that_are_removed_cut_or_changed_are_written_again() {
+async fn old_records_that_are_removed_cut_changed_or_extended_are_written_again() {
     let (log, _builder, [dir]) = with_archived_slots(Tuning::default()).await;
-    let paths = [2, 4, 5, 7].map(|slot| record(&log, &dir, slot));
+    let paths = [2, 4, 5, 7, 9].map(|slot| record(&log, &dir, slot));
     let whole = paths.each_ref().map(|path| fs::read(path).unwrap());
     // By then each voter has found them once.
     tokio::time::sleep(Duration::from_secs(3)).await;
@@ -84,6 +85,7 @@ async fn old_records_that_are_removed_cut_or_changed_are_written_again() {
     fs::write(&paths[1], "").unwrap();
     fs::write(&paths[2], &whole[2][..whole[2].len() - 1]).unwrap();
     fs::write(&paths[3], changed).unwrap();
+    fs::write(&paths[4], [&whole[4][..], &[0]].concat()).unwrap();
     for (path, whole) in paths.iter().zip(&whole) {
         expect_file(path, whole).await;
     }
@@ -190,6 +192,46 @@ async fn an_archive_that_is_added_later_gets_everything_and_can_stand_alone() {
     builder.assert_readable(&log.client("gateway-0"), ALL).await;
     assert_eq!(chain_node(&log).list_objects("a").await.unwrap(), ["0"]);
     assert_eq!(chain_node(&log).get_object("a/0", None, |_| true).await.unwrap(), "contents");
+}
+
+/// Gives the archive a whole record that another history could have for the slot, on the same branch.
+async fn replace_record(log: &TestLog, dir: &TempDir, slot: Slot) {
+    let archive = archive_in(&[dir.path()], &log.nodes.cluster.params);
+    let ((mut info, blocks), other) = (archive.record(slot).await.unwrap(), tempfile::tempdir().unwrap());
+    Arc::make_mut(&mut info.header).env.timestamp += 1;
+    archive_in(&[other.path()], &log.nodes.cluster.params).write(info, blocks).await.unwrap();
+    fs::rename(record(log, &other, slot), record(log, dir, slot)).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_historys_record_is_not_served_although_both_archives_have_it() {
+    // With frequent snapshots a restart replays no old slot, so only the archives have its header.
+    let tuning = Tuning { snapshot_entries: 16, ..small_segments() };
+    let (mut log, mut builder, dirs) = with_archived_slots::<2>(tuning).await;
+    drop_from_every_node(&mut log, &mut builder, 9).await;
+    for dir in &dirs {
+        replace_record(&log, dir, 2).await;
+    }
+    log.start_all().await;
+    let reader = log.client("gateway-0");
+    assert_eq!(*reader.header(1).await.unwrap().unwrap().header, builder.records[0]);
+    assert!(reader.header(2).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_writes_its_copy_over_another_historys_record_before_it_deletes_it() {
+    let tuning = Tuning { segment_bytes: 1 << 20, ..Tuning::default() };
+    let (mut log, mut builder, [dir]) = with_archived_slots(tuning).await;
+    for voter in VOTERS {
+        log.stop_node(voter).await;
+    }
+    let path = record(&log, &dir, 2);
+    let own = fs::read(&path).unwrap();
+    replace_record(&log, &dir, 2).await;
+    log.tuning = small_segments();
+    log.start_all().await;
+    drop_from_every_node(&mut log, &mut builder, 2).await;
+    assert!(fs::read(path).unwrap() == own, "the last copies were deleted");
 }
 
 /// Another directory, which `fill` prepares, takes the place of the last archive for a while.
