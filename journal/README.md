@@ -45,6 +45,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Receipts and refusals](receipts-and-refusals.md). Partly superseded: its queues' limits, by [windows](flow-control.md).
 - [Early nonces](early-nonces.md). Partly superseded by the next entry.
 - [No hash before the commit](hash-after-commit.md)
+- [One hash for copies on several gateways](one-hash-for-copies.md)
 
 ## Takeovers and reorgs
 

@@ -74,7 +74,8 @@ We did not find the cause of the 17,014. Of those, 2,600 were for `signatures`, 
 
 ## What is left
 
-- A path still takes a round trip for each dependent read. One that outlasts the deadline is refused for `cold_reads`, though a warm builder would serve it. A test with 1,000 links shows that.
+- A path still takes a round trip for each dependent read. One that outlasts the deadline is refused for `cold_reads`, though a warm builder would serve it. Slow shards cause that, and so does a loop that waits for its core.
+  `known_k40_…` and `known_k38_…` in `chase/tests.rs` show each, in simulated time. The next item has no test.
 - A builder that is short of CPU can fall behind for 43 ms while every turn misses. Since [a miss is no service](bugs/N382-misses-counted-as-service.md), it then reports a wait of 300 ms. One run of the list refused 821 on arrival, probably so, though
   no outcome took over 434 ms. Counting shared misses as service might end that, and might bring late refusals back for mints. We did not try it.
 - On a shared machine only builders touch memory ahead, and a gateway grows by 250 MiB in its first 2 s. A node is ready before it has finished touching.

@@ -32,10 +32,9 @@ A wrong guess: killing gateways and builders one at a time showed nothing on 0.3
 - A stock wallet now sees the refusals for load that further offers sometimes hid.
 - ethers batches its calls, and a batch is answered whole. So an early nonce holds up that provider's other calls for 5 s. One of our own tests met this.
 
-## What is left: X5
+## Copies on two gateways: X5
 
-The same bytes, unanswered on two gateways at once, get a hash from each, as they do from two geth nodes. Only the builder knows which came first, and its word would have to
-reach the gateway before the frame does. That was not built. "known issue X5" in `hashes.test.mjs` shows it.
+The same bytes, unanswered on two gateways at once, still got a hash from each, as they do from two geth nodes. [The builder now says which came first.](one-hash-for-copies.md)
 
 ## The judge
 

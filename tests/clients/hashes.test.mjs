@@ -2,12 +2,11 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { JsonRpcProvider, Wallet } from "ethers";
 import { http, keccak256 } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
-import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "400");
@@ -15,6 +14,9 @@ const { ask, connect, eventually, newUser, reached, rpc } = await import("./supp
 const { paused, restart, skip, urlAt } = await import("./tools/operator.mjs");
 
 const GATEWAYS = [0, 1, 2];
+/** They end restarted nodes, which later tests need. @type {(() => void)[]} */
+const ends = [];
+after(() => ends.forEach((end) => end()));
 const stranger = () => privateKeyToAddress(generatePrivateKey());
 /** @param {number} gateway @param {import("viem").Hex} raw */
 const send = (gateway, raw) => ask(urlAt(gateway, 1), "eth_sendRawTransaction", raw);
@@ -52,6 +54,7 @@ test("default ethers reports one success for each payment, though it signs equal
     );
   for (let round = 0; round < 45; round++) await pay(round % 3);
   for (let round = 0; round < 15; round++) await Promise.all([pay(round % 3), pay(round % 3), sleep(100)]);
+  for (let round = 0; round < 15; round++) await Promise.all([...GATEWAYS.map(pay), sleep(100)]);
   assert.ok(successes > 1);
   assert.equal(successes, Number(await rpc(1, "eth_getBalance", to, "latest")));
 });
@@ -75,16 +78,43 @@ test("nor does one that no longer holds its slot", { skip }, async () => {
   for (const gateway of [1, 2]) assert.equal(await answer(gateway, raw), "already known");
 });
 
-if (!skip) {
-  known("X5", "copies that wait on two gateways at once get one hash between them", async () => {
-    const { sign } = await newUser(1);
-    const raw = await sign(1);
-    const answers = Promise.all([answer(0, raw), answer(1, raw)]);
-    for (const gateway of [0, 1]) await eventually(() => read(gateway, "eth_getTransactionByHash", keccak256(raw)));
-    await answer(0, await sign(0));
-    assert.equal((await answers).filter((it) => it === keccak256(raw)).length, 1, "X5: each gives the hash");
-  });
+/** Sends the same bytes to every gateway at once. @param {import("viem").Hex} raw */
+async function assertOneHash(raw, spreadMs = 0) {
+  const answers = await Promise.all(GATEWAYS.map((gateway) => sleep(Math.random() * spreadMs).then(() => answer(gateway, raw))));
+  assert.deepEqual(answers.toSorted(), [keccak256(raw), "already known", "already known"]);
 }
+
+/** Has copies wait behind a gap on every gateway while `meanwhile` runs. */
+async function assertOneHashAfter(meanwhile = async () => {}) {
+  const { address, sign } = await newUser(1);
+  const raw = await sign(1);
+  const fill = async () => {
+    for (const gateway of [0, 1]) await eventually(() => read(gateway, "eth_getTransactionByHash", keccak256(raw)));
+    await meanwhile();
+    const first = await sign(0);
+    assert.equal(await answer(0, first), keccak256(first));
+  };
+  await Promise.all([assertOneHash(raw), fill()]);
+  assert.equal(await read(0, "eth_getTransactionCount", address, "pending"), "0x2");
+}
+
+test("copies that wait on several gateways at once get one hash between them", { skip }, () => assertOneHashAfter());
+
+test("so do copies that race each other and the commit", { skip }, async () => {
+  const { sign } = await newUser(1);
+  for (let nonce = 0; nonce < 120; nonce++) await assertOneHash(await sign(nonce), nonce % 20);
+});
+
+test("a send that was refused through one gateway gets its hash through another", { skip }, async () => {
+  const { sign } = await newUser(1);
+  const raw = await sign(1);
+  assert.equal((await send(0, raw)).error?.code, 6);
+  await answer(0, await sign(0));
+  assert.equal(await answer(1, raw), keccak256(raw));
+});
+
+test("copies that wait through a takeover get one hash between them", { skip }, () =>
+  assertOneHashAfter(async () => void ends.push(...(await Promise.all(["builder-0", "builder-1"].map((name) => restart(name)))))));
 
 test("while gateways and builders are killed, stock viem's every hash has a receipt on every gateway, and its payee is paid", { skip }, async (t) => {
   /** @type {{ to: string, hash: string }[]} */

@@ -1,6 +1,7 @@
 //! The gateways' end of the builder: batches in, in order and once each, and refusals and reports out.
 
 use crate::{
+    claims::Claims,
     pending::{Pending, Session},
     prefetch::{Arrival, Predictor},
     trial::{Docket, Notices},
@@ -61,6 +62,7 @@ struct Desk {
     greeted: watch::Sender<HashSet<Session>>,
     /// None is ever forgotten. Its gateway may come back, and only its next sequence number tells a new batch from a copy.
     lines: Mutex<HashMap<Session, Arc<Line>>>,
+    claims: Mutex<Claims>,
     /// With its edition.
     pressure: watch::Sender<(u64, Pressure)>,
 }
@@ -95,6 +97,7 @@ impl Intake {
             opened: tokio::time::Instant::now(),
             greeted: watch::Sender::default(),
             lines: Mutex::default(),
+            claims: Mutex::default(),
             pressure: watch::Sender::default(),
         };
         self.desk.send_replace(epoch.map(desk).map(Arc::new));
@@ -109,15 +112,16 @@ impl Intake {
         Ok(())
     }
 
-    pub async fn submit(&self, request: Submit) -> Result<(), NotBuilding> {
+    pub async fn submit(&self, request: Submit) -> Result<Vec<TxHash>, NotBuilding> {
         let Submit { epoch, session, sequence, transactions } = request;
         let desk = self.desk(epoch).await?;
         if let Some(trials) = &self.trials {
             desk.await_greetings(trials.gateways).await;
         }
         let line = desk.line(session);
+        let hashes = Vec::from_iter(transactions.iter().map(|submission| submission.hash));
         if *line.next_sequence.borrow() > sequence {
-            return Ok(());
+            return Ok(desk.claims.lock().copies(session, hashes));
         }
         let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
         let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
@@ -147,6 +151,7 @@ impl Intake {
             let is_first_copy = *next == sequence;
             if is_first_copy {
                 *next += 1;
+                desk.claims.lock().claim(session, &hashes);
                 if let Some(trials) = &self.trials {
                     let mut docket = trials.docket.lock();
                     docket.hold(epoch, &mut transactions);
@@ -160,14 +165,16 @@ impl Intake {
             }
             is_first_copy
         });
-        Ok(())
+        Ok(desk.claims.lock().copies(session, hashes))
     }
 
     pub async fn refusals(&self, request: Refusals) -> Result<Refused, NotBuilding> {
-        let line = self.line(request.epoch, request.session).await?;
+        let desk = self.desk(request.epoch).await?;
+        let line = desk.line(request.session);
         line.mail.send_if_modified(|mail| {
             let seen = (request.seen.saturating_sub(mail.collected) as usize).min(mail.refusals.len());
-            mail.refusals.drain(..seen);
+            let mut claims = desk.claims.lock();
+            mail.refusals.drain(..seen).for_each(|(hash, _)| claims.release(request.session, &hash));
             mail.collected += seen as u64;
 
             false
@@ -210,10 +217,6 @@ impl Intake {
         if let Some(desk) = &*self.desk.borrow() {
             desk.pressure.send_modify(|given| *given = (given.0 + 1, pressure));
         }
-    }
-
-    async fn line(&self, epoch: Epoch, session: Session) -> Result<Arc<Line>, NotBuilding> {
-        Ok(self.desk(epoch).await?.line(session))
     }
 
     async fn desk(&self, epoch: Epoch) -> Result<Arc<Desk>, NotBuilding> {
@@ -274,9 +277,18 @@ mod tests {
     use super::*;
     use crate::testing::sign;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_session_goes_on_after_any_silence() {
-        let (sequencer, inputs) = mpsc::channel(4);
+    fn submission(it: &Arc<Transaction>) -> Submission {
+        Submission {
+            raw: it.raw.clone(),
+            signer: it.signer,
+            hash: it.hash,
+            lane: Default::default(),
+            waited_ms: 0,
+        }
+    }
+
+    fn serving() -> (Intake, mpsc::Receiver<Arrival>) {
+        let (sequencer, inputs) = mpsc::channel(8);
         let scout = flotilla_engine::Engine::serial(Default::default()).scout();
         let intake = Intake::new(
             Predictor::new(scout, flotilla_view::View::new(1).census()),
@@ -285,6 +297,34 @@ mod tests {
             ChainIds::TEST,
         );
         intake.serve(Some(1));
+        (intake, inputs)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_first_session_has_the_claim_until_it_acknowledges_a_refusal() {
+        let ((intake, _inputs), send) = (serving(), sign(0, 0, Default::default(), 1));
+        let is_copy = async |session, sequence| {
+            let batch = Submit { epoch: 1, session, sequence, transactions: vec![submission(&send)] };
+            intake.submit(batch).await.unwrap() == [send.hash]
+        };
+        // A repeat of a batch gets the same reply.
+        for session in [1, 2, 2, 1] {
+            assert_eq!(is_copy(session, 0).await, session == 2);
+        }
+        for (session, sequence) in [(2, 0), (1, 1)] {
+            let refused = Pending::new(send.clone(), session, Instant::now());
+            intake.refuse(1, 0, vec![(refused, Refusal::FeeCapTooLow)]);
+            intake.refusals(Refusals { epoch: 1, session, seen: 0 }).await.unwrap();
+            assert!(is_copy(3, sequence).await);
+            intake.refusals(Refusals { epoch: 1, session, seen: 1 }).await.unwrap();
+        }
+        assert!(!is_copy(1, 0).await && !is_copy(3, 2).await, "a late repeat claims nothing");
+        assert!(is_copy(1, 1).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_session_goes_on_after_any_silence() {
+        let (intake, inputs) = serving();
         let submit =
             |session, sequence| intake.submit(Submit { epoch: 1, session, sequence, transactions: vec![] });
         submit(1, 0).await.unwrap();
@@ -304,15 +344,7 @@ mod tests {
         let intake = Intake::new(predictor, sequencer, Some(trials), ChainIds::TEST);
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
-        let transactions = [&poison, &other]
-            .map(|it| Submission {
-                raw: it.raw.clone(),
-                signer: it.signer,
-                hash: it.hash,
-                lane: Default::default(),
-                waited_ms: 0,
-            })
-            .into();
+        let transactions = [&poison, &other].map(submission).into();
         let early = async {
             intake.greet(Greet { epoch: 1, session: 1, suspects: Vec::new() }).await?;
             intake.submit(Submit { epoch: 1, session: 1, sequence: 0, transactions }).await

@@ -15,6 +15,7 @@ mod assembler;
 mod budget;
 mod chase;
 mod checked;
+mod claims;
 mod clock;
 mod cold;
 mod digest;

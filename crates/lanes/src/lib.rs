@@ -17,6 +17,7 @@ mod line;
 mod lines;
 mod pace;
 mod queue;
+mod recent;
 mod tuning;
 mod windows;
 
@@ -25,5 +26,6 @@ pub use line::Turn;
 pub use lines::{LONG_GAS, Lines};
 pub use pace::Pace;
 pub use queue::FairQueue;
+pub use recent::Recent;
 pub use tuning::{Patience, Tuning};
 pub use windows::Windows;

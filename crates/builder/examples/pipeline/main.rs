@@ -288,7 +288,7 @@ async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Inst
         batch
     };
     let submit = |batch: Submit| async move {
-        while !matches!(builder.call(&batch, Duration::from_secs(5)).await, Ok(Ok(()))) {}
+        while !matches!(builder.call(&batch, Duration::from_secs(5)).await, Ok(Ok(_))) {}
     };
     stream::iter(batches).then(admit).for_each_concurrent(16, submit).await;
 }

@@ -39,9 +39,19 @@ fn stored(key: &Key) -> Value {
     }
 }
 
-/// Gives a new builder two calls and a payment every 5 ms, with shards that answer in 2 ms. Returns, for each call, the
-/// millisecond in which it succeeded, or its refusal.
-fn start_cold(calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refusal>> {
+/// In the test's own time.
+struct Speed {
+    /// How long shards take to answer.
+    read_ms: u64,
+    /// How often the builder's loop gets a core.
+    turn_ms: u64,
+}
+
+const FAST: Speed = Speed { read_ms: 2, turn_ms: 1 };
+
+/// Gives a new builder two calls and a payment every 5 ms. Returns, for each call, the millisecond in which it
+/// succeeded, or its refusal.
+fn start_cold(speed: Speed, calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refusal>> {
     let (params, start) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
     let mut sequencer = Sequencer::new("this".into(), params.clone(), 16, Executor::serial(&params), start);
     let logged = |event| Input::Log { index: 0, event, digest: None };
@@ -57,6 +67,9 @@ fn start_cold(calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refusal>> {
                 arrivals.next().into_iter().flatten().cloned().chain([sign(0, ms / 5, Address::ZERO, 1)]);
             let transactions = batch.map(|transaction| Pending::new(transaction, 0, now)).collect();
             inputs.push((ms, Input::Submitted { epoch: 1, transactions }));
+        }
+        if ms % speed.turn_ms != 0 {
+            continue;
         }
         inputs.extract_if(.., |(due, _)| *due <= ms).for_each(|(_, input)| sequencer.handle(input, now));
         sequencer.fetch(now);
@@ -78,7 +91,7 @@ fn start_cold(calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refusal>> {
                 }
                 Effect::Fetch { keys, .. } => {
                     let values = keys.iter().map(|(_, key)| stored(key)).collect();
-                    inputs.push((ms + 2, Input::Fetched(Fetched { slot: 0, keys, values })));
+                    inputs.push((ms + speed.read_ms, Input::Fetched(Fetched { slot: 0, keys, values })));
                 }
                 Effect::Refuse { refusals, .. } => {
                     outcomes.extend(refusals.into_iter().map(|(it, why)| (it.transaction.hash, Err(why))));
@@ -94,7 +107,7 @@ fn start_cold(calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refusal>> {
 fn a_new_builder_serves_every_walk_of_a_cold_list_within_a_round_trip_for_each_link() {
     for (callers, links) in [(1, 60), (200, 60), (200, 150)] {
         let calls = Vec::from_iter((1..=callers).map(|user| walk(user, links)));
-        for (place, outcome) in (0..).zip(start_cold(&calls)) {
+        for (place, outcome) in (0..).zip(start_cold(FAST, &calls)) {
             let waited = outcome.unwrap() - place / 2 * 5;
             assert!(waited <= links * 5 / 2, "call {place} of {callers} took {waited} ms for {links} links");
         }
@@ -104,11 +117,32 @@ fn a_new_builder_serves_every_walk_of_a_cold_list_within_a_round_trip_for_each_l
 #[test]
 fn a_walk_that_outlasts_the_deadline_is_refused_for_cold_reads_and_holds_up_no_short_one() {
     // These three are on one chain, and come together.
-    let outcomes = start_cold(&[walk(2, 1_000), walk(4, 8), walk(6, 1_000)]);
+    let outcomes = start_cold(FAST, &[walk(2, 1_000), walk(4, 8), walk(6, 1_000)]);
     assert!(matches!(outcomes[1], Ok(..=50)), "{outcomes:?}");
     for long in [&outcomes[0], &outcomes[2]] {
         assert!(matches!(long, Err(Refusal::Overloaded { reason: Overload::ColdReads, .. })), "{long:?}");
     }
+}
+
+/// Whether a walk of 60 links, which a fast builder serves, is served beside a short one.
+fn serves_a_walk(speed: Speed) -> bool {
+    match &start_cold(speed, &[walk(2, 60), walk(4, 8)])[..] {
+        [Ok(_), Ok(_)] => true,
+        [Err(Refusal::Overloaded { .. }), Ok(_)] => false,
+        outcomes => panic!("{outcomes:?}"),
+    }
+}
+
+#[test]
+#[should_panic(expected = "K38:")]
+fn known_k38_a_new_builder_that_gets_a_core_every_twelve_milliseconds_serves_a_walk() {
+    assert!(serves_a_walk(Speed { turn_ms: 12, ..FAST }), "K38: each link waits for the loop");
+}
+
+#[test]
+#[should_panic(expected = "K40:")]
+fn known_k40_a_new_builder_serves_a_walk_whose_reads_together_outlast_the_deadline() {
+    assert!(serves_a_walk(Speed { read_ms: 12, ..FAST }), "K40: each link takes a round trip");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::{
     limits,
     message::{Call, Params, only_bytes},
     render::Json,
-    send::{Outcome, Sent},
+    send::{Claim, Outcome, Sent},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Chain, Refusal, Transaction};
@@ -104,7 +104,8 @@ impl Api {
         transaction: Transaction,
         is_backlogged: bool,
     ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
-        let sent = self.sender.send(transaction, is_backlogged, Instant::now()).map_err(Failure::Refused)?;
+        let sent =
+            self.sender.send(transaction, is_backlogged, Instant::now(), None).map_err(Failure::Refused)?;
         Ok(self.await_entry(connection, sent))
     }
 
@@ -139,7 +140,7 @@ impl Api {
         }
     }
 
-    /// False if the transaction was pending here, or had executed, when this copy came.
+    /// False if the transaction was pending on any gateway, or had executed, when this copy came.
     ///
     /// A wallet with a stale nonce signs two equal payments as the same bytes, and takes each hash for a payment.
     /// Another gateway may have just given the first, so this one catches up with the log before it looks.
@@ -168,13 +169,16 @@ impl Api {
             Err(_) if self.sender.home_of(&hash).is_some() => return Ok(false),
             before => before.map_err(Failure::Refused)?,
         };
-        let sent = self.sender.send(transaction, false, arrived).map_err(Failure::Refused)?;
+        let claim = Claim::default();
+        let sent =
+            self.sender.send(transaction, false, arrived, Some(claim.clone())).map_err(Failure::Refused)?;
         if sent.is_repeat {
             return Ok(false);
         }
         let was_unseen = !was_revoked && !sent.was_known;
         // One that is older than the held slots is found only once the builder has refused its nonce.
-        Ok(self.await_entry(connection, sent).await?.block().slot > finalized && was_unseen)
+        let slot = self.await_entry(connection, sent).await?.block().slot;
+        Ok(slot > finalized && was_unseen && claim.is_first().await)
     }
 
     fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {

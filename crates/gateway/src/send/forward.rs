@@ -3,7 +3,7 @@
 //! It lasts for one epoch. The follower starts a new one only after applying every frame of the old builder,
 //! so what is still pending then is exactly what that builder did not publish.
 
-use super::{Outcome, Sender};
+use super::{Outcome, Sender, pending::Batch};
 use alloy_primitives::TxHash;
 use flotilla_net::Peer;
 use flotilla_protocol::{
@@ -65,14 +65,15 @@ impl Sender {
                 let (now, sequence_before) = (tokio::time::Instant::now(), sequence);
                 while now >= due
                     && in_flight.len() < BATCHES_IN_FLIGHT
-                    && let transactions = self.pending().take_batch(epoch, BATCH_BYTES, now.into_std())
+                    && let Batch { transactions, claims } =
+                        self.pending().take_batch(epoch, BATCH_BYTES, now.into_std())
                     && !transactions.is_empty()
                 {
                     metrics::counter!("flotilla_gateway_forwarded_total")
                         .increment(transactions.len() as u64);
                     let batch = Submit { epoch, session, sequence, transactions };
                     sequence += 1;
-                    in_flight.push(async move { insist(peer, &batch).await });
+                    in_flight.push(async move { claims.answer(insist(peer, &batch).await) });
                 }
                 if sequence > sequence_before && in_flight.len() < BATCHES_IN_FLIGHT {
                     due = now + GATHER;

@@ -7,6 +7,7 @@
 //! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
+mod claim;
 mod confirm;
 mod forward;
 mod history;
@@ -16,10 +17,10 @@ mod label_tests;
 mod lag;
 mod outcome;
 mod pending;
-mod recent;
 mod recover;
 mod steady;
 
+pub use claim::Claim;
 pub use outcome::Outcome;
 pub use pending::Nonce;
 
@@ -126,12 +127,13 @@ impl Sender {
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     /// `is_backlogged` says that the connection has no room for its receipt.
-    /// Its deadlines count from `arrived`.
+    /// Its deadlines count from `arrived`. A repeat does not get the `claim`.
     pub fn send(
         self: &Arc<Self>,
         transaction: Transaction,
         is_backlogged: bool,
         arrived: Instant,
+        claim: Option<Claim>,
     ) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending();
@@ -145,6 +147,9 @@ impl Sender {
             return Err(RpcError::overloaded(Overload::SlowConnection));
         }
         let outcome = pending.admit(transaction, &marks, arrived).map_err(RpcError::overloaded)?;
+        if let Some(claim) = claim {
+            pending.attach(&hash, claim);
+        }
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);

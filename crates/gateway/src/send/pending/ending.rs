@@ -87,12 +87,12 @@ impl Pending {
     }
 
     pub fn note_known(&mut self, hash: &TxHash) {
-        self.known.insert(prefix(hash));
+        self.known.insert(prefix(hash), ());
     }
 
     /// Whether this gateway lately gave the transaction a receipt, or gave up waiting for one.
     pub fn may_have_executed(&self, hash: &TxHash) -> bool {
-        self.known.contains(&prefix(hash))
+        self.known.get(&prefix(hash)).is_some()
     }
 }
 

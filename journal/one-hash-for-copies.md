@@ -1,0 +1,42 @@
+# One hash for copies on several gateways
+
+## The problem
+
+ethers signs two equal payments as the same bytes, and takes each hash for a payment. After [no hash before the commit](hash-after-commit.md), one case was left (X5).
+Copies that waited on two gateways at once got a hash from each, every time, since each gateway saw only its own send and then the frame.
+
+## The choice
+
+The builder already replies to each batch. That reply now lists the transactions that another gateway submitted first. A plain send gives the hash only if its gateway forwarded it to
+the builder that executed it, and the reply did not list it. Otherwise it gets `already known`.
+
+| Rule | Why |
+|---|---|
+| A later copy is answered at the commit, not at once | After a takeover it may be the first. Had it been answered, nobody would get the hash. It also learns of a refusal |
+| A claim outlasts its frame | A copy can reach the builder after the commit, from a gateway that has yet to read the frame. So the pool, which merges waiting copies, cannot decide |
+| A claim ends when its gateway acknowledges a refusal | A resend through another gateway must get the hash. Any sooner, and the first gateway could read that frame before the refusal, and give it too |
+| A frame that overtakes the reply waits for it, until the epoch ends or for 3 s | They come by different connections, and a gateway that was paused finds both |
+
+An ordinary send gains no message, and no wait unless the reply is slower than execution and the commit together. A reply grows by an empty list.
+The builder keeps 34 MiB of claims, and makes one insertion and two lookups for each transaction, off the execution thread. We did not measure that under peak load.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Tell the later gateway among its refusals | Silence would mean "first", so a gateway could never know that it had waited long enough |
+| Ask the builder after the commit | A round trip for every send |
+| Name the first gateway in the frame | It is exact, but changes a stored format, and every transaction pays for it to every follower and in the archive |
+| Name only the later copies in the frame | It misses a copy that arrives after the frame was built |
+| Code 4 when the reply is missing | A lone send's success would become an error at a takeover |
+
+## What is left of X5
+
+A builder can commit a frame and die, or be cut off from a gateway, before its reply reaches that gateway. The gateway has then seen its send, no reply, and the frame.
+It sees exactly that whether or not another gateway had a copy, and only the builder knew. So it must give the hash in both cases or in neither, unless frames name a gateway or gateways
+agree among themselves. It gives the hash. `known_x5_…` in the gateway's `claim_tests.rs` shows it.
+
+Two more cases were found by reading, and have no test. A gateway that skips the frame across a takeover is first with the next builder, and finds the transaction in the history while it is still unfinal.
+And a builder forgets a claim after at least 900,000 later ones, which is 22 s at 40,000 a second.
+
+The opposite error is harmless. If the first gateway dies with the send, a resend through another gets `already known`, which is true, and nobody gets the hash.
