@@ -20,6 +20,9 @@ the builder that executed it, and the reply did not list it. Otherwise it gets `
 An ordinary send gains no message, and no wait unless the reply is slower than execution and the commit together. A reply grows by an empty list.
 The builder keeps 34 MiB of claims, and makes one insertion and two lookups for each transaction, off the execution thread. We did not measure that under peak load.
 
+It adds 400 lines to `crates/` and deletes 102, with tests. Four tests of `hashes.test.mjs` fail without it: default ethers on three gateways at once, and copies that wait,
+that race the commit, and that wait through a takeover.
+
 ## Options that were not built
 
 | Option | Why not |

@@ -178,7 +178,7 @@ impl Api {
         let was_unseen = !was_revoked && !sent.was_known;
         // One that is older than the held slots is found only once the builder has refused its nonce.
         let slot = self.await_entry(connection, sent).await?.block().slot;
-        Ok(slot > finalized && was_unseen && claim.is_first().await)
+        Ok(slot > finalized && was_unseen && claim.came_first().await)
     }
 
     fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {

@@ -20,7 +20,7 @@ impl Claim {
     }
 
     /// A copy that a builder took and never answered for counts as the first, as a lone send must.
-    pub async fn is_first(self) -> bool {
+    pub async fn came_first(self) -> bool {
         let mut is_first = self.0.subscribe();
         drop(self);
         _ = timeout(REPLY_WAIT, async { while is_first.changed().await.is_ok() {} }).await;

@@ -29,7 +29,7 @@ impl Gateway {
     /// Reads the frame, and says whether the send gets the hash.
     fn commit(mut self) -> impl Future<Output = bool> {
         drop(self.0.executed(&hash(0), Instant::now()));
-        self.1.is_first()
+        self.1.came_first()
     }
 }
 
