@@ -22,6 +22,15 @@ Every machine also judged for itself, from whatever had been uploaded so far, an
 - The code was expected to lose 1,100 lines. It went from 2,155 to about 2,420, counting the same files without tests. The 1,400 lines of the command are gone, with their guesses and notices.
   But most of a restore is putting records together from damaged pieces, sealed slots, the redo and snapshots, and those all stay. The plan, the list of choices and a second archive are new.
 
+## What a model tester found
+
+- **A given-up history's disks took over the restored one's archive,** if that ended before their own archived slot. The start compared only slots that both had.
+  No hash spans such a gap, so the ledger now keeps the branches of a few final slots: two for each restore or vouch, and one in 256 reorgs. The log stops if the archive's newest record is on another.
+  A copy that stayed on the same branch still passes (N2), and so does an archive that ends before the upgrade. Reading the last restore's plan would miss a vouch, and a restore by 0.3.0.
+- **An abandoned gathering still counted after the nodes had run,** if the archive stood still. A disk that has changed now puts the others' gatherings out of date.
+  If the deciding machine's disks have not changed, the other machines' runs still refuse its plan.
+- **A restore renewed the hour of time jumps.** The new log now takes it from a surviving voter's ledger. With none left, it is unknown and starts whole.
+
 ## Rejected, on paper
 
 | Option | Why not |

@@ -231,6 +231,8 @@ pub struct Reach {
     pub loss: Option<String>,
     /// No builder has ever held an epoch.
     pub is_new: bool,
+    pub archived: Slot,
+    pub branches: crate::ledger::FinalBranches,
     /// One holds an epoch now.
     pub has_builder: bool,
     /// The leader has found nobody ahead of the log, and serves.

@@ -388,7 +388,7 @@ proptest! {
         let Bench { mut ledger, history, .. } = busy_bench();
         let before = ledger.clone();
         repeats.iter().for_each(|repeat| _ = ledger.apply(repeat.get(&history).clone(), &mut Effects::default()));
-        prop_assert_eq!(codec::decode::<Ledger>(&codec::encode(&ledger)).unwrap(), before);
+        prop_assert_eq!(Ledger::decode(&ledger.encode()).unwrap(), before);
     }
 
     #[test]

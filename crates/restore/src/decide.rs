@@ -261,8 +261,9 @@ impl Evidence {
         if let Some(span) = path.spans().rfind(|span| span.sources.archives != 0) {
             line(format!("the archive has it up to slot {}", span.last.slot));
         }
-        let holders =
-            Vec::from_iter(self.nodes_where(|disk| disk.newest_final.is_some_and(|it| path.contains(it))));
+        let holders = Vec::from_iter(self.disks.iter().filter_map(|(node, disk)| {
+            Some(format!("{node} (to slot {})", disk.newest_final.filter(|it| path.contains(*it))?.slot))
+        }));
         if !holders.is_empty() {
             line(format!("it is on the disks of {}", holders.join(", ")));
         }

@@ -36,11 +36,7 @@ pub fn storing_nodes(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
 
 /// The first step alone.
 pub async fn gather(archive: &Archive, disks: &[Disk<'_>]) -> Result<()> {
-    let mut round = Round::open(archive).await?;
-    for disk in disks {
-        round.gather(disk).await?;
-    }
-    Ok(())
+    Round::open(archive).await?.gather(disks, true).await
 }
 
 /// Takes `disks` through the steps that they have not had, and gives a report. The nodes in `without` count as lost.
@@ -57,11 +53,7 @@ pub async fn restore(
     if let Some(plan) = round.standing_plan().filter(is_due) {
         return plan.apply(cluster, archive, disks).await;
     }
-    for disk in &disks {
-        if has_every_disk || !round.has(disk) {
-            round.gather(disk).await?;
-        }
-    }
+    round.gather(&disks, has_every_disk).await?;
     round.inventories.retain(|node, _| !without.contains(node));
     let is_awaited = |name: &String| !without.contains(name) && !round.inventories.contains_key(name);
     let awaited = Vec::from_iter(storing_nodes(cluster).map(|node| node.name.clone()).filter(is_awaited));

@@ -14,7 +14,7 @@ use crate::{
 use alloy_primitives::B256;
 use flotilla_archive::Archive;
 use flotilla_log::{
-    ledger::{History, HistoryId, Ledger},
+    ledger::{FinalBranches, History, HistoryId, Ledger},
     server::offline::{NewVoter, restored_ledger},
 };
 use flotilla_protocol::{RecordHeader, Slot, SlotInfo, Split, cluster::Cluster, codec};
@@ -184,7 +184,19 @@ async fn new_log(
     let used = survey.evidence.marks().map(|mark| mark.branch).fold(survey.highest_branch, Ord::max);
     let (fork, branch) = ((last.slot(), last.hash()), drawn.iter().copied().fold(used + 1, Ord::max));
     let history = History { id: HistoryId::of(&(&drawn, fork)), parent: parent.id, fork, branch };
-    Ok((restored_ledger(cluster, history, newest, listings, owed, splits(cluster, &path)), pieces, redone))
+    let mut ledger = restored_ledger(cluster, history, newest, listings, owed, splits(cluster, &path));
+    ledger.set_final_branches(branches_of(&path));
+    ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger));
+    Ok((ledger, pieces, redone))
+}
+
+fn branches_of(path: &Path) -> FinalBranches {
+    let mut branches = FinalBranches::default();
+    for (span, header) in path.spans().filter_map(|span| Some((span, span.header.as_ref()?))) {
+        branches.note(span.first, header.branch);
+        branches.note(span.last.slot, header.branch);
+    }
+    branches
 }
 
 /// The voters' ledgers, and the one that the last restore wrote, that are of the path and not from before `history`.

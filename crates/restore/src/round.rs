@@ -41,6 +41,8 @@ pub struct Round<'a> {
     pub newest_archived: Slot,
     plans: u64,
     gatherings: u64,
+    /// By node, the numbers of its gatherings.
+    numbers: BTreeMap<String, Vec<u64>>,
 }
 
 async fn newest_archived(archive: &Archive) -> Result<Slot> {
@@ -51,17 +53,34 @@ impl<'a> Round<'a> {
     pub async fn open(archive: &'a Archive) -> Result<Self> {
         let (all, newest_archived) = (archive.left(PLANS).await?, newest_archived(archive).await?);
         let (plans, inventories) = (all.last().map_or(0, |(number, _)| *number), BTreeMap::new());
-        let mut round =
-            Self { archive, inventories, last_plans: Vec::new(), newest_archived, plans, gatherings: 0 };
+        let mut round = Self {
+            archive,
+            inventories,
+            last_plans: Vec::new(),
+            newest_archived,
+            plans,
+            gatherings: 0,
+            numbers: BTreeMap::new(),
+        };
         for (_, name) in all.iter().filter(|(number, _)| *number == plans) {
             round.last_plans.push(archive.take(PLANS, name).await?);
         }
         for (number, name) in archive.left(&round.folder()).await? {
-            let inventory: Inventory = archive.take(&round.folder(), &name).await?;
-            round.inventories.insert(inventory.node.clone(), inventory);
             round.gatherings = number;
+            round.add(archive.take(&round.folder(), &name).await?);
         }
         Ok(round)
+    }
+
+    /// If a disk has changed since it was gathered, the nodes may have run. Then only those gathered again since count.
+    fn add(&mut self, inventory: Inventory) {
+        let Self { inventories, numbers, gatherings, .. } = self;
+        if inventories.get(&inventory.node).is_some_and(|old| old.holdings != inventory.holdings) {
+            let outdated = numbers[&inventory.node].last();
+            inventories.retain(|node, _| numbers[node][1..].last() > outdated);
+        }
+        numbers.entry(inventory.node.clone()).or_default().push(*gatherings);
+        inventories.insert(inventory.node.clone(), inventory);
     }
 
     fn folder(&self) -> String {
@@ -74,11 +93,24 @@ impl<'a> Round<'a> {
         (self.inventories.is_empty() && plan.newest_archived == self.newest_archived).then_some(plan)
     }
 
-    pub fn has(&self, disk: &Disk) -> bool {
+    fn has(&self, disk: &Disk) -> bool {
         self.inventories.get(&disk.node.name).is_some_and(|inventory| inventory.holdings == disk.holdings)
     }
 
-    pub async fn gather(&mut self, disk: &Disk<'_>) -> Result<()> {
+    /// Leaves the round with each of these disks as it is. With `afresh`, it gathers those that it has too.
+    pub async fn gather(&mut self, disks: &[Disk<'_>], afresh: bool) -> Result<()> {
+        // A disk that has changed can put the ones before it out of date.
+        for afresh in [afresh, false] {
+            for disk in disks {
+                if afresh || !self.has(disk) {
+                    self.gather_one(disk).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn gather_one(&mut self, disk: &Disk<'_>) -> Result<()> {
         let archive = self.archive;
         let leave = async |slot| {
             let mut remains: Remains = disk.remains(slot).await;
@@ -101,7 +133,7 @@ impl<'a> Round<'a> {
         };
         self.gatherings += 1;
         archive.leave(&self.folder(), self.gatherings, &inventory).await?;
-        self.inventories.insert(inventory.node.clone(), inventory);
+        self.add(inventory);
         Ok(())
     }
 

@@ -198,7 +198,8 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
         let data = dir.join("data").join(node.name);
         fs::remove_dir_all(if node.role == "log" { data.join("log") } else { data }).unwrap();
     }
-    exits(0, &mut cluster.command(&["restore"]));
+    // The stop may have come while slots were being archived side by side, and left a gap among the last.
+    exits(0, &mut cluster.command(&["restore", "--force"]));
     cluster.resume(&[]);
     stolen.iter().for_each(await_refusal);
     await_slots(&cluster, 1);

@@ -55,6 +55,10 @@ pub enum LogError {
     NotFound,
     #[error("no node of the log has a frame's body")]
     Lost,
+    #[error(
+        "no voter can read the record of slot {0}: the archive is down, or that record is damaged or moved off"
+    )]
+    Unreadable(flotilla_protocol::Slot),
     #[error("the log returned data that does not match its hash")]
     Corrupt,
     #[error("cannot use the archive: {0}")]

@@ -131,7 +131,7 @@ impl LogClient {
                 }
             }
             if !is_recent || Instant::now() >= deadline {
-                return Err(LogError::Unavailable);
+                return Err(LogError::Unreadable(request.slot));
             }
             tokio::time::sleep(LISTING_PATIENCE).await;
         }

@@ -4,6 +4,7 @@
 //! the state stays small: it names frames but holds no bodies, and lets go of slots soon after they are final.
 
 mod append;
+mod branches;
 mod command;
 mod history;
 mod operator;
@@ -13,6 +14,7 @@ mod restore;
 mod review;
 mod time;
 
+pub use branches::FinalBranches;
 pub use command::*;
 pub use flotilla_protocol::SlotInfo;
 pub use history::{Clearings, DoubtId, History, HistoryId};
@@ -153,6 +155,8 @@ pub struct Ledger {
     time_jump: TimeJump,
     #[serde(skip)]
     lineage: history::Lineage,
+    #[serde(skip)]
+    final_branches: FinalBranches,
 }
 
 impl Ledger {
@@ -178,6 +182,7 @@ impl Ledger {
             revocations: Revocations::default(),
             time_jump: TimeJump::default(),
             lineage: Default::default(),
+            final_branches: FinalBranches::default(),
         }
     }
 
@@ -216,6 +221,7 @@ impl Ledger {
             self.finalized += 1;
             let place = self.place(self.finalized);
             self.sealed[place].listing.info.is_final = true;
+            self.final_branches.note(self.finalized, self.sealed[place].header().env.branch);
             out.finals.push(self.sealed[place].listing.clone());
             self.emit(Notice::Other(Event::Final { slot: self.finalized }), out);
             self.sealed.drain(..place.saturating_sub(RECENT_FINALS));

@@ -27,7 +27,11 @@ impl Ledger {
 
     /// As in a Raft snapshot. What each release added follows what the one before wrote.
     pub fn encode(&self) -> Vec<u8> {
-        let added = Since04 { lineage: self.lineage.clone(), time_jump: self.time_jump };
+        let added = Since04 {
+            lineage: self.lineage.clone(),
+            time_jump: self.time_jump,
+            final_branches: self.final_branches.clone(),
+        };
         match (&self.placement, &self.revocations) {
             operators if added != Since04::default() => codec::encode(&(self, operators, added)),
             (None, revocations) if revocations.0.is_empty() => codec::encode(self),
@@ -36,7 +40,7 @@ impl Ledger {
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        let (ledger, (placement, revocations), Since04 { lineage, time_jump }) =
+        let (ledger, (placement, revocations), Since04 { lineage, time_jump, final_branches }) =
             match codec::decode::<Self>(snapshot) {
                 Err(DecodeError::Trailing(_)) => match codec::decode(snapshot) {
                     Err(DecodeError::Trailing(_)) => codec::decode(snapshot)?,
@@ -45,7 +49,7 @@ impl Ledger {
                 },
                 plain => return plain,
             };
-        Ok(Self { placement, revocations, lineage, time_jump, ..ledger })
+        Ok(Self { placement, revocations, lineage, time_jump, final_branches, ..ledger })
     }
 }
 
@@ -54,4 +58,5 @@ impl Ledger {
 struct Since04 {
     lineage: Lineage,
     time_jump: super::TimeJump,
+    final_branches: super::FinalBranches,
 }

@@ -27,6 +27,12 @@ impl Ledger {
         Ok(Applied::Done)
     }
 
+    /// For a restored ledger, so that a restore does not renew the allowance.
+    pub fn keep_time_allowance_of<'a>(&mut self, earlier: impl Iterator<Item = &'a Self>) {
+        let last = earlier.map(|ledger| ledger.time_jump).max_by_key(|jump| jump.to).unwrap_or_default();
+        self.time_jump = TimeJump { to: last.to.min(self.latest_timestamp()), ..last };
+    }
+
     /// The latest time that the network is known to have reached.
     pub fn last_known_time(&self) -> u64 {
         self.latest_timestamp().max(self.time_jump.to)
@@ -54,6 +60,15 @@ mod tests {
         let mut ledger = Ledger::genesis(Default::default(), Vec::new());
         ledger.tip.seal(0);
         assert!(ledger.allowed_time_jump(1_800_000_000).is_some());
+    }
+
+    #[test]
+    fn a_restore_does_not_renew_the_allowance() {
+        let [mut old, mut restored] = [(); 2].map(|()| Ledger::genesis(Default::default(), Vec::new()));
+        old.note_time_jump(TimeJump { to: 500, unconfirmed: 3000 }).unwrap();
+        restored.tip.seal(500);
+        restored.keep_time_allowance_of([&old].into_iter());
+        assert_eq!([1100, 1101].map(|to| restored.allowed_time_jump(to).is_some()), [true, false]);
     }
 
     #[test]

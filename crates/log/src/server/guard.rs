@@ -14,10 +14,10 @@ use crate::{
     messages::{Cursor, GetProgress, GetReach, NotLeader, Progress, Reach},
 };
 use flotilla_net::{Node, Revocations, control::ListRevoked};
-use flotilla_protocol::{Holder, Placement, RecordHash, Slot, cluster::Role};
+use flotilla_protocol::{Holder, Placement, RecordHash, Slot, SlotInfo, cluster::Role};
 use futures::{
     FutureExt,
-    future::{join, join_all, select_ok, try_join4},
+    future::{OptionFuture, join, join_all, select_ok, try_join4},
 };
 use parking_lot::Mutex;
 use std::{
@@ -370,7 +370,24 @@ async fn probe(archive: &Archive, reach: &Reach) -> Result<Option<Slot>, Archive
             return Err(ArchiveError::OtherRecord(slot));
         }
     }
-    Ok(later)
+    // An archive that another history has written may end before any of those slots.
+    match newest_archived(archive, reach.archived).await {
+        Ok(Some(newest)) if reach.branches.exclude(&newest.header.env) => {
+            Err(ArchiveError::OtherRecord(newest.header.slot()))
+        }
+        Err(error) if !error.is_loss() => Err(error),
+        _ => Ok(later),
+    }
+}
+
+/// The archive's newest record up to `archived`.
+async fn newest_archived(archive: &Archive, archived: Slot) -> Result<Option<SlotInfo>, ArchiveError> {
+    let slot = match archived {
+        0 => None,
+        _ if archive.hash_of(archived).await?.is_some() => Some(archived),
+        _ => archive.slots().await?.range(..archived).next_back().copied(),
+    };
+    OptionFuture::from(slot.map(|slot| archive.info(slot))).await.transpose()
 }
 
 impl Reach {

@@ -63,6 +63,8 @@ async fn of_feed(
         branch: status.branch,
         sealed: (!feed.read(Ledger::awaits_branch)).then_some(status.sealed),
         finalized: status.finalized,
+        archived: status.archived,
+        branches: feed.read(|ledger| ledger.final_branches().clone()),
         records,
         loss: furthest.map(|(name, seen)| feed.read(|ledger| loss(ledger, &name, seen))),
         is_new: status.lease.epoch == 0,

@@ -19,7 +19,7 @@ use object_store::{
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     net::TcpListener,
@@ -303,6 +303,32 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
     }
     let newest = newest_in(log.archive.as_ref().unwrap()).await;
     assert_eq!(*newest.header, builder.records[archived as usize - 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_stops_at_an_archive_that_a_shorter_history_has_written() {
+    stops_at_a_shorter_history(1 << 40, Duration::from_secs(60)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it did not stop")]
+async fn known_n2_a_log_stops_at_a_shorter_history_on_its_own_branch() {
+    stops_at_a_shorter_history(0, Duration::from_secs(8)).await;
+}
+
+async fn stops_at_a_shorter_history(branch: u64, within: Duration) {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut log = stopped_with_archive(own.path(), config(3));
+    log.start_all().await;
+    archive_slots(&log, &mut Builder::take_over(log.client("builder-0")).await, 12).await;
+    stop_all(&mut log).await;
+    let (mut info, record) = log.archive.as_ref().unwrap().record(2).await.unwrap();
+    Arc::make_mut(&mut info.header).env.branch = branch;
+    Arc::make_mut(&mut info.header).env.timestamp += 1;
+    log.archive.insert(in_folder(other.path(), &config(3))).write(info, record).await.unwrap();
+    VOTERS.into_iter().for_each(|voter| log.start_node(voter));
+    let (_, error) = tokio::time::timeout(within, log.first_failure()).await.expect("it did not stop");
+    assert!(matches!(error, Error::Archive(ArchiveError::OtherRecord(2))), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -73,3 +73,24 @@ fn a_log_from_before_an_earlier_restore_makes_way_for_those_that_are_not_behind(
     network.cluster.resume(&[]);
     network.go_on();
 }
+
+#[test]
+fn what_was_gathered_before_the_nodes_ran_again_does_not_count() {
+    let (mut network, nodes) = (Network::up(&[]), [&VOTERS[..], &CHAIN_NODES].concat());
+    network.go_on();
+    network.stop_once_archived();
+    network.gather(&nodes);
+    let next = (1..).find(|&slot| !network.record(slot).exists()).unwrap();
+    network.cluster.resume(&[]);
+    network.go_on();
+    network.stop_once_archived();
+    // As if the archive had been down all the while.
+    network.unarchive_from(next);
+    network.lose_voters();
+    let refusal = network.restore(1, &["--name", "log-0"]);
+    assert!(refusal.contains("not gathered yet"), "{refusal}");
+    network.gather(&nodes);
+    network.restore_each(&nodes, &[]);
+    network.cluster.resume(&[]);
+    network.go_on();
+}
