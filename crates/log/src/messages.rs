@@ -195,6 +195,8 @@ pub struct Report {
     pub host: String,
     pub port: u16,
     pub has_room: bool,
+    /// It is a voter, and has found no other history in the archive.
+    pub archive_matches: bool,
 }
 request!(Report, "log.report", Result<Duties, NotLeader>);
 
@@ -206,6 +208,8 @@ pub struct Duties {
     pub archived: Slot,
     pub keep_from: Slot,
     pub to_archive: Vec<Slot>,
+    /// Whether any voter has reported that the archive matches.
+    pub may_write_archive: bool,
 }
 
 /// Linearizable, and answered by Raft's leader even while it refuses everything else.

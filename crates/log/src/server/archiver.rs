@@ -95,8 +95,16 @@ mod tests {
             StoreInfo { address, alive, has_room: true }
         };
         let stores = nodes.iter().map(store).collect();
-        readers(&Duties { you: 1, stores, finalized: 0, archived: 0, keep_from: 0, to_archive: vec![] })
-            .collect()
+        readers(&Duties {
+            you: 1,
+            stores,
+            finalized: 0,
+            archived: 0,
+            keep_from: 0,
+            to_archive: vec![],
+            may_write_archive: true,
+        })
+        .collect()
     }
 
     #[test]

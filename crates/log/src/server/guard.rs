@@ -348,12 +348,18 @@ impl<'a> Guard<'a> {
                     return Err(Error::Unchecked(error));
                 }
                 Err(error) => {
+                    // A damaged record shows no history, and stays until the log writes it again.
+                    if error.is_loss() && reach.is_trusted {
+                        self.voter.trust.accept_archive();
+                    }
+                    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
                     tracing::warn!(%error, "cannot compare the log with its archive yet");
                     tell(Err(error.to_string()));
                 }
             }
             sleep(SLOW_RETRY_PAUSE).await;
         }
+        self.voter.trust.accept_archive();
         tell(Ok(()));
         Ok(())
     }

@@ -35,7 +35,7 @@ use futures::{
 };
 use std::{
     collections::{BTreeSet, HashSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 use tokio::{
@@ -168,12 +168,19 @@ impl Keeper {
         loop {
             // To the others, a node whose disk hangs is dead.
             _ = self.hangs.watch().wait_for(|hangs| *hangs == 0).await;
-            let report = Report { host: spec.host.clone(), port: spec.port, has_room: store.has_room() };
+            let archive_matches = self.voter.as_ref().is_some_and(|voter| voter.trust.get().archive_matches);
+            let report = Report {
+                host: spec.host.clone(),
+                port: spec.port,
+                has_room: store.has_room(),
+                archive_matches,
+            };
             match self.log.0.leader.call(&report, Duration::ZERO).await {
                 Ok(duties) => {
                     metrics::gauge!("flotilla_log_final_slot").set(duties.finalized as f64);
                     metrics::gauge!("flotilla_log_archived_slot").set(duties.archived as f64);
                     self.log.0.stores.update(&duties.stores);
+                    self.shelves.may_write_archive.store(duties.may_write_archive, Relaxed);
                     store.cool(duties.finalized);
                     self.duties.send_replace(Some(duties.into()));
                 }
@@ -484,6 +491,7 @@ mod tests {
             archived: 0,
             keep_from: 0,
             to_archive: vec![],
+            may_write_archive: true,
         };
         let chosen = |you| super::keepers(&frame, &duties(you), &safety, &Debts::default(), |id| id < 3);
         (0..5).filter(|&you| frame.holders.contains(&you) || chosen(you).contains(&you)).collect()

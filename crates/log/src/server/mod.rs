@@ -176,6 +176,7 @@ where
         store: store.clone(),
         archive: host.archive.clone(),
         unmended: Default::default(),
+        may_write_archive: false.into(),
         arrivals: Default::default(),
         pieces: Default::default(),
         pacer: pacer::Pacer::new(),

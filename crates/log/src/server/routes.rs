@@ -26,7 +26,7 @@ use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, Rules, clus
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -62,6 +62,8 @@ pub(super) struct Shelves {
     pub archive: Option<Archive>,
     /// How many archived records the scrub could not mend.
     pub unmended: AtomicU64,
+    /// As in the newest [`Duties`].
+    pub may_write_archive: AtomicBool,
     pub arrivals: Arrivals,
     pub pieces: Pieces,
     pub pacer: Pacer,
@@ -439,18 +441,24 @@ async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Dut
     }
     let stores = stores(&voter)?;
     let you = stores.iter().position(|store| store.address == address).ok_or(NotLeader)?;
+    if report.archive_matches {
+        voter.trust.accept_archive();
+    }
+    let may_write_archive = voter.trust.get().archive_matches;
     // Live nodes take slots to the archive in turn.
     let live: Vec<_> = (0..stores.len()).filter(|&id| stores[id].alive || id == you).collect();
     Ok(voter.feed.read(|ledger| {
         let status = ledger.status(String::new());
         let turn = |slot: u64| slot + (status.finalized - slot) / ARCHIVE_TURN;
-        let is_yours = |slot: &u64| live[(turn(*slot) % live.len() as u64) as usize] == you;
+        let is_yours =
+            |slot: &u64| may_write_archive && live[(turn(*slot) % live.len() as u64) as usize] == you;
         Duties {
             you: you as u16,
             finalized: status.finalized,
             archived: status.archived,
             keep_from: ledger.keep_from(),
             to_archive: ledger.unarchived().take(ARCHIVE_AHEAD).filter(is_yours).collect(),
+            may_write_archive,
             stores,
         }
     }))

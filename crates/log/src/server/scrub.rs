@@ -60,7 +60,8 @@ pub(super) async fn run(
     loop {
         sleep_until(next_round).await;
         next_round = Instant::now() + ROUND;
-        if let Ok(status) = scrub.mender.log.status().await
+        if shelves.may_write_archive.load(Relaxed)
+            && let Ok(status) = scrub.mender.log.status().await
             && !scrub.round(status.archived).await
         {
             next_round = Instant::now() + FAILURE_PAUSE;

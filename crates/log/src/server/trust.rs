@@ -64,6 +64,8 @@ pub(super) struct Belief {
     pub cleared: Clearings,
     /// The operator has said not to wait for whoever is away.
     pub vouched: bool,
+    /// Some voter has found no other history in the archive. Until then, no record is written there.
+    pub archive_matches: bool,
     /// By name, what the operator has read from the disks of chain nodes that cannot run.
     pub heard_for: BTreeMap<String, Progress>,
     waits_for: Option<String>,
@@ -114,6 +116,10 @@ impl Trust {
 
     pub fn catch_up(&self) {
         self.change(|belief| belief.caught_up = true);
+    }
+
+    pub fn accept_archive(&self) {
+        self.change(|belief| belief.archive_matches = true);
     }
 
     pub fn raise(&self, doubt: Doubt) {

@@ -296,6 +296,16 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
     log.verify_all(forker.slot(1).await).await;
     forker.verified_slots(&log, 8).await;
 
+    // While its first record cannot be read, the archive cannot be compared, though its free slots could be written.
+    let folder = away.join(format!("{:x}", RecordHeader::genesis(&log.nodes.cluster.params).hash()));
+    let (first, kept) = (folder.join(format!("{:012}.record", 1)), dir.path().join("kept"));
+    std::fs::rename(&first, &kept).and_then(|()| std::fs::create_dir(&first)).unwrap();
+    std::fs::rename(&away, &mount).unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(log.archive.as_ref().unwrap().slots().await.unwrap().last(), Some(&archived));
+    std::fs::rename(&mount, &away).unwrap();
+    std::fs::remove_dir(&first).and_then(|()| std::fs::rename(kept, first)).unwrap();
+
     std::fs::rename(&away, &mount).unwrap();
     for _ in 0..2 {
         let (_, error) = log.first_failure().await;
