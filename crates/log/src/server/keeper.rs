@@ -377,6 +377,10 @@ impl Keeper {
     /// From a log node or, failing that, from a builder's memory.
     async fn fetch(&self, frame: &FrameRef) -> Result<Body, LogError> {
         let mut fetched = self.log.fetch_body(frame).await;
+        // It may have been archived since it was listed. Waiting for builders that are cut off would hold up other repairs.
+        if fetched.is_err() && !self.is_needed(frame).await {
+            return Err(LogError::Unavailable);
+        }
         for builder in self.node.cluster.with_role(Role::Builder) {
             if fetched.is_err()
                 && let Ok(Ok(Some(body))) = ask_for_body(&self.node.net.peer(builder), frame.hash).await
