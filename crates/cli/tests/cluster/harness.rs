@@ -87,6 +87,16 @@ impl Cluster {
         self.end_with(Signal::TERM)
     }
 
+    /// No builder may be running.
+    pub fn stop_once_archived(&mut self) {
+        until("all that can be final is archived", || {
+            let status = self.status();
+            let settled = status["verified_slot"] == status["sealed_slot"];
+            (settled && status["archived_slot"] == status["final_slot"]).then_some(())
+        });
+        assert!(self.stop());
+    }
+
     /// Signals `up` alone, and says whether it exited cleanly.
     pub fn end_with(&mut self, signal: Signal) -> bool {
         self.up.take().is_none_or(|mut up| {

@@ -193,13 +193,13 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
     stolen.iter().for_each(await_refusal);
 
     // A restored log learns them from its voters, and tells nodes that have lost their disks.
-    assert!(cluster.stop());
+    cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|builder| builder.kill());
+    cluster.stop_once_archived();
     for node in cluster.nodes() {
         let data = dir.join("data").join(node.name);
         fs::remove_dir_all(if node.role == "log" { data.join("log") } else { data }).unwrap();
     }
-    // The stop may have come while slots were being archived side by side, and left a gap among the last.
-    exits(0, &mut cluster.command(&["restore", "--force"]));
+    exits(0, &mut cluster.command(&["restore"]));
     cluster.resume(&[]);
     stolen.iter().for_each(await_refusal);
     await_slots(&cluster, 1);

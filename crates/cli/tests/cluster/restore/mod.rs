@@ -80,12 +80,7 @@ impl Network {
 
     fn stop_once_archived(&mut self) {
         self.kill("builder");
-        until("all that can be final is archived", || {
-            let status = self.cluster.status();
-            let settled = status["verified_slot"] == status["sealed_slot"];
-            (settled && status["archived_slot"] == status["final_slot"]).then_some(())
-        });
-        assert!(self.cluster.stop());
+        self.cluster.stop_once_archived();
     }
 
     fn lose_voters(&self) {
