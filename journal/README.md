@@ -92,6 +92,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [One cursor for all feeds](one-feed-cursor.md)
 - [A status page that tells the truth](status-page.md)
 - [CI in under 20 minutes](ci.md)
+- [What independent checks left open](checks-of-right-answers.md)
 - [What the ordered redo and the other fixes cost together](cost-of-right-answers.md)
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
