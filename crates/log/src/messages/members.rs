@@ -1,0 +1,63 @@
+//! What every node asks of the leader: the placement, the rules and the revoked keys.
+
+use super::NotLeader;
+use flotilla_net::Revocations;
+use flotilla_protocol::{Placement, Rules, request};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The longest that the leader holds a [`GetPlacement`].
+pub const PLACEMENT_POLL: Duration = Duration::from_secs(2);
+/// The longest that the leader holds an [`Attend`].
+pub const ATTEND_POLL: Duration = Duration::from_secs(2);
+
+/// Gives the log's placement, if it has one. With no `after` it is linearizable, and otherwise waits for a later version.
+#[derive(Serialize, Deserialize)]
+pub struct GetPlacement {
+    pub after: Option<u64>,
+}
+request!(GetPlacement, "log.placement", Result<Option<Arc<Placement>>, NotLeader>);
+
+/// Every node's regular sign of life. Gives the open slot's rules, and the revocations unless the caller has them.
+#[derive(Serialize, Deserialize)]
+pub struct Attend {
+    pub release: Release,
+    /// The version that the caller last got. The answer waits for another.
+    pub revocations: Option<u64>,
+}
+request!(Attend, "log.attend", Result<(Rules, Option<Revocations>), NotLeader>);
+
+/// What a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub version: String,
+    /// The newest that it follows.
+    pub rules: Rules,
+}
+
+impl Release {
+    pub fn this() -> Self {
+        Self { version: env!("CARGO_PKG_VERSION").into(), rules: Rules::NEWEST }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GetReleases;
+request!(GetReleases, "log.releases", Result<Releases, NotLeader>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Releases {
+    /// The open slot's.
+    pub rules: Rules,
+    /// The newest that every node follows, unless some are absent or the leader is new.
+    pub agreed: Option<Rules>,
+    /// Those that the leader has heard lately, by name.
+    pub nodes: BTreeMap<String, Release>,
+    /// The others that a change of rules waits for.
+    pub absent: Vec<String>,
+}
+
+/// Linearizable.
+#[derive(Serialize, Deserialize)]
+pub struct GetRevocations;
+request!(GetRevocations, "log.revocations", Result<Revocations, NotLeader>);

@@ -1,0 +1,76 @@
+//! Comparing the log's history with what others have seen.
+
+use super::{Cursor, NotLeader};
+use crate::ledger::SlotInfo;
+use flotilla_protocol::{Placement, RecordHash, Slot, request};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// Linearizable, and answered by Raft's leader even while it refuses everything else.
+#[derive(Default, Serialize, Deserialize)]
+pub struct GetReach {
+    /// Final slots whose hashes are wanted.
+    pub slots: BTreeSet<Slot>,
+    /// By name, how far followers have come.
+    pub followers: BTreeMap<String, Cursor>,
+}
+request!(GetReach, "log.reach", Result<Reach, NotLeader>);
+
+/// How far the log's history goes.
+#[derive(Serialize, Deserialize)]
+pub struct Reach {
+    pub branch: flotilla_protocol::Branch,
+    /// `None` in a restored log that has yet to serve, since the restore decided what becomes of sealed slots.
+    pub sealed: Option<Slot>,
+    pub finalized: Slot,
+    /// Of those asked for, the newest final slot and the oldest that is not archived, the ones that the leader has.
+    pub records: BTreeMap<Slot, RecordHash>,
+    /// Set if one of the followers was given something that the log lacks.
+    pub loss: Option<String>,
+    /// No builder has ever held an epoch.
+    pub is_new: bool,
+    pub archived: Slot,
+    pub branches: crate::ledger::FinalBranches,
+    /// One holds an epoch now.
+    pub has_builder: bool,
+    /// The leader has found nobody ahead of the log, and serves.
+    pub is_trusted: bool,
+    pub placement: Option<Arc<Placement>>,
+}
+
+/// How far a chain node's disk has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Its newest final record, whose slot is 0 if it is empty.
+    pub newest_final: (Slot, RecordHash),
+    /// The branch and slot of the last record that it saw sealed. Within one history, this pair only rises.
+    pub sealed: (flotilla_protocol::Branch, Slot),
+}
+
+/// A voter that is in doubt asks a chain node.
+#[derive(Serialize, Deserialize)]
+pub struct GetProgress;
+request!(GetProgress, "chain.progress", Progress);
+
+/// A reader asks a chain node for the newest final record on its disk, whose slot is 0 if that is empty.
+#[derive(Serialize, Deserialize)]
+pub struct GetFinalSlot;
+request!(GetFinalSlot, "chain.final_slot", (Slot, RecordHash));
+
+/// A voter asks a chain node for a final slot's header and roots, if it still has them.
+#[derive(Serialize, Deserialize)]
+pub struct GetFinalHeader(pub Slot);
+request!(GetFinalHeader, "chain.final_header", Option<SlotInfo>);
+
+/// The operator's word that nothing out of reach is newer than the voters' disks. A voter that waits then goes on.
+#[derive(Serialize, Deserialize)]
+pub struct Vouch;
+request!(Vouch, "log.vouch", ());
+
+/// The operator answers [`GetProgress`] from the disk of a chain node that cannot run. It counts for one start.
+#[derive(Serialize, Deserialize)]
+pub struct AnswerFor(pub String, pub Progress);
+request!(AnswerFor, "log.answer_for", ());

@@ -1,0 +1,40 @@
+//! Which log nodes there are, and what the leader wants of each.
+
+use super::NotLeader;
+use crate::ledger::{StoreAddress, StoreId};
+use flotilla_protocol::{Slot, request};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct ListStores;
+request!(ListStores, "log.stores", Result<Vec<StoreInfo>, NotLeader>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreInfo {
+    pub address: StoreAddress,
+    pub alive: bool,
+    pub has_room: bool,
+}
+
+/// A log node's regular sign of life. The first one adds it to the log.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub host: String,
+    pub port: u16,
+    pub has_room: bool,
+    /// It is a voter, and has found no other history in the archive.
+    pub archive_matches: bool,
+}
+request!(Report, "log.report", Result<Duties, NotLeader>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    pub you: StoreId,
+    pub stores: Vec<StoreInfo>,
+    pub finalized: Slot,
+    pub archived: Slot,
+    pub keep_from: Slot,
+    pub to_archive: Vec<Slot>,
+    /// Whether any voter has reported that the archive matches.
+    pub may_write_archive: bool,
+}

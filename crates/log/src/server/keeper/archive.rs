@@ -1,0 +1,42 @@
+//! Takes final records to the archive, and deletes them from the disk.
+
+use super::{AUDIT_INTERVAL, Keeper};
+use crate::server::{
+    ArchiveError, Error,
+    archiver::{Archiver, Failure},
+    mend::Mender,
+    trimmer::Trimmer,
+};
+use tokio::time::sleep;
+
+impl Keeper {
+    pub(super) async fn archive(&self) -> Result<(), Error> {
+        let Some(archive) = &self.shelves.archive else { return Ok(()) };
+        let archiver = Archiver { node: &self.node, log: &self.log, archive };
+        let mut done = Vec::new();
+        loop {
+            let duties = self.fresh_duties().await;
+            done.retain(|slot| *slot > duties.archived);
+            let pending: Vec<_> =
+                duties.to_archive.iter().copied().filter(|slot| !done.contains(slot)).collect();
+            for slot in pending {
+                match archiver.archive(slot, &duties).await {
+                    Ok(()) => done.push(slot),
+                    Err(Failure::Archive(error @ ArchiveError::OtherRecord(_))) => return Err(error.into()),
+                    Err(error) => {
+                        metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+                        tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
+                        sleep(AUDIT_INTERVAL).await;
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) async fn trim(&self) -> Result<(), Error> {
+        let mender = Mender { node: self.node.clone(), log: self.log.clone() };
+        let trimmer = Trimmer { store: &self.shelves.store, archive: self.shelves.archive.as_ref(), mender };
+        trimmer.run(|| self.fresh_duties()).await
+    }
+}

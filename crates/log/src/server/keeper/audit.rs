@@ -1,0 +1,144 @@
+//! Nobody assigns copies. From the holders that do have a frame and the list of live nodes, each node works out for itself
+//! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
+//! final ones that are not yet archived at its start and whenever a node dies, returns, fills or gains room.
+//! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node. A copy that is
+//! another node's to make is checked again until that [confirms](crate::server::debts) it.
+
+use super::{AUDIT_INTERVAL, Keeper, REPORT_INTERVAL, readiness::Refill};
+use crate::{
+    COPIES,
+    messages::{Duties, Found, ListUnfinal, Lookup},
+    server::{
+        Error,
+        debts::{Debt, Debts},
+        roster::STORE_TIMEOUT,
+    },
+};
+use flotilla_protocol::Slot;
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How many final slots one pass checks, so that it never goes by an old list of nodes for long.
+const AUDIT_SLOTS: u64 = 64;
+
+impl Keeper {
+    /// Fetches this node's share of the unfinal frames. Gives a final slot that has all other committed frames.
+    async fn refill_unfinal(&self) -> Result<Slot, Error> {
+        loop {
+            let duties = self.last_duties().await;
+            if let Ok(unfinal) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
+                && let Ok(status) = self.log.status().await
+            {
+                let (missing, _) = self.missing(&unfinal, &duties, &Debts::default()).await;
+                self.refill.send_replace(Refill::Unfinal { frames: missing.len() });
+                if self.repair_all(missing).await? {
+                    return Ok(status.finalized);
+                }
+            }
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Begins again after every absence, in which frames were written without this node.
+    pub(super) async fn audit_while_present(&self) -> Result<(), Error> {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.absence() => drop(self.refill.send_replace(Refill::Unknown)),
+                ended = self.audit_unfinal() => return ended,
+            }
+            self.fresh_duties().await;
+        }
+    }
+
+    /// Waits until the leader may count this node as dead. After a pause, an answer can come before the timeout.
+    async fn absence(&self) {
+        let mut heard = Instant::now();
+        while timeout(STORE_TIMEOUT, self.fresh_duties()).await.is_ok() && heard.elapsed() < STORE_TIMEOUT {
+            heard = Instant::now();
+        }
+    }
+
+    /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
+    async fn audit_unfinal(&self) -> Result<(), Error> {
+        self.refill.send_replace(Refill::Final { through: self.refill_unfinal().await? });
+        let mut debts = Debts::default();
+        loop {
+            let unfinal =
+                self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await.unwrap_or_default();
+            sleep(AUDIT_INTERVAL).await;
+            let (missing, owed) = self.missing(&unfinal, &*self.fresh_duties().await, &debts).await;
+            debts.note(&owed);
+            self.repair_all(missing).await?;
+        }
+    }
+
+    pub(super) async fn audit_history(&self) -> Result<(), Error> {
+        let (mut audited, mut last_roster) = (0, Vec::new());
+        let (mut unconfirmed, mut debts) = (BTreeSet::new(), Debts::default());
+        loop {
+            let duties = self.last_duties().await;
+            // All that `keepers` asks of the nodes. With none to spare, a death gives no other a new duty.
+            let has_spares = duties.stores.len() > COPIES;
+            let roster =
+                Vec::from_iter(duties.stores.iter().map(|store| (store.alive && has_spares, store.has_room)));
+            if roster != last_roster {
+                (audited, last_roster) = (0, roster);
+            }
+            audited = audited.max(duties.archived);
+            let whole_pass = audited + AUDIT_SLOTS;
+            self.audited.send_replace(audited);
+            while audited < duties.finalized.min(whole_pass)
+                && let Some(owed) = self.audit_final(audited + 1, &duties, &debts).await?
+            {
+                audited += 1;
+                self.audited.send_replace(audited);
+                unconfirmed.extend((!owed.is_empty()).then_some(audited));
+            }
+            unconfirmed = unconfirmed.split_off(&(duties.archived + 1));
+            self.confirm(&mut unconfirmed, &duties, &mut debts).await?;
+            if audited < whole_pass {
+                if self.node.ready.get() {
+                    sleep(AUDIT_INTERVAL).await;
+                }
+                self.fresh_duties().await;
+            }
+        }
+    }
+
+    /// Audits again the oldest of the slots of which other nodes owed copies, up to one of which they still do.
+    async fn confirm(
+        &self,
+        slots: &mut BTreeSet<Slot>,
+        duties: &Duties,
+        debts: &mut Debts,
+    ) -> Result<(), Error> {
+        for slot in Vec::from_iter(slots.iter().copied().take(AUDIT_SLOTS as usize)) {
+            let Some(owed) = self.audit_final(slot, duties, debts).await? else { break };
+            debts.note(&owed);
+            if !owed.is_empty() {
+                break;
+            }
+            slots.remove(&slot);
+        }
+        Ok(())
+    }
+
+    /// If this node now has all that it should of the slot, gives what others owe.
+    async fn audit_final(
+        &self,
+        slot: Slot,
+        duties: &Duties,
+        debts: &Debts,
+    ) -> Result<Option<Vec<Debt>>, Error> {
+        let listing = match self.log.lookup(Lookup { slot, with_frames: true }).await {
+            Ok(Found::OnLog(listing)) if listing.info.is_final => listing,
+            found => return Ok(matches!(found, Ok(Found::InArchive(_))).then(Vec::new)),
+        };
+        if self.node.spec.voter && !self.shelves.store.has_listing(slot) {
+            self.shelves.store.put_listing(&listing).await?.await?;
+        }
+        let (missing, owed) = self.missing(&listing.frames, duties, debts).await;
+        Ok(self.repair_all(missing).await?.then_some(owed))
+    }
+}

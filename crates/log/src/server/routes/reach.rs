@@ -1,0 +1,31 @@
+//! Tells how far the log's history goes, and takes the operator's word on it.
+
+use super::{Routes, Shelves};
+use crate::{
+    messages::*,
+    server::{Voter, reach},
+};
+use flotilla_net::Router;
+use flotilla_protocol::cluster::Role;
+use std::sync::Arc;
+
+pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
+    let trust = voter.trust.clone();
+    let router = router.route_operator(move |Vouch| {
+        trust.vouch();
+        std::future::ready(())
+    });
+    let trust = voter.trust.clone();
+    let router = router.route_operator(move |AnswerFor(name, progress)| {
+        trust.hear_for(name, progress);
+        std::future::ready(())
+    });
+    Routes(router, Arc::new((voter, shelves)))
+        .add(Some(Role::Log), |node, _, request| async move {
+            reach::of_leader(&node.0, &node.1.store, request).await
+        })
+        .add(Some(Role::Log), |node, _, request| async move {
+            reach::of_held(&node.0, &node.1.store, request).await
+        })
+        .0
+}
