@@ -41,10 +41,33 @@ My first version served found entries only in theory. Gateways batch lookups, an
 
 - Two more syncs for each final slot, and a file of about 20 bytes for each busy bucket. I did not measure the effect on finality.
 - An upgraded node reads every record once. Until then an unknown hash gives an error, and a send with a used nonce has an unknown outcome. If the network has had a reorg, `flotilla_getTransactionStatus` fails too, since it counts drops. A restart begins the archived part again.
-- A row that vanishes from a bucket that this process has already compared is noticed only when it is archived, or at the next start. Damage does not cause that, because lsm-tree checks each block that it reads from a table, and journals are read only at a start. `no_damage_to_a_table_…` flips a bit and zeroes 512 bytes at every offset of an open table. It would take another valid block of the same size in the same place, bad memory or a bug. Comparing at each miss would show those, but reads thousands of rows for each poll.
+- Cells take 0.5 to 4 bytes of memory for each row in the database, and at most 12 MiB for a chain.
 - Two executed transactions whose hashes share 128 bits would keep their bucket unproved. Finding such a pair takes about 2⁶⁴ tries.
 
 It replaced the counts of heads and prunings, and the doubts about restored manifests. It is not smaller: 946 lines were added and 465 deleted, without tests.
+
+## Damage while the node runs
+
+At first a bucket was compared only once. I argued that lsm-tree checks each block that it reads, and a test flipped a bit at every offset of a table.
+That holds for flipped bits, and for cut or deleted files. **It does not hold for swapped files, which gave `null` in two ways.** A checksum says that a block is whole, not where it belongs.
+
+1. A merge opens each table by its name, and reads as many blocks as it expects. Given another table's file, it wrote the other's rows and dropped these for good.
+2. A slot's file of blocks did not name its slot. The gateway got another slot's part, found no such entry, and took that for a dropped transaction.
+
+Now no answer rests on the database's own checks:
+
+- Comparing a bucket also divides its tally into **cells** of 12 to 96 rows, in memory. Each has a digest and a 256-bit Bloom filter, and later slots are added from their blocks.
+- A hash that the filter lacks is unknown, with no read at all. For any other, the lookup reads the cell's rows, and answers from those very rows if they have its digest. If not, it compares the bucket.
+- Archived runs were already checked at each read, against hashes in the manifest, which is in memory.
+- A slot's number is the seed of its file's checksum. Files of earlier releases have no seed, so the gateway also refuses a part that lists the transaction neither as run nor as dropped.
+
+What is left to trust is memory, and a 64-bit checksum.
+
+| Option, not built | Why not |
+|---|---|
+| Compare the bucket at each miss | Thousands of rows for each poll, on each of 64 chains. |
+| Cells with no filter | A range read opens a block of every level, where a miss used to cost only the tables' own filters. |
+| A filter alone, and the bucket on a false positive | Whoever polls for such a hash costs a whole bucket each time. It also proves no count of drops. |
 
 ## Records that were moved off
 
@@ -61,3 +84,4 @@ Failing for good guards that one case, at the price of every poll for a receipt.
 
 `chain/tests/node/index.rs` loses rows, journals, tables, tallies and runs. `whichever_row_is_lost_…` removes each row in turn. `cli/tests/cluster/index.rs`
 asks through a gateway. With the comparison switched off, the three tests of lost rows and cut journals that I ran fail, and without the gateway's check the last gives `null`.
+`a_table_that_is_swapped_…`, `a_file_of_another_slots_blocks_…` and `a_part_that_lacks_its_transaction_…` each failed before their fix.

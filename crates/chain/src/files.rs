@@ -15,7 +15,7 @@
 
 use crate::error::{At, Error, Result};
 use alloy_primitives::B256;
-use flotilla_protocol::{Shard, codec};
+use flotilla_protocol::{Shard, Slot, codec};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs::{self, File},
@@ -23,10 +23,13 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The version of the files that have a footer.
 const FOOTER_VERSION: u8 = 4;
+/// The same, with a slot's number as the checksum's seed, so that no slot's file passes for another's. Releases before
+/// 0.4.0 gave slots' files the version above.
+const SLOT_FOOTER_VERSION: u8 = 5;
 
 /// The footer's offset and checksum, and the version.
 const TRAILER_BYTES: usize = 17;
@@ -165,23 +168,41 @@ pub fn replace(from: &Path, to: &Path) -> Result<()> {
 
 /// Ends a file whose body has `offset` bytes: `footer | offset: u64 | xxh3(footer): u64 | version: u8`.
 pub fn write_footer(file: &mut impl Write, offset: u64, footer: &impl Serialize) -> std::io::Result<()> {
+    write_footer_of(None, file, offset, footer)
+}
+
+pub fn write_footer_of(
+    slot: Option<Slot>,
+    file: &mut impl Write,
+    offset: u64,
+    footer: &impl Serialize,
+) -> std::io::Result<()> {
     let footer = codec::encode(footer);
+    let (version, seed) = slot.map_or((FOOTER_VERSION, 0), |slot| (SLOT_FOOTER_VERSION, slot));
+    let checksum = xxh3_64_with_seed(&footer, seed);
     file.write_all(&footer)?;
-    file.write_all(&[&offset.to_le_bytes()[..], &xxh3_64(&footer).to_le_bytes(), &[FOOTER_VERSION]].concat())
+    file.write_all(&[&offset.to_le_bytes()[..], &checksum.to_le_bytes(), &[version]].concat())
 }
 
 pub fn read_footer<T: DeserializeOwned>(file: &File, path: &Path) -> Result<T> {
+    read_footer_of(None, file, path)
+}
+
+pub fn read_footer_of<T: DeserializeOwned>(slot: Option<Slot>, file: &File, path: &Path) -> Result<T> {
     let corrupt = || Error::corrupt(path);
     let end = file.metadata().at(path)?.len().checked_sub(TRAILER_BYTES as u64).ok_or_else(corrupt)?;
     let mut trailer = [0; TRAILER_BYTES];
     file.read_exact_at(&mut trailer, end).at(path)?;
-    let (&[offset, checksum], &[FOOTER_VERSION]) = trailer.as_chunks::<8>() else {
-        return Err(Error::Version(trailer[TRAILER_BYTES - 1]));
+    let (&[offset, checksum], &[version]) = trailer.as_chunks::<8>() else { return Err(corrupt()) };
+    let seed = match (version, slot) {
+        (FOOTER_VERSION, _) => 0,
+        (SLOT_FOOTER_VERSION, Some(slot)) => slot,
+        _ => return Err(Error::Version(version)),
     };
     let offset = u64::from_le_bytes(offset);
     let mut footer = vec![0; end.checked_sub(offset).ok_or_else(corrupt)? as usize];
     file.read_exact_at(&mut footer, offset).at(path)?;
-    if xxh3_64(&footer).to_le_bytes() != checksum {
+    if xxh3_64_with_seed(&footer, seed).to_le_bytes() != checksum {
         return Err(corrupt());
     }
     codec::decode(&footer).map_err(|_| corrupt())

@@ -42,6 +42,7 @@ pub fn slots_in(dir: &Path) -> impl Iterator<Item = Slot> + use<> {
 
 pub struct SlotFile {
     file: File,
+    slot: Slot,
     pub path: PathBuf,
 }
 
@@ -50,12 +51,12 @@ impl SlotFile {
         let path = path_of(dir, slot);
         match File::open(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            file => Ok(Some(Self { file: file.at(&path)?, path })),
+            file => Ok(Some(Self { file: file.at(&path)?, slot, path })),
         }
     }
 
     pub fn footer<T: DeserializeOwned>(&self) -> Result<T> {
-        files::read_footer(&self.file, &self.path)
+        files::read_footer_of(Some(self.slot), &self.file, &self.path)
     }
 
     pub fn read(&self, extent: &Extent) -> Result<Bytes> {
@@ -81,11 +82,12 @@ impl Draft {
 
 fn write_draft<T: Serialize>(
     path: &Path,
+    slot: Slot,
     fill: impl FnOnce(&mut Draft) -> io::Result<T>,
 ) -> io::Result<File> {
     let mut draft = Draft { file: BufWriter::with_capacity(WRITE_BYTES, File::create(path)?), offset: 0 };
     let footer = fill(&mut draft)?;
-    files::write_footer(&mut draft.file, draft.offset, &footer)?;
+    files::write_footer_of(Some(slot), &mut draft.file, draft.offset, &footer)?;
     Ok(draft.file.into_inner()?)
 }
 
@@ -96,7 +98,7 @@ pub fn rewrite<T: Serialize>(
     fill: impl FnOnce(&mut Draft) -> io::Result<T>,
 ) -> Result<()> {
     let draft = dir.join("rewritten");
-    let synced = write_draft(&draft, fill).and_then(|file| file.sync_all());
+    let synced = write_draft(&draft, slot, fill).and_then(|file| file.sync_all());
     synced.and_then(|()| fs::rename(&draft, path_of(dir, slot))).at(&draft)
 }
 
@@ -140,7 +142,7 @@ impl Window {
         fill: impl FnOnce(&mut Draft) -> io::Result<T>,
     ) -> Result<()> {
         let draft = self.dir.join("draft");
-        write_draft(&draft, fill).and_then(|_| fs::rename(&draft, path_of(&self.dir, slot))).at(&draft)
+        write_draft(&draft, slot, fill).and_then(|_| fs::rename(&draft, path_of(&self.dir, slot))).at(&draft)
     }
 
     /// Removes the file of a slot that is not final.

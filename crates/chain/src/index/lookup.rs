@@ -2,6 +2,7 @@
 
 use super::{
     Prefix, Series, prefix_of,
+    recent::Found,
     run::{Chunk, Page},
 };
 use crate::{error::Result, files::StoreDir, history::History, service::Reply};
@@ -59,28 +60,9 @@ impl Finder {
     /// This may wait for the disk.
     pub fn begin(&self, history: &History, dir: &StoreDir, sought: Sought) -> Result<Search> {
         let (key, bucket) = (prefix_of(&sought.hash), Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
-        let is_whole = || history.index.is_whole(bucket, || history.manifest(bucket).through, sought.through);
-        // A rebuild may begin or end during the search.
-        let (was_whole, table) = (is_whole()?, &history.index.table);
-        let (mut search, may_have_gap) =
-            self.search(history, dir, sought, table.unbroken_listings(sought.chain, &key)?);
-        if may_have_gap {
-            search = self.search(history, dir, sought, table.listings(sought.chain, &key)?).0;
-        }
-        Ok(Search { is_whole: search.is_whole && was_whole && is_whole()?, ..search })
-    }
-
-    /// Goes on from what was `found` in the database. Also says whether the archive may have drops of the transaction.
-    fn search(
-        &self,
-        history: &History,
-        dir: &StoreDir,
-        sought: Sought,
-        mut found: [Vec<Location>; 2],
-    ) -> (Search, bool) {
-        let key = prefix_of(&sought.hash);
+        let Found { listings: mut found, whole_after } = history.index.find(bucket, &key, sought.through)?;
         // Rows leave the database only after a manifest has them, so reading in this order misses none.
-        let manifest = history.manifest(Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
+        let manifest = history.manifest(bucket);
         found.iter_mut().for_each(|found| found.retain(|location| location.slot > manifest.through));
         let mut elsewhere = Vec::new();
         for series in [Series::Entries, Series::Drops] {
@@ -96,9 +78,8 @@ impl Finder {
                 }
             }
         }
-        let has_old_drops = found[Series::Drops as usize].iter().any(|drop| drop.slot <= manifest.through)
-            || elsewhere.iter().any(|(series, _)| *series == Series::Drops);
-        (Search { sought, found, elsewhere, is_whole: !manifest.is_unproved }, has_old_drops)
+        let is_whole = !manifest.is_unproved && whole_after.is_some_and(|after| after <= manifest.through);
+        Ok(Search { sought, found, elsewhere, is_whole })
     }
 
     /// `None` if the disk lacks the chunk, or has a damaged one.

@@ -4,10 +4,11 @@
 //! the archive, have the rest. Runs are merged as they pile up, so their number grows with the logarithm of the
 //! network's age. The node's disk caches the smallest.
 //!
-//! A transaction is called unknown only if both parts are proved whole. The database's rows must match their
+//! A transaction is called unknown only if both parts are proved whole. Each read of the database must match its
 //! [tallies](tally). A run is written only from rows that do, and each read of it is checked against its hash. Whatever
 //! is not proved is made again from the records, unless those were [moved off](moved_off).
 
+mod cells;
 mod lookup;
 mod moved_off;
 mod rebuild;
@@ -22,7 +23,7 @@ mod upkeep;
 pub use lookup::{Finder, Suspect};
 pub use recent::Recent;
 pub use run::{CHUNK_ROWS, Chunk, Prefix, Row, prefix_of, prefixes_in};
-pub use table::Table;
+pub use table::{Listing, Table};
 pub use tally::{Digest, buckets};
 pub use upkeep::Archiver;
 

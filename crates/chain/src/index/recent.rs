@@ -2,10 +2,14 @@
 //!
 //! The database can lose rows in silence. So the [tallies](super::tally) are in a file of their own, which is synced
 //! before each head. A bucket is compared with its tally at its first lookup after a start, and whenever its rows are
-//! archived. One that differs, or whose tally is lost or behind, is [rebuilt](super::rebuild).
+//! archived. That makes its [cells](super::cells), with which every other lookup checks what it reads. A bucket that
+//! differs, or whose tally is lost or behind, is [rebuilt](super::rebuild).
 
 use super::{
-    table::Table,
+    Prefix,
+    cells::{Cells, Expected},
+    prefixes_in,
+    table::{Listing, Table},
     tally::{Digest, Tallies, Tally, buckets},
 };
 use crate::{
@@ -14,9 +18,9 @@ use crate::{
     ledger::block::Rows,
 };
 use fjall::OwnedWriteBatch;
-use flotilla_protocol::{Shard, Slot};
+use flotilla_protocol::{Shard, Slot, rpc::shard::Location};
 use parking_lot::Mutex;
-use std::{fs::File, path::PathBuf};
+use std::{collections::BTreeMap, fs::File, path::PathBuf};
 
 pub struct Recent {
     pub table: Table,
@@ -28,8 +32,18 @@ pub struct Recent {
 
 struct State {
     tallies: Tallies,
+    /// By bucket. They come only from blocks, and from rows that matched a tally.
+    cells: BTreeMap<Shard, Cells>,
     /// The database's newest slot. A crash or damage can leave tallies ahead of it.
     head: Slot,
+}
+
+/// What the database has of a transaction.
+pub struct Found {
+    /// For each series.
+    pub listings: [Vec<Location>; 2],
+    /// If they are proved to be all that it has after some slot.
+    pub whole_after: Option<Slot>,
 }
 
 impl Recent {
@@ -40,13 +54,18 @@ impl Recent {
         {
             tracing::info!(%cause, "the transaction index has no tallies, so it is rebuilt from the records");
         }
-        let state = State { tallies: Tallies::unpack(packed.unwrap_or_default()), head };
+        let state =
+            State { tallies: Tallies::unpack(packed.unwrap_or_default()), cells: BTreeMap::new(), head };
         Self { table, file, writing: Mutex::default(), state: state.into() }
     }
 
     /// Commits a batch with the rows of some blocks. `head` is the slot of the head that it writes.
     pub fn commit(&self, mut batch: OwnedWriteBatch, blocks: &[Rows], head: Option<Slot>) -> Result<()> {
-        let digests = Vec::from_iter(blocks.iter().flat_map(Rows::digests));
+        let listings = Vec::from_iter(blocks.iter().flat_map(Rows::by_bucket));
+        let digests: Vec<(_, _, Digest)> = listings
+            .iter()
+            .map(|(bucket, slot, all)| (*bucket, *slot, all.iter().map(Listing::digest).sum()))
+            .collect();
         let count = |tallies: &mut Tallies| {
             digests.iter().for_each(|&(bucket, slot, digest)| tallies.count(bucket, slot, digest));
         };
@@ -58,6 +77,9 @@ impl Recent {
         batch.commit()?;
         let mut state = self.state.lock();
         count(&mut state.tallies);
+        for (bucket, slot, listings) in &listings {
+            state.cells.entry(*bucket).and_modify(|cells| cells.count(*slot, listings));
+        }
         state.head = head.unwrap_or(state.head);
         Ok(())
     }
@@ -73,22 +95,51 @@ impl Recent {
         files::replace(&draft, &self.file)
     }
 
-    /// Whether the database has all of a bucket's rows after the `archived` slots, up to `through` at least.
-    pub fn is_whole(&self, bucket: Shard, archived: impl Fn() -> Slot, through: Slot) -> Result<bool> {
-        // A manifest moves on before its tallies do.
-        let ((tally, head), archived) = (self.tally(bucket), archived());
-        if !tally.follows(archived) || tally.through < through.max(head) {
-            return Ok(false);
+    /// A transaction's listings. They count as whole only if its bucket's tally reaches `through`.
+    pub fn find(&self, bucket: Shard, key: &Prefix, through: Slot) -> Result<Found> {
+        let collect = |found: &mut [Vec<Location>; 2], listing: &Listing| {
+            found[listing.series as usize].extend((listing.key == *key).then_some(listing.location));
+        };
+        let state = self.state.lock();
+        let (tally, head) = (state.tallies.get(bucket), state.head);
+        let expected = state.cells.get(&bucket).and_then(|cells| cells.expected(tally, key));
+        drop(state);
+        if !tally.differs && tally.through >= through.max(head) {
+            let (mut listings, mut read) = (Default::default(), Digest::default());
+            let matches = match expected {
+                None => false,
+                Some(Expected::Nothing) => true,
+                Some(Expected::Rows(keys, digest)) => {
+                    self.table.scan(bucket.chain, keys, tally, |listing| {
+                        read += listing.digest();
+                        collect(&mut listings, listing);
+                    })?;
+                    read == digest
+                }
+            };
+            // A cell also differs if its rows were archived meanwhile, so only the whole bucket shows damage.
+            let proved = if matches { Some((listings, tally)) } else { self.compare(bucket, collect)? };
+            if let Some((listings, tally)) = proved {
+                return Ok(Found {
+                    listings,
+                    whole_after: (tally.through >= through.max(head)).then_some(tally.after),
+                });
+            }
         }
-        Ok(tally.matched == Some(true) || self.compare(bucket, archived)?.is_some())
+        Ok(Found { listings: self.table.listings(bucket.chain, key)?, whole_after: None })
     }
 
     /// Compares a shard's rows with their tallies afresh. If all match, gives the digest of those in some slots.
     pub(super) fn audit(&self, shard: Shard, archived: Slot, through: Slot) -> Result<Option<Digest>> {
+        let add = |sum: &mut Digest, listing: &Listing| {
+            if listing.location.slot <= through {
+                *sum += listing.digest();
+            }
+        };
         let of_bucket = |bucket| {
             let (tally, _) = self.tally(bucket);
             if tally.after == archived && through <= tally.through {
-                self.compare(bucket, through)
+                Ok(self.compare(bucket, add)?.map(|(sum, _)| sum))
             } else {
                 Ok(None)
             }
@@ -101,25 +152,34 @@ impl Recent {
         (state.tallies.get(bucket), state.head)
     }
 
-    /// If a bucket's rows match its tally, gives the digest of those up to `split`.
-    fn compare(&self, bucket: Shard, split: Slot) -> Result<Option<Digest>> {
+    /// Folds a bucket's listings. If they match its tally, gives the result with that tally, and keeps their cells.
+    fn compare<T: Default>(
+        &self,
+        bucket: Shard,
+        fold: impl Fn(&mut T, &Listing),
+    ) -> Result<Option<(T, Tally)>> {
         loop {
             let (tally, head) = self.tally(bucket);
-            let found = self.table.digests(bucket, |slot| tally.has(slot), split)?;
-            let matches = found.into_iter().sum::<Digest>() == tally.digest;
+            let (mut cells, mut folded) = (Cells::new(tally), T::default());
+            self.table.scan(bucket.chain, prefixes_in(bucket), tally, |listing| {
+                cells.add(listing);
+                fold(&mut folded, listing);
+            })?;
             let mut state = self.state.lock();
             let now = state.tallies.0.entry(bucket).or_default();
             // Rows leave only after their tally has changed.
-            if now.through < tally.through || now.matched == Some(false) {
+            if now.through < tally.through || now.differs {
                 return Ok(None);
             } else if now.after != tally.after {
                 continue;
             }
-            // The rows of slots past the head are still to come.
-            if matches || tally.through <= head {
-                now.matched = Some(matches);
+            if cells.digest() != tally.digest {
+                // The rows of slots past the head are still to come.
+                now.differs = tally.through <= head;
+                return Ok(None);
             }
-            return Ok(matches.then_some(found[0]));
+            state.cells.insert(bucket, cells);
+            return Ok(Some((folded, tally)));
         }
     }
 
@@ -134,8 +194,20 @@ impl Recent {
         for bucket in buckets(shard) {
             let (tally, _) = self.tally(bucket);
             if tally.follows(archived) && tally.after < archived {
-                let [leaving, _] = self.table.digests(bucket, |slot| tally.has(slot), archived)?;
-                self.state.lock().tallies.0.entry(bucket).and_modify(|tally| {
+                let (mut leaving, mut staying) =
+                    (Digest::default(), Cells::new(Tally { after: archived, ..tally }));
+                self.table.scan(bucket.chain, prefixes_in(bucket), tally, |listing| {
+                    if listing.location.slot <= archived {
+                        leaving += listing.digest()
+                    } else {
+                        staying.add(listing)
+                    }
+                })?;
+                let mut state = self.state.lock();
+                if [leaving, staying.digest()].into_iter().sum::<Digest>() == tally.digest {
+                    state.cells.insert(bucket, staying);
+                }
+                state.tallies.0.entry(bucket).and_modify(|tally| {
                     tally.after = archived;
                     tally.digest -= leaving;
                 });
@@ -148,6 +220,7 @@ impl Recent {
     /// Removes all of a shard.
     pub fn forget(&self, shard: Shard) -> Result<()> {
         self.state.lock().tallies.0.retain(|bucket, _| !shard.includes(*bucket));
+        self.state.lock().cells.retain(|bucket, _| !shard.includes(*bucket));
         self.table.remove(shard, Slot::MAX)
     }
 
@@ -173,7 +246,7 @@ impl Recent {
                 self.begin(bucket, archived, &[]);
             }
             // Other buckets keep their rows, so that those are still found meanwhile.
-            if tally.matched == Some(false) {
+            if tally.differs {
                 self.table.remove(bucket, Slot::MAX)?;
                 damaged += 1;
             }

@@ -3,7 +3,10 @@
 //! A key is the chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as
 //! dropped. Past 255, that byte is 255 and n follows in two more. The value is a [`Location`].
 
-use super::{Prefix, Row, Series, prefixes_in, tally::Digest};
+use super::{
+    Prefix, Row, Series, prefixes_in,
+    tally::{Digest, Tally},
+};
 use crate::{
     error::Result,
     history::{corrupt, decode},
@@ -15,8 +18,22 @@ use std::ops::{Bound, RangeInclusive};
 
 const REMOVALS_AT_ONCE: usize = 16 << 10;
 
+/// One mention of a transaction in a block.
+#[derive(Clone, Copy)]
+pub struct Listing {
+    pub series: Series,
+    pub key: Prefix,
+    pub location: Location,
+}
+
+impl Listing {
+    pub fn digest(&self) -> Digest {
+        Digest::of(self.series, &self.key, self.location)
+    }
+}
+
 /// A transaction, the number of one of its listings, and where that is.
-type Listing = (Prefix, u16, Location);
+type Numbered = (Prefix, u16, Location);
 
 fn short_key(chain: Chain, prefix: &Prefix, number: u8) -> [u8; 18] {
     let mut key = [chain.number(); 18];
@@ -32,7 +49,7 @@ fn listing_key(chain: Chain, prefix: &Prefix, number: u16) -> Vec<u8> {
     }
 }
 
-fn listing(row: fjall::Guard) -> Result<Listing> {
+fn listing(row: fjall::Guard) -> Result<Numbered> {
     let (key, value) = row.into_inner()?;
     let (&[_, prefix @ .., byte], rest) = key.split_first_chunk::<18>().ok_or_else(corrupt)?;
     let number = match (byte, rest) {
@@ -63,25 +80,12 @@ impl Table {
         Ok(found)
     }
 
-    /// The same, several times as fast, unless some of the transaction's drops are archived. That leaves a gap.
-    pub fn unbroken_listings(&self, chain: Chain, key: &Prefix) -> Result<[Vec<Location>; 2]> {
-        let mut found = [Vec::new(), Vec::new()];
-        for number in 0..=u16::MAX {
-            match self.keyspace.get(listing_key(chain, key, number))? {
-                Some(row) => found[series_of(number) as usize].push(decode(&row)?),
-                None if number > 0 => break,
-                None => {}
-            }
-        }
-        Ok(found)
-    }
-
-    fn of_transaction(&self, chain: Chain, key: &Prefix) -> impl Iterator<Item = Result<Listing>> {
+    fn of_transaction(&self, chain: Chain, key: &Prefix) -> impl Iterator<Item = Result<Numbered>> {
         self.keyspace.prefix(&short_key(chain, key, 0)[..17]).map(listing)
     }
 
     /// A shard's listings, from the transaction after `last` on.
-    fn of_shard(&self, shard: Shard, last: Option<Prefix>) -> impl Iterator<Item = Result<Listing>> {
+    fn of_shard(&self, shard: Shard, last: Option<Prefix>) -> impl Iterator<Item = Result<Numbered>> {
         let (first, end) = prefixes_in(shard).into_inner();
         let start = match last {
             Some(last) => Bound::Excluded(listing_key(shard.chain, &last, u16::MAX)),
@@ -115,21 +119,22 @@ impl Table {
         Ok(rows)
     }
 
-    /// Of a shard's listings in the slots that are `counted`: those up to `split`, and the rest.
-    pub(super) fn digests(
+    /// Visits the listings of some transactions in the slots of a tally.
+    pub(super) fn scan(
         &self,
-        shard: Shard,
-        counted: impl Fn(Slot) -> bool,
-        split: Slot,
-    ) -> Result<[Digest; 2]> {
-        let mut digests = [Digest::default(); 2];
-        for row in self.of_shard(shard, None) {
+        chain: Chain,
+        keys: RangeInclusive<Prefix>,
+        tally: Tally,
+        mut visit: impl FnMut(&Listing),
+    ) -> Result<()> {
+        let keys = listing_key(chain, keys.start(), 0)..=listing_key(chain, keys.end(), u16::MAX);
+        for row in self.keyspace.range(keys).map(listing) {
             let (key, number, location) = row?;
-            if counted(location.slot) {
-                digests[usize::from(location.slot > split)] += Digest::of(series_of(number), &key, location);
+            if tally.has(location.slot) {
+                visit(&Listing { series: series_of(number), key, location });
             }
         }
-        Ok(digests)
+        Ok(())
     }
 
     /// The earlier slots must be stored. Listings as dropped are numbered after theirs, so any that the database had

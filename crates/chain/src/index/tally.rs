@@ -20,7 +20,7 @@ pub fn buckets(shard: Shard) -> impl Iterator<Item = Shard> {
 /// The count and checksum of some listings, in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
-    count: u64,
+    pub count: u64,
     sum: u64,
 }
 
@@ -67,9 +67,9 @@ pub struct Tally {
     pub after: Slot,
     pub through: Slot,
     pub digest: Digest,
-    /// Whether the database's rows matched, if this process has looked.
+    /// Whether this process has found that the database's rows do not match.
     #[serde(skip)]
-    pub matched: Option<bool>,
+    pub differs: bool,
 }
 
 impl Tally {
@@ -83,7 +83,7 @@ impl Tally {
 
     /// Whether it may go on from a manifest that ends at this slot.
     pub fn follows(&self, archived: Slot) -> bool {
-        (self.after..=self.through).contains(&archived) && self.matched != Some(false)
+        (self.after..=self.through).contains(&archived) && !self.differs
     }
 }
 
@@ -111,7 +111,7 @@ impl Tallies {
     pub fn pack(&self) -> Packed {
         let mut packed = Packed::new();
         for (&bucket, &tally) in &self.0 {
-            let tally = Tally { matched: None, ..tally };
+            let tally = Tally { differs: false, ..tally };
             match packed.last_mut() {
                 Some((first, last, same))
                     if (first.chain, last.checked_add(1), *same)

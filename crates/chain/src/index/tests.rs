@@ -15,7 +15,7 @@ use flotilla_protocol::{
     cluster::Role,
     rpc::shard::{Location, Sighting, Sought},
 };
-use std::{collections::BTreeMap, fs, os::unix::fs::FileExt};
+use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::Path};
 
 async fn log_with_archive(archive: &tempfile::TempDir) -> TestLog {
     let params = Params::default();
@@ -141,7 +141,45 @@ async fn whichever_row_is_lost_no_answer_is_wrong_and_no_run_lacks_it() {
     assert_eq!(answers(&open()).await, right);
 }
 
-/// A bucket is compared with its tally once. From then on, the database's checksums must show any damage.
+/// The database's checksums do not say where a block belongs, so a merge takes one table's file for another's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_swapped_cut_or_deleted_after_the_first_lookup_makes_no_transaction_unknown() {
+    let archive = tempfile::tempdir().unwrap();
+    let cluster = log_with_archive(&archive).await;
+    let finder = Finder::new(cluster.client("chain-0"), 1 << 20);
+    let damages: [fn(&Path, &Path) -> std::io::Result<()>; 3] = [
+        |table, other| fs::copy(other, table).map(drop),
+        |table, _| fs::write(table, []),
+        |table, _| fs::remove_file(table),
+    ];
+    for (kind, damage) in damages.into_iter().enumerate() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = StoreDir::incoming(data.path()).unwrap();
+        let history = History::open(&dir, Budget::new(1, 1)).unwrap();
+        let keyspace = &history.index.table.keyspace;
+        let find = async |hash, through| {
+            let search = finder.begin(&history, &dir, Sought::new(CHAIN, hash, through)).ok()?;
+            Some(finder.finish(search).await.ok()?.location)
+        };
+        let in_one_bucket = |_| B256::left_padding_from(&rand::random::<[u8; 31]>());
+        let hashes = Vec::from_iter((0..1500).map(in_one_bucket));
+        for (slot, hashes) in (1..).zip(hashes.chunks(500)) {
+            store(&history, slot, hashes, &[]);
+            keyspace.rotate_memtable_and_wait().unwrap();
+            assert_eq!(find(hashes[0], slot).await, Some(Some(Location { slot, frame: 3 })));
+            assert_eq!(find(B256::ZERO, slot).await, Some(None));
+        }
+        let tables = fs::read_dir(keyspace.path().join("tables")).unwrap();
+        let tables = Vec::from_iter(tables.map(|file| file.unwrap().path()));
+        damage(&tables[0], &tables[1]).unwrap();
+        assert_eq!(keyspace.major_compact().is_ok(), kind == 0);
+        for &hash in &hashes {
+            assert_ne!(find(hash, 3).await, Some(None), "after damage {kind}");
+        }
+        assert_eq!(history.is_unproved(WHOLE), kind == 0);
+    }
+}
+
 #[test]
 fn no_damage_to_a_table_hides_a_row_from_a_node_that_is_running() {
     let data = tempfile::tempdir().unwrap();
@@ -157,7 +195,7 @@ fn no_damage_to_a_table_hides_a_row_from_a_node_that_is_running() {
     // In the last level, a table's filter and index are read from the disk too.
     table.keyspace.major_compact().unwrap();
     let refusals = |one_in| {
-        let found = keys.iter().step_by(one_in).map(|key| table.unbroken_listings(CHAIN, key));
+        let found = keys.iter().step_by(one_in).map(|key| table.listings(CHAIN, key));
         found.filter(|found| found.as_ref().map(|found| assert_eq!(found[0], [here])).is_err()).count()
     };
     let files = fs::read_dir(table.keyspace.path().join("tables")).unwrap();
@@ -188,7 +226,7 @@ fn every_listing_of_a_dropped_transaction_is_counted() {
     for slot in [1, 2, 2] {
         store(&history, slot, &[], &[hash; 300]);
     }
-    assert_eq!(history.index.table.unbroken_listings(chain, &key).unwrap()[1].len(), 600);
+    assert_eq!(history.index.table.listings(chain, &key).unwrap()[1].len(), 600);
     let rows = |from| history.index.table.rows(shard, from, 1..=2, 9).unwrap()[1].clone();
     assert_eq!(rows(None)[0].locations.len(), 600);
     assert_eq!(rows(Some(key)), []);

@@ -2,7 +2,7 @@
 
 use crate::{
     blocks::Block,
-    index::{Digest, Prefix, Row, Series, buckets, prefix_of, prefixes_in},
+    index::{Listing, Prefix, Row, Series, buckets, prefix_of, prefixes_in},
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
@@ -11,7 +11,7 @@ use flotilla_protocol::{
 };
 use flotilla_trie::Accesses;
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const PARTS_IN_JOB: usize = 16;
 
@@ -38,27 +38,26 @@ impl Rows {
         self.entries.len() + self.drops.len()
     }
 
-    fn listings(&self) -> impl Iterator<Item = (Series, &Prefix, Location)> {
-        let at = |&frame: &u32| Location { slot: self.slot, frame };
+    fn listings(&self) -> impl Iterator<Item = Listing> {
+        let slot = self.slot;
+        let listing = move |series, &key, &frame| Listing { series, key, location: Location { slot, frame } };
         let drops = self.drops.iter().flat_map(|(key, frames)| frames.iter().map(move |frame| (key, frame)));
-        let entries = self.entries.iter().map(move |(key, frame)| (Series::Entries, key, at(frame)));
-        entries.chain(drops.map(move |(key, frame)| (Series::Drops, key, at(frame))))
+        let entries = self.entries.iter().map(move |(key, frame)| listing(Series::Entries, key, frame));
+        entries.chain(drops.map(move |(key, frame)| listing(Series::Drops, key, frame)))
     }
 
-    /// For each of its shards' buckets, with the slot.
-    pub fn digests(&self) -> impl Iterator<Item = (Shard, Slot, Digest)> {
-        let mut digests = vec![Digest::default(); 256];
-        for (series, key, location) in self.listings() {
-            digests[usize::from(key[0])] += Digest::of(series, key, location);
-        }
-        let all = self.shards.iter().copied().flat_map(buckets);
-        all.map(move |bucket| (bucket, self.slot, digests[usize::from(bucket.index)]))
+    /// The listings of each of its shards' buckets, with the slot.
+    pub fn by_bucket(&self) -> impl Iterator<Item = (Shard, Slot, Vec<Listing>)> {
+        let mut listings = vec![Vec::new(); 256];
+        self.listings().for_each(|listing| listings[usize::from(listing.key[0])].push(listing));
+        let all = BTreeSet::from_iter(self.shards.iter().copied().flat_map(buckets)).into_iter();
+        all.map(move |bucket| (bucket, self.slot, std::mem::take(&mut listings[usize::from(bucket.index)])))
     }
 
     /// For each series, a row for each listing in one shard.
     pub fn series(&self, shard: Shard) -> [Vec<Row>; 2] {
         let (mut rows, keys) = ([Vec::new(), Vec::new()], prefixes_in(shard));
-        for (series, &key, location) in self.listings().filter(|(_, key, _)| keys.contains(*key)) {
+        for Listing { series, key, location } in self.listings().filter(|it| keys.contains(&it.key)) {
             rows[series as usize].push(Row { key, locations: vec![location] });
         }
         rows

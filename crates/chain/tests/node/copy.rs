@@ -2,6 +2,13 @@
 
 use super::*;
 
+/// A slot's file as releases before 0.4.0 wrote it, with a good checksum that does not depend on the slot.
+fn for_any_slot(mut bytes: Vec<u8>) -> Vec<u8> {
+    let trailer = bytes.split_off(bytes.len() - 17);
+    let footer = u64::from_le_bytes(*trailer.first_chunk().unwrap()) as usize;
+    [&bytes, &trailer[..8], &xxhash_rust::xxh3::xxh3_64(&bytes[footer..]).to_le_bytes(), &[4]].concat()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_node_copies_from_two_others_while_slots_go_on() {
     let mut rig = Rig::new().await;
@@ -56,13 +63,9 @@ async fn a_wiped_node_rejects_a_wrong_witness() {
     // Another slot's witnesses under this slot's record, with good checksums.
     let file = |slot: Slot| rig.store("right").join(format!("witnesses/{slot}"));
     let mut bytes = fs::read(file(3)).unwrap();
-    let trailer = bytes.len() - 17;
-    let footer = u64::from_le_bytes(*bytes[trailer..].first_chunk().unwrap()) as usize;
-    let record = footer + bytes[footer..].windows(32).position(|hash| hash == rig.records[3]).unwrap();
+    let record = bytes.windows(32).rposition(|hash| hash == rig.records[3]).unwrap();
     bytes[record..][..32].copy_from_slice(rig.records[2].as_slice());
-    let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[footer..trailer]);
-    bytes[trailer + 8..][..8].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(file(2), bytes).unwrap();
+    fs::write(file(2), for_any_slot(bytes)).unwrap();
     assert!(rig.ask("right", rig.witness(all_shards()[4], 2)).await.is_ok());
 
     rig.start("whole", GENESIS).await;
@@ -135,7 +138,8 @@ async fn a_wiped_node_rejects_a_wrong_block() {
     let mut rig = Rig::started(&["left", "right"], 6).await;
     // Another slot's block, under good checksums.
     let file = |slot: Slot| rig.store("right").join(format!("blocks/{slot}"));
-    fs::copy(file(1), file(2)).unwrap();
+    fs::write(file(2), for_any_slot(fs::read(file(1)).unwrap())).unwrap();
+    assert!(rig.ask("right", Parts::of(CHAINS[1].0, 2, None)).await.is_ok());
 
     rig.start("whole", GENESIS).await;
     rig.expect_everything().await;

@@ -10,7 +10,7 @@ use crate::{
     workers::apart,
 };
 use alloy_primitives::{B256, TxHash};
-use flotilla_protocol::{EntryOutline, codec::DecodeError, rpc::shard::StoredPart};
+use flotilla_protocol::{EntryOutline, Outline, codec::DecodeError, rpc::shard::StoredPart};
 use flotilla_view::{SizedCache, sized_cache};
 use std::sync::Arc;
 use tokio::{sync::Semaphore, task::spawn_blocking};
@@ -67,6 +67,13 @@ impl Parts {
             Some(cached) => cached,
             None => apart(load).await?,
         };
+        let Outline { entries, dropped, .. } = &part.outline;
+        if !entries.iter().any(|entry| entry.context.hash == *hash) && !dropped.contains(hash) {
+            self.decoded.remove(&key);
+            return Err(RpcError::unavailable(
+                "a block does not have a transaction that the index lists in it",
+            ));
+        }
         let is_large = |EntryOutline { totals, context, .. }: &EntryOutline| {
             (totals.logs > SMALL_ENTRY_LOGS || totals.logs > 0 && totals.gas_used > SMALL_ENTRY_GAS)
                 && context.hash == *hash
@@ -125,6 +132,15 @@ mod tests {
         let log = Log { address: TARGET, topics: Vec::new(), data: vec![0xab; 1 << 20].into() };
         // Each repeated word is packed as one byte.
         assert!(find_twice(vec![log]).await.0.decoded.weight() >= 1 << 15);
+    }
+
+    #[tokio::test]
+    async fn a_part_that_lacks_its_transaction_is_an_error_and_is_not_kept() {
+        let (mut story, parts) = (Story::new(0), Parts::new());
+        let block = story.execute(vec![crossing(0, true)])[0].block;
+        let stored = story.ledger.block(HOME, 1).unwrap().parts.remove(0);
+        assert!(parts.find((block, 0), ready(Ok(stored)), &TxHash::ZERO).await.is_err());
+        assert_eq!(parts.decoded.weight(), 0);
     }
 
     #[tokio::test]
