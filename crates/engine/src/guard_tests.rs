@@ -10,6 +10,9 @@ mod drafts;
 mod duel;
 #[path = "../tests/engine/random.rs"]
 mod random;
+#[allow(dead_code)]
+#[path = "../tests/engine/themes.rs"]
+mod themes;
 
 use crate::{
     Engine, Kind, Stats,
@@ -24,7 +27,7 @@ fn assert_noticed(sabotage: impl Fn(&mut Program)) {
 }
 
 fn assert_noticed_in_library(sabotage: impl Fn(&mut Library)) {
-    assert_noticed_by(|seed, tamper| random::play(seed, tamper, |_| {}), sabotage);
+    assert_noticed_by(|seed, tamper| random::play((seed, None), tamper, |_| {}), sabotage);
 }
 
 fn assert_noticed_in_slices(sabotage: impl Fn(&Program, &mut Slice)) {
@@ -173,8 +176,7 @@ fn the_tracer_gives_up_before_it_keeps_much() {
         duel.install(CHAINS[0], target, &(0..200).fold(spread, hand).0, 0);
         duel.install(CHAINS[0], idle, &[STOP], 0);
         let transaction = duel.sign(user(0), call(CHAINS[0], target, vec![1; 36]));
-        let params = flotilla_protocol::Params { base_fee: 7, ..Default::default() };
-        let env = flotilla_machine::Env::new(&params, &duel.slot);
+        let env = duel.env();
         let facts = Facts::new(&flotilla_machine::Machine::new(), &env, &transaction).unwrap();
         let mut split = Split::default();
         split.insert(&Entry::call(alloy_primitives::keccak256([STOP]), &[1; 4], 1, true));
@@ -193,8 +195,7 @@ fn the_tracer_gives_up_before_precompiles_take_long() {
         let code = (0..recoveries).fold(asm(), |code, _| code.call(ecrecover, &[]).ops(&[POP]));
         duel.install(CHAINS[0], user(20), &code.0, 0);
         let transaction = duel.sign(user(0), call(CHAINS[0], user(20), Vec::new()));
-        let params = flotilla_protocol::Params { base_fee: 7, ..Default::default() };
-        let env = flotilla_machine::Env::new(&params, &duel.slot);
+        let env = duel.env();
         let facts = crate::facts::Facts::new(&flotilla_machine::Machine::new(), &env, &transaction).unwrap();
         crate::trace::trace_calls(&facts, &duel.state, &mut Default::default(), true).map(drop)
     };

@@ -32,8 +32,11 @@ const TRANSACTIONS_PER_SLOT: usize = 100_000;
 
 #[derive(Parser)]
 struct Args {
-    /// `mix`, `v2`, `v3`, `erc20`, or a workload's file, whose busiest phase is run.
+    /// `mix`, `v2`, `v3`, `erc20`, or a workload's file.
     row: String,
+    /// Which of its phases to run, from 1. Omitted: the first of the busiest.
+    #[arg(long)]
+    phase: Option<NonZeroUsize>,
     #[arg(long, default_value_t = 1_000_000)]
     transactions: usize,
     /// Omitted: the file's, or else 2 million.
@@ -85,7 +88,13 @@ fn workload(args: &Args, seed: u32) -> Workload {
         file => Workload::read(file.as_ref()).unwrap(),
     };
     let mut workload = Workload { seed: seed.into(), users: args.users.unwrap_or(given.users), ..given };
-    workload.phases.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+    match args.phase {
+        Some(phase) => {
+            assert!(phase.get() <= workload.phases.len(), "the workload has no phase {phase}");
+            workload.phases.swap(0, phase.get() - 1);
+        }
+        None => workload.phases.sort_by(|a, b| b.rate.total_cmp(&a.rate)),
+    }
     workload.phases.truncate(1);
     workload.set_rate(args.transactions as f64);
     workload.set_seconds(1.0);

@@ -6,13 +6,18 @@ use alloy_eips::{
     eip2930::{AccessList, AccessListItem},
 };
 use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
-use flotilla_engine::{Engine, Limits, Options, Outcome, Scheduling};
-use flotilla_machine::MemoryState;
+use flotilla_engine::{Engine, LeftOut, Limits, Options, Outcome, Scheduling};
+use flotilla_machine::{Env, MemoryState};
 use flotilla_protocol::{
     Account, Batch, Chain, ChainIds, EntryKind, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS, SlotEnv,
-    Transaction, Value, genesis::Genesis, weight,
+    StateReader, Transaction, Value, genesis::Genesis, weight,
 };
-use std::{collections::HashMap, num::NonZeroUsize, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    num::NonZeroUsize,
+    sync::Arc,
+    time::Duration,
+};
 
 pub const CHAINS: [Chain; 3] = [Chain::new(1).unwrap(), Chain::new(2).unwrap(), Chain::new(3).unwrap()];
 
@@ -22,6 +27,19 @@ pub struct Duel {
     pub slot: SlotEnv,
     pub state: MemoryState,
     nonces: HashMap<(Chain, Address), u64>,
+}
+
+/// A state that holds only the keys which have been fetched.
+pub struct Cache<'a, S>(pub &'a S, pub &'a HashSet<(Chain, Key)>);
+
+impl<S: StateReader> StateReader for Cache<'_, S> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.0.get(chain, key).filter(|_| self.1.contains(&(chain, *key)))
+    }
+}
+
+fn params() -> Params {
+    Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() }
 }
 
 /// An engine that traces every path at first sight.
@@ -134,7 +152,7 @@ impl Duel {
     }
 
     pub fn with(use_whole_programs: bool, scheduling: Scheduling) -> Self {
-        let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
+        let params = params();
         let mut duel = Self {
             parallel: eager_with(&params, use_whole_programs, scheduling),
             slot: RecordHeader::genesis(&params).child(0, 1_800_000_000),
@@ -173,15 +191,49 @@ impl Duel {
     pub fn try_frame(&mut self, offer: &[Arc<Transaction>]) -> Result<Outcome, String> {
         let parallel = self.parallel.execute(&self.state, &self.slot, offer, Limits::NONE);
         let serial = self.serial.execute(&self.state, &self.slot, offer, Limits::NONE);
+        self.judge(&parallel, &serial).map(|()| serial)
+    }
+
+    fn judge(&mut self, parallel: &Outcome, serial: &Outcome) -> Result<(), String> {
         self.parallel.wait_for_background();
         if self.parallel.stats().rejected_traces > 0 {
             return Err("a trace did not reproduce the machine's result".into());
         }
         assert_encodes_like_its_parts(&parallel.batch);
         self.apply(&serial.batch);
-        difference(&parallel, &serial).map_or(Ok(()), Err)?;
-        [&parallel, &serial].into_iter().for_each(|outcome| assert_load_covers_parts(outcome, &self.state));
-        Ok(serial)
+        difference(parallel, serial).map_or(Ok(()), Err)?;
+        [parallel, serial].into_iter().for_each(|outcome| assert_load_covers_parts(outcome, &self.state));
+        Ok(())
+    }
+
+    /// Includes the whole offer in as many frames as it takes to fetch its keys, of which none is in memory at first.
+    pub fn try_cold_frames(&mut self, mut offer: Vec<Arc<Transaction>>) -> Result<(), String> {
+        let (mut fetched, limits) =
+            (HashSet::new(), Limits { time: Duration::from_secs(600), ..Limits::NONE });
+        while !offer.is_empty() {
+            let mut parallel =
+                self.parallel.execute(&Cache(&self.state, &fetched), &self.slot, &offer, limits);
+            let left_out = std::mem::take(&mut parallel.left_out);
+            let included =
+                Vec::from_iter(parallel.batch.transactions.iter().map(|it| it.transaction.clone()));
+            let serial = self.serial.execute(&self.state, &self.slot, &included, Limits::NONE);
+            self.judge(&parallel, &serial)?;
+            offer = left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
+            let known = fetched.len();
+            for (_, why) in left_out {
+                match why {
+                    LeftOut::Missing(keys) => fetched.extend(keys),
+                    LeftOut::Behind => {}
+                    why => return Err(format!("left out: {why:?}")),
+                }
+            }
+            assert!(!included.is_empty() || fetched.len() > known, "a frame made no progress");
+        }
+        Ok(())
+    }
+
+    pub fn env(&self) -> Env {
+        Env::new(&params(), &self.slot)
     }
 
     pub fn frame(&mut self, offer: &[Arc<Transaction>]) -> Outcome {

@@ -10,6 +10,7 @@ mod forecasts;
 mod heavy;
 mod market;
 mod random;
+mod themes;
 
 mod budgets;
 mod ethereum;

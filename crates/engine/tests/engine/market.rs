@@ -30,8 +30,10 @@ pub fn node_modules() -> PathBuf {
 impl Market {
     /// Pools are Uniswap's own bytecode.
     pub fn open(workload: Workload) -> Self {
+        // A workload's own contracts may have the ids of `flotilla bench` compiled in.
+        let has_contracts = !workload.deployment.contracts.is_empty();
         let uniswap = Uniswap::read(&node_modules()).expect("run `npm ci` in tests/");
-        let chain_ids = ChainIds { base: 1_900_000_000 };
+        let chain_ids = if has_contracts { ChainIds::TEST } else { ChainIds { base: 1_900_000_000 } };
         let population = Population { chain_ids, ..Population::of(&workload, true) };
         let genesis = population.state(population.genesis(Some(&uniswap), &[]).unwrap());
         let load = |chain: Chain| {

@@ -4,53 +4,98 @@ use crate::{
     asm::*,
     duel::{CHAINS, Duel, apart, call, difference, signed, user},
     random::play,
+    themes::{SUMS, THEMES, Theme},
 };
 use alloy_consensus::TxEip1559;
-use alloy_primitives::Address;
+use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolError;
-use flotilla_engine::{Engine, Limits, Options, Scheduling};
-use flotilla_machine::{COIN_LOG_ADDRESS, IChains};
-use flotilla_protocol::{CallKind, Executed, Params};
+use flotilla_engine::{Engine, Limits, Options, Scheduling, Stats};
+use flotilla_machine::{COIN_LOG_ADDRESS, IChains, Outcome};
+use flotilla_protocol::{CallKind, Key, Params};
 use rayon::prelude::*;
 use std::{
     num::NonZeroUsize,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-type Rule = (&'static str, fn(&Executed) -> bool);
+type Rule = (&'static str, fn(&Outcome) -> bool);
 
 const RULES: [Rule; 5] = [
     ("NoCode", |it| {
-        it.journal.iter().any(|call| call.response.output.starts_with(&IChains::NoCode::SELECTOR))
+        it.executed.journal.iter().any(|call| call.response.output.starts_with(&IChains::NoCode::SELECTOR))
     }),
-    ("a sweep", |it| it.journal.iter().any(|call| call.request.kind == CallKind::Sweep)),
-    ("a coin log", |it| it.logs.iter().any(|(_, log)| log.address == COIN_LOG_ADDRESS)),
+    ("a sweep", |it| it.executed.journal.iter().any(|call| call.request.kind == CallKind::Sweep)),
+    ("a coin log", |it| it.executed.logs.iter().any(|(_, log)| log.address == COIN_LOG_ADDRESS)),
     ("an undone payment", |it| {
-        it.journal.iter().any(|call| call.undone.is_some() && !call.request.value.is_zero())
+        it.executed.journal.iter().any(|call| call.undone.is_some() && !call.request.value.is_zero())
     }),
-    ("long revert data", |it| it.output.len() > 1_024),
+    ("long revert data", |it| it.executed.output.len() > 1_024),
 ];
 
-#[test]
-fn random_networks_equal_serial_execution() {
-    let seeds: u64 = std::env::var("FLOTILLA_SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
-    let reached = RULES.map(|_| AtomicU64::new(0));
-    let watch = |executed: &Executed| {
-        for (count, (_, is_reached)) in reached.iter().zip(RULES) {
-            count.fetch_add(is_reached(executed).into(), Relaxed);
+const SUM_RULES: [Rule; 7] = [
+    ("a sum leaves zero", |it| moves_a_sum(it, |old, new| old.is_zero() && !new.is_zero())),
+    ("a sum reaches zero", |it| moves_a_sum(it, |old, new| !old.is_zero() && new.is_zero())),
+    ("a sum ends as it began", |it| moves_a_sum(it, |old, new| old == new)),
+    ("a sum overflows", |it| moves_a_sum(it, |old, new| old.leading_ones() > 200 && new.bit_len() < 9)),
+    ("a sum underflows", |it| moves_a_sum(it, |old, new| old.bit_len() < 9 && new.leading_ones() > 200)),
+    ("a signed sum overflows", |it| moves_a_sum(it, |old, new| old.bit_len() == 255 && new.bit(255))),
+    ("a sum is in a journal", |it| {
+        it.executed.journal.iter().flat_map(|call| &call.effects.writes).any(|write| is_sum(write.slot))
+    }),
+];
+
+fn is_sum(slot: U256) -> bool {
+    SUMS.contains(&slot.saturating_to())
+}
+
+fn moves_a_sum(outcome: &Outcome, is_move: fn(U256, U256) -> bool) -> bool {
+    let mut sums =
+        outcome.access.touches.iter().filter(|it| matches!(it.key, Key::Storage(_, slot) if is_sum(slot)));
+    sums.any(|sum| is_move(sum.before.as_word(), sum.after.as_ref().unwrap_or(&sum.before).as_word()))
+}
+
+/// Plays one in `part` of the seeds, and checks that each rule comes up often. Gives what each engine counted.
+fn play_networks(theme: Option<Theme>, part: u64, rules: &[Rule]) -> Vec<Stats> {
+    let seeds = std::env::var("FLOTILLA_SEEDS").map_or(200, |seeds| seeds.parse::<u64>().unwrap()) / part;
+    let reached = Vec::from_iter(rules.iter().map(|(rule, _)| (rule, AtomicU64::new(0))));
+    let watch = |outcome: &Outcome| {
+        for ((_, count), (_, is_reached)) in reached.iter().zip(rules) {
+            count.fetch_add(is_reached(outcome).into(), Relaxed);
         }
     };
     let play = |seed| {
-        apart(|| play(seed, |_| {}, watch)).unwrap_or_else(|difference| panic!("seed {seed}: {difference}"))
+        apart(|| play((seed, theme), |_| {}, watch))
+            .unwrap_or_else(|difference| panic!("seed {seed}, {theme:?}: {difference}"))
     };
-    let all: Vec<_> = (0..seeds).into_par_iter().map(play).collect();
-    let total = |count: fn(&flotilla_engine::Stats) -> u64| all.iter().map(count).sum::<u64>();
-    let ways = [total(|s| s.redone), total(|s| s.composed), total(|s| s.speculated), total(|s| s.serial)];
-    println!("redone, composed, speculated, serial: {ways:?}; programs: {}", total(|s| s.programs));
-    assert!(ways.iter().all(|way| *way > seeds), "every way to a result must be exercised: {ways:?}");
-    let reached = Vec::from_iter(RULES.iter().map(|(rule, _)| rule).zip(reached.map(AtomicU64::into_inner)));
-    println!("{reached:?}");
-    assert!(reached.iter().all(|(_, count)| *count > seeds), "every rule must come up often: {reached:?}");
+    let all = (0..seeds).into_par_iter().map(play).collect();
+    println!("{theme:?}: {reached:?}");
+    assert!(reached.iter().all(|(_, count)| count.load(Relaxed) > seeds), "a rule is rare: {reached:?}");
+    all
+}
+
+/// Checks that there are more than `least` for each network.
+#[track_caller]
+fn assert_often(all: &[Stats], least: u64, count: fn(&Stats) -> u64) {
+    let each = all.iter().map(count).sum::<u64>() as f64 / all.len() as f64;
+    println!("{each} at {}", std::panic::Location::caller());
+    assert!(each > least as f64, "only {each} for each network");
+}
+
+#[test]
+fn random_networks_equal_serial_execution() {
+    let all = play_networks(None, 1, &RULES);
+    assert_often(&all, 1, |stats| stats.redone);
+    assert_often(&all, 1, |stats| stats.composed);
+    assert_often(&all, 1, |stats| stats.speculated);
+    assert_often(&all, 1, |stats| stats.serial);
+}
+
+#[test]
+fn networks_with_each_kind_of_contention_equal_serial_execution() {
+    for theme in THEMES {
+        let all = play_networks(Some(theme), 12, if theme == Theme::Sums { &SUM_RULES } else { &[] });
+        assert_often(&all, 20, |stats| stats.composed);
+    }
 }
 
 #[test]

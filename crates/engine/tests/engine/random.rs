@@ -7,17 +7,18 @@
 use super::{
     asm::*,
     duel::{CHAINS, Duel, call, declare, user},
+    themes::{SUMS, Theme, counting_down},
 };
 use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
 use flotilla_engine::{Engine, Scheduling, Stats};
-use flotilla_machine::{IChains, proxy, proxy_of};
-use flotilla_protocol::{Account, Chain, ChainIds, Executed, Key, Params, SYSTEM_ADDRESS, Value};
+use flotilla_machine::{IChains, Machine, Outcome, Overlay, proxy, proxy_of};
+use flotilla_protocol::{Account, Chain, ChainIds, Key, Params, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-const LEVELS: usize = 3;
+pub const LEVELS: usize = 3;
 const FRAMES: usize = 12;
 const FRAME_TRANSACTIONS: usize = 48;
 /// Programs scribble on memory below this offset, and build calls above it.
@@ -26,13 +27,14 @@ const INPUT_BYTES: u64 = 4 + 4 * 32;
 
 /// Plays one seed's network. `between_frames` may do anything to the parallel engine. With an odd seed, that has
 /// only programs for single calls. With every other odd one, it schedules every call. A few forecast, or choose by timing.
-/// `watch` sees each transaction's result.
+/// `watch` sees each transaction's result. With a theme, some frames start with no keys in memory.
 pub fn play(
-    seed: u64,
+    (seed, theme): (u64, Option<Theme>),
     between_frames: impl Fn(&mut Engine),
-    watch: impl Fn(&Executed),
+    watch: impl Fn(&Outcome),
 ) -> Result<Stats, String> {
-    let mut random = Random(StdRng::seed_from_u64(seed));
+    let mut random = Random(StdRng::seed_from_u64(seed), theme);
+    let mut machine = Machine::new();
     let scheduling = match seed % 16 {
         3 | 7 | 11 | 15 => Scheduling::Always,
         5 | 9 => Scheduling::Forecasts,
@@ -40,14 +42,25 @@ pub fn play(
         _ => Scheduling::Never,
     };
     let mut duel = random.network(Duel::with(seed.is_multiple_of(2), scheduling));
-    for _ in 0..FRAMES {
+    for _ in 0..if theme.is_some() { 3 * FRAMES } else { FRAMES } {
         let code = proxy::code(CHAINS[2], user(3), ChainIds::TEST);
         duel.install(random.pick(&CHAINS[..2]), users_proxy(), &code, random.pick(&[0, 9, 9]));
+        if theme.is_some() {
+            random.reset_sums(&mut duel);
+        }
         let sign = |_| duel.sign(user(random.0.random_range(0..6)), random.transaction());
         let offer: Vec<_> = (0..FRAME_TRANSACTIONS).map(sign).collect();
-        let outcome = duel.try_frame(&offer)?;
-        assert_eq!(outcome.left_out, []);
-        outcome.batch.transactions.iter().for_each(|included| watch(&included.executed));
+        let (env, mut overlay) = (duel.env(), Overlay::new(&duel.state));
+        for transaction in &offer {
+            let outcome = machine.execute(&env, &overlay, transaction).unwrap();
+            overlay.commit(&outcome.access);
+            watch(&outcome);
+        }
+        if theme.is_some() && random.0.random_bool(0.1) {
+            duel.try_cold_frames(offer)?;
+        } else {
+            assert_eq!(duel.try_frame(&offer)?.left_out, []);
+        }
         between_frames(&mut duel.parallel);
         if random.0.random_bool(0.3) {
             duel.next_slot();
@@ -65,18 +78,18 @@ fn users_proxy() -> Address {
     proxy_of(CHAINS[2], user(3), ChainIds::TEST)
 }
 
-fn argument(index: u64) -> Asm {
+pub fn argument(index: u64) -> Asm {
     asm().push(4 + 32 * index).ops(&[CALLDATALOAD])
 }
 
-fn constant(word: U256) -> Asm {
+pub fn constant(word: U256) -> Asm {
     asm().ops(&[PUSH32]).ops(&word.to_be_bytes::<32>())
 }
 
-struct Random(StdRng);
+pub struct Random(pub StdRng, Option<Theme>);
 
 impl Random {
-    fn pick<T: Copy>(&mut self, items: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, items: &[T]) -> T {
         *items.choose(&mut self.0).unwrap()
     }
 
@@ -115,6 +128,20 @@ impl Random {
             duel.state.set(chain, Key::Storage(SYSTEM_ADDRESS, word(user(number))), standing);
         }
         duel
+    }
+
+    fn reset_sums(&mut self, duel: &mut Duel) {
+        for (chain, level) in
+            CHAINS.into_iter().flat_map(|chain| (0..LEVELS).map(move |level| (chain, level)))
+        {
+            for slot in SUMS {
+                duel.state.set(
+                    chain,
+                    Key::Storage(contract(level), U256::from(slot)),
+                    Value::word(self.first_sum()),
+                );
+            }
+        }
     }
 
     fn transaction(&mut self) -> TxEip1559 {
@@ -186,7 +213,14 @@ impl Random {
     }
 
     fn contract(&mut self, level: usize) -> Asm {
-        let body = (0..self.0.random_range(3..8)).fold(asm(), |body, _| body.then(self.statement(level, 1)));
+        let count = if self.1.is_some() { 2..5 } else { 3..8 };
+        let body = (0..self.0.random_range(count)).fold(asm(), |body, _| {
+            body.then(match self.1 {
+                Some(theme) if self.0.random_bool(0.7) => self.themed(theme, level),
+                Some(_) if level + 1 < LEVELS && self.0.random_bool(0.6) => self.call(level + 1),
+                _ => self.statement(level, 1),
+            })
+        });
         body.push(self.pick(&[0, 32, 45, 96])).ops(&[PUSH0, RETURN])
     }
 
@@ -196,7 +230,7 @@ impl Random {
         self.condition().if_zero(store).push(self.pick(&[0, 32])).ops(&[PUSH0, RETURN])
     }
 
-    fn statement(&mut self, level: usize, nesting: u8) -> Asm {
+    pub fn statement(&mut self, level: usize, nesting: u8) -> Asm {
         let value = self.expression(3);
         match self.0.random_range(0..100) {
             0..25 => value.then(self.slot()).ops(&[SSTORE]),
@@ -222,14 +256,7 @@ impl Random {
             71 => self.condition().if_zero(argument(2).ops(&[self.pick(&[SELFDESTRUCT, INVALID, INVALID])])),
             // A loop whose count depends on the state.
             72 | 73 if nesting > 0 => {
-                let body = self.statement(level, 0).push(1).ops(&[SWAP1, SUB, DUP1]);
-                let back = body.0.len() as u64 + 1;
-                let count = value.push(3).ops(&[AND]).push(1).ops(&[ADD, JUMPDEST]);
-                count
-                    .then(body)
-                    .ops(&[PC, PUSH2])
-                    .ops(&(back as u16).to_be_bytes())
-                    .ops(&[SWAP1, SUB, JUMPI, POP])
+                value.push(3).ops(&[AND]).push(1).ops(&[ADD]).then(counting_down(self.statement(level, 0)))
             }
             // A precompile, perhaps with too little gas.
             74 | 75 => {
@@ -260,7 +287,7 @@ impl Random {
     }
 
     /// Calls the next contract with a computed first argument, and keeps its status and output in memory.
-    fn call(&mut self, level: usize) -> Asm {
+    pub fn call(&mut self, level: usize) -> Asm {
         let input_at = CALL_AREA + 4 + 4 * 32;
         let mut code = asm().push(INPUT_BYTES).ops(&[PUSH0]).push(input_at).ops(&[CALLDATACOPY]);
         code = code.then(self.expression(2)).push(input_at + 4).ops(&[MSTORE]);
@@ -321,7 +348,7 @@ impl Random {
     }
 
     /// Zero about a quarter of the time.
-    fn condition(&mut self) -> Asm {
+    pub fn condition(&mut self) -> Asm {
         if self.0.random_bool(0.15) {
             return self.expression(1).then(self.expression(0)).ops(&[LT, ISZERO]);
         }

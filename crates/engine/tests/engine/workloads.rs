@@ -1,12 +1,12 @@
 //! The load generator's traffic, on Uniswap's own bytecode.
 
 use crate::{
-    duel::{difference, eager},
+    duel::{Cache, difference, eager},
     market::Market,
 };
 use flotilla_engine::{Engine, LeftOut, Limits, Options, Scheduling, Stats};
 use flotilla_load::Workload;
-use flotilla_protocol::{Chain, Key, StateReader, Value};
+use flotilla_protocol::Key;
 use std::{collections::HashSet, num::NonZeroUsize, time::Duration};
 
 fn play(users: u32, frame: usize, mix: &str) -> Stats {
@@ -89,15 +89,6 @@ fn calls_large_enough_for_threads_to_share_one_chains_keys() {
     assert!(stats.redone > 1000, "{stats:?}");
 }
 
-/// A state that holds only the keys which have been fetched.
-struct Cache<'a, S>(S, &'a HashSet<(Chain, Key)>);
-
-impl<S: StateReader> StateReader for Cache<'_, S> {
-    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.0.get(chain, key).filter(|_| self.1.contains(&(chain, *key)))
-    }
-}
-
 #[test]
 fn tidewater_from_an_empty_cache() {
     let mut workload = Workload::parse(include_str!("../../../../workloads/tidewater.toml")).unwrap();
@@ -107,7 +98,7 @@ fn tidewater_from_an_empty_cache() {
     let (mut fetched, mut offer) = (HashSet::new(), Vec::new());
     for number in 0..150 {
         offer.extend(market.offer(200));
-        let outcome = parallel.execute(&Cache(market.state(), &fetched), &market.slot, &offer, Limits::NONE);
+        let outcome = parallel.execute(&Cache(&market.state(), &fetched), &market.slot, &offer, Limits::NONE);
         let published: Vec<_> =
             outcome.batch.transactions.iter().map(|included| included.transaction.clone()).collect();
         assert!(

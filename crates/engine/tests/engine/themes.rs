@@ -1,0 +1,181 @@
+//! Statements for [random networks](super::random) that do, and do often, what ordinary contended contracts do.
+
+use super::{
+    asm::*,
+    random::{LEVELS, Random, argument, constant},
+};
+use alloy_primitives::U256;
+use rand::RngExt;
+use std::ops::Range;
+
+/// Slots that nothing else names.
+pub const SUMS: Range<u64> = 10..14;
+const PRICE: u64 = 15;
+const TABLE: u64 = 20;
+const COUNTERS: u64 = 30;
+/// The word in memory that says where free memory starts, past [`HEAP`].
+const FREE: u64 = 0xe0;
+const HEAP: u64 = 0x300;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Theme {
+    /// A value that every call changes decides a few branches, so a guess takes a path beside the true one.
+    Siblings,
+    /// Totals that are added to and taken from, near zero and near overflow, and sometimes looked at.
+    Sums,
+    /// Loops that branch for each entry of a small table, which most calls change.
+    Scans,
+    /// Keys that come from counters, and from hashes of contended values.
+    Following,
+}
+
+pub const THEMES: [Theme; 4] = [Theme::Siblings, Theme::Sums, Theme::Scans, Theme::Following];
+
+/// Pops a count, which is not zero, and runs `body` with each number from that down to one on top of the stack.
+pub fn counting_down(body: Asm) -> Asm {
+    let body = body.push(1).ops(&[SWAP1, SUB, DUP1]);
+    let back = body.0.len() as u16 + 1;
+    asm()
+        .ops(&[JUMPDEST])
+        .then(body)
+        .ops(&[PC, PUSH2])
+        .ops(&back.to_be_bytes())
+        .ops(&[SWAP1, SUB, JUMPI, POP])
+}
+
+/// Runs `body` twice as an internal function, which finds its return address on top of the stack.
+fn called_twice(body: Asm) -> Asm {
+    let function = asm().ops(&[JUMPDEST]).then(body).ops(&[JUMP]);
+    let len = function.0.len() as u64;
+    let call = |code: Asm, earlier: u64| {
+        let back = len + 1 + earlier * 24 + 20;
+        code.push(14).ops(&[PC, ADD]).push(back).ops(&[PC, SUB, JUMP, JUMPDEST])
+    };
+    (0..2).fold(asm().push(1).if_zero(function), call)
+}
+
+fn hashed(word: Asm) -> Asm {
+    word.ops(&[PUSH0, MSTORE]).push(32).ops(&[PUSH0, KECCAK256])
+}
+
+impl Random {
+    pub fn themed(&mut self, theme: Theme, level: usize) -> Asm {
+        match theme {
+            Theme::Siblings => self.siblings(level),
+            Theme::Sums => self.sum(),
+            Theme::Scans => self.scan(level),
+            Theme::Following => self.following(),
+        }
+    }
+
+    /// A sum's first value. A few steps take most across zero, the sign's change or the end of the range.
+    pub fn first_sum(&mut self) -> U256 {
+        let edge = self.pick(&[U256::ZERO, U256::ZERO, U256::ONE << 255, U256::ONE << 64, U256::from(1000)]);
+        edge.wrapping_add(U256::from(self.0.random_range(0..12))).wrapping_sub(U256::from(6))
+    }
+
+    fn siblings(&mut self, level: usize) -> Asm {
+        let step = asm().load(PRICE).push(self.pick(&[1, 5, 77])).ops(&[MUL]).then(argument(0)).ops(&[ADD]);
+        let mut code = step.push(1).ops(&[ADD]).save(PRICE);
+        for _ in 0..self.0.random_range(1..3) {
+            let bit = asm().load(PRICE).push(self.pick(&[1, 2, 3, 4])).ops(&[AND]);
+            let arm = if self.0.random_bool(0.5) { self.sum() } else { self.statement(level, 0) };
+            code = code.then(bit).if_zero(arm);
+        }
+        code
+    }
+
+    fn amount(&mut self) -> Asm {
+        match self.0.random_range(0..16) {
+            0 => argument(0),
+            1 => asm().load(self.0.random_range(SUMS)),
+            2..5 => asm().push(1),
+            _ => argument(self.0.random_range(0..2)).push(3).ops(&[AND]),
+        }
+    }
+
+    fn sum(&mut self) -> Asm {
+        let slot = match self.0.random_range(0..8) {
+            0 => argument(2),
+            1 => {
+                return asm().ops(&[PUSH0; 4]).then(self.amount()).then(argument(2)).ops(&[PUSH0, CALL, POP]);
+            }
+            _ => asm().push(self.0.random_range(SUMS)),
+        };
+        // The old value stays under the new.
+        let old = slot.clone().ops(&[SLOAD]).then(self.amount());
+        let mut code = match self.0.random_range(0..16) {
+            0 => old.ops(&[DUP2, SWAP1, SUB]),
+            1..7 => old.ops(&[DUP2, SUB]),
+            _ => old.ops(&[DUP2, ADD]),
+        };
+        let consequence = if self.0.random_bool(0.3) { asm().revert() } else { asm().log(7) };
+        let comparison = self.pick(&[LT, GT, LT, GT, SLT, SGT, EQ]);
+        code = match self.0.random_range(0..24) {
+            0..8 => code.ops(&[DUP2, DUP2, comparison, ISZERO]).if_zero(consequence),
+            8..12 => {
+                code.then(constant(self.first_sum())).ops(&[DUP2, comparison, ISZERO]).if_zero(consequence)
+            }
+            12 => code.ops(&[DUP1]).if_zero(consequence),
+            13 => code.ops(&[self.pick(&[DUP1, DUP2]), PUSH0, PUSH0, LOG1]),
+            14 => code.ops(&[DUP1]).save(self.0.random_range(SUMS)),
+            15 => code.ops(&[DUP1, PUSH0, self.pick(&[MSTORE, TSTORE])]),
+            16 => code.ops(&[POP]).then(self.amount()),
+            _ => code,
+        };
+        code.then(slot).ops(&[SSTORE, POP])
+    }
+
+    /// The best entry so far is kept under the count.
+    fn scan(&mut self, level: usize) -> Asm {
+        let entry = || asm().ops(&[DUP1]).push(TABLE).ops(&[ADD, SLOAD]);
+        let allocated = || asm().push(FREE).ops(&[MLOAD]).push(HEAP).ops(&[ADD]);
+        let mut body = asm();
+        for _ in 0..self.0.random_range(1..4) {
+            let condition = match self.0.random_range(0..4) {
+                0 => entry().ops(&[DUP3, LT]),
+                1 => asm().ops(&[DUP1]).push(31).ops(&[MUL, CALLDATALOAD]).push(3).ops(&[SWAP1, MOD]),
+                _ => entry().push(self.pick(&[1, 2])).ops(&[AND]),
+            };
+            let arm = match self.0.random_range(0..12) {
+                0 | 1 => entry().ops(&[SWAP2, POP]),
+                2 | 3 => {
+                    let bump = asm().push(FREE).ops(&[MLOAD]).push(self.pick(&[7, 32])).ops(&[ADD]);
+                    let store = self.pick(&[MSTORE, MSTORE, MSTORE8]);
+                    entry().then(allocated()).ops(&[store]).then(bump).push(FREE).ops(&[MSTORE])
+                }
+                4 => asm().push(50).push(20).then(allocated()).ops(&[SUB, LOG0]),
+                5 => asm().push(40).ops(&[DUP2]).then(allocated()).ops(&[self.pick(&[CALLDATACOPY, MCOPY])]),
+                6 => asm().ops(&[RETURNDATASIZE, PUSH0]).then(allocated()).ops(&[RETURNDATACOPY]),
+                7 if level + 1 < LEVELS => self.call(level + 1),
+                8 => called_twice(self.condition().if_zero(self.sum())),
+                9 => entry().push(0x1ff).ops(&[AND, DUP3, EXP, SWAP2, POP]),
+                _ => self.statement(level, 0),
+            };
+            body = body.then(condition).if_zero(arm);
+        }
+        let count = match self.0.random_range(0..3) {
+            0 => asm().load(TABLE + 1).push(3).ops(&[AND]).push(2).ops(&[ADD]),
+            _ => asm().push(5),
+        };
+        let scanned = asm().push(0).then(count).then(counting_down(body));
+        let mixed = hashed(scanned.load(PRICE).ops(&[ADD, CALLER, ADD])).ops(&[DUP1]).save(PRICE);
+        let stored = mixed.push(5).ops(&[DUP2, MOD]).push(TABLE + 1).ops(&[ADD, SSTORE]);
+        stored.ops(&[MSIZE]).push(100).push(HEAP).ops(&[LOG1])
+    }
+
+    fn following(&mut self) -> Asm {
+        let counter = match self.0.random_range(0..3) {
+            0 => asm().push(0),
+            1 => argument(0).push(1).ops(&[AND]),
+            _ => hashed(asm().load(PRICE).ops(&[CALLER, ADD])).ops(&[DUP1]).save(PRICE).push(3).ops(&[AND]),
+        };
+        let step = if self.0.random_bool(0.7) { asm().push(1) } else { self.amount() };
+        let counted =
+            counter.push(COUNTERS).ops(&[ADD, DUP1, SLOAD]).then(step).ops(&[ADD, DUP1, SWAP2, SSTORE]);
+        // A ring's keys come round again, and an array's never do.
+        let index = counted.push(self.pick(&[7, u64::MAX])).ops(&[AND]);
+        let key = if self.0.random_bool(0.5) { hashed(index) } else { index.push(100).ops(&[ADD]) };
+        key.ops(&[DUP1, SLOAD, CALLER, XOR, SWAP1, SSTORE])
+    }
+}
