@@ -6,15 +6,14 @@ use crate::{
     records::FIXTURE,
 };
 use flotilla_load::traffic::Generated;
-use flotilla_log::testing::{made_up_frame, pack_frame};
-use flotilla_net::{CallError, Peer, Refusal, testing};
+use flotilla_log::testing::{made_up_frame, sample_requests};
+use flotilla_net::{CallError, Peer, Refusal, tagged, testing};
 use flotilla_protocol::{
-    Key, RecordHeader, Tip,
-    codec::{self, FORMAT_VERSION},
+    Key, RecordHeader, Shard, Slot, Tip,
     rpc::{
         Request,
-        builder::{Lane, Submission, Submit},
-        shard::{Locate, Progress, Read, Relay, Sought},
+        builder::{AwaitPressure, Greet, Lane, Refusals, Submission, Submit},
+        shard::{Locate, Parts, Progress, Read, Relay, Sought, Witness},
     },
 };
 use std::{sync::LazyLock, time::Duration};
@@ -85,19 +84,14 @@ pub const MESSAGE: Target = Target {
     },
 };
 
-/// True requests for the routes that take the most structure, and runs of ones for all: most fields accept a 1.
+/// True requests, since a fuzzer would seldom guess the names of their fields.
 fn message_seeds() -> Vec<Vec<u8>> {
     let params = cluster::params();
     let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
     let parts =
         params.all_chains().iter().zip(&FIXTURE.parts).map(|(chain, part)| (chain, part.encode().1.0));
     let frame = made_up_frame(&mut tip, 1, 0, parts);
-    let (hash, body) = (frame.header.hash(), pack_frame(&frame));
-    // One node is named as all three holders, so the leader gets every piece of some body.
-    let pieces = (0..3_u16).flat_map(|holder| {
-        let piece = move |(place, piece): (u8, &[u8])| codec::encode(&(hash, [holder; 3], place, piece));
-        (0..).zip(body.chunks(body.len().div_ceil(3))).map(piece)
-    });
+    let hash = frame.header.hash();
     let submission = |Generated { signed, .. }| Submission {
         raw: signed.raw,
         hash: signed.hash,
@@ -107,28 +101,49 @@ fn message_seeds() -> Vec<Vec<u8>> {
     };
     let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();
     let chains = params.all_chains();
+    let chain = chains.iter().next().expect("there are chains");
     let keys = chains.iter().map(|chain| (chain, Key::Code(hash))).collect();
+    let read = Read { oldest: 0, newest: u64::MAX, keys };
+    let shard = Shard::of(chain, 0, &hash);
+    let slices = Grid { shard, levels: 1 };
+    let transfer = Transfer { slot: 0, shard, shards: vec![shard], slices, number: 0, piece: 0 };
     let requests = [
-        seed("log.put", &codec::encode(&(&body, None::<()>))),
+        seed_of(&Witness { shard, slot: 1, record: hash }.piece(0)),
+        seed_of(&Greet { epoch: 1, session: 1, suspects: vec![hash] }),
+        seed_of(&Refusals { epoch: 1, session: 1, seen: 0 }),
+        seed_of(&AwaitPressure { epoch: 1, seen: 0 }),
+        seed_of(&Parts::of(chain, 1, None)),
+        seed_of(&read),
         seed_of(&Submit { epoch: 1, session: 1, sequence: 0, transactions }),
         seed_of(&Locate(chains.iter().map(|chain| Sought::new(chain, hash, 0)).collect())),
-        seed_of(&Relay {
-            placement: 0,
-            wait: PATIENCE,
-            requests: vec![(0, Read { oldest: 0, newest: u64::MAX, keys })],
-        }),
+        seed_of(&Relay { placement: 0, wait: PATIENCE, requests: vec![(0, read)] }),
         seed_of(&Relay { placement: 0, wait: PATIENCE, requests: vec![(0, Progress), (1, Progress)] }),
     ];
-    let runs = (0..ROUTES.len()).flat_map(|route| {
-        (1..48).map(move |length| choosing(route, &[vec![FORMAT_VERSION], vec![1; length]].concat()))
-    });
-    runs.chain(requests).chain(pieces.map(|piece| seed("log.put_piece", &piece))).collect()
+    let routed = |(method, request): (&str, bytes::Bytes)| {
+        let routes = (0..ROUTES.len()).filter(|route| ROUTES[*route].0 == method);
+        Vec::from_iter(routes.map(|route| choosing(route, &request)))
+    };
+    let transfers = ["chain.pin", "chain.slice"].map(|method| (method, tagged::encode(&transfer)));
+    requests.into_iter().chain(transfers).chain(sample_requests(&frame)).flat_map(routed).collect()
 }
 
-fn seed_of<R: Request>(request: &R) -> Vec<u8> {
-    seed(R::METHOD, &codec::encode(request))
+/// Has the fields of both requests by which a shard is copied. Each skips the other's.
+#[derive(serde::Serialize)]
+struct Transfer {
+    slot: Slot,
+    shard: Shard,
+    shards: Vec<Shard>,
+    slices: Grid,
+    number: usize,
+    piece: usize,
 }
 
-fn seed(method: &str, request: &[u8]) -> Vec<u8> {
-    choosing(ROUTES.iter().position(|route| route.0 == method).expect("it has a route"), request)
+#[derive(serde::Serialize)]
+struct Grid {
+    shard: Shard,
+    levels: u8,
+}
+
+fn seed_of<R: Request>(request: &R) -> (&'static str, bytes::Bytes) {
+    (R::METHOD, tagged::encode(request))
 }

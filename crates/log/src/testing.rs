@@ -1,12 +1,13 @@
 //! A real log inside a test's process. Everything here panics on failure.
 
+mod requests;
 mod s3;
 
+pub use requests::sample_requests;
 pub use s3::S3Server;
 
 use crate::{
     Error, LogClient,
-    body::Body,
     disk::{
         FileDisk,
         journal::{Journal, Label, Write},
@@ -188,11 +189,6 @@ pub fn made_up_frame(
     let header = FrameHeader { epoch, position: tip.position(), redo_cursor, parts };
     tip.extend(&header).expect("parts in ascending order of chain");
     Frame { header, body }.into()
-}
-
-/// A frame as a builder hands it to a log node.
-pub fn pack_frame(frame: &Frame) -> Bytes {
-    Body::pack(frame).packed
 }
 
 /// Recovers the journal in `dir`, gives its records, and adds more.

@@ -1,13 +1,13 @@
 //! The pool of connections to each peer.
 //!
 //! Small calls share one connection. Large requests, and methods that have lately had a large response, are
-//! spread over several others. So heartbeats do not queue behind bulk data, and bulk data is not held to the speed
-//! of one TCP connection.
+//! spread over several others. So heartbeats do not queue behind frames, and frames are not held to the speed
+//! of one TCP connection. Bulk methods have connections of their own, so that nothing else queues behind them.
 
 mod lookup;
 
 use crate::{
-    CallError, Caller, Channel, Identity, Revoked, Transport, Tunnel, connection::Connection,
+    CallError, Caller, Channel, Identity, Revoked, Transport, Tunnel, connection::Connection, handshake,
     isolation::Isolation, revocation::PeerKey, wire,
 };
 use bytes::Bytes;
@@ -29,9 +29,9 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-const BULK_BYTES: usize = 32 << 10;
-const BULK_MEMORY: Duration = Duration::from_secs(10);
-const BULK_LANES: usize = 4;
+const LARGE_BYTES: usize = 32 << 10;
+const LARGE_MEMORY: Duration = Duration::from_secs(10);
+const PARALLEL_LANES: usize = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a failed attempt to connect, calls fail at once for this long.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
@@ -72,6 +72,7 @@ impl Transport for TlsTransport {
             }
             .into(),
             small: Lane::default(),
+            large: Default::default(),
             bulk: Default::default(),
             large_responses: Mutex::default(),
         };
@@ -83,7 +84,8 @@ impl Transport for TlsTransport {
 struct Pool {
     dialer: Arc<Dialer>,
     small: Lane,
-    bulk: [Lane; BULK_LANES],
+    large: [Lane; PARALLEL_LANES],
+    bulk: [Lane; PARALLEL_LANES],
     /// When each method last had a large response.
     large_responses: Mutex<HashMap<&'static str, Instant>>,
 }
@@ -112,16 +114,31 @@ fn is_current(attempt: &Attempt) -> bool {
     }
 }
 
+/// The first of the least busy, so that a light user opens only one.
+fn least_busy(lanes: &[Lane; PARALLEL_LANES]) -> &Lane {
+    lanes.iter().min_by_key(|lane| Arc::strong_count(&lane.users)).expect("there are lanes")
+}
+
 impl Pool {
-    /// Of the bulk lanes it takes the first of the least busy, so a light user opens only one.
-    fn choose_lane(&self, method: &'static str, request: &Bytes) -> (&Lane, Arc<()>) {
-        let large_responses = self.large_responses.lock();
-        let large_response_likely =
-            large_responses.get(method).is_some_and(|last| last.elapsed() < BULK_MEMORY);
-        let bulk = self.bulk.iter().min_by_key(|lane| Arc::strong_count(&lane.users));
-        let lane =
-            bulk.filter(|_| request.len() > BULK_BYTES || large_response_likely).unwrap_or(&self.small);
-        (lane, lane.users.clone())
+    fn is_large(&self, method: &'static str, request: &Bytes) -> bool {
+        request.len() > LARGE_BYTES
+            || self.large_responses.lock().get(method).is_some_and(|last| last.elapsed() < LARGE_MEMORY)
+    }
+
+    async fn call(
+        &self,
+        lane: &Lane,
+        method: &'static str,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, CallError> {
+        let _using = lane.users.clone();
+        let deadline = Instant::now() + timeout.min(Duration::from_secs(86_400));
+        let connection = timeout_at(deadline, self.connection(lane, deadline))
+            .await
+            .unwrap_or_else(|_| Err(format!("timed out connecting to {}", self.dialer.to.name)))
+            .map_err(CallError::NotSent)?;
+        connection.call(method, request, deadline).await
     }
 
     async fn connection(&self, lane: &Lane, deadline: Instant) -> Result<Arc<Connection>, String> {
@@ -184,6 +201,7 @@ impl Dialer {
         let key = PeerKey::of(stream.get_ref().1, &self.revoked)?;
         key.check()?;
         self.mismatched.send_if_modified(|nodes| nodes.remove(&self.to.name));
+        handshake::agreed_version(stream.get_ref().1).map_err(io::Error::other)?;
         stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
         Ok((stream, key))
     }
@@ -204,17 +222,21 @@ impl Channel for Pool {
         timeout: Duration,
     ) -> BoxFuture<'_, Result<Bytes, CallError>> {
         Box::pin(async move {
-            let deadline = Instant::now() + timeout.min(Duration::from_secs(86_400));
-            let (lane, _using) = self.choose_lane(method, &request);
-            let connection = timeout_at(deadline, self.connection(lane, deadline))
-                .await
-                .unwrap_or_else(|_| Err(format!("timed out connecting to {}", self.dialer.to.name)))
-                .map_err(CallError::NotSent)?;
-            let response = connection.call(method, request, deadline).await?;
-            if response.len() > BULK_BYTES {
+            let lane = if self.is_large(method, &request) { least_busy(&self.large) } else { &self.small };
+            let response = self.call(lane, method, request, timeout).await?;
+            if response.len() > LARGE_BYTES {
                 self.large_responses.lock().insert(method, Instant::now());
             }
             Ok(response)
         })
+    }
+
+    fn exchange_bulk(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        Box::pin(async move { self.call(least_busy(&self.bulk), method, request, timeout).await })
     }
 }

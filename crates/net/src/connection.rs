@@ -1,14 +1,13 @@
 //! The calling end of one connection.
 
 use crate::{
-    CallError, Refusal,
+    CallError,
     isolation::Isolation,
     revocation::PeerKey,
     server::BEAT_INTERVAL,
     wire::{self, Kind, MAX_IN_FLIGHT, Message},
 };
 use bytes::Bytes;
-use flotilla_protocol::codec;
 use parking_lot::Mutex;
 use std::{collections::HashMap, io, sync::Arc};
 use tokio::{
@@ -78,15 +77,10 @@ impl Connection {
         deadline: Instant,
     ) -> Result<Bytes, CallError> {
         let answer = self.send(method, body).map_err(|cause| CallError::NotSent(cause.into()))?;
-        let message = match timeout_at(deadline, answer).await {
-            Ok(Ok(message)) => message.map_err(CallError::Unknown)?,
-            Ok(Err(_)) => return Err(CallError::Unknown("shutting down".into())),
-            Err(_) => return Err(CallError::Unknown("timed out".into())),
-        };
-        match message.kind {
-            Kind::Response => Ok(message.body),
-            _ => Err(codec::decode::<Refusal>(&message.body)
-                .map_or_else(|error| CallError::Unknown(error.to_string()), CallError::from)),
+        match timeout_at(deadline, answer).await {
+            Ok(Ok(message)) => message.map_err(CallError::Unknown)?.into_response(),
+            Ok(Err(_)) => Err(CallError::Unknown("shutting down".into())),
+            Err(_) => Err(CallError::Unknown("timed out".into())),
         }
     }
 
@@ -101,7 +95,7 @@ impl Connection {
         }
         calls.next_id += 1;
         let id = calls.next_id;
-        let request = Message { kind: Kind::Request, id, method: method.into(), body };
+        let request = Message::request(Kind::Request, id, method, body);
         if calls.closed || self.queue.try_send(request).is_err() {
             return Err("the connection has closed");
         }

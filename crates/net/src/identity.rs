@@ -7,7 +7,7 @@
 //! An identity file is PEM: the private key, its certificate, and then the authority's certificate.
 
 use crate::{
-    Generation, Revocations,
+    Generation, Revocations, VERSIONS, handshake,
     revocation::{Serial, listed_as},
 };
 use flotilla_protocol::{
@@ -24,6 +24,7 @@ use rustls::{
 use std::{
     fs,
     io::{self, Write},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -281,11 +282,15 @@ impl Identity {
         listed_as(name, self.serial.listed_as.split_once('@').map(|(_, tag)| tag))
     }
 
-    /// Makes it connect only with those that have the same parameters. They are offered as TLS's application protocol.
-    pub fn with_params(mut self, params: &Params) -> Self {
-        let protocol = format!("flotilla/{:x}", RecordHeader::genesis(params).hash()).into_bytes();
-        Arc::make_mut(&mut self.client).alpn_protocols = vec![protocol.clone()];
-        Arc::make_mut(&mut self.server).alpn_protocols = vec![protocol];
+    /// Makes it connect only with those that have the same parameters.
+    pub fn with_params(self, params: &Params) -> Self {
+        self.speaking(&format!("{:x}", RecordHeader::genesis(params).hash()), VERSIONS)
+    }
+
+    pub(crate) fn speaking(mut self, network: &str, versions: RangeInclusive<u16>) -> Self {
+        let protocols = handshake::protocols(network, versions);
+        Arc::make_mut(&mut self.client).alpn_protocols = protocols.clone();
+        Arc::make_mut(&mut self.server).alpn_protocols = protocols;
         self
     }
 
@@ -321,6 +326,6 @@ impl Identity {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![own], key)
             .map_err(invalid)?;
-        Ok(Self { holder, serial, client: client.into(), server: server.into() })
+        Ok(Self { holder, serial, client: client.into(), server: server.into() }.speaking("", VERSIONS))
     }
 }

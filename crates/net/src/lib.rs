@@ -3,9 +3,10 @@
 //! A role is started with a [`Node`]. It answers requests by serving a [`Router`], and makes them through a
 //! [`Peer`]. Calls are independent: several may be in flight, in any order, and none is ever retried here.
 //! A failed call says whether the other side [may have run it](CallError::may_have_run).
-//! What does not fit calls goes through a [`Tunnel`].
+//! A node that follows another takes a [`Subscription`]. What fits neither goes through a [`Tunnel`].
 
 pub mod control;
+pub mod tagged;
 pub mod testing;
 
 mod alarm;
@@ -13,24 +14,30 @@ mod client;
 mod clock;
 mod connection;
 mod directory;
+mod handshake;
 mod identity;
 mod isolation;
 mod network;
 mod node;
+mod push;
 mod revocation;
 mod router;
 mod server;
+mod traffic;
 mod tunnel;
 mod wire;
 
 pub use alarm::Alarm;
 pub use clock::WallClock;
 pub use directory::{Directory, Introduce};
+pub use handshake::VERSIONS;
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};
 pub use node::{Node, Ready};
+pub use push::{Pushes, Subscription};
 pub use revocation::{Generation, Revocations, Revoked};
 pub use router::{Refusal, Router};
 pub use server::{ServeError, listen_ip};
+pub use traffic::Sent;
 pub use tunnel::Tunnel;
 pub use wire::MAX_MESSAGE_BYTES;

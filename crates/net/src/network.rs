@@ -1,12 +1,13 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Alarm, Caller, Identity, MAX_MESSAGE_BYTES, Refusal, Revoked, Tunnel, WallClock,
+    Alarm, Caller, Identity, MAX_MESSAGE_BYTES, Pushes, Refusal, Revoked, Subscription, Tunnel, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
+    tagged,
 };
 use bytes::Bytes;
-use flotilla_protocol::{cluster::NodeSpec, codec, rpc::Request};
+use flotilla_protocol::{cluster::NodeSpec, rpc::Request};
 use futures::future::BoxFuture;
 use serde::Serialize;
 use std::{io, sync::Arc, time::Duration};
@@ -52,6 +53,26 @@ pub trait Channel: Send + Sync + 'static {
         request: Bytes,
         timeout: Duration,
     ) -> BoxFuture<'_, Result<Bytes, CallError>>;
+
+    /// The same for a [bulk](Request::BULK) request.
+    fn exchange_bulk(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        self.exchange(method, request, timeout)
+    }
+
+    /// Simulations deliver this with [`Router::open`](crate::Router::open).
+    fn subscribe(&self, method: &'static str, request: Bytes) -> BoxFuture<'_, Result<Pushes, CallError>> {
+        Box::pin(async move {
+            let tunnel = self.dial().await.map_err(|error| CallError::NotSent(error.to_string()))?;
+            crate::push::request(tunnel, method, request)
+                .await
+                .map_err(|error| CallError::Unknown(error.to_string()))
+        })
+    }
 
     /// A new connection.
     fn dial(&self) -> BoxFuture<'_, io::Result<Tunnel>> {
@@ -123,6 +144,12 @@ pub struct Peer {
     pub(crate) channel: Arc<dyn Channel>,
 }
 
+fn encode_request<R: Request>(request: &R) -> Result<Bytes, CallError> {
+    const { assert!(R::METHOD.len() <= u8::MAX as usize) };
+    let body = Some(tagged::encode(request)).filter(|body| body.len() <= MAX_MESSAGE_BYTES);
+    body.ok_or_else(|| CallError::NotSent("the request is over the size limit".into()))
+}
+
 impl Peer {
     pub fn name(&self) -> &str {
         &self.name
@@ -130,13 +157,20 @@ impl Peer {
 
     /// Sends `request` at most once. Dropping the future does not stop the other node's handler.
     pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Response, CallError> {
-        const { assert!(R::METHOD.len() <= u8::MAX as usize) };
-        let request = codec::encode(request);
-        if request.len() > MAX_MESSAGE_BYTES {
-            return Err(CallError::NotSent("the request is over the size limit".into()));
-        }
-        let response = self.channel.exchange(R::METHOD, request.into(), timeout).await?;
-        codec::decode(&response).map_err(|error| CallError::Unknown(error.to_string()))
+        let send = if R::BULK { Channel::exchange_bulk } else { Channel::exchange };
+        let response = send(&*self.channel, R::METHOD, encode_request(request)?, timeout).await?;
+        tagged::decode(&response).map_err(|error| CallError::Unknown(error.to_string()))
+    }
+
+    /// Connects to the other node's [`Router::stream_if`](crate::Router::stream_if). A refusal comes as the first item.
+    pub async fn subscribe<R: Request>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<Subscription<R::Response>, CallError> {
+        let opening = self.channel.subscribe(R::METHOD, encode_request(request)?);
+        let pushes = tokio::time::timeout(timeout, opening).await;
+        pushes.map_err(|_| CallError::Unknown("timed out".into()))?.map(Subscription::new)
     }
 
     /// Connects to the other node's [`Router::tunnels`](crate::Router::tunnels). If that refuses, the tunnel closes.

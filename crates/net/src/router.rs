@@ -1,9 +1,9 @@
 //! Maps requests to their handlers.
 
-use crate::{Caller, MAX_MESSAGE_BYTES, Tunnel};
+use crate::{Caller, MAX_MESSAGE_BYTES, Tunnel, tagged, traffic, wire::HEADER_BYTES};
 use bytes::Bytes;
-use flotilla_protocol::{cluster::Role, codec, rpc::Request};
-use futures::{FutureExt, future::BoxFuture};
+use flotilla_protocol::{cluster::Role, rpc::Request};
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::HashMap, panic::AssertUnwindSafe};
 
@@ -24,14 +24,28 @@ pub enum Refusal {
 }
 
 type Outcome = Result<Bytes, Refusal>;
-type Handler = Box<dyn Fn(&Caller, &[u8]) -> Result<BoxFuture<'static, Bytes>, Refusal> + Send + Sync>;
+type Handler<T> = Box<dyn Fn(&Caller, &[u8]) -> Result<T, Refusal> + Send + Sync>;
 type TunnelHandler = Box<dyn Fn(&Caller, &[u8], Tunnel) -> Option<BoxFuture<'static, ()>> + Send + Sync>;
 
 /// Each request runs as its own task, so handlers may wait but must not block.
 #[derive(Default)]
 pub struct Router {
-    handlers: HashMap<&'static [u8], Handler>,
+    handlers: HashMap<&'static [u8], Handler<BoxFuture<'static, Bytes>>>,
+    streams: HashMap<&'static [u8], Handler<BoxStream<'static, Bytes>>>,
     tunnels: Option<TunnelHandler>,
+}
+
+fn admit<R: Request>(is_allowed: bool, body: &[u8]) -> Result<R, Refusal> {
+    if !is_allowed {
+        return Err(Refusal::Forbidden);
+    }
+    tagged::decode(body).map_err(|error| Refusal::Malformed(error.to_string()))
+}
+
+fn respond<R: Request>(response: R::Response) -> Bytes {
+    let body = tagged::encode(&response);
+    traffic::count(R::METHOD, HEADER_BYTES + body.len());
+    body
 }
 
 impl Router {
@@ -76,14 +90,28 @@ impl Router {
     where
         F: Future<Output = R::Response> + Send + 'static,
     {
-        let handler: Handler = Box::new(move |caller, body| {
-            if !allowed(caller) {
-                return Err(Refusal::Forbidden);
-            }
-            let request = codec::decode(body).map_err(|error| Refusal::Malformed(error.to_string()))?;
-            Ok(handler(caller.clone(), request).map(|response| codec::encode(&response).into()).boxed())
+        let handler: Handler<_> = Box::new(move |caller, body| {
+            Ok(handler(caller.clone(), admit(allowed(caller), body)?).map(respond::<R>).boxed())
         });
         let earlier = self.handlers.insert(R::METHOD.as_bytes(), handler);
+        assert!(earlier.is_none(), "{} has two handlers", R::METHOD);
+        self
+    }
+
+    /// Pushes a stream of responses to each caller that `allowed` picks, and that [subscribes](crate::Peer::subscribe)
+    /// with `R`. The stream is polled only as fast as the caller reads, and is dropped when the caller leaves.
+    pub fn stream_if<R: Request, S>(
+        mut self,
+        allowed: impl Fn(&Caller) -> bool + Send + Sync + 'static,
+        handler: impl Fn(Caller, R) -> S + Send + Sync + 'static,
+    ) -> Self
+    where
+        S: Stream<Item = R::Response> + Send + 'static,
+    {
+        let handler: Handler<_> = Box::new(move |caller, body| {
+            Ok(handler(caller.clone(), admit(allowed(caller), body)?).map(respond::<R>).boxed())
+        });
+        let earlier = self.streams.insert(R::METHOD.as_bytes(), handler);
         assert!(earlier.is_none(), "{} has two handlers", R::METHOD);
         self
     }
@@ -98,7 +126,7 @@ impl Router {
         F: Future<Output = ()> + Send + 'static,
     {
         self.tunnels = Some(Box::new(move |caller, opening, tunnel| {
-            let opening = codec::decode(opening).ok().filter(|_| caller.role == Some(role))?;
+            let opening = tagged::decode(opening).ok().filter(|_| caller.role == Some(role))?;
             Some(handler(opening, tunnel).boxed())
         }));
         self
@@ -109,6 +137,16 @@ impl Router {
         let serving = self.tunnels.as_ref().and_then(|handler| handler(caller, &opening, tunnel));
         serving.ok_or(std::io::ErrorKind::PermissionDenied)?.await;
         Ok(())
+    }
+
+    /// Starts the stream of encoded responses for one encoded subscription.
+    pub fn open(
+        &self,
+        caller: &Caller,
+        method: &[u8],
+        body: &[u8],
+    ) -> Result<BoxStream<'static, Bytes>, Refusal> {
+        self.streams.get(method).ok_or(Refusal::UnknownMethod)?(caller, body)
     }
 
     /// Runs one encoded request.

@@ -1,13 +1,15 @@
 //! The answering end of connections.
 
 use crate::{
-    Caller, Network, Refusal, Revoked, Router, Tunnel,
+    Caller, Network, Refusal, Revoked, Router, Tunnel, handshake,
     isolation::Isolation,
+    push,
     revocation::PeerKey,
+    traffic,
     tunnel::TUNNEL,
     wire::{self, Kind, MAX_IN_FLIGHT, Message},
 };
-use flotilla_protocol::{cluster::NodeSpec, codec};
+use flotilla_protocol::cluster::NodeSpec;
 use socket2::{SockRef, TcpKeepalive};
 use std::{
     io,
@@ -28,7 +30,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-/// While a server is receiving or running a request, it shows that it is alive this often.
+/// While a server is receiving or running a request, it shows that it is alive this often, unless an answer has.
 pub(crate) const BEAT_INTERVAL: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds what callers can hold before they have proved who they are.
@@ -127,33 +129,44 @@ async fn answer(
         sleep(FAREWELL).await;
         error
     });
-    let is_tunnel = tokio::select! {
-        start = stream.fill_buf() => start?.first() == Some(&TUNNEL),
+    let version = handshake::agreed_version(stream.get_ref().1);
+    let first = tokio::select! {
+        start = stream.fill_buf() => *start?.first().ok_or(io::ErrorKind::UnexpectedEof)?,
         error = &mut cut_off => return Err(error),
     };
-    if is_tunnel {
-        return router.serve_tunnel(caller, Tunnel::new(stream, key.clone(), isolation.clone())).await;
+    if [TUNNEL, Kind::Subscribe as u8].contains(&first) {
+        version.map_err(io::Error::other)?;
+        let tunnel = Tunnel::new(stream, key.clone(), isolation.clone());
+        return match first {
+            TUNNEL => router.serve_tunnel(caller, tunnel).await,
+            _ => push::serve(tunnel, caller, router).await,
+        };
     }
     let (reader, writer) = tokio::io::split(stream);
     // Each running request reserves its reply's place. The spare places are for beats.
     let (replies, mut queued) = mpsc::channel(MAX_IN_FLIGHT + 64);
     let mut running = JoinSet::new();
-    let heard = AtomicBool::new(false);
+    let (heard, answered) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
     let start = |Message { id, method, body, .. }| {
         let place = replies.clone().try_reserve_owned();
         let place = place.map_err(|_| io::Error::other("too many calls are in flight"))?;
         if key.is_revoked() {
             metrics::counter!("flotilla_net_revoked_calls_total").increment(1);
-            place.send(Message::reply(Kind::Refused, id, codec::encode(&Refusal::Revoked).into()));
+            place.send(Message::refusal(id, &Refusal::Revoked));
             return Ok(());
         }
-        let (router, caller) = (router.clone(), caller.clone());
+        if let Err(incompatible) = &version {
+            place.send(Message::refusal(id, &Refusal::Malformed(incompatible.to_string())));
+            return Ok(());
+        }
+        let (router, caller, answered) = (router.clone(), caller.clone(), answered.clone());
         while running.try_join_next().is_some() {}
         running.spawn(async move {
             place.send(match router.dispatch(&caller, &method, body).await {
                 Ok(response) => Message::reply(Kind::Response, id, response),
-                Err(refusal) => Message::reply(Kind::Refused, id, codec::encode(&refusal).into()),
+                Err(refusal) => Message::refusal(id, &refusal),
             });
+            answered.store(true, Relaxed);
         });
         Ok(())
     };
@@ -161,7 +174,8 @@ async fn answer(
         loop {
             sleep(BEAT_INTERVAL).await;
             let busy = heard.swap(false, Relaxed) || replies.capacity() < replies.max_capacity();
-            if busy {
+            if !answered.swap(false, Relaxed) && busy {
+                traffic::count("beat", wire::HEADER_BYTES);
                 _ = replies.try_send(Message::reply(Kind::Beat, 0, Default::default()));
             }
         }

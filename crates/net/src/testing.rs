@@ -1,13 +1,15 @@
 //! Clusters inside one process, on free loopback ports, for tests. Everything here panics on failure.
 
-use crate::{Authority, CallError, Caller, Identity, Network, Node, Peer, Ready, isolation::Isolation, wire};
+use crate::{
+    Authority, CallError, Caller, Identity, Network, Node, Peer, Ready, VERSIONS, isolation::Isolation, wire,
+};
 use bytes::Bytes;
 use flotilla_protocol::{
     Params,
     cluster::{CONFIG_VERSION, Cluster, NodeSpec, Role},
 };
 use socket2::{Domain, Socket, Type};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 use tempfile::TempDir;
 
 /// A loopback node with no ports yet. Log nodes vote.
@@ -83,8 +85,13 @@ impl TestCluster {
 
     /// A network with any identity, listed in the cluster or not.
     pub fn network(&self, holder: &Caller) -> Network {
+        self.network_speaking(holder, VERSIONS)
+    }
+
+    /// The same, as a release with other versions of messages would have it.
+    pub fn network_speaking(&self, holder: &Caller, versions: RangeInclusive<u16>) -> Network {
         let pem = self.authority.issue(holder).expect("a valid name");
-        Network::new(Identity::from_pem(&pem).expect("a valid identity"))
+        Network::new(Identity::from_pem(&pem).expect("a valid identity").speaking("", versions))
     }
 }
 

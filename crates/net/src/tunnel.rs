@@ -2,8 +2,7 @@
 //!
 //! It starts with `TUNNEL: u8, length: u16` (little-endian) and that many bytes of an encoded opening.
 
-use crate::{isolation::Isolation, revocation::PeerKey};
-use flotilla_protocol::codec;
+use crate::{isolation::Isolation, revocation::PeerKey, tagged, traffic};
 use futures::{
     FutureExt,
     future::{BoxFuture, Fuse, FusedFuture},
@@ -31,6 +30,8 @@ pub struct Tunnel {
     isolation: Isolation,
     checks: Interval,
     revocation: Fuse<BoxFuture<'static, io::Error>>,
+    /// It has had an opening, so what it carries is not counted as messages are.
+    is_opaque: bool,
 }
 
 impl Tunnel {
@@ -41,17 +42,25 @@ impl Tunnel {
     ) -> Self {
         let mut checks = interval(Isolation::CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { stream: Box::new(stream), isolation, checks, revocation: key.revocation().boxed().fuse() }
+        Self {
+            stream: Box::new(stream),
+            isolation,
+            checks,
+            revocation: key.revocation().boxed().fuse(),
+            is_opaque: false,
+        }
     }
 
     pub(crate) async fn write_opening(&mut self, opening: &impl Serialize) -> io::Result<()> {
-        let opening = codec::encode(opening);
+        self.is_opaque = true;
+        let opening = tagged::encode(opening);
         let length = u16::try_from(opening.len()).map_err(io::Error::other)?;
         self.write_all(&[&[TUNNEL][..], &length.to_le_bytes(), &opening].concat()).await?;
         self.flush().await
     }
 
     pub(crate) async fn read_opening(&mut self) -> io::Result<Vec<u8>> {
+        self.is_opaque = true;
         self.read_u8().await?;
         let mut opening = vec![0; self.read_u16_le().await?.into()];
         self.read_exact(&mut opening).await.map(|_| opening)
@@ -76,7 +85,11 @@ impl AsyncRead for Tunnel {
 
 impl AsyncWrite for Tunnel {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        ready!(self.poll_stream(cx))?.poll_write(cx, bytes)
+        let written = ready!(ready!(self.poll_stream(cx))?.poll_write(cx, bytes))?;
+        if self.is_opaque {
+            traffic::count("tunnel", written);
+        }
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {

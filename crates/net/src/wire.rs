@@ -1,11 +1,13 @@
 //! Messages on a connection.
 //!
 //! Each is `kind: u8, method length: u8, body length: u32, call id: u64` (little-endian), then the method's
-//! name, then the body. Bodies are in the protocol's versioned encoding.
+//! name, then the body. Bodies are [`tagged`](crate::tagged). This framing and the encoding of a refusal
+//! never change, so any release can read why another turns it away.
 
-use crate::isolation::Isolation;
+use crate::{CallError, Refusal, isolation::Isolation, traffic};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 pub use flotilla_protocol::MAX_MESSAGE_BYTES;
+use flotilla_protocol::codec;
 use std::io::{self, IoSlice};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
@@ -15,7 +17,7 @@ use tokio::{
 
 /// The most calls that one connection carries at once.
 pub(crate) const MAX_IN_FLIGHT: usize = 4096;
-const HEADER_BYTES: usize = 14;
+pub(crate) const HEADER_BYTES: usize = 14;
 const BUFFER_BYTES: usize = 16 << 10;
 /// How much TLS encrypts before it writes. Each write ends in a short packet.
 pub(crate) const WRITE_BYTES: usize = 512 << 10;
@@ -32,10 +34,14 @@ pub(crate) fn socket(connection: TcpStream) -> io::Result<Socket> {
 pub(crate) enum Kind {
     Request = 1,
     Response,
-    /// The body is a [`Refusal`](crate::Refusal).
+    /// The body is a [`Refusal`].
     Refused,
     /// The server is alive.
     Beat,
+    /// A request for a stream of responses. It is the only message from its end of the connection.
+    Subscribe,
+    /// That stream has ended.
+    End,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +57,24 @@ impl Message {
         Self { kind, id, method: Bytes::new(), body }
     }
 
+    /// Counts as sent.
+    pub fn request(kind: Kind, id: u64, method: &'static str, body: Bytes) -> Self {
+        traffic::count(method, HEADER_BYTES + method.len() + body.len());
+        Self { kind, id, method: method.into(), body }
+    }
+
+    pub fn refusal(id: u64, refusal: &Refusal) -> Self {
+        Self::reply(Kind::Refused, id, codec::encode(refusal).into())
+    }
+
+    pub fn into_response(self) -> Result<Bytes, CallError> {
+        match self.kind {
+            Kind::Response => Ok(self.body),
+            _ => Err(codec::decode::<Refusal>(&self.body)
+                .map_or_else(|error| CallError::Unknown(error.to_string()), CallError::from)),
+        }
+    }
+
     fn header(&self) -> [u8; HEADER_BYTES] {
         let mut header = [0; HEADER_BYTES];
         let mut rest = &mut header[..];
@@ -64,7 +88,7 @@ impl Message {
     /// Takes the first message off `buffer` if all of it is there, and otherwise makes room for it.
     fn take(buffer: &mut BytesMut) -> io::Result<Option<Self>> {
         let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
-        let kinds = [Kind::Request, Kind::Response, Kind::Refused, Kind::Beat];
+        let kinds = [Kind::Request, Kind::Response, Kind::Refused, Kind::Beat, Kind::Subscribe, Kind::End];
         let tag = header.get_u8();
         let kind = kinds.into_iter().find(|kind| *kind as u8 == tag);
         let kind = kind.ok_or_else(|| io::Error::other("unknown kind of message"))?;
@@ -88,25 +112,51 @@ impl Message {
     }
 }
 
+pub(crate) struct Reader<S> {
+    stream: S,
+    buffer: BytesMut,
+}
+
+impl<S: AsyncRead + Unpin> Reader<S> {
+    pub fn new(stream: S) -> Self {
+        Self { stream, buffer: BytesMut::new() }
+    }
+
+    /// It is safe to cancel.
+    pub async fn next(&mut self) -> io::Result<Message> {
+        loop {
+            if let Some(message) = Message::take(&mut self.buffer)? {
+                return Ok(message);
+            }
+            self.fill().await?;
+        }
+    }
+
+    async fn fill(&mut self) -> io::Result<()> {
+        if self.buffer.capacity() == self.buffer.len() {
+            self.buffer.reserve(BUFFER_BYTES);
+        }
+        match self.stream.read_buf(&mut self.buffer).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// Hands over each message that arrives, and reports every sign of life, until the connection fails.
 pub(crate) async fn read_messages(
-    mut stream: impl AsyncRead + Unpin,
+    stream: impl AsyncRead + Unpin,
     isolation: &Isolation,
     on_bytes: impl Fn(),
     mut on_message: impl FnMut(Message) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut buffer = BytesMut::new();
+    let mut reader = Reader::new(stream);
     loop {
-        if buffer.capacity() == buffer.len() {
-            buffer.reserve(BUFFER_BYTES);
-        }
-        let read = stream.read_buf(&mut buffer).await;
+        let read = reader.fill().await;
         isolation.wait_out().await;
-        if read? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
+        read?;
         on_bytes();
-        while let Some(message) = Message::take(&mut buffer)? {
+        while let Some(message) = Message::take(&mut reader.buffer)? {
             on_message(message)?;
         }
     }
@@ -118,26 +168,28 @@ pub(crate) async fn write_messages(
     isolation: &Isolation,
     queue: &mut mpsc::Receiver<Message>,
 ) -> io::Result<()> {
-    let (mut batch, sent_bytes) = (Vec::new(), metrics::counter!("flotilla_net_sent_bytes_total"));
+    let mut batch = Vec::new();
     while queue.recv_many(&mut batch, 64).await > 0 {
         isolation.wait_out().await;
-        let headers: Vec<_> = batch.iter().map(Message::header).collect();
-        let pieces = batch
-            .iter()
-            .zip(&headers)
-            .flat_map(|(message, header)| [header, &*message.method, &message.body]);
-        let mut pieces: Vec<_> = pieces.map(IoSlice::new).collect();
-        let mut rest = &mut pieces[..];
-        while !rest.is_empty() {
-            match stream.write_vectored(rest).await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => IoSlice::advance_slices(&mut rest, written),
-            }
-        }
-        stream.flush().await?;
-        sent_bytes.increment(batch.drain(..).map(|message| message.body.len() as u64).sum());
+        write_batch(&mut stream, &batch).await?;
+        batch.clear();
     }
     Ok(())
+}
+
+pub(crate) async fn write_batch(stream: &mut (impl AsyncWrite + Unpin), batch: &[Message]) -> io::Result<()> {
+    let headers: Vec<_> = batch.iter().map(Message::header).collect();
+    let pieces =
+        batch.iter().zip(&headers).flat_map(|(message, header)| [header, &*message.method, &message.body]);
+    let mut pieces: Vec<_> = pieces.map(IoSlice::new).collect();
+    let mut rest = &mut pieces[..];
+    while !rest.is_empty() {
+        match stream.write_vectored(rest).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
+    }
+    stream.flush().await
 }
 
 #[cfg(test)]

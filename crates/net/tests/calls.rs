@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use flotilla_net::{
-    CallError, Caller, Identity, KeyError, Network, OPERATOR, Peer, Refusal, Revocations, Router,
+    CallError, Caller, Identity, KeyError, Network, OPERATOR, Peer, Refusal, Revocations, Router, VERSIONS,
     control::{Isolate, Probe},
     testing::{TestCluster, cluster, specs},
     write_keys,
@@ -258,4 +258,17 @@ fn slow_lookups_of_a_host_cost_only_time() {
         }
         panic!("no connection opens");
     });
+}
+
+#[tokio::test]
+async fn releases_connect_only_if_their_versions_overlap() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let probe = async |versions| {
+        server_of(&test, &test.network_speaking(&Caller::operator(), versions)).call(&Probe, LONG).await
+    };
+    let newest = *VERSIONS.end();
+    probe(newest..=newest + 1).await.unwrap();
+    let error = probe(newest + 1..=newest + 2).await.unwrap_err();
+    assert!(matches!(&error, CallError::NotSent(cause) if cause.contains("share no version")), "{error}");
 }

@@ -1,4 +1,8 @@
-//! The binary encoding of everything but a [`Part`](crate::Part): a version byte, then postcard.
+//! The encoding of all that is hashed or stored, apart from a [`Part`](crate::Part): a version byte, then postcard.
+//!
+//! It never changes, since every record's hash depends on it. It is positional, so a type may gain variants at its end,
+//! and nothing else. Messages between nodes have a tagged encoding instead. Fixed types that they carry in numbers
+//! serialise as tuples, or are [`packed`], which spares them the tags.
 
 use alloy_primitives::B256;
 use serde::{Serialize, de::DeserializeOwned};
@@ -64,14 +68,48 @@ pub fn hash_bytes(bytes: &[u8]) -> B256 {
 /// Encodes an EVM word without its leading zero bytes. Use as `#[serde(with = "codec::word")]`.
 pub mod word {
     use alloy_primitives::U256;
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use serde::{
+        Deserializer, Serializer,
+        de::{Error, Visitor},
+    };
 
     pub fn serialize<S: Serializer>(word: &U256, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(&word.to_be_bytes::<32>()[32 - word.byte_len()..])
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<U256, D::Error> {
-        U256::try_from_be_slice(<&[u8]>::deserialize(deserializer)?)
-            .ok_or_else(|| D::Error::custom("a word has at most 32 bytes"))
+        deserializer.deserialize_bytes(Word)
+    }
+
+    struct Word;
+
+    impl Visitor<'_> for Word {
+        type Value = U256;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a word's bytes")
+        }
+
+        fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<U256, E> {
+            U256::try_from_be_slice(bytes).ok_or_else(|| E::custom("a word has at most 32 bytes"))
+        }
+    }
+}
+
+/// Gives a message's field as the bytes of [`encode`]. Use as `#[serde(with = "codec::packed")]`.
+pub mod packed {
+    use serde::{
+        Deserialize, Deserializer, Serialize, Serializer,
+        de::{DeserializeOwned, Error},
+    };
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&super::encode(value))
+    }
+
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        super::decode(&bytes::Bytes::deserialize(deserializer)?).map_err(D::Error::custom)
     }
 }

@@ -7,6 +7,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::ops::AddAssign;
 
 /// The first byte of an [`EncodedPart`].
@@ -69,7 +70,7 @@ pub struct Log {
 }
 
 /// Running counts within one chain's block, from which receipts take their indexes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
 pub struct Totals {
     /// Transactions that the block lists; see [`Entry::is_listed`].
     pub listed: u64,
@@ -145,7 +146,7 @@ impl<E: EntrySource> PartSource<'_, E> {
 }
 
 /// What a frame's header says of one of its parts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
 pub struct PartInfo {
     pub chain: Chain,
     pub hash: B256,

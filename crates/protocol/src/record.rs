@@ -6,6 +6,7 @@ use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 pub type RecordHash = B256;
@@ -101,7 +102,7 @@ impl SlotEnv {
 }
 
 /// A commitment to one chain's parts in one slot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
 pub struct BlockSummary {
     /// A hash chain over the parts' hashes. Zero if there are none.
     pub digest: B256,

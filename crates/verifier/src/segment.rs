@@ -28,7 +28,7 @@ pub struct Segment {
     /// Every key that the parts list, with its value before the first.
     start: Vec<(Key, Value)>,
 }
-request!(Segment, "verifier.segment", bool);
+request!(Segment, "verifier.segment", bool, bulk);
 
 /// Cuts a block into consecutive runs of parts. Each but the last takes one core about `work` or more.
 pub fn segments(parts: &[Part], work: Duration) -> Vec<Range<usize>> {

@@ -66,7 +66,7 @@ struct Slice {
     /// A slice has several only if someone has crowded it, by choosing keys for their paths.
     piece: usize,
 }
-request!(Slice, "chain.slice", Reply<Piece>);
+request!(Slice, "chain.slice", Reply<Piece>, bulk);
 
 /// Asks which objects in the archive have a shard's old index, and whether that is unproved.
 #[derive(Serialize, Deserialize)]

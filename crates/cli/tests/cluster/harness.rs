@@ -127,8 +127,10 @@ impl Cluster {
     pub fn peer(&self, caller: &str, node: &str) -> Peer {
         let config = std::fs::read_to_string(self.dir.path().join("config.toml")).unwrap();
         let config: flotilla_protocol::cluster::Cluster = toml::from_str(&config).unwrap();
-        Network::new(Identity::load(&self.dir.path().join("keys"), caller).unwrap())
-            .peer(config.node(node).unwrap())
+        Network::new(
+            Identity::load(&self.dir.path().join("keys"), caller).unwrap().with_params(&config.params),
+        )
+        .peer(config.node(node).unwrap())
     }
 
     #[tokio::main]

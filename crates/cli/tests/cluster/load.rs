@@ -39,7 +39,13 @@ fn bench_checks_every_kind_on_uniswap_through_faults_and_leaves_nothing_running(
     assert_accounted(&report, 600);
     assert_eq!(report["violations"], 0);
     assert!(report["faults"][1]["revoked"].as_u64().unwrap() > 0);
-    for figure in ["/record_bytes_per_tx", "/witness_bytes_per_tx", "/cpu_us_per_tx/builder"] {
+    for figure in [
+        "/record_bytes_per_tx",
+        "/witness_bytes_per_tx",
+        "/cpu_us_per_tx/builder",
+        "/sent_bytes_per_tx/log",
+        "/messages_per_tx/chain",
+    ] {
         assert!(report.pointer(figure).and_then(Value::as_f64).is_some_and(|value| value > 0.0), "{figure}");
     }
     for gateway in 0..2 {

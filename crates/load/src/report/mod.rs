@@ -78,6 +78,9 @@ pub struct Report {
     pub record_bytes_per_tx: Option<f64>,
     pub witness_bytes_per_tx: Option<f64>,
     pub cpu_us_per_tx: BTreeMap<String, f64>,
+    /// What each role sent to other nodes.
+    pub sent_bytes_per_tx: BTreeMap<String, f64>,
+    pub messages_per_tx: BTreeMap<String, f64>,
     /// `None` until the history has been checked.
     pub violations: Option<u64>,
     pub slowest: Vec<SlowRequest>,
@@ -167,7 +170,9 @@ impl Report {
             refused: count(of_class(sends, class), Fate::is_refused),
         };
         let per_tx = |total: f64| (costs.transactions > 0).then(|| total / costs.transactions as f64);
-        let cpu = costs.cpu.iter().filter_map(|(role, seconds)| Some((role.clone(), per_tx(seconds * 1e6)?)));
+        let by_role = |totals: &BTreeMap<String, f64>, unit: f64| {
+            totals.iter().filter_map(|(role, total)| Some((role.clone(), per_tx(total * unit)?))).collect()
+        };
         Ok(Self {
             workload: fates.workload.clone(),
             seconds,
@@ -198,7 +203,9 @@ impl Report {
             faults: recovery::reports(&fates),
             record_bytes_per_tx: per_tx(costs.record_bytes as f64),
             witness_bytes_per_tx: costs.witness_bytes_per_tx,
-            cpu_us_per_tx: cpu.collect(),
+            cpu_us_per_tx: by_role(&costs.cpu, 1e6),
+            sent_bytes_per_tx: by_role(&costs.sent_bytes, 1.0),
+            messages_per_tx: by_role(&costs.messages, 1.0),
             violations: None,
             slowest: series::slowest(&fates),
             windows,

@@ -174,12 +174,18 @@ impl Report {
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let cpu: Vec<_> =
-            self.cpu_us_per_tx.iter().map(|(role, micros)| format!("{role} {micros:.0}")).collect();
+        let by_role = |figures: &BTreeMap<String, f64>, places: usize| {
+            Vec::from_iter(figures.iter().map(|(role, figure)| format!("{role} {figure:.places$}")))
+        };
         let sizes = [("record", self.record_bytes_per_tx), ("witness", self.witness_bytes_per_tx)];
         let bytes: Vec<_> =
             sizes.iter().filter_map(|(what, bytes)| Some(format!("{what} {:.0}", (*bytes)?))).collect();
-        let lines = [("CPU µs/tx", cpu), ("bytes/tx", bytes)];
+        let lines = [
+            ("CPU µs/tx", by_role(&self.cpu_us_per_tx, 0)),
+            ("sent B/tx", by_role(&self.sent_bytes_per_tx, 0)),
+            ("messages/tx", by_role(&self.messages_per_tx, 2)),
+            ("bytes/tx", bytes),
+        ];
         lines
             .iter()
             .filter(|(_, parts)| !parts.is_empty())

@@ -1,4 +1,4 @@
-//! What a run cost the cluster: CPU, memory and the time of each stage, and bytes of records and witnesses.
+//! What a run cost the cluster: CPU, memory, traffic and the time of each stage, and bytes of records and witnesses.
 
 use super::{Shared, blocking, scrape::Scrape};
 use crate::{faults::Operator, history::Micros, report::WINDOW};
@@ -17,6 +17,11 @@ const VERIFIED_TRANSACTIONS: &str = "flotilla_verifier_transactions_total";
 pub struct Costs {
     /// CPU seconds of all nodes of each role, and of this generator as `load`.
     pub cpu: BTreeMap<String, f64>,
+    /// What all nodes of each role sent to other nodes.
+    #[serde(default)]
+    pub sent_bytes: BTreeMap<String, f64>,
+    #[serde(default)]
+    pub messages: BTreeMap<String, f64>,
     /// The most resident bytes that any one node of each role had, in each window of the report.
     pub memory: Vec<BTreeMap<String, u64>>,
     /// For each window of the report.
@@ -97,7 +102,7 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
     let mut costs = Costs::default();
     costs.cpu.insert("load".into(), (own_cpu() - own_start).as_secs_f64());
     let (mut witness_bytes, mut verified) = (0.0, 0.0);
-    for (role, Usage { cpu, bytes, transactions, memory, effort }) in measured {
+    for (role, Usage { cpu, sent_bytes, messages, bytes, transactions, memory, effort }) in measured {
         for (window, effort) in effort {
             costs.effort.resize(costs.effort.len().max(window + 1), Effort::default());
             costs.effort[window].add(effort);
@@ -108,6 +113,8 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
             *most = resident.max(*most);
         }
         *costs.cpu.entry(role.to_string()).or_default() += cpu.total;
+        *costs.sent_bytes.entry(role.to_string()).or_default() += sent_bytes.total;
+        *costs.messages.entry(role.to_string()).or_default() += messages.total;
         witness_bytes += bytes.total;
         verified += transactions.total;
     }
@@ -123,6 +130,8 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
 #[derive(Default)]
 struct Usage {
     cpu: Growth,
+    sent_bytes: Growth,
+    messages: Growth,
     /// A verifier's witness bytes, and the transactions that they were for.
     bytes: Growth,
     transactions: Growth,
@@ -139,6 +148,8 @@ async fn follow(operator: &Operator, node: &NodeSpec, shared: &Shared) -> Usage 
     while !shared.is_stopped() {
         if let Ok(health) = peer.call(&Probe, INTERVAL).await {
             usage.cpu.observe(health.cpu_time.as_secs_f64());
+            usage.sent_bytes.observe(health.sent.bytes as f64);
+            usage.messages.observe(health.sent.messages as f64);
             let most = usage.memory.entry((shared.now() / WINDOW) as usize).or_default();
             *most = health.memory_bytes.max(*most);
         }

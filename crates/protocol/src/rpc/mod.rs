@@ -9,15 +9,25 @@ use serde::{Serialize, de::DeserializeOwned};
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Names the request on the wire. Unique among those that one role serves.
     const METHOD: &'static str;
+    /// No receipt waits for it, so it keeps off the connections that other requests use.
+    const BULK: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
 /// Implements [`Request`]: `request!(Read, "shard.read", Result<Values, ShardError>);`
+/// End with `, bulk` for [`Request::BULK`].
 #[macro_export]
 macro_rules! request {
     ($request:ty, $method:literal, $response:ty) => {
+        $crate::request!($request, $method, $response, false);
+    };
+    ($request:ty, $method:literal, $response:ty, bulk) => {
+        $crate::request!($request, $method, $response, true);
+    };
+    ($request:ty, $method:literal, $response:ty, $bulk:literal) => {
         impl $crate::rpc::Request for $request {
             const METHOD: &'static str = $method;
+            const BULK: bool = $bulk;
             type Response = $response;
         }
     };

@@ -5,7 +5,7 @@
 //!
 //! No answer grows with a slot: witnesses come in [`Piece`]s, blocks in [`Page`]s, and reads are limited by weight.
 
-use crate::{Chain, EncodedPart, Key, RecordHash, Shard, Slot, Totals, Value, request, rpc::Request};
+use crate::{Chain, EncodedPart, Key, RecordHash, Shard, Slot, Totals, Value, codec, request, rpc::Request};
 use alloy_primitives::TxHash;
 use serde::{Deserialize, Serialize};
 use std::{ops::RangeInclusive, time::Duration};
@@ -36,6 +36,7 @@ pub enum ShardError {
 pub struct Read {
     pub oldest: Slot,
     pub newest: Slot,
+    #[serde(with = "codec::packed")]
     pub keys: Vec<(Chain, Key)>,
 }
 request!(Read, "shard.read", Result<Values, ShardError>);
@@ -52,6 +53,7 @@ pub struct Values {
     /// The final slot that was read.
     pub slot: Slot,
     /// One for each key.
+    #[serde(with = "codec::packed")]
     pub values: Vec<Value>,
 }
 
@@ -104,7 +106,7 @@ pub struct WitnessPiece {
     pub witness: Witness,
     pub number: usize,
 }
-request!(WitnessPiece, "shard.witness", Result<Piece, ShardError>);
+request!(WitnessPiece, "shard.witness", Result<Piece, ShardError>, bulk);
 
 /// Asks for a shard's witness for a block that would only read these keys, after a final slot in the read window.
 /// Keys of other shards are ignored.
@@ -181,7 +183,7 @@ pub struct Parts {
     pub slot: Slot,
     pub frames: RangeInclusive<u32>,
 }
-request!(Parts, "shard.parts", Result<Page, ShardError>);
+request!(Parts, "shard.parts", Result<Page, ShardError>, bulk);
 
 impl Parts {
     /// All of a block's, or only the one from `frame`.

@@ -6,10 +6,7 @@ use super::{
 };
 use bytes::Bytes;
 use flotilla_net::{CallError, Caller, Channel, Network, Transport, testing::specs};
-use flotilla_protocol::{
-    cluster::{NodeSpec, Role},
-    codec,
-};
+use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::future::{BoxFuture, join, join3};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -34,7 +31,7 @@ impl Channel for Running {
             is_sure: true,
             cleared: [].into(),
         };
-        Box::pin(async move { Ok(codec::encode(&standing).into()) })
+        Box::pin(async move { Ok(flotilla_net::tagged::encode(&standing)) })
     }
 }
 

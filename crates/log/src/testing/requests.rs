@@ -1,0 +1,38 @@
+//! Well-formed requests to a log node, for a fuzzer to start from.
+
+use crate::{body::Body, ledger::Command, messages::*};
+use bytes::Bytes;
+use flotilla_net::tagged;
+use flotilla_protocol::{ChainSet, Frame, rpc::Request};
+
+/// Each with its method.
+pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
+    let (hash, body) = (frame.header.hash(), Body::pack(frame).packed);
+    let chains = ChainSet::from_iter(frame.header.parts.iter().map(|part| part.chain));
+    // One node is named as all three holders, so the leader gets every piece of some body.
+    let pieces = (0..3).flat_map(|holder| {
+        (0..).zip(body.chunks(body.len().div_ceil(3))).map(move |(place, piece)| {
+            sample(PutPiece { frame: hash, holders: [holder; 3], place, piece: piece.to_vec().into() })
+        })
+    });
+    let mark = tagged::decode(&tagged::encode(&hash)).expect("a mark is a hash");
+    let others = [
+        sample(PutBody { body: body.clone(), share: None }),
+        sample(GetPiece { frame: hash, place: 0 }),
+        sample(Propose(Command::Append { epoch: 1, items: Vec::new() })),
+        sample(Propose(Command::Reject { slot: 1, record: hash, whole: false })),
+        sample(GetWork { seen_version: None, cores: 1 }),
+        sample(Subscribe { with_frames: true }),
+        sample(Poll { with_frames: true, after: Cursor { index: 0, mark } }),
+        sample(ListUnfinal(Some(hash))),
+        sample(Lookup { slot: 1, with_frames: true }),
+        sample(GetBody(hash)),
+        sample(GetParts { frames: vec![hash], chains }),
+        sample(ReadArchive { slot: 1, chains, offset: 0, source: Source::Any }),
+    ];
+    pieces.chain(others).collect()
+}
+
+fn sample<R: Request>(request: R) -> (&'static str, Bytes) {
+    (R::METHOD, tagged::encode(&request))
+}
