@@ -7,6 +7,7 @@
 //! state is wound back and the parallel engine runs. Only calls are timed, from the first, so learning is included.
 //! CPU time is that of the calls and of all other threads, their idling between calls included.
 
+mod cold;
 #[path = "../../tests/engine/market.rs"]
 mod market;
 mod stock;
@@ -14,7 +15,7 @@ mod stock;
 use alloy_consensus::TxEnvelope;
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
-use flotilla_engine::{Engine, Limits, Options, Scheduling, Stats};
+use flotilla_engine::{Engine, Limits, Options, Outcome, Scheduling, Stats};
 use flotilla_load::Workload;
 use flotilla_protocol::{Batch, Chain, Key, SlotEnv, TX_GAS_CAP, Transaction, Value};
 use market::Market;
@@ -53,6 +54,9 @@ struct Args {
     /// Keep one engine for all passes, so that only the first has to learn.
     #[arg(long)]
     warm: bool,
+    /// Start with no key in memory, and give each call a builder's time limit.
+    #[arg(long)]
+    cold_keys: bool,
     /// Omitted: a fresh one.
     #[arg(long)]
     seed: Option<u32>,
@@ -140,18 +144,28 @@ impl Pass {
         }
     }
 
-    /// Times one call and applies it, and moves to the next slot when that is due.
-    fn execute(&mut self, market: &mut Market, offer: &[Arc<Transaction>]) -> Batch {
+    fn time(&mut self, call: impl FnOnce(&mut Engine) -> Outcome) -> Outcome {
         let (cpu, wall) = (ThreadTime::now(), Instant::now());
-        let outcome = self.engine.execute(&market.state(), &market.slot, offer, Limits::NONE);
+        let outcome = call(&mut self.engine);
         self.calls.push(wall.elapsed());
         self.own_cpu += cpu.elapsed();
-        assert_eq!(outcome.left_out, []);
-        self.transactions += offer.len();
-        if self.transactions % TRANSACTIONS_PER_SLOT < offer.len() {
+        outcome
+    }
+
+    /// It moves to the next slot when that is due.
+    fn apply(&mut self, market: &mut Market, batch: &Batch) {
+        self.transactions += batch.transactions.len();
+        if self.transactions % TRANSACTIONS_PER_SLOT < batch.transactions.len() {
             market.next_slot();
         }
-        self.undo.extend(market.apply(&outcome.batch));
+        self.undo.extend(market.apply(batch));
+    }
+
+    /// Times one call and applies it.
+    fn execute(&mut self, market: &mut Market, offer: &[Arc<Transaction>]) -> Batch {
+        let outcome = self.time(|engine| engine.execute(&market.state(), &market.slot, offer, Limits::NONE));
+        assert_eq!(outcome.left_out, []);
+        self.apply(market, &outcome.batch);
         outcome.batch
     }
 
@@ -234,11 +248,16 @@ fn main() {
     for passes_left in (0..args.passes).rev() {
         let engine = kept.take().unwrap_or_else(|| Engine::parallel(market.params.clone(), options).unwrap());
         let mut parallel = Pass::start(engine, &market);
-        for (number, (offer, expected)) in frames.iter().enumerate() {
-            assert!(
-                parallel.execute(&mut market, offer) == *expected,
-                "the engines differ in frame {number}"
-            );
+        if args.cold_keys {
+            let all = frames.iter().flat_map(|(offer, _)| offer).cloned();
+            cold::run(&mut parallel, &mut market, all, args.frame);
+        } else {
+            for (number, (offer, expected)) in frames.iter().enumerate() {
+                assert!(
+                    parallel.execute(&mut market, offer) == *expected,
+                    "the engines differ in frame {number}"
+                );
+            }
         }
         let mut engine = parallel.finish("parallel", &mut market);
         if passes_left == 0 {
