@@ -26,12 +26,12 @@ Every machine also judged for itself, from whatever had been uploaded so far, an
 
 - **A given-up history's disks took over the restored one's archive,** if that ended before their own archived slot. The start compared only slots that both had.
   No hash spans such a gap, so the ledger now keeps the branches of a few final slots: two for each restore or vouch, and one in 256 reorgs. The log stops if the archive's newest record is on another.
-  A copy that stayed on the same branch still passes (N2), and so does an archive that ends before the upgrade. Reading the last restore's plan would miss a vouch, and a restore by 0.3.0.
+  A copy that stayed on the same branch still passed, and so did an archive that ends before the upgrade, until [N2](bugs/N2-copied-directory.md) asked for a proof. Reading the last restore's plan would miss a vouch, and a restore by 0.3.0.
 - **A forked log wrote into the archive's free slots** before its guard had met the other history's records. A test met this race by chance, and now forces it.
   The leader now gives out no slot to archive, and no voter scrubs, until some voter has compared the archive with the log.
 - **An abandoned gathering still counted after the nodes had run,** if the archive stood still. A disk that has changed now puts the others' gatherings out of date.
   If the deciding machine's disks have not changed, the other machines' runs still refuse its plan.
-- **A restore renewed the hour of time jumps.** The new log now takes it from a surviving voter's ledger. With none left, it is unknown and starts whole.
+- **A restore renewed the hour of time jumps.** The new log now takes it from a surviving voter's ledger. With none left, it is [worked out from the records](network-time.md#after-a-restore).
 
 ## Rejected, on paper
 

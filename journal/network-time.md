@@ -40,6 +40,12 @@ These lost on paper, apart from the one for `up`.
 
 The change added 925 lines and deleted 718, tests included. `client/clocks.rs` is gone, and so are two twin requests.
 
+## After a restore
+
+With no voter's disk the hour was unknown, and started whole, so each restore let wrong clocks gain another. Every jump that lasts shows as a gap between two records' timestamps.
+So `restore` now charges each gap of over two slots that no surviving ledger saw. That also covers a voter's old backup. It errs only towards asking: a vouched gap, or one with no builder, counts too.
+Taking the hour as used up was simpler, but every such restore would then need `vouch --time`. `a_restore_with_no_voters_disk_does_not_renew_the_hour` fails without this.
+
 ## Tests
 
 `cli/tests/cluster/clocks.rs` sets every process's clock a year ahead, running and across a restart. `log/tests/cluster/time.rs` has rolling

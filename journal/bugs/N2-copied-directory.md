@@ -16,3 +16,16 @@ where it last ran, or the directory around the archive, still holds the same net
 **Left.** A copy on another machine that shares an S3 archive cannot be told from a move.
 
 **Tests.** `a_copied_or_moved_directory_stands_alone_even_if_it_named_its_archive_in_full`, `a_copy_is_refused_while_it_would_share_an_archive_outside_it`. No cost in speed.
+
+## A copy on the same branch (closed)
+
+A copy that ran on from the same disks has the original's branch and archive id. If its archive ended before the original's archived slot, the original took it for its own, filled the gap and replaced the copy's records.
+
+**Fix.** The start accepted an archive unless something showed it foreign. Now the log writes only once hashes lead from one of its headers to each archive's newest record, through either archive or the chain nodes (`log/src/server/ownership.rs`).
+A foreign end stops the log. With no proof either way it serves, keeps its records on its own disks, and says what to do. It must serve first, because chain nodes give headers only then.
+
+**Rejected, on paper.** An owner's mark in the archive: the released data has none, and a move looks like a copy. Deleting the ledger's list of branches: it stops a given-up history before that serves, however long the gap.
+
+**Tests.** `a_log_stops_at_a_shorter_history_on_its_own_branch` was the expected failure. `a_log_serves_but_writes_to_no_archive_whose_end_no_hashes_reach` is new.
+
+**Cost.** A lone archive that is put back from a backup older than every chain node's headers now needs the operator. Its records could not be read before either.

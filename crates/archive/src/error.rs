@@ -37,6 +37,11 @@ pub enum ArchiveError {
     Damaged { slot: Slot, cause: DecodeError },
     #[error("no hashes lead from the log to the archived record of slot {0}; put back the records after it")]
     Unlinked(Slot),
+    #[error(
+        "an archive ends at slot {0}, and no hashes show that its records are this log's, so nothing is archived. Start \
+         the chain nodes, put back the records after it, or move all of its records to other storage"
+    )]
+    Unproved(Slot),
     #[error("{0} and its spares are damaged: remove them")]
     DamagedObject(String),
     #[error(

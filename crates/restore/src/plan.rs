@@ -184,9 +184,11 @@ async fn new_log(
     let used = survey.evidence.marks().map(|mark| mark.branch).fold(survey.highest_branch, Ord::max);
     let (fork, branch) = ((last.slot(), last.hash()), drawn.iter().copied().fold(used + 1, Ord::max));
     let history = History { id: HistoryId::of(&(&drawn, fork)), parent: parent.id, fork, branch };
+    let times = Vec::from_iter(listings.iter().map(|listing| listing.info.header.env.timestamp));
     let mut ledger = restored_ledger(cluster, history, newest, listings, owed, splits(cluster, &path));
     ledger.set_final_branches(branches_of(&path));
-    ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger));
+    let pauses = path.pauses(cluster.params.slot_ms, times.into_iter().chain([ledger.latest_timestamp()]));
+    ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger), pauses.into_iter());
     Ok((ledger, pieces, redone))
 }
 

@@ -231,8 +231,7 @@ fn outline(
     slots.extend(restores.iter().filter_map(|mark| Some(mark.base?.slot)));
 
     let ends = disks.values().flat_map(|disk| &disk.marks).chain(&restores).map(|mark| mark.from - 1);
-    let tree =
-        Tree::new(RecordHeader::genesis(&cluster.params), ends.chain(named.map(|it| it.slot)).collect());
+    let tree = Tree::new(&cluster.params, ends.chain(named.map(|it| it.slot)).collect());
     let chains = cluster.params.all_chains().iter();
     let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();
     let (snapshots, newest_archived) = (BTreeMap::new(), round.newest_archived);

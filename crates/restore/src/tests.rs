@@ -97,8 +97,8 @@ impl Mix {
 
     fn evidence(&self) -> Evidence {
         let marks = self.disks.values().flat_map(|disk| &disk.marks).chain(&self.restores);
-        let genesis = RecordHeader::genesis(&Params { chains: 1, timestamp: 1, ..Params::default() });
-        let mut tree = Tree::new(genesis, marks.map(|mark| mark.from - 1).collect());
+        let params = Params { chains: 1, timestamp: 1, ..Params::default() };
+        let mut tree = Tree::new(&params, marks.map(|mark| mark.from - 1).collect());
         let mut snapshots = Vec::new();
         for slot in 1..=LAST {
             for (record, info, sources) in self.records.iter().filter(|(point, ..)| point.slot == slot) {
@@ -309,4 +309,21 @@ fn old_records_take_no_memory() {
     let (line, mut mix) = (Line::of_network(1), Mix::default());
     let evidence = mix.archive(0, &line, 1..=LAST).evidence();
     assert!(evidence.tree.path(line.at(LAST)).spans().count() < 260);
+}
+
+#[test]
+fn pauses_outlast_the_merging_of_old_records() {
+    let params = Params { chains: 1, ..Params::default() };
+    let (mut tree, mut header) = (Tree::new(&params, [].into()), RecordHeader::genesis(&params));
+    for slot in 1..=LAST {
+        header.env = header.child(0, 1000 + 2 * slot + if slot > 100 { 600 } else { 0 });
+        tree.add(
+            &SlotInfo { header: header.clone().into(), roots: None, is_final: true },
+            Sources::archive(0),
+            true,
+        );
+    }
+    let path = tree.path(Point::of(&header));
+    assert_eq!(path.pauses(params.slot_ms, [3002, 3100].into_iter()), [1200..1802, 3002..3100]);
+    assert!(path.spans().count() < 300);
 }

@@ -5,12 +5,13 @@
 
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    BLOCK_HASH_WINDOW, Branch, Chain, RecordHash, RecordHeader, Slot, SlotEnv, SlotInfo,
+    BLOCK_HASH_WINDOW, Branch, Chain, Params, RecordHash, RecordHeader, Slot, SlotEnv, SlotInfo,
 };
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    ops::Range,
     str::FromStr,
 };
 
@@ -77,9 +78,12 @@ pub struct Outline {
     block: B256,
 }
 
-/// Consecutive records with the same sources, branch and shards. No other record shares a slot with any but the last.
+/// Consecutive records with the same sources, branch and shards, and no [pause] between them.
+/// No other record shares a slot with any but the last.
 pub struct Span {
     pub first: Slot,
+    /// The timestamp of the first.
+    began: u64,
     pub last: Point,
     /// That of the last. `None` if only its hash is known.
     pub header: Option<Outline>,
@@ -96,11 +100,13 @@ pub struct Tree {
     spans: BTreeMap<Point, Span>,
     /// Slots at which a span must end.
     ends: BTreeSet<Slot>,
+    slot_ms: u64,
 }
 
 impl Tree {
-    pub fn new(genesis: RecordHeader, ends: BTreeSet<Slot>) -> Self {
-        let mut tree = Self { genesis: Point::of(&genesis), spans: BTreeMap::new(), ends };
+    pub fn new(params: &Params, ends: BTreeSet<Slot>) -> Self {
+        let (genesis, slot_ms) = (RecordHeader::genesis(params), params.slot_ms);
+        let mut tree = Self { genesis: Point::of(&genesis), spans: BTreeMap::new(), ends, slot_ms };
         tree.add(&SlotInfo { header: genesis.into(), roots: None, is_final: true }, Sources::default(), true);
         tree
     }
@@ -108,7 +114,16 @@ impl Tree {
     /// Adds a final record that is known by its hash.
     pub fn add_point(&mut self, point: Point, is_labelled: bool) -> &mut Span {
         let (header, sources, parent) = Default::default();
-        let new = Span { first: point.slot, last: point, header, sources, parent, children: 0, is_labelled };
+        let new = Span {
+            first: point.slot,
+            began: 0,
+            last: point,
+            header,
+            sources,
+            parent,
+            children: 0,
+            is_labelled,
+        };
         let span = self.spans.entry(point).or_insert(new);
         span.is_labelled |= is_labelled;
         span
@@ -128,6 +143,7 @@ impl Tree {
         }
         let shard_bits =
             roots.as_ref().map(|all| all.iter().map(|it| it.shards.len().max(1).ilog2() as u8).collect());
+        span.began = env.timestamp;
         let block = header.evm_hash(FIRST_CHAIN);
         span.header = Some(Outline { branch: env.branch, timestamp: env.timestamp, shard_bits, block });
         let Some(slot) = env.slot.checked_sub(1) else { return };
@@ -166,6 +182,7 @@ impl Tree {
         let are_alike = (old.sources, before.branch, &before.shard_bits)
             == (new.sources, after.branch, &after.shard_bits);
         if are_alike
+            && pause(self.slot_ms, before.timestamp, new.began).is_none()
             && new.parent == Some(old.last)
             && old.children == 1
             && old.first > 0
@@ -174,7 +191,7 @@ impl Tree {
             let (old, new) = (old.last, new.last);
             let old = self.spans.remove(&old)?;
             let new = self.add_point(new, old.is_labelled);
-            (new.first, new.parent) = (old.first, old.parent);
+            (new.first, new.began, new.parent) = (old.first, old.began, old.parent);
         }
         Some(())
     }
@@ -221,6 +238,15 @@ impl<'a> Path<'a> {
         self.at(point.slot).is_some_and(|span| point.slot < span.last.slot || point == span.last)
     }
 
+    /// Oldest first, on to the `later` timestamps that follow the tip's.
+    pub fn pauses(&self, slot_ms: u64, later: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+        let spans = self.spans().filter_map(|span| {
+            Some((span.began, span.header.as_ref()?.timestamp)).filter(|_| span.first > 0)
+        });
+        let times = Vec::from_iter(spans.chain(later.map(|time| (time, time))));
+        times.windows(2).filter_map(|pair| pause(slot_ms, pair[0].1, pair[1].0)).collect()
+    }
+
     /// The first slot and the last record of each unbroken run of whole records, oldest first.
     pub fn runs(&self) -> Vec<(Slot, Point)> {
         let mut runs = Vec::<(Slot, Point)>::new();
@@ -232,6 +258,11 @@ impl<'a> Path<'a> {
         }
         runs
     }
+}
+
+/// The time between two records' timestamps, if it is over two slots. A network's first slot has no time.
+fn pause(slot_ms: u64, before: u64, after: u64) -> Option<Range<u64>> {
+    (before > 0 && after > before + (2 * slot_ms).div_ceil(1000)).then_some(before..after)
 }
 
 pub fn only<T>(mut items: impl Iterator<Item = T>) -> Option<T> {

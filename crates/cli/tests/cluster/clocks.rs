@@ -1,4 +1,4 @@
-//! Every node's wall clock is a year ahead.
+//! Every node's wall clock is ahead.
 
 #![cfg(target_os = "linux")]
 
@@ -17,30 +17,38 @@ use std::{
 };
 
 const YEAR: u64 = 365 * 86_400;
-const AHEAD: &str = "DAYS_AHEAD";
-const SUSPENDED: &str = "DAYS_SUSPENDED";
+const AHEAD: &str = "MINUTES_AHEAD";
+const SUSPENDED: &str = "MINUTES_SUSPENDED";
 
 fn stopped_cluster() -> Cluster {
     let mut cluster = Cluster::up(&["--slot-ms", "400"]);
     assert_final_time(&cluster, 0, 0);
     assert!(cluster.stop());
     until("every node has stopped", || cluster.nodes().iter().all(|node| !node.is_running()).then_some(()));
-    fs::write(cluster.dir.path().join("days.c"), include_str!("days_ahead.c")).unwrap();
+    fs::write(cluster.dir.path().join("clock.c"), include_str!("clock_ahead.c")).unwrap();
     exits(
         0,
-        Command::new("cc").args(["-shared", "-fPIC", "days.c", "-o", "days.so"]).current_dir(&cluster.dir),
+        Command::new("cc").args(["-shared", "-fPIC", "clock.c", "-o", "clock.so"]).current_dir(&cluster.dir),
     );
     cluster
 }
 
 /// `cause` is [`AHEAD`] or [`SUSPENDED`].
 fn add_a_year(cluster: &Cluster, cause: &str) {
-    fs::File::create_new(cluster.dir.path().join(cause)).unwrap().set_len(365).unwrap();
+    set_minutes(cluster, cause, YEAR / 60);
+}
+
+fn set_minutes(cluster: &Cluster, cause: &str, minutes: u64) {
+    fs::File::create(cluster.dir.path().join(cause)).unwrap().set_len(minutes).unwrap();
+}
+
+fn start_all(cluster: &Cluster) -> Vec<Restarted> {
+    cluster.nodes().iter().map(|it| start(cluster, &["node", "--name", &it.name])).collect()
 }
 
 fn start(cluster: &Cluster, arguments: &[&str]) -> Restarted {
     let (dir, mut command) = (cluster.dir.path(), cluster.command(arguments));
-    command.env("LD_PRELOAD", dir.join("days.so")).envs([AHEAD, SUSPENDED].map(|it| (it, dir.join(it))));
+    command.env("LD_PRELOAD", dir.join("clock.so")).envs([AHEAD, SUSPENDED].map(|it| (it, dir.join(it))));
     Restarted(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
 }
 
@@ -72,16 +80,14 @@ fn assert_final_time(cluster: &Cluster, nonce: u64, years_ahead: u64) {
 #[test]
 fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vouches() {
     let cluster = stopped_cluster();
-    let start_all =
-        || Vec::from_iter(cluster.nodes().iter().map(|it| start(&cluster, &["node", "--name", &it.name])));
-    let running = start_all();
+    let running = start_all(&cluster);
     assert_final_time(&cluster, 1, 0);
     add_a_year(&cluster, AHEAD);
     status_once(&cluster, "the gap is named", asks_for_a_vouch);
     assert_final_time(&cluster, 2, 0);
 
     drop(running);
-    let _running = start_all();
+    let _running = start_all(&cluster);
     let stopped = status_once(&cluster, "the gap is named", asks_for_a_vouch);
     assert_eq!(stopped["stall"]["role"], "log");
     std::thread::sleep(Duration::from_secs(3));
@@ -95,6 +101,28 @@ fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vou
 
     exits(0, &mut cluster.command(&["vouch", "--time"]));
     assert_final_time(&cluster, 3, 1);
+}
+
+#[test]
+fn a_restore_with_no_voters_disk_does_not_renew_the_hour() {
+    let cluster = stopped_cluster();
+    set_minutes(&cluster, AHEAD, 50);
+    let running = start_all(&cluster);
+    let jumped = status_once(&cluster, "time has jumped", |status| {
+        status["time"]["network"].as_u64() > Some(UNIX_EPOCH.elapsed().unwrap().as_secs() + 2900)
+            && status["sealed_slot"].is_u64()
+    });
+    let shown_by = jumped["sealed_slot"].as_u64().map(|sealed| sealed + 3);
+    status_once(&cluster, "the jump is archived", |status| status["archived_slot"].as_u64() > shown_by);
+    drop(running);
+    for voter in cluster.nodes().iter().filter(|node| node.name.starts_with("log-")) {
+        fs::remove_dir_all(cluster.dir.path().join("data").join(&voter.name)).unwrap();
+    }
+    exits(0, &mut cluster.command(&["restore"]));
+    set_minutes(&cluster, AHEAD, 100);
+    let _running = start_all(&cluster);
+    let status = status_once(&cluster, "the clocks are read", |status| status["time"]["clocks"].is_u64());
+    assert!(asks_for_a_vouch(&status), "{}", status["time"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use super::{Applied, Ledger, Outcome};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 /// The largest gap between the network's time and the voters' wall clocks that closes without the operator.
 pub const MAX_TIME_GAP: Duration = Duration::from_secs(3600);
@@ -21,15 +21,34 @@ pub struct TimeJump {
     pub unconfirmed: u64,
 }
 
+impl TimeJump {
+    /// How much of the allowance is used once the `next` jump is made.
+    fn used_after(self, next: Range<u64>) -> u64 {
+        let used = self.unconfirmed.saturating_sub((next.start - self.to) / REFILL_SECONDS);
+        used.saturating_add(next.end - next.start)
+    }
+}
+
 impl Ledger {
     pub(super) fn note_time_jump(&mut self, jump: TimeJump) -> Outcome {
         self.time_jump = jump;
         Ok(Applied::Done)
     }
 
-    /// For a restored ledger, so that a restore does not renew the allowance.
-    pub fn keep_time_allowance_of<'a>(&mut self, earlier: impl Iterator<Item = &'a Self>) {
-        let last = earlier.map(|ledger| ledger.time_jump).max_by_key(|jump| jump.to).unwrap_or_default();
+    /// For a restored ledger, so that a restore does not renew the allowance. `pauses` are the times, oldest first, in
+    /// which the kept records show that nothing was sealed. Each that no `earlier` ledger saw may have been a jump.
+    pub fn keep_time_allowance_of<'a>(
+        &mut self,
+        earlier: impl Iterator<Item = &'a Self>,
+        pauses: impl Iterator<Item = Range<u64>>,
+    ) {
+        let newest = earlier.max_by_key(|ledger| (ledger.last_known_time(), ledger.time_jump.to));
+        let (known, seen) =
+            newest.map(|ledger| (ledger.time_jump, ledger.last_known_time())).unwrap_or_default();
+        let last = pauses.filter(|pause| pause.end > seen).fold(known, |last, pause| {
+            let unconfirmed = last.used_after(pause.start.max(seen)..pause.end);
+            TimeJump { to: pause.end, unconfirmed: unconfirmed.min(MAX_TIME_GAP.as_secs()) }
+        });
         self.time_jump = TimeJump { to: last.to.min(self.latest_timestamp()), ..last };
     }
 
@@ -44,9 +63,8 @@ impl Ledger {
         if self.sealed_slot() == 0 || self.last_known_time() == 0 {
             return Some(TimeJump { to, unconfirmed: 0 });
         }
-        let (last, from) = (self.time_jump, self.last_known_time());
-        let used = last.unconfirmed.saturating_sub((from - last.to) / REFILL_SECONDS);
-        let unconfirmed = used.saturating_add(to.checked_sub(from)?);
+        let from = Some(self.last_known_time()).filter(|from| *from <= to)?;
+        let unconfirmed = self.time_jump.used_after(from..to);
         (unconfirmed <= MAX_TIME_GAP.as_secs()).then_some(TimeJump { to, unconfirmed })
     }
 }
@@ -67,8 +85,20 @@ mod tests {
         let [mut old, mut restored] = [(); 2].map(|()| Ledger::genesis(Default::default(), Vec::new()));
         old.note_time_jump(TimeJump { to: 500, unconfirmed: 3000 }).unwrap();
         restored.tip.seal(500);
-        restored.keep_time_allowance_of([&old].into_iter());
+        restored.keep_time_allowance_of([&old].into_iter(), [100..200, 300..500].into_iter());
         assert_eq!([1100, 1101].map(|to| restored.allowed_time_jump(to).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn pauses_that_no_ledger_saw_count_as_jumps() {
+        let mut restored = Ledger::genesis(Default::default(), Vec::new());
+        restored.tip.seal(900_000);
+        // A day of running repays the first, and 40 minutes repay 100 s of the second.
+        restored.keep_time_allowance_of(
+            [].into_iter(),
+            [9..800_000, 895_000..897_000, 899_400..900_000].into_iter(),
+        );
+        assert_eq!([901_100, 901_101].map(|to| restored.allowed_time_jump(to).is_some()), [true, false]);
     }
 
     #[test]

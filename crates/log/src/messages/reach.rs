@@ -33,6 +33,8 @@ pub struct Reach {
     /// No builder has ever held an epoch.
     pub is_new: bool,
     pub archived: Slot,
+    /// That of the oldest final slot that is not archived, if the voter has it, or else of the newest final one.
+    pub anchor: Arc<flotilla_protocol::RecordHeader>,
     pub branches: crate::ledger::FinalBranches,
     /// One holds an epoch now.
     pub has_builder: bool,

@@ -17,9 +17,9 @@ use std::{
 };
 use tokio::time::Instant;
 
-const WINDOW: u64 = BLOCK_HASH_WINDOW as u64;
+pub(super) const WINDOW: u64 = BLOCK_HASH_WINDOW as u64;
 /// A header lists its ancestors for every chain alike, and every network has this one.
-const CHAIN: Chain = Chain::new(1).expect("chains count from 1");
+pub(super) const CHAIN: Chain = Chain::new(1).expect("chains count from 1");
 const PARALLEL_READS: usize = 16;
 const CACHED_HEADERS: usize = 256;
 /// How long a gap that no hash spans is taken to be still there.
@@ -53,7 +53,7 @@ impl Anchors {
     }
 }
 
-fn listed_hash(descendant: &RecordHeader, slot: Slot) -> B256 {
+pub(super) fn listed_hash(descendant: &RecordHeader, slot: Slot) -> B256 {
     descendant.env.ancestor_hash(CHAIN, slot)
 }
 

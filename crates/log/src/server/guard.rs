@@ -6,7 +6,12 @@
 //! the log is behind, however late it learns that.
 
 use super::{
-    Archive, ArchiveError, Error, config_age::ConfigAge, raft::LogId, reach::GetHeld, trust::Doubts,
+    Archive, ArchiveError, Error,
+    config_age::ConfigAge,
+    ownership::{Witnesses, newest_in},
+    raft::LogId,
+    reach::GetHeld,
+    trust::Doubts,
     voter::Voter,
 };
 use crate::{
@@ -14,10 +19,10 @@ use crate::{
     messages::{Cursor, GetProgress, GetReach, NotLeader, Progress, Reach},
 };
 use flotilla_net::{Node, Revocations, control::ListRevoked};
-use flotilla_protocol::{Holder, Placement, RecordHash, Slot, SlotInfo, cluster::Role};
+use flotilla_protocol::{Holder, Placement, RecordHash, RecordHeader, Slot, cluster::Role};
 use futures::{
     FutureExt,
-    future::{OptionFuture, join, join_all, select_ok, try_join4},
+    future::{join, join_all, select_ok, try_join4},
 };
 use parking_lot::Mutex;
 use std::{
@@ -336,10 +341,15 @@ impl<'a> Guard<'a> {
                 }
             };
             match probed {
-                Ok(None) => break,
-                Ok(Some(slot)) => {
-                    self.reach(&GetReach::default()).await.check_covers(slot, "the archive")?;
-                    break;
+                Ok((later, ends)) => {
+                    if let Some(slot) = later {
+                        self.reach(&GetReach::default()).await.check_covers(slot, "the archive")?;
+                    }
+                    if self.accept_if_own(archive, ends).await? {
+                        break;
+                    }
+                    // The archive is not ahead, and chain nodes give their headers only once the log serves.
+                    tell(Ok(()));
                 }
                 Err(error @ ArchiveError::OtherRecord(_)) => return Err(error.into()),
                 Err(error)
@@ -348,13 +358,15 @@ impl<'a> Guard<'a> {
                     return Err(Error::Unchecked(error));
                 }
                 Err(error) => {
-                    // A damaged record shows no history, and stays until the log writes it again.
-                    if error.is_loss() && reach.is_trusted {
-                        self.voter.trust.accept_archive();
-                    }
-                    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
-                    tracing::warn!(%error, "cannot compare the log with its archive yet");
+                    warn(&error);
                     tell(Err(error.to_string()));
+                    // A damaged record shows no history, and stays until the log writes it again.
+                    if error.is_loss()
+                        && reach.is_trusted
+                        && let Ok(ends) = ends_of(archive, &reach).await
+                    {
+                        self.accept_if_own(archive, ends).await?;
+                    }
                 }
             }
             sleep(SLOW_RETRY_PAUSE).await;
@@ -363,10 +375,41 @@ impl<'a> Guard<'a> {
         tell(Ok(()));
         Ok(())
     }
+
+    /// Lets the log write to the archives if they [end with its own records](super::ownership).
+    async fn accept_if_own(
+        &self,
+        archive: &Archive,
+        mut ends: Vec<Arc<RecordHeader>>,
+    ) -> Result<bool, Error> {
+        let slots = ends.iter().map(|end| end.slot()).collect();
+        let reach = self.reach(&GetReach { slots, ..GetReach::default() }).await;
+        if ends.iter().all(|end| reach.records.get(&end.slot()) == Some(&end.hash())) {
+            ends.clear();
+        }
+        // Chain nodes give no header while the log is in doubt.
+        let holders = if self.is_in_doubt() || ends.is_empty() { Vec::new() } else { self.holders().await? };
+        let chain_nodes = holders.iter().map(|holder| self.node.net.peer(&holder.spec())).collect();
+        let proof = Witnesses { archive, chain_nodes }.prove(&reach.anchor, &ends).await;
+        match proof {
+            Ok(()) => self.voter.trust.accept_archive(),
+            Err(error @ ArchiveError::OtherRecord(_)) => return Err(error.into()),
+            Err(ref error) => warn(error),
+        }
+        Ok(proof.is_ok())
+    }
 }
 
-/// An archived slot that was not final when the log answered.
-async fn probe(archive: &Archive, reach: &Reach) -> Result<Option<Slot>, ArchiveError> {
+fn warn(error: &ArchiveError) {
+    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+    tracing::warn!(%error, "cannot compare the log with its archive yet");
+}
+
+/// An archived slot that was not final when the log answered, and the [archives' ends](ends_of).
+async fn probe(
+    archive: &Archive,
+    reach: &Reach,
+) -> Result<(Option<Slot>, Vec<Arc<RecordHeader>>), ArchiveError> {
     let later = archive.later_than(reach.finalized).await?;
     if reach.is_new && !reach.is_trusted && later.is_none() {
         archive.check_unshared().await?;
@@ -377,23 +420,20 @@ async fn probe(archive: &Archive, reach: &Reach) -> Result<Option<Slot>, Archive
         }
     }
     // An archive that another history has written may end before any of those slots.
-    match newest_archived(archive, reach.archived).await {
-        Ok(Some(newest)) if reach.branches.exclude(&newest.header.env) => {
-            Err(ArchiveError::OtherRecord(newest.header.slot()))
-        }
-        Err(error) if !error.is_loss() => Err(error),
-        _ => Ok(later),
+    let ends = ends_of(archive, reach).await?;
+    match ends.iter().max_by_key(|end| end.slot()) {
+        Some(newest) if reach.branches.exclude(&newest.env) => Err(ArchiveError::OtherRecord(newest.slot())),
+        _ => Ok((later, ends)),
     }
 }
 
-/// The archive's newest record up to `archived`.
-async fn newest_archived(archive: &Archive, archived: Slot) -> Result<Option<SlotInfo>, ArchiveError> {
-    let slot = match archived {
-        0 => None,
-        _ if archive.hash_of(archived).await?.is_some() => Some(archived),
-        _ => archive.slots().await?.range(..archived).next_back().copied(),
-    };
-    OptionFuture::from(slot.map(|slot| archive.info(slot))).await.transpose()
+/// Each archive's newest record among those that the log has archived.
+async fn ends_of(archive: &Archive, reach: &Reach) -> Result<Vec<Arc<RecordHeader>>, ArchiveError> {
+    let mut ends = Vec::new();
+    for copy in archive.copies() {
+        ends.extend(newest_in(&copy, reach.archived).await?);
+    }
+    Ok(ends)
 }
 
 impl Reach {

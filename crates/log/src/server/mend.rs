@@ -6,12 +6,14 @@ use super::{Archive, ArchiveError};
 use crate::{LogClient, LogError, SlotInfo, messages::GetFinalHeader};
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::{
-    BlockSummary, Chain, EncodedPart, Holder, Record, RecordHash, Shard, Slot, rpc::shard::Parts,
+    BlockSummary, Chain, EncodedPart, Holder, Record, RecordHash, RecordHeader, Shard, Slot,
+    rpc::shard::Parts,
 };
 use futures::future::join_all;
 use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -105,11 +107,8 @@ impl Mender {
         hash: RecordHash,
     ) -> Option<(SlotInfo, Record)> {
         let peer = |holder: &Holder| self.node.net.peer(&holder.spec());
-        let header = async |holder| {
-            let info = peer(holder).call(&GetFinalHeader(slot), CALL_TIMEOUT).await.ok()??;
-            (info.header.hash() == hash).then_some(info)
-        };
-        let info = first_of(holders.iter().map(header)).await?;
+        let peers = Vec::from_iter(holders.iter().map(peer));
+        let info = header_on_chain_nodes(&peers, slot, |header| header.hash() == hash).await?;
         let mut record = Record { header: info.header.clone(), blocks: Default::default() };
         for (chain, summary) in self.node.cluster.params.all_chains().iter().zip(&info.header.blocks) {
             let stores = |shard: &Shard| *shard == Shard::of_block(chain, shard.bits, slot);
@@ -122,6 +121,22 @@ impl Mender {
         }
         Some((info, record))
     }
+}
+
+/// A final slot's header that `is_own` accepts, from the first chain node that has it.
+pub(super) async fn header_on_chain_nodes(
+    chain_nodes: &[Peer],
+    slot: Slot,
+    is_own: impl Fn(&RecordHeader) -> bool,
+) -> Option<SlotInfo> {
+    for peer in chain_nodes {
+        if let Ok(Some(info)) = peer.call(&GetFinalHeader(slot), HEADER_TIMEOUT).await
+            && is_own(&info.header)
+        {
+            return Some(info);
+        }
+    }
+    None
 }
 
 /// Makes one attempt after another, until one gives something.

@@ -12,6 +12,7 @@ mod feed;
 mod guard;
 mod keeper;
 mod mend;
+mod ownership;
 mod pacer;
 mod pieces;
 mod raft;

@@ -48,14 +48,18 @@ async fn of_feed(
 ) -> Reach {
     let is_trusted = voter.trust.get().is_sure();
     let (status, placement) = feed.read(|ledger| (ledger.status(String::new()), ledger.placement().cloned()));
-    let mut records = BTreeMap::new();
+    let (mut records, mut anchor) = (BTreeMap::new(), feed.read(|ledger| ledger.final_header().clone()));
     let slots = request.slots.into_iter().chain([status.archived + 1, status.finalized]);
     for slot in slots.filter(|slot| (1..=status.finalized).contains(slot)) {
         let listing = match feed.read(|ledger| ledger.listing(slot).or(unstored.get(&slot)).cloned()) {
             None => store.listing(slot).await.ok().flatten(),
             held => held,
         };
-        records.extend(listing.map(|listing| (slot, listing.info.header.hash())));
+        let Some(Listing { info, .. }) = listing else { continue };
+        records.insert(slot, info.header.hash());
+        if slot == status.archived + 1 {
+            anchor = info.header;
+        }
     }
     let astray = request.followers.into_iter().filter(|(_, seen)| feed.contradicts(*seen));
     let furthest = astray.max_by_key(|(_, seen)| seen.index);
@@ -64,6 +68,7 @@ async fn of_feed(
         sealed: (!feed.read(Ledger::awaits_branch)).then_some(status.sealed),
         finalized: status.finalized,
         archived: status.archived,
+        anchor,
         branches: feed.read(|ledger| ledger.final_branches().clone()),
         records,
         loss: furthest.map(|(name, seen)| feed.read(|ledger| loss(ledger, &name, seen))),

@@ -317,16 +317,40 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_stops_at_an_archive_that_a_shorter_history_has_written() {
-    stops_at_a_shorter_history(1 << 40, Duration::from_secs(60)).await;
+    stops_at_a_shorter_history(1 << 40).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it did not stop")]
-async fn known_n2_a_log_stops_at_a_shorter_history_on_its_own_branch() {
-    stops_at_a_shorter_history(0, Duration::from_secs(8)).await;
+async fn a_log_stops_at_a_shorter_history_on_its_own_branch() {
+    stops_at_a_shorter_history(0).await;
 }
 
-async fn stops_at_a_shorter_history(branch: u64, within: Duration) {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_serves_but_writes_to_no_archive_whose_end_no_hashes_reach() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    let archive = log.archive.clone().unwrap();
+    let empty_slot = |slot, timestamp| {
+        let mut tip = Tip::open(RecordHeader::genesis(&config(3).params).child(0, 0), CHAINS);
+        let header = (0..slot).map(|_| tip.seal(timestamp)).last().unwrap().into();
+        SlotInfo { header, roots: None, is_final: true }
+    };
+    let of_copy = empty_slot(5, 2);
+    let record =
+        Record { header: Arc::clone(&of_copy.header), blocks: ALL.iter().map(|it| (it, vec![])).collect() };
+    archive.write(of_copy, record).await.unwrap();
+    restore_voter(&log, "log-0", empty_slot(300, 1)).await;
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, 6).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(archive.slots().await.unwrap(), [5].into());
+
+    archive.set_aside(5).await.unwrap();
+    assert!(archive_slots(&log, &mut builder, 1).await > 300);
+}
+
+async fn stops_at_a_shorter_history(branch: u64) {
     let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut log = stopped_with_archive(own.path(), config(3));
     log.start_all().await;
@@ -337,7 +361,8 @@ async fn stops_at_a_shorter_history(branch: u64, within: Duration) {
     Arc::make_mut(&mut info.header).env.timestamp += 1;
     log.archive.insert(in_folder(other.path(), &config(3))).write(info, record).await.unwrap();
     VOTERS.into_iter().for_each(|voter| log.start_node(voter));
-    let (_, error) = tokio::time::timeout(within, log.first_failure()).await.expect("it did not stop");
+    let (_, error) =
+        tokio::time::timeout(Duration::from_secs(60), log.first_failure()).await.expect("it did not stop");
     assert!(matches!(error, Error::Archive(ArchiveError::OtherRecord(2))), "{error}");
 }
 

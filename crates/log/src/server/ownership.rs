@@ -1,0 +1,81 @@
+//! Proves by hashes that each archive ends with one of the log's own records.
+//!
+//! A copy of the cluster has the same archive ids and branches, so nothing less tells its records from the log's. The
+//! log writes only to archives that are empty or proved.
+
+use super::{
+    Archive, ArchiveError,
+    ancestry::{CHAIN, WINDOW, listed_hash},
+    mend::header_on_chain_nodes,
+};
+use flotilla_net::Peer;
+use flotilla_protocol::{RecordHeader, Rules, Slot};
+use std::sync::Arc;
+
+type Header = Arc<RecordHeader>;
+
+/// The newest record up to `archived` that an archive has undamaged.
+pub(super) async fn newest_in(archive: &Archive, archived: Slot) -> Result<Option<Header>, ArchiveError> {
+    let read = async |slot| match archive.info(slot).await {
+        Err(error) if error.is_loss() => Ok(None),
+        found => found.map(|info| Some(info.header)),
+    };
+    if archived == 0 {
+        return Ok(None);
+    }
+    if let Some(header) = read(archived).await? {
+        return Ok(Some(header));
+    }
+    for &slot in archive.slots().await?.range(..archived).rev() {
+        if let Some(header) = read(slot).await? {
+            return Ok(Some(header));
+        }
+    }
+    Ok(None)
+}
+
+/// Where the headers between the log and an archive's end may be.
+pub(super) struct Witnesses<'a> {
+    pub archive: &'a Archive,
+    pub chain_nodes: Vec<Peer>,
+}
+
+impl Witnesses<'_> {
+    /// `own` is a header of the log's that is no older than any of the archives' `ends`.
+    pub async fn prove(&self, own: &Header, ends: &[Header]) -> Result<(), ArchiveError> {
+        let mut foreign = Vec::new();
+        for end in ends {
+            let is_own = self.descends(own.clone(), end).await.ok_or(ArchiveError::Unproved(end.slot()))?;
+            foreign.extend((!is_own).then(|| end.slot()));
+        }
+        match foreign.first() {
+            None => Ok(()),
+            Some(&slot) if foreign.len() < ends.len() => Err(ArchiveError::Diverged(slot)),
+            Some(&slot) => Err(ArchiveError::OtherRecord(slot)),
+        }
+    }
+
+    /// `None` if a header on the way is missing.
+    async fn descends(&self, mut own: Header, end: &RecordHeader) -> Option<bool> {
+        let slot = end.slot();
+        while own.slot() > slot + 1 {
+            if own.slot() <= slot + WINDOW {
+                // Under earlier rules, what is listed for a record does not fix its contents. Its child does.
+                let is_listed = listed_hash(&own, slot) == end.evm_hash(CHAIN);
+                if !is_listed || end.env.rules >= Rules::V4 {
+                    return Some(is_listed);
+                }
+            }
+            own = self.ancestor(&own, own.slot().saturating_sub(WINDOW).max(slot + 1)).await?;
+        }
+        Some([own.hash(), own.env.parent].contains(&end.hash()))
+    }
+
+    async fn ancestor(&self, of: &RecordHeader, slot: Slot) -> Option<Header> {
+        let is_listed = |header: &RecordHeader| header.evm_hash(CHAIN) == listed_hash(of, slot);
+        match self.archive.info_if(slot, is_listed).await {
+            Ok(info) => Some(info.header),
+            Err(_) => Some(header_on_chain_nodes(&self.chain_nodes, slot, is_listed).await?.header),
+        }
+    }
+}
