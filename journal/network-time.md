@@ -40,6 +40,13 @@ These lost on paper, apart from the one for `up`.
 
 The change added 925 lines and deleted 718, tests included. `client/clocks.rs` is gone, and so are two twin requests.
 
+## Why `up` cannot tell a wrong clock at its start (K12)
+
+"Let up judge its clock by the time since boot, across its restarts" was built and run. `up` noted the boot's id and time, and a later `up` whose wall clock had moved against those resumed at the counted time, with no command.
+`known_k12_…` then had the right timestamp, and `up_needs_no_command_after_a_year_stopped_or_suspended` ran a transaction a year late, so that expired deadlines would be met. The two tests give `up` the same disks and clocks, and demand different timestamps.
+Both are real: a paused virtual machine keeps its boot id, stops `CLOCK_BOOTTIME`, and has its wall clock set ahead when it wakes. After a reboot, where most wrong clocks come from, there is no second clock at all: file times and the time of boot come from the same one.
+So any rule is wrong in one case, unless it asks the operator or a time server. `up` may need no command and must work offline. It keeps the rule that is right when the clock is, and `node`, which runs real networks, asks.
+
 ## After a restore
 
 With no voter's disk the hour was unknown, and started whole, so each restore let wrong clocks gain another. Every jump that lasts shows as a gap between two records' timestamps.

@@ -67,12 +67,6 @@ pub async fn keep_to_own_clock(dir: ClusterDir) {
     let since_boot = || Duration::from(ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock"));
     let wall = WallClock::default();
     let booted = wall.now().saturating_sub(since_boot());
-    // An earlier `up` since this boot has noted when that was.
-    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    let note = dir.path().join(format!("boot-{}", boot.trim()));
-    let noted = std::fs::read_to_string(&note).ok().and_then(|text| text.parse().ok());
-    let booted = noted.map_or(booted, Duration::from_secs);
-    _ = std::fs::write(note, booted.as_secs().to_string());
     let watch = async || -> Result<()> {
         let operator = Operator::open(&dir)?;
         let log = operator.log();
@@ -83,8 +77,6 @@ pub async fn keep_to_own_clock(dir: ClusterDir) {
                 |time: Option<Duration>| time.is_some_and(|time| time.abs_diff(own) <= CLOCK_TOLERANCE);
             if !was_set && is_own(time.clocks()) && !is_own(time.now()) {
                 log.vouch_for_time(own).await?;
-            } else if was_set && time.now().is_none() {
-                log.vouch_for_time(booted + since_boot()).await?;
             }
             sleep(WATCH_INTERVAL).await;
         }

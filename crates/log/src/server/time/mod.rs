@@ -126,8 +126,7 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
 pub(super) async fn vouch(voter: &Voter, vouched: Duration) -> Result<bool, NotLeader> {
     voter.lead(|_, _| ())?;
     let (median, read_at) = (correct(voter).await, Instant::now());
-    let Some(clocks) = median.filter(|median| vouched <= *median + VOUCH_TOLERANCE).map(|it| it.min(vouched))
-    else {
+    let Some(clocks) = median.filter(|median| median.abs_diff(vouched) <= VOUCH_TOLERANCE) else {
         return Ok(false);
     };
     let _turn = voter.time.jumping.lock().await;
