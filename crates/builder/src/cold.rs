@@ -58,11 +58,6 @@ impl ColdKeys {
         !self.is_full() && !keys.iter().any(|key| self.is_hopeless(key, now))
     }
 
-    /// Whether a key of its chain has just been given up on.
-    pub fn is_failing(&self, key: &ChainKey, now: Instant) -> bool {
-        self.outage(key, now).is_some()
-    }
-
     pub fn is_wanted(&self, key: &ChainKey) -> bool {
         self.wanted.contains_key(key)
     }

@@ -8,7 +8,7 @@ use crate::{
     stage::Stage,
 };
 use alloy_primitives::TxHash;
-use flotilla_engine::{Engine, LeftOut, Limits, Options, Outcome, Pulse, Scout, Stats};
+use flotilla_engine::{Clock, Engine, LeftOut, Limits, LongRuns, Options, Outcome, Pulse, Scout, Stats};
 use flotilla_protocol::{Overload, Params, SlotEnv, StateReader, Transaction};
 use flotilla_view::ChainKey;
 use std::{
@@ -34,6 +34,7 @@ pub struct Executor {
     spare: Option<Options>,
     faults: Arc<Faults>,
     pulse: Pulse,
+    pub clock: Clock,
     pub read_ahead: ReadAhead,
 }
 
@@ -49,6 +50,7 @@ impl Executor {
             spare: Some(Options { use_programs: false, ..options }),
             faults,
             pulse,
+            clock: Clock::default(),
             read_ahead: ReadAhead::default(),
         })
     }
@@ -56,11 +58,12 @@ impl Executor {
     /// Has no threads of its own, and a clock that counts work, so that a simulation repeats itself.
     #[cfg(test)]
     pub fn serial(params: &Params) -> Self {
-        let clock = flotilla_engine::Clock::stepping(Duration::from_micros(50));
+        let clock = Clock::stepping(Duration::from_micros(50));
         Self {
             for_stale_slots: Engine::for_stale_slots(params.clone(), NEEDS_RECENT_SLOT)
                 .with_clock(clock.clone()),
-            fast: Engine::serial(params.clone()).with_clock(clock),
+            fast: Engine::serial(params.clone()).with_clock(clock.clone()),
+            clock,
             checker: None,
             params: params.clone(),
             spare: None,
@@ -74,7 +77,7 @@ impl Executor {
     #[cfg(test)]
     pub fn stepping(params: &Params) -> Self {
         let fast = Engine::parallel(params.clone(), Options::new(NonZeroUsize::MIN)).unwrap();
-        let clock = flotilla_engine::Clock::stepping(Duration::from_millis(1));
+        let clock = Clock::stepping(Duration::from_millis(1));
         Self { fast: fast.with_clock(clock), ..Self::serial(params) }
     }
 
@@ -97,6 +100,10 @@ impl Executor {
 
     pub fn reserving(&self) -> Option<TxHash> {
         self.fast.reserving()
+    }
+
+    pub fn long_runs(&self) -> LongRuns {
+        self.fast.long_runs()
     }
 
     pub fn report(&self) {
@@ -148,7 +155,7 @@ impl Executor {
         faults::crash_if_called(self.faults.crash_address(), transactions);
         metrics::counter!("flotilla_builder_engine_offers_total").increment(transactions.len() as u64);
         let started = Instant::now();
-        let Checked { outcome, found_fault } = match self.checker.as_ref().filter(|_| is_checked) {
+        let Checked { mut outcome, found_fault } = match self.checker.as_ref().filter(|_| is_checked) {
             Some(checker) => checker.execute(state, env, transactions, limits, |state, run, limits| {
                 self.fast.execute(state, env, run, limits)
             }),
@@ -156,6 +163,7 @@ impl Executor {
                 Checked { outcome: self.fast.execute(state, env, transactions, limits), found_fault: false }
             }
         };
+        outcome.batch.note_long_runs(&self.long_runs());
         if found_fault {
             self.replace_engine();
         }

@@ -41,7 +41,7 @@ impl Clock {
     }
 
     /// The time since it was made.
-    pub(crate) fn now(&self) -> Duration {
+    pub fn now(&self) -> Duration {
         match &self.0 {
             Source::Wall(start) => start.elapsed(),
             Source::Stepping { step, readings } => {
@@ -51,7 +51,7 @@ impl Clock {
     }
 
     /// How long this thread has run. Unlike [`Self::now`], it stands still while the thread waits or has no core.
-    pub(crate) fn worked(&self) -> Duration {
+    pub fn worked(&self) -> Duration {
         match self.0 {
             Source::Wall(_) => ThreadTime::now().as_duration(),
             Source::Stepping { .. } => self.now(),

@@ -39,18 +39,23 @@ pub use options::{Options, Scheduling, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use scout::Scout;
 
-use alloy_primitives::TxHash;
+use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, Key, Params, SlotEnv, StateReader, Transaction};
 use parallel::Parallel;
 use plain::{Plain, Stopped};
 use std::{io, sync::Arc, time::Duration};
 
+/// The CPU time that transactions have taken, in all their runs.
+pub type LongRuns = B256Map<Duration>;
+
 pub struct Engine {
     params: Params,
     kind: Kind,
     clock: Clock,
     pulse: Pulse,
+    /// Those of a serial engine's last call.
+    long_runs: LongRuns,
 }
 
 enum Kind {
@@ -76,7 +81,13 @@ impl Engine {
     }
 
     fn new(params: Params, kind: Kind) -> Self {
-        Self { params, kind, clock: Clock::default(), pulse: Pulse::default() }
+        Self {
+            params,
+            kind,
+            clock: Clock::default(),
+            pulse: Pulse::default(),
+            long_runs: LongRuns::default(),
+        }
     }
 
     /// Replaces the wall clock, before the first call.
@@ -112,9 +123,15 @@ impl Engine {
     ) -> Outcome {
         let plain = Plain { env, clock: &self.clock, pulse: &self.pulse };
         match &mut self.kind {
-            Kind::Serial(machine, stale) => {
-                serial::execute(machine, stale.as_ref(), plain, state, transactions, limits)
-            }
+            Kind::Serial(machine, stale) => serial::execute(
+                machine,
+                stale.as_ref(),
+                plain,
+                state,
+                transactions,
+                limits,
+                &mut self.long_runs,
+            ),
             Kind::Parallel(parallel) => parallel.execute(plain, state, transactions, limits),
         }
     }
@@ -127,7 +144,7 @@ impl Engine {
         slot: &SlotEnv,
         time: Duration,
     ) -> impl FnMut(&Transaction) -> Option<Vec<(Chain, Key)>> {
-        let Self { params, kind, clock, pulse } = self;
+        let Self { params, kind, clock, pulse, .. } = self;
         let machine = match kind {
             Kind::Serial(machine, _) => machine,
             Kind::Parallel(parallel) => parallel.machine(),
@@ -170,6 +187,14 @@ impl Engine {
         match &self.kind {
             Kind::Serial(..) => None,
             Kind::Parallel(parallel) => parallel.reserving(),
+        }
+    }
+
+    /// Of every long transaction that the last call included or has yet to finish, and perhaps of others.
+    pub fn long_runs(&self) -> LongRuns {
+        match &self.kind {
+            Kind::Serial(..) => self.long_runs.clone(),
+            Kind::Parallel(parallel) => parallel.long_runs(),
         }
     }
 

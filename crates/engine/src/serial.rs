@@ -1,12 +1,13 @@
 //! Plain serial execution, which defines the right answer.
 
 use crate::{
-    LeftOut, Limits, Load, Outcome,
+    LeftOut, Limits, Load, LongRuns, Outcome,
     plain::{AsIfNext, Plain, Stopped},
     roll::Roll,
 };
+use alloy_consensus::Transaction as _;
 use flotilla_machine::{Machine, Overlay};
-use flotilla_protocol::{Batch, Included, StateReader, Transaction, weight};
+use flotilla_protocol::{Batch, Included, LONG_RUN_GAS, StateReader, Transaction, weight};
 use std::sync::Arc;
 
 /// If `stale` is given, that is the verdict on a transaction that reads its slot, or takes too long to tell.
@@ -17,7 +18,9 @@ pub fn execute(
     state: &impl StateReader,
     transactions: &[Arc<Transaction>],
     limits: Limits,
+    long_runs: &mut LongRuns,
 ) -> Outcome {
+    long_runs.clear();
     let mut roll = Roll::new(limits, plain.clock);
     let mut overlay = Overlay::new(state);
     let mut keys = Load::default();
@@ -28,7 +31,15 @@ pub fn execute(
                 Err(obstacle.unwrap_or(LeftOut::NoRoom))
             }
             None => match stale {
-                None => plain.execute(machine, &overlay, transaction),
+                None if transaction.envelope.gas_limit() < LONG_RUN_GAS => {
+                    plain.execute(machine, &overlay, transaction)
+                }
+                None => {
+                    let (started, result) =
+                        (plain.clock.worked(), plain.execute(machine, &overlay, transaction));
+                    long_runs.insert(transaction.hash, plain.clock.worked() - started);
+                    result
+                }
                 Some(stale) => match plain.execute_within(machine, &overlay, transaction, limits.time) {
                     Ok(outcome) if !machine.has_read_slot() => Ok(outcome),
                     Ok(_) | Err(Stopped::Long(_)) => Err(stale.clone()),
@@ -61,6 +72,6 @@ pub fn execute(
             Err(why) => roll.leave_out(index, transaction, why),
         }
     }
-    let batch = Batch { transactions: included, changes: overlay.into_changes(), dropped: Vec::new() };
+    let batch = Batch { transactions: included, changes: overlay.into_changes(), ..Batch::default() };
     roll.into_outcome(batch)
 }

@@ -37,22 +37,18 @@ impl Machine {
         Ok((!run.is_stopped).then_some(outcome))
     }
 
-    /// Whether the transaction's code would spend more than `gas`, which takes no longer than that to find out.
+    /// Whether the transaction's code would spend more than `gas` or the budget, which takes no longer than that to find out.
     pub fn burns_over(
         &mut self,
         env: &Env,
         state: &impl StateReader,
         transaction: &Transaction,
         gas: u64,
-        on_progress: &dyn Fn(),
+        budget: Budget,
     ) -> Result<bool, Error> {
         let tx = Tx::signed(env, transaction);
-        let is_spent = || {
-            on_progress();
-            false
-        };
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
-        (run.budget, run.gas_to_burn) = (Budget { is_spent: &is_spent, precompile_gas: gas }, gas);
+        (run.budget, run.gas_to_burn) = (budget, gas);
         run.transact(&tx).map(|_| run.is_stopped)
     }
 }

@@ -3,8 +3,12 @@
 use crate::{
     Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Transaction, TxContext,
 };
-use alloy_primitives::{Bytes, TxHash};
-use std::{collections::BTreeMap, sync::Arc};
+use alloy_primitives::{Bytes, TxHash, map::B256Map};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// A frame gives the CPU time of each transaction that took this long and used this much gas.
+const LONG_RUN: Duration = Duration::from_millis(4);
+pub const LONG_RUN_GAS: u64 = 100_000;
 
 /// Everything that one transaction did, apart from its effect on state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +37,8 @@ pub struct Batch {
     pub changes: BTreeMap<Chain, Changes>,
     /// Revoked transactions that are no longer valid, with their home chains.
     pub dropped: Vec<(Chain, TxHash)>,
+    /// The CPU time of its long transactions, by rank. Only a redo's allowances depend on it, and nobody verifies it.
+    pub long_runs: BTreeMap<u32, Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +50,18 @@ pub struct Included {
 }
 
 impl Batch {
-    /// Groups the batch by chain, in ascending order, as frame number `frame` of its slot.
+    pub fn note_long_runs(&mut self, times: &B256Map<Duration>) {
+        if times.is_empty() {
+            return;
+        }
+        for (rank, Included { executed, .. }) in (0..).zip(&self.transactions) {
+            let is_long = |took: &&Duration| **took >= LONG_RUN && executed.gas_used >= LONG_RUN_GAS;
+            self.long_runs
+                .extend(times.get(&executed.context.hash).filter(is_long).map(|took| (rank, *took)));
+        }
+    }
+
+    /// Groups the batch by chain, in ascending order, as frame number `frame` of its slot. A [`Part`] has no times.
     pub fn into_parts(self, frame: u32) -> Vec<Part> {
         let mut parts = BTreeMap::new();
         let mut counts = [0; MAX_CHAINS as usize];

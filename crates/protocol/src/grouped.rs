@@ -6,7 +6,7 @@ use crate::{
 };
 use std::hint::black_box;
 
-/// A batch, and which of its transactions each chain saw. It encodes to the same bytes as [`Batch::into_parts`] does.
+/// A batch, and which of its transactions each chain saw. But for its times, it encodes as [`Batch::into_parts`] does.
 pub struct Grouped {
     batch: Batch,
     frame: u32,
@@ -36,8 +36,13 @@ impl Grouped {
     }
 
     pub fn encode(&self, chain: Chain) -> (PartInfo, EncodedPart) {
-        let Batch { transactions, changes, dropped } = &self.batch;
-        let seen = |&rank: &u32| Seen { included: &transactions[rank as usize], rank, chain };
+        let Batch { transactions, changes, dropped, long_runs } = &self.batch;
+        let seen = |&rank: &u32| Seen {
+            included: &transactions[rank as usize],
+            rank,
+            chain,
+            took: long_runs.get(&rank).copied(),
+        };
         let entries = &Vec::from_iter(self.ranks[chain.index()].iter().map(seen));
         entries.chunks(16).for_each(|few| load(few.iter().map(|seen| seen.included), chain));
         let dropped =

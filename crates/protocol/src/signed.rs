@@ -12,6 +12,7 @@ use alloy_consensus::{TxEnvelope, TxType};
 use alloy_eips::{Decodable2718, eip7702::SignedAuthorization};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxHash};
 use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Header};
+use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedPart {
@@ -29,6 +30,8 @@ pub struct SignedEntry {
     pub raw: Bytes,
     pub gas_used: u64,
     pub revisions: u16,
+    /// Its CPU time, or zero unless it was a [long run](crate::Batch::long_runs).
+    pub took: Duration,
 }
 
 /// A signer, the nonce that it used, and whether that was for an authorization.

@@ -246,9 +246,14 @@ fn a_redo_resumes_from_its_cursor() {
 
 fn signed(Part { chain, changes, entries, dropped, .. }: Part) -> SignedPart {
     let at_home = |Entry { rank, context, kind, .. }| match kind {
-        EntryKind::Home { raw, gas_used, revisions, .. } => {
-            Some(SignedEntry { rank, signer: context.signer, raw, gas_used, revisions })
-        }
+        EntryKind::Home { raw, gas_used, revisions, .. } => Some(SignedEntry {
+            rank,
+            signer: context.signer,
+            raw,
+            gas_used,
+            revisions,
+            took: Default::default(),
+        }),
         EntryKind::Guest => None,
     };
     SignedPart { chain, changes, transactions: entries.into_iter().filter_map(at_home).collect(), dropped }

@@ -69,7 +69,7 @@ impl Item {
     }
 
     fn revoked(place: u64, (home, entry): &(Chain, SignedEntry), ids: ChainIds) -> Self {
-        let SignedEntry { raw, signer, gas_used, revisions, .. } = entry;
+        let SignedEntry { raw, signer, gas_used, revisions, took, .. } = entry;
         let transaction = Transaction::with_signer(raw.clone(), *signer, ids).ok();
         let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
         Self {
@@ -77,7 +77,7 @@ impl Item {
             revisions: revisions.saturating_add(1),
             keeps_nonce: true,
             is_barred: *gas_used == 0,
-            cost: Cost::after_using(*gas_used),
+            cost: Cost::after_using(*gas_used, *took),
             ..Self::new(place, transaction)
         }
     }

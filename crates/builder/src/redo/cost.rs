@@ -1,158 +1,150 @@
 //! What bounds a redo's time. No I/O.
 //!
 //! On the new branch a transaction can take another path, even on purpose, and in strict order every wait for it is
-//! everyone's. So each has an allowance, which follows from the gas that it used before. Time spent beyond allowances
-//! comes from one budget, and once that is spent a transaction that exceeds its own fails.
+//! everyone's. So each has an allowance of gas, CPU time and reads, which follows from what it cost before. All excesses
+//! come from one budget, and once that is spent a transaction that exceeds its own allowance fails.
 //!
-//! An allowance counts gas and reads, never time. So a transaction that does what it did before cannot fail, however slow
-//! the machine or the shards are, and whoever has spent the budget.
+//! Nothing here reads the wall clock, so a busy or paused machine and a slow shard cost nobody anything.
 
 use crate::pool::MAX_FETCH_ROUNDS;
 use flotilla_engine::LeftOut;
-use flotilla_protocol::TX_GAS_CAP;
+use flotilla_protocol::{Rules, TX_GAS_CAP};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// What each builder of a redo spends on transactions that exceed their allowances.
 pub const TIME_BUDGET: Duration = Duration::from_secs(2);
-/// A longer time between two attempts at a frame is the log's or a shard's doing.
-const LONGEST_ATTEMPT: Duration = Duration::from_millis(250);
+/// What the budget pays for a round of reads, and for a unit of gas, beyond an allowance.
+const ROUND_PRICE: Duration = Duration::from_millis(10);
+const GAS_PRICE_NANOS: u64 = 4;
 
 /// A transaction may use twice the gas that it did, and this much more.
 const SPARE_GAS: u64 = 200_000;
-/// A dry run holds up the execution thread, so it gets no more than this until the budget is spent.
-pub const MOST_DRY_RUN_GAS: u64 = TX_GAS_CAP / 4;
+/// It may run for this long for each unit of its old gas, or so many times as long as its frame says that it did.
+const NANOS_PER_GAS: u64 = 10;
+const SLOWDOWN: u32 = 4;
+/// A frame gives no time for a short run, so any transaction may run for this long.
+const SHORT_RUN: Duration = Duration::from_millis(20);
 /// It may wait for new keys once for each cold read that its old gas could have paid for, and this much more often.
 const SPARE_ROUNDS: u64 = 8;
 const COLD_READ_GAS: u64 = 2_100;
 const INTRINSIC_GAS: u64 = 21_000;
+/// It runs again after each of those rounds. This much of each run counts as part of the round.
+const FREE_RERUN: Duration = Duration::from_millis(5);
+/// A competing transaction's dry runs only show what leads to its keys.
+const COMPETITORS_DRY_RUN: DryRun = DryRun { gas: TX_GAS_CAP / 4, call_gas: TX_GAS_CAP / 4, time: SHORT_RUN };
 
 /// What one transaction has cost at its turn.
 #[derive(Debug, Default)]
 pub struct Cost {
-    /// On the old branch. A competing transaction has none.
-    old_gas: Option<u64>,
+    /// Its gas and CPU time on the old branch. A competing transaction has none.
+    old: Option<(u64, Duration)>,
     /// The keys that it last waited for.
     pub missing: Vec<ChainKey>,
     /// How often it has waited for keys that the old branch did not read.
     rounds: u64,
-    is_long: bool,
-    /// What a dry run has been given since it last got keys.
-    tried_gas: u64,
+    /// The CPU time of its dry runs so far, and the part of the engine's that the budget has paid for.
+    reruns: Duration,
+    paid: Duration,
+    /// Whether it has had a dry run since it last got keys.
+    is_tried: bool,
     has_exceeded: bool,
 }
 
-impl Cost {
-    pub fn after_using(gas: u64) -> Self {
-        Self { old_gas: Some(gas), ..Self::default() }
-    }
+/// Where a dry run stops.
+#[derive(Clone, Copy, Default)]
+pub struct DryRun {
+    pub gas: u64,
+    /// For one call to a precompile, which cannot be cut short.
+    pub call_gas: u64,
+    /// In CPU time.
+    pub time: Duration,
+}
 
-    fn allowed_gas(&self) -> Option<u64> {
-        Some(self.old_gas?.saturating_mul(2).saturating_add(SPARE_GAS))
+fn allowed_gas(old_gas: u64) -> u64 {
+    old_gas.saturating_mul(2).saturating_add(SPARE_GAS)
+}
+
+fn allowed_time((old_gas, old_time): (u64, Duration)) -> Duration {
+    Duration::from_nanos(old_gas.saturating_mul(NANOS_PER_GAS)).max(SHORT_RUN).max(old_time * SLOWDOWN)
+}
+
+impl Cost {
+    pub fn after_using(gas: u64, time: Duration) -> Self {
+        Self { old: Some((gas, time)), ..Self::default() }
     }
 
     fn allowed_rounds(&self) -> u64 {
-        let paid_for = self.old_gas.unwrap_or(TX_GAS_CAP).saturating_sub(INTRINSIC_GAS) / COLD_READ_GAS;
-        (paid_for + SPARE_ROUNDS).min(MAX_FETCH_ROUNDS.into())
+        let old_gas = self.old.map_or(TX_GAS_CAP, |(gas, _)| gas);
+        (old_gas.saturating_sub(INTRINSIC_GAS) / COLD_READ_GAS + SPARE_ROUNDS).min(MAX_FETCH_ROUNDS.into())
     }
 
     pub fn has_exceeded_allowance(&self) -> bool {
         self.has_exceeded
     }
 
-    /// How much of this gas is beyond its allowance.
-    pub fn excess(&self, gas_used: u64) -> u64 {
-        self.allowed_gas().map_or(0, |allowed| gas_used.saturating_sub(allowed))
+    /// What the budget pays for a result with this gas.
+    pub fn charge_gas(&self, gas_used: u64) -> Duration {
+        let excess = self.old.map_or(0, |(gas, _)| gas_used.saturating_sub(allowed_gas(gas)));
+        Duration::from_nanos(excess * GAS_PRICE_NANOS)
     }
 
-    /// Notes why it had to wait at its turn. `is_old` says whether the old branch read a key.
-    pub fn note_wait(&mut self, verdict: LeftOut, is_old: impl Fn(&ChainKey) -> bool) {
+    /// What more it pays now that the engine's runs have taken `total`.
+    pub fn charge_time(&mut self, total: Duration) -> Duration {
+        let due = self.old.map_or(Duration::ZERO, |old| total.saturating_sub(allowed_time(old) + self.paid));
+        self.paid += due;
+        due
+    }
+
+    /// Notes why it had to wait at its turn, and gives what the budget pays. `is_old` says whether the old branch read a key.
+    pub fn charge_wait(&mut self, verdict: LeftOut, is_old: impl Fn(&ChainKey) -> bool) -> Duration {
         let before = HashSet::from_iter(std::mem::take(&mut self.missing));
-        match verdict {
-            LeftOut::Missing(keys) => {
-                // All but one of the keys may be wrong guesses, and a failed read is asked for again.
-                self.rounds += u64::from(!keys.iter().any(|key| is_old(key) || before.contains(key)));
-                self.has_exceeded |= self.rounds > self.allowed_rounds();
-                (self.missing, self.tried_gas) = (keys, 0);
-            }
-            LeftOut::Running | LeftOut::Throttled { .. } => self.is_long = true,
-            _ => {}
+        let LeftOut::Missing(keys) = verdict else { return Duration::ZERO };
+        // All but one of the keys may be wrong guesses, and a failed read is asked for again.
+        let is_new = !keys.iter().any(|key| is_old(key) || before.contains(key));
+        self.rounds += u64::from(is_new);
+        self.has_exceeded |= self.rounds > self.allowed_rounds();
+        (self.missing, self.is_tried) = (keys, false);
+        if self.rounds == 0 {
+            self.reruns = Duration::ZERO;
         }
+        if is_new && self.has_exceeded { ROUND_PRICE } else { Duration::ZERO }
     }
 
-    /// The gas for a dry run, if one would now show something: that it exceeds its gas, or what leads to its new keys.
-    pub fn dry_run_gas(&self, gas_limit: u64, is_budget_spent: bool) -> Option<u64> {
-        let is_tried =
-            |allowed: &u64| *allowed < gas_limit && (is_budget_spent || *allowed <= MOST_DRY_RUN_GAS);
-        let allowed = self.allowed_gas().filter(is_tried);
-        let is_useful = self.rounds > 0 || (allowed.is_some() && (self.is_long || is_budget_spent));
-        let gas = allowed.unwrap_or(MOST_DRY_RUN_GAS);
-        (is_useful && self.tried_gas < gas && !self.has_exceeded).then_some(gas)
+    /// A dry run, if one would now show something: that it exceeds its allowance, or what leads to its new keys.
+    pub fn dry_run(&self, rules: Rules, is_budget_spent: bool) -> Option<DryRun> {
+        let is_useful = (self.rounds > 0 || is_budget_spent) && !self.is_tried && !self.has_exceeded;
+        is_useful.then(|| {
+            self.old.map_or(COMPETITORS_DRY_RUN, |old @ (gas, _)| DryRun {
+                gas: allowed_gas(gas),
+                // Refunds hide up to a fifth of what it spent.
+                call_gas: gas.saturating_add(gas / 4 + SPARE_GAS),
+                // The builders of earlier rules gave no times.
+                time: if rules < Rules::V4 {
+                    Duration::MAX
+                } else {
+                    allowed_time(old).saturating_sub(self.reruns)
+                },
+            })
+        })
     }
 
-    pub fn note_dry_run(&mut self, gas: u64, needs_more: bool) {
-        self.tried_gas = gas;
-        self.has_exceeded |= needs_more && self.allowed_gas().is_some_and(|allowed| allowed <= gas);
+    pub fn note_dry_run(&mut self, took: Duration, needs_more: bool) {
+        self.is_tried = true;
+        self.reruns += took.saturating_sub(FREE_RERUN);
+        self.has_exceeded |= needs_more && self.old.is_some();
     }
 }
 
-pub struct TimeBudget {
-    left: Duration,
-    /// When the last attempt at a frame began, the share of it that went beyond allowances, and whether it left a long
-    /// transaction running.
-    last: Option<(Instant, f64, bool)>,
-    /// What that one has taken and not been charged. Only its result may show that it went beyond its allowance.
-    long_run: Duration,
-}
+pub struct TimeBudget(pub Duration);
 
 impl TimeBudget {
-    pub fn new(left: Duration) -> Self {
-        Self { left, last: None, long_run: Duration::ZERO }
-    }
-
     pub fn is_spent(&self) -> bool {
-        self.left.is_zero()
+        self.0.is_zero()
     }
 
-    /// This share of the time from `now` until [`Self::stop`] is spent.
-    pub fn start(&mut self, share: f64, is_running: bool, now: Instant) {
-        self.last = Some((now, share, is_running));
-    }
-
-    /// A wait for a shard that is down costs nothing.
-    pub fn stop(&mut self, is_shard_down: bool, now: Instant) {
-        if let Some((since, share, is_running)) = self.last.take().filter(|_| !is_shard_down) {
-            let took = now.saturating_duration_since(since).min(LONGEST_ATTEMPT);
-            self.left = self.left.saturating_sub(took.mul_f64(share));
-            if is_running {
-                self.long_run += took.mul_f64(1.0 - share);
-            }
-        }
-    }
-
-    /// This share of the time that the next frame was waited for is spent.
-    pub fn end_long_run(&mut self, share: f64) {
-        self.left = self.left.saturating_sub(std::mem::take(&mut self.long_run).mul_f64(share));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_long_run_is_charged_once_its_result_shows_an_excess() {
-        let is_spent = |is_running, share| {
-            let (mut budget, mut now) = (TimeBudget::new(TIME_BUDGET), Instant::now());
-            for _ in 0..30 {
-                budget.start(0.0, is_running, now);
-                now += Duration::from_millis(100);
-                budget.stop(false, now);
-            }
-            budget.end_long_run(share);
-            budget.is_spent()
-        };
-        assert_eq!([is_spent(true, 0.7), is_spent(true, 0.5), is_spent(false, 0.7)], [true, false, false]);
+    pub fn pay(&mut self, charge: Duration) {
+        self.0 = self.0.saturating_sub(charge);
     }
 }

@@ -5,11 +5,11 @@
 use super::{
     Chunk, OwedKeys, RedoStart,
     chunk::Item,
-    cost::{MOST_DRY_RUN_GAS, TimeBudget},
+    cost::TimeBudget,
     review::{Reviewer, Ruling},
 };
 use crate::cold::ColdKeys;
-use flotilla_engine::{LeftOut, Load, Outcome, Pulse};
+use flotilla_engine::{Clock, LeftOut, Load, LongRuns, Outcome, Pulse};
 use flotilla_machine::{Env, Overlay};
 use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, Transaction, weight};
 use flotilla_view::{ChainKey, View};
@@ -31,6 +31,8 @@ const SMALLEST_OFFER: usize = 32;
 pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
 const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
+/// Dry runs hold up the execution thread, so an attempt starts none once they have taken this long.
+const REVIEW_TIME: Duration = Duration::from_millis(25);
 
 pub struct RedoQueue {
     total: u64,
@@ -60,6 +62,7 @@ pub struct Setting<'a> {
     pub end: u64,
     pub now: Instant,
     pub pulse: Pulse,
+    pub clock: Clock,
 }
 
 #[derive(Default)]
@@ -86,7 +89,7 @@ impl RedoQueue {
             highest_gas_limit: 0,
             items: VecDeque::new(),
             offer_size: FRAME_TRANSACTIONS,
-            budget: TimeBudget::new(budget),
+            budget: TimeBudget(budget),
             reviewer: Reviewer::default(),
         }
     }
@@ -140,10 +143,8 @@ impl RedoQueue {
     pub fn attempt(
         &mut self,
         mut setting: Setting,
-        execute: impl FnOnce(&[Arc<Transaction>]) -> Outcome,
+        execute: impl FnOnce(&[Arc<Transaction>]) -> (Outcome, LongRuns),
     ) -> Progress {
-        let is_shard_down = self.blocked_on().iter().any(|key| setting.cold.is_failing(key, setting.now));
-        self.budget.stop(is_shard_down, setting.now);
         let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
         if progress.places == 0 && can_next_run {
             let next = self.items.iter().take(self.fitting(self.offer_size, setting.end));
@@ -177,7 +178,8 @@ impl RedoQueue {
     fn fail_or_drop(&mut self, setting: &mut Setting) -> (Progress, bool) {
         let (mut progress, mut state, mut can_next_run) =
             (Progress::default(), Overlay::new(setting.view), false);
-        (self.reviewer.gas, self.reviewer.pulse) = (0, setting.pulse.clone());
+        let Reviewer { took, pulse, clock, .. } = &mut self.reviewer;
+        (*took, *pulse, *clock) = (Duration::ZERO, setting.pulse.clone(), setting.clock.clone());
         for _ in 0..self.fitting(self.offer_size, setting.end) {
             let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
             match self.reviewer.rule(item, (setting.env, &state), owed, self.budget.is_spent()) {
@@ -186,7 +188,7 @@ impl RedoQueue {
                     break;
                 }
                 Ruling::Wait(keys) => {
-                    setting.wait(item, LeftOut::Missing(keys));
+                    self.budget.pay(setting.wait(item, LeftOut::Missing(keys)));
                     break;
                 }
                 Ruling::Fail(outcome) => {
@@ -200,7 +202,7 @@ impl RedoQueue {
                 }
                 Ruling::Drop => self.pop_into(None, &mut progress),
             }
-            if self.reviewer.gas >= MOST_DRY_RUN_GAS {
+            if self.reviewer.took >= REVIEW_TIME {
                 break;
             }
         }
@@ -210,23 +212,29 @@ impl RedoQueue {
     }
 
     /// Takes the engine's outcome for the first `offered` items.
-    fn settle(&mut self, offered: usize, outcome: Outcome, setting: &mut Setting) -> Progress {
+    fn settle(
+        &mut self,
+        offered: usize,
+        (outcome, long_runs): (Outcome, LongRuns),
+        setting: &mut Setting,
+    ) -> Progress {
         let Outcome { batch, left_out, load } = outcome;
         let mut verdicts = left_out.into_iter().peekable();
         let mut included = batch.transactions.iter().map(|it| it.executed.gas_used).enumerate();
         // For each item before the first that stays, its place in the batch if it has one.
         let mut dealt_with = Vec::with_capacity(offered);
-        let (mut gas, mut excess, mut stop, mut is_sound) = (0, 0, None, true);
+        let (mut charges, mut stop, mut is_sound) = (Duration::ZERO, None, true);
         for (index, item) in self.items.iter_mut().take(offered).enumerate() {
             let verdict = verdicts.next_if(|(at, _)| *at == index).map(|(_, verdict)| verdict);
-            let mut entry = None;
+            let took = item.runnable().and_then(|it| long_runs.get(&it.hash)).filter(|_| stop.is_none());
+            let (mut entry, mut charge) =
+                (None, took.map_or(Duration::ZERO, |took| item.cost.charge_time(*took)));
             match verdict {
                 None => {
                     let (at, gas_used) = included.next().expect("what is not left out is included");
-                    let over = item.cost.excess(gas_used);
-                    (entry, gas, excess) = (Some(at), gas + gas_used, excess + over);
+                    (entry, charge) = (Some(at), charge.max(item.cost.charge_gas(gas_used)));
                     // The first has just been reviewed.
-                    item.needs_review = over > 0 && index > 0 && self.budget.is_spent();
+                    item.needs_review = !charge.is_zero() && index > 0 && self.budget.is_spent();
                     is_sound &= stop.is_none() && !item.needs_review;
                 }
                 Some(LeftOut::Refused(Refusal::NonceTooLow { .. })) => {}
@@ -240,6 +248,7 @@ impl RedoQueue {
                     }
                 }
             }
+            charges += charge;
             dealt_with.extend(stop.is_none().then_some(entry));
         }
         // The engine goes on past a transaction that may fail, and what follows has then not seen its nonce used.
@@ -252,17 +261,10 @@ impl RedoQueue {
         let mut progress = Progress { batch, load, lacks_room, ..Progress::default() };
         dealt_with.into_iter().for_each(|entry| self.pop_into(entry, &mut progress));
 
-        let mut share = excess as f64 / gas.max(1) as f64;
-        if progress.places > 0 {
-            self.budget.end_long_run(share);
-        }
-        let is_running = matches!(stop, Some(LeftOut::Running | LeftOut::Throttled { .. }));
         if let Some(verdict) = stop {
-            let next = &mut self.items[0];
-            setting.wait(next, verdict);
-            share = if next.cost.has_exceeded_allowance() { 1.0 } else { share };
+            charges += setting.wait(&mut self.items[0], verdict);
         }
-        self.budget.start(share, is_running, setting.now);
+        self.budget.pay(charges);
         progress
     }
 
@@ -288,9 +290,12 @@ impl RedoQueue {
 }
 
 impl Setting<'_> {
-    /// Notes what the item whose turn it is waits for.
-    fn wait(&mut self, item: &mut Item, verdict: LeftOut) {
-        item.cost.note_wait(verdict, |key| self.owed.as_ref().is_none_or(|owed| owed.until(key).used > 0));
+    /// Notes what the item whose turn it is waits for, and gives what the budget pays.
+    fn wait(&mut self, item: &mut Item, verdict: LeftOut) -> Duration {
+        let charge = item
+            .cost
+            .charge_wait(verdict, |key| self.owed.as_ref().is_none_or(|owed| owed.until(key).used > 0));
         item.cost.missing.iter().for_each(|key| self.cold.want(*key, None, self.now));
+        charge
     }
 }

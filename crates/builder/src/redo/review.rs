@@ -1,14 +1,14 @@
 //! Deciding whether the transaction whose turn has come can run, and what becomes of it if not. No I/O.
 
-use super::{OwedKeys, chunk::Item};
-use alloy_consensus::Transaction as _;
-use flotilla_engine::Pulse;
-use flotilla_machine::{Env, Error, Machine, Outcome};
+use super::{OwedKeys, chunk::Item, cost::DryRun};
+use flotilla_engine::{Clock, Pulse};
+use flotilla_machine::{Budget, Env, Error, Machine, Outcome};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::ChainKey;
 use std::{
     cell::RefCell,
     panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
 };
 
 pub enum Ruling {
@@ -25,8 +25,9 @@ pub enum Ruling {
 #[derive(Default)]
 pub struct Reviewer {
     machine: Box<Machine>,
-    /// The gas that dry runs have been given, for the caller to limit and reset.
-    pub gas: u64,
+    /// The CPU time of dry runs, for the caller to limit and reset.
+    pub took: Duration,
+    pub clock: Clock,
     /// Shows that a long dry run is not a hang.
     pub pulse: Pulse,
 }
@@ -60,19 +61,26 @@ impl Reviewer {
     ) -> bool {
         let Some(transaction) = item.runnable().cloned() else { return false };
         // With no gas, a dry run only checks that the transaction is valid.
-        let gas = item.cost.dry_run_gas(transaction.envelope.gas_limit(), is_budget_spent);
+        let dry_run = item.cost.dry_run(env.rules, is_budget_spent);
+        let DryRun { gas, call_gas, time } = dry_run.unwrap_or_default();
         let state = Recorded { state, found: RefCell::default() };
-        let run = AssertUnwindSafe(|| {
-            self.machine.burns_over(env, &state, &transaction, gas.unwrap_or(0), &|| self.pulse.beat())
-        });
-        let needs_more_gas = match catch_unwind(run) {
-            Ok(Ok(needs_more_gas)) => needs_more_gas,
+        let (began, started) = (self.clock.now(), self.clock.worked());
+        let is_spent = || {
+            self.pulse.beat();
+            // The second clock is the one that counts, and the first is cheaper to read.
+            self.clock.now() - began > time && self.clock.worked() - started > time
+        };
+        let budget = Budget { is_spent: &is_spent, precompile_gas: call_gas };
+        let run = AssertUnwindSafe(|| self.machine.burns_over(env, &state, &transaction, gas, budget));
+        let is_stopped = match catch_unwind(run) {
+            Ok(Ok(is_stopped)) => is_stopped,
             Ok(Err(Error::Missing(_))) => false,
             Ok(Err(Error::Refused(_))) | Err(_) => return false,
         };
-        if let Some(gas) = gas {
-            self.gas += gas;
-            item.cost.note_dry_run(gas, needs_more_gas);
+        if dry_run.is_some() {
+            let took = self.clock.worked() - started;
+            self.took += took;
+            item.cost.note_dry_run(took, is_stopped || took > time);
             // New work could otherwise keep moving the keys that it waits for, at its cost.
             if let Some(owed) = owed {
                 state.found.take().iter().for_each(|key| owed.add_read(key, item.place + 1));

@@ -180,9 +180,11 @@ impl Term {
                         end,
                         now,
                         pulse: executor.pulse(),
+                        clock: executor.clock.clone(),
                     };
-                    redo.queue
-                        .attempt(setting, |offer| executor.execute(view, env, offer, limits, is_checked))
+                    redo.queue.attempt(setting, |offer| {
+                        (executor.execute(view, env, offer, limits, is_checked), executor.long_runs())
+                    })
                 }
             };
         effects.push(Effect::Free(Box::new(garbage)));

@@ -138,6 +138,10 @@ impl Parallel {
         &mut self.scratch[0].get_mut().machine
     }
 
+    pub fn long_runs(&self) -> crate::LongRuns {
+        self.aside.long_runs().collect()
+    }
+
     pub fn reserving(&self) -> Option<TxHash> {
         self.aside.reservation.holder()
     }
@@ -196,7 +200,7 @@ impl Parallel {
             (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
         let (changes, roll, notes) = Call::new(&setting, pool, &chunks, &schedule).run(scratch, committer);
-        let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, dropped: Vec::new() };
+        let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, ..Batch::default() };
 
         let mut outcome = roll.into_outcome(batch);
         let time = plain.clock.beside().now().saturating_sub(started);

@@ -56,6 +56,8 @@ mod flag {
     pub const RLP: u8 = 16;
     /// Its hash is that of the signed bytes, and is left out.
     pub const HASHES: u8 = 32;
+    /// It was a long run, whose milliseconds of CPU time follow its revisions.
+    pub const TIMED: u8 = 64;
 }
 
 /// Reserved first bytes in RLP that is stored item by item. Any other starts the word of an integer.

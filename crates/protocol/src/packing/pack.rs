@@ -93,7 +93,7 @@ impl Writer {
         let (flags_at, mut flags) = (self.out.len(), if context.success { flag::SUCCESS } else { 0 });
         self.byte(0);
         self.integer(entry.rank());
-        if let Some(Home { raw, gas_used, output, revisions }) = entry.home() {
+        if let Some(Home { raw, gas_used, output, revisions, took }) = entry.home() {
             flags |= flag::HOME;
             if !self.rlp(raw) {
                 self.bytes(raw);
@@ -105,6 +105,10 @@ impl Writer {
             self.integer(gas_used);
             self.bytes(output);
             self.integer(revisions);
+            if let Some(took) = took {
+                flags |= flag::TIMED;
+                self.integer(u16::try_from(took.as_millis()).unwrap_or(u16::MAX));
+            }
         }
         if flags & flag::HASHES == 0 {
             self.out.extend_from_slice(&context.hash.0);

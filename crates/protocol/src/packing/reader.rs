@@ -58,7 +58,7 @@ impl Table {
     }
 
     pub fn reader<'a, 'b>(&'a self, rest: &'b [u8]) -> Reader<'a, 'b> {
-        Reader { rest, table: self, allowance: MAX_PART_BYTES, keep: true }
+        Reader { rest, table: self, allowance: MAX_PART_BYTES, keep: true, took_millis: 0 }
     }
 }
 
@@ -92,6 +92,8 @@ pub(crate) struct Reader<'a, 'b> {
     /// How much more the part may expand to: its bytes, and 32 for each item of a list.
     allowance: usize,
     pub(super) keep: bool,
+    /// What the last entry at home gave as its CPU time.
+    pub(super) took_millis: u16,
 }
 
 impl<'a, 'b> Reader<'a, 'b> {

@@ -2,6 +2,7 @@
 
 use crate::{Call, CallEffects, Chain, Changes, Entry, EntryKind, Included, Log, Totals, TxContext};
 use alloy_primitives::{TxHash, keccak256};
+use std::time::Duration;
 
 pub(crate) struct PartSource<'a, E> {
     pub chain: Chain,
@@ -11,12 +12,13 @@ pub(crate) struct PartSource<'a, E> {
     pub dropped: &'a [TxHash],
 }
 
-/// The fields of [`EntryKind::Home`].
+/// The fields of [`EntryKind::Home`], and the CPU time of a long run.
 pub(crate) struct Home<'a> {
     pub raw: &'a [u8],
     pub gas_used: u64,
     pub output: &'a [u8],
     pub revisions: u16,
+    pub took: Option<Duration>,
 }
 
 /// The fields of an [`Entry`].
@@ -52,7 +54,7 @@ impl EntrySource for Entry {
 
     fn home(&self) -> Option<Home<'_>> {
         let EntryKind::Home { raw, gas_used, output, revisions } = &self.kind else { return None };
-        Some(Home { raw, gas_used: *gas_used, output, revisions: *revisions })
+        Some(Home { raw, gas_used: *gas_used, output, revisions: *revisions, took: None })
     }
 
     fn logs(&self) -> impl Iterator<Item = &Log> + Clone {
@@ -74,6 +76,7 @@ pub(crate) struct Seen<'a> {
     pub included: &'a Included,
     pub rank: u32,
     pub chain: Chain,
+    pub took: Option<Duration>,
 }
 
 impl EntrySource for Seen<'_> {
@@ -92,6 +95,7 @@ impl EntrySource for Seen<'_> {
             gas_used: executed.gas_used,
             output: &executed.output,
             revisions: *revisions,
+            took: self.took,
         })
     }
 

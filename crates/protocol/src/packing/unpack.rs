@@ -10,6 +10,7 @@ use crate::{
     signed::{SenderEntry, has_authorizations, nonce_of},
 };
 use alloy_primitives::{Bytes, TxHash};
+use std::time::Duration;
 
 /// The flags of an entry whose hash is not stored.
 const HASH_LEFT_OUT: u8 = flag::HOME | flag::RLP | flag::HASHES;
@@ -101,6 +102,7 @@ impl Reader<'_, '_> {
                     raw,
                     gas_used,
                     revisions,
+                    took: Duration::from_millis(self.took_millis.into()),
                 });
             }
         }
@@ -144,6 +146,7 @@ impl Reader<'_, '_> {
                 output: self.bytes()?,
                 revisions: self.integer()?,
             };
+            self.took_millis = if has(flag::TIMED) { self.integer()? } else { 0 };
         }
         let hash = hash.map_or_else(|| self.take(32).map(TxHash::from_slice), Ok)?;
         let signer = self.address()?;

@@ -52,7 +52,7 @@ impl Fixture {
             for (chain, changes) in &changes {
                 changes.writes.iter().for_each(|(key, value)| state.set(*chain, *key, value.clone()));
             }
-            parts.extend(Batch { transactions, changes, dropped: Vec::new() }.into_parts(frame));
+            parts.extend(Batch { transactions, changes, ..Batch::default() }.into_parts(frame));
         }
         Self { params, env, frames, tries, parts }
     }

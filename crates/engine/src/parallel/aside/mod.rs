@@ -45,7 +45,8 @@ struct Entry {
     given: Duration,
     offered: Duration,
     runs: u32,
-    wasted: Duration,
+    /// The CPU time of those that have finished.
+    took: Duration,
     /// Whether it runs only with its keys reserved.
     is_contended: bool,
     stage: Stage,
@@ -70,6 +71,8 @@ pub enum Progress {
 pub struct Aside {
     threads: Threads,
     entries: HashMap<TxHash, Entry>,
+    /// Those that the last call let go of, with their CPU time.
+    released: Vec<(TxHash, Duration)>,
     admissions: u64,
     pub reservation: Reservation,
     /// Those of the current call.
@@ -82,6 +85,7 @@ impl Aside {
         Ok(Self {
             threads: Threads::start(threads.max(2))?,
             entries: HashMap::default(),
+            released: Vec::new(),
             admissions: 0,
             reservation: Reservation::default(),
             limits: Limits::NONE,
@@ -102,6 +106,7 @@ impl Aside {
         limits: Limits,
         long: &mut Marked,
     ) -> HashSet<TxHash> {
+        self.released.clear();
         self.threads.serve(plain, state, limits.time / ANSWERING_SHARE);
         (self.limits, self.now) = (limits, plain.clock.now());
         for finished in self.threads.finished.drain(..) {
@@ -109,6 +114,7 @@ impl Aside {
                 long.remove(&finished.contract);
             }
             if let Some(entry) = self.entries.get_mut(&finished.hash) {
+                entry.took += finished.took;
                 entry.stage = Stage::Finished(finished.into());
             }
         }
@@ -151,7 +157,7 @@ impl Aside {
                     given: self.now,
                     offered: self.now,
                     runs: 0,
-                    wasted: Duration::ZERO,
+                    took: Duration::ZERO,
                     is_contended: false,
                     stage,
                 };
@@ -162,8 +168,12 @@ impl Aside {
 
     /// Lets go of a transaction that is included or refused.
     pub fn forget(&mut self, hash: TxHash) {
-        self.entries.remove(&hash);
+        self.released.extend(self.entries.remove(&hash).map(|entry| (hash, entry.took)));
         self.reservation.release(hash, self.now);
+    }
+
+    pub fn long_runs(&self) -> impl Iterator<Item = (TxHash, Duration)> {
+        self.entries.iter().map(|(hash, entry)| (*hash, entry.took)).chain(self.released.iter().copied())
     }
 
     /// Moves a transaction on at its turn.
@@ -188,7 +198,6 @@ impl Aside {
                 },
                 Err(why) => Err(why),
             };
-            entry.wasted += took;
             let fits = took <= self.limits.time && !entry.is_contended;
             let mut inline = None;
             match result {
@@ -200,7 +209,7 @@ impl Aside {
                 // Only the true state can say that it is invalid, which takes no time.
                 Err(_) => inline = Some(self.limits.time),
             }
-            if entry.runs >= MAX_RUNS && entry.wasted >= MAX_WASTED {
+            if entry.runs >= MAX_RUNS && entry.took >= MAX_WASTED {
                 if self.limits.order != Order::Strict {
                     return Progress::Waiting(OVERLOADED);
                 }

@@ -1,0 +1,53 @@
+//! Gas that takes long. The bench's clock moves at each call, so calls to a precompile take far longer than their gas says.
+
+use super::*;
+
+/// Calls a precompile until it has under 4,096 gas left.
+const SLOW: Bytes = bytes!("5b5f5f5f5f60045afa505a611000105f57");
+const TARGET: Address = Address::repeat_byte(0xca);
+const GAS: u64 = 2_200_000;
+
+fn slow(key: &Key) -> Value {
+    match *key {
+        Key::Account(TARGET) => {
+            Value::account(Account { code_hash: Some(keccak256(SLOW)), ..Account::default() })
+        }
+        Key::Code(_) => Value::Code(SLOW),
+        _ => state(key),
+    }
+}
+
+fn redo_frames(bench: Bench, frames: &[Arc<Frame>]) -> Bench {
+    let mut bench = Bench { commits: true, state: slow, ..bench };
+    bench.take_over();
+    bench.abandon(frames);
+    bench.load_all();
+    bench
+}
+
+#[test]
+fn calls_whose_gas_was_quick_and_is_now_slow_fail_once_they_have_spent_the_budget() {
+    let owed = Vec::from_iter((10..110).map(|user| (sign_with_gas(user, 0, TARGET, 0, GAS), GAS)));
+    let ran = redo_frames(Bench::new(), &[frame_of(&owed)]).finish(&owed).len();
+    assert!((1..=3).contains(&ran), "each takes a second or more, and {ran} ran");
+}
+
+#[test]
+fn a_call_that_was_as_slow_before_does_not_fail_even_under_another_builder() {
+    let mut before = Bench { state: slow, ..idle() };
+    before.seconds_to_answer(&sign_with_gas(10, 0, TARGET, 0, GAS));
+    let mut bench = redo_frames(with_budget_spent(), &before.frames);
+    bench.finish(&[]);
+    assert!(before.results[0].gas_used > GAS - 5_000);
+    assert_eq!(bench.results, before.results);
+}
+
+#[test]
+fn pauses_cost_the_budget_nothing() {
+    let owed = [(sign_with_gas(0, 0, CHASER, 0, 400_000), 22_000)];
+    let mut bench = redo(&owed);
+    while !bench.is_redone() {
+        bench.wait(1);
+    }
+    assert_eq!(bench.finish(&owed), [0]);
+}
