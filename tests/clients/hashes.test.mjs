@@ -113,8 +113,22 @@ test("a send that was refused through one gateway gets its hash through another"
   assert.equal(await answer(1, raw), keccak256(raw));
 });
 
-test("copies that wait through a takeover get one hash between them", { skip }, () =>
-  assertOneHashAfter(async () => void ends.push(...(await Promise.all(["builder-0", "builder-1"].map((name) => restart(name)))))));
+const restartBuilders = async () => void ends.push(...(await Promise.all(["builder-0", "builder-1"].map((name) => restart(name)))));
+
+test("copies that wait through a takeover get one hash between them", { skip }, () => assertOneHashAfter(restartBuilders));
+
+test("lone sends that share frames each get their hash, also through a takeover", { skip }, async () => {
+  const users = [];
+  for (let nth = 0; nth < 6; nth++) users.push(await newUser(1));
+  let isOn = true;
+  const payers = users.map(async ({ sign }, turn) => {
+    for (let nonce = 0; isOn; nonce += 4) {
+      const raws = await Promise.all([0, 1, 2, 3].map((nth) => sign(nonce + nth)));
+      assert.deepEqual(await Promise.all(raws.map((raw) => answer(turn++ % 3, raw))), raws.map((raw) => keccak256(raw)));
+    }
+  });
+  await Promise.all([...payers, sleep(300).then(restartBuilders).finally(() => (isOn = false))]);
+});
 
 test("while gateways and builders are killed, stock viem's every hash has a receipt on every gateway, and its payee is paid", { skip }, async (t) => {
   /** @type {{ to: string, hash: string }[]} */

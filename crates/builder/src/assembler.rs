@@ -3,11 +3,14 @@
 //! Only [`Lister`] and [`Linker`] must see frames in order, and they do little. The costly step between them,
 //! [`Share::encode`], runs for several frames at once.
 
-use crate::faults::Faults;
-use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Tip,
+use crate::{
+    faults::Faults,
+    pending::{Pending, Sender, Session},
 };
-use foldhash::HashSet;
+use flotilla_protocol::{
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo, Tip,
+};
+use foldhash::{HashMap, HashSet};
 use std::{
     cmp::Reverse,
     iter::from_fn,
@@ -51,6 +54,22 @@ pub type Body = Vec<(PartInfo, EncodedPart)>;
 pub struct Linker {
     pub epoch: Epoch,
     pub tip: Tip,
+}
+
+/// The gateway that first submitted each of a batch's transactions, in any order. A redo's batch has none.
+pub struct Submitters(Vec<((Sender, u64), Session)>);
+
+impl Submitters {
+    /// Reads no transaction, since the execution thread calls it.
+    pub fn of(included: &[Pending]) -> Self {
+        Self(included.iter().map(|it| ((it.sender(), it.nonce), it.sessions[0])).collect())
+    }
+
+    pub fn into_origins(self, batch: &Batch) -> Origins {
+        let sessions = HashMap::from_iter(self.0);
+        let transactions = batch.transactions.iter().map(|included| &included.transaction);
+        transactions.map_while(|it| sessions.get(&((it.home, it.signer), it.nonce())).copied()).collect()
+    }
 }
 
 impl Lister {

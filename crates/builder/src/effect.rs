@@ -1,6 +1,6 @@
 //! What the sequencer asks of the world.
 
-use crate::{outbox::StepId, pending::Pending, redo::RedoStart};
+use crate::{assembler::Submitters, outbox::StepId, pending::Pending, redo::RedoStart};
 use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Slot, Tip, rpc::builder::Pressure};
 use flotilla_view::ChainKey;
 use std::ops::RangeInclusive;
@@ -36,6 +36,6 @@ pub struct RunStart {
 }
 
 pub enum Job {
-    Frame { id: StepId, batch: Batch, redo_cursor: u64 },
+    Frame { id: StepId, batch: Batch, submitters: Submitters, redo_cursor: u64 },
     Seal { id: StepId, next_timestamp: u64, verified: Slot },
 }

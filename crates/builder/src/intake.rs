@@ -1,7 +1,6 @@
 //! The gateways' end of the builder: batches in, in order and once each, and refusals and reports out.
 
 use crate::{
-    claims::Claims,
     pending::{Pending, Session},
     prefetch::{Arrival, Predictor},
     trial::{Docket, Notices},
@@ -62,7 +61,6 @@ struct Desk {
     greeted: watch::Sender<HashSet<Session>>,
     /// None is ever forgotten. Its gateway may come back, and only its next sequence number tells a new batch from a copy.
     lines: Mutex<HashMap<Session, Arc<Line>>>,
-    claims: Mutex<Claims>,
     /// With its edition.
     pressure: watch::Sender<(u64, Pressure)>,
 }
@@ -97,7 +95,6 @@ impl Intake {
             opened: tokio::time::Instant::now(),
             greeted: watch::Sender::default(),
             lines: Mutex::default(),
-            claims: Mutex::default(),
             pressure: watch::Sender::default(),
         };
         self.desk.send_replace(epoch.map(desk).map(Arc::new));
@@ -112,16 +109,15 @@ impl Intake {
         Ok(())
     }
 
-    pub async fn submit(&self, request: Submit) -> Result<Vec<TxHash>, NotBuilding> {
+    pub async fn submit(&self, request: Submit) -> Result<(), NotBuilding> {
         let Submit { epoch, session, sequence, transactions } = request;
         let desk = self.desk(epoch).await?;
         if let Some(trials) = &self.trials {
             desk.await_greetings(trials.gateways).await;
         }
         let line = desk.line(session);
-        let hashes = Vec::from_iter(transactions.iter().map(|submission| submission.hash));
         if *line.next_sequence.borrow() > sequence {
-            return Ok(desk.claims.lock().copies(session, hashes));
+            return Ok(());
         }
         let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
         let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
@@ -151,7 +147,6 @@ impl Intake {
             let is_first_copy = *next == sequence;
             if is_first_copy {
                 *next += 1;
-                desk.claims.lock().claim(session, &hashes);
                 if let Some(trials) = &self.trials {
                     let mut docket = trials.docket.lock();
                     docket.hold(epoch, &mut transactions);
@@ -165,7 +160,7 @@ impl Intake {
             }
             is_first_copy
         });
-        Ok(desk.claims.lock().copies(session, hashes))
+        Ok(())
     }
 
     pub async fn refusals(&self, request: Refusals) -> Result<Refused, NotBuilding> {
@@ -173,8 +168,7 @@ impl Intake {
         let line = desk.line(request.session);
         line.mail.send_if_modified(|mail| {
             let seen = (request.seen.saturating_sub(mail.collected) as usize).min(mail.refusals.len());
-            let mut claims = desk.claims.lock();
-            mail.refusals.drain(..seen).for_each(|(hash, _)| claims.release(request.session, &hash));
+            mail.refusals.drain(..seen);
             mail.collected += seen as u64;
 
             false
@@ -298,28 +292,6 @@ mod tests {
         );
         intake.serve(Some(1));
         (intake, inputs)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_first_session_has_the_claim_until_it_acknowledges_a_refusal() {
-        let ((intake, _inputs), send) = (serving(), sign(0, 0, Default::default(), 1));
-        let is_copy = async |session, sequence| {
-            let batch = Submit { epoch: 1, session, sequence, transactions: vec![submission(&send)] };
-            intake.submit(batch).await.unwrap() == [send.hash]
-        };
-        // A repeat of a batch gets the same reply.
-        for session in [1, 2, 2, 1] {
-            assert_eq!(is_copy(session, 0).await, session == 2);
-        }
-        for (session, sequence) in [(2, 0), (1, 1)] {
-            let refused = Pending::new(send.clone(), session, Instant::now());
-            intake.refuse(1, 0, vec![(refused, Refusal::FeeCapTooLow)]);
-            intake.refusals(Refusals { epoch: 1, session, seen: 0 }).await.unwrap();
-            assert!(is_copy(3, sequence).await);
-            intake.refusals(Refusals { epoch: 1, session, seen: 1 }).await.unwrap();
-        }
-        assert!(!is_copy(1, 0).await && !is_copy(3, 2).await, "a late repeat claims nothing");
-        assert!(is_copy(1, 1).await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -15,7 +15,6 @@ mod assembler;
 mod budget;
 mod chase;
 mod checked;
-mod claims;
 mod clock;
 mod cold;
 mod digest;

@@ -7,10 +7,10 @@ use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Instant};
 
+pub use flotilla_protocol::Session;
+
 /// Whose nonces a transaction uses.
 pub type Sender = (Chain, Address);
-/// Names one run of one gateway.
-pub type Session = u64;
 
 /// Roughly what a waiting transaction takes, apart from its signed bytes and their decoded copy.
 const OVERHEAD_BYTES: usize = 800;

@@ -11,7 +11,7 @@ use crate::{
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_net::Alarm;
-use flotilla_protocol::{Seal, Sealing, Slot};
+use flotilla_protocol::{Origins, Seal, Sealing, Slot};
 use futures::{
     FutureExt, StreamExt,
     future::{join_all, ready},
@@ -60,7 +60,7 @@ pub struct KeyReading {
 
 /// A [`Job`] whose encoding is done.
 enum Step {
-    Frame { body: Body, redo_cursor: u64 },
+    Frame { body: Body, origins: Origins, redo_cursor: u64 },
     Seal { next_timestamp: u64, verified: Slot },
 }
 
@@ -120,9 +120,10 @@ impl Runner {
         let mut lister = Lister::new(&linker.tip);
         let agreed_rules = self.log.agreed_rules(linker.tip.env().rules);
         let prepare = |job| match job {
-            Job::Frame { id, batch, redo_cursor } => {
+            Job::Frame { id, batch, submitters, redo_cursor } => {
+                let origins = submitters.into_origins(&batch);
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                encode(shares).map(move |body| (id, Step::Frame { body, redo_cursor })).left_future()
+                encode(shares).map(move |body| (id, Step::Frame { body, origins, redo_cursor })).left_future()
             }
             Job::Seal { id, next_timestamp, verified } => {
                 lister.next_slot();
@@ -132,13 +133,13 @@ impl Runner {
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, step)) = encoded.next().await {
             match step {
-                Step::Frame { body, redo_cursor } => {
+                Step::Frame { body, origins, redo_cursor } => {
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());
-                    appender.frame(frame.into()).await?;
+                    appender.sent_frame(frame.into(), origins).await?;
                 }
                 Step::Seal { next_timestamp, verified } => {
                     let old_rules = linker.tip.env().rules;

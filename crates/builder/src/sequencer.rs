@@ -301,6 +301,7 @@ impl Sequencer {
             | Event::Epoch(_)
             | Event::Heartbeat
             | Event::RedoneAhead(_)
+            | Event::Origins(_)
             | Event::Verified { .. }
             | Event::Final { .. } => {}
         }

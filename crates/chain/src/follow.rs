@@ -140,7 +140,11 @@ impl Feed {
                 }
             }
             Event::Reorg(reorg) => self.send(Step::Rewind(reorg.fork.slot())).await,
-            Event::Epoch(_) | Event::Heartbeat | Event::Frame(_) | Event::RedoneAhead(_) => {}
+            Event::Epoch(_)
+            | Event::Heartbeat
+            | Event::Frame(_)
+            | Event::RedoneAhead(_)
+            | Event::Origins(_) => {}
         }
         Ok(())
     }

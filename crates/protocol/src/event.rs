@@ -1,6 +1,8 @@
 //! What a follower of the settlement log sees, in the order committed.
 
-use crate::{ChainRoots, Epoch, Frame, FrameHash, RecordHash, RecordHeader, Slot, SlotEnv, UnknownRules};
+use crate::{
+    ChainRoots, Epoch, Frame, FrameHash, Origins, RecordHash, RecordHeader, Slot, SlotEnv, UnknownRules,
+};
 use alloy_primitives::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
@@ -44,6 +46,8 @@ pub enum Event {
     Reorg(Arc<Reorg>),
     /// Only from entries of releases before 0.4.0: the frame that is the next event also deals with these places of the redo, beyond its cursor.
     RedoneAhead(Places),
+    /// Those of the frame that is the next event. The frames between a start and [`Event::CaughtUp`] come without.
+    Origins(Arc<Origins>),
 }
 
 /// Places in a redo, ascending.

@@ -131,6 +131,7 @@ impl View {
             | Event::Epoch(_)
             | Event::Heartbeat
             | Event::RedoneAhead(_)
+            | Event::Origins(_)
             | Event::Frame(_)
             | Event::Verified { .. } => {}
         }

@@ -197,7 +197,7 @@ fn fetch(owed: (u64, RedoSource), log: &Log) -> Source {
 impl Run {
     fn publish(&mut self, job: Job, log: &mut Log) {
         let item = match job {
-            Job::Frame { id, batch, redo_cursor } => {
+            Job::Frame { id, batch, redo_cursor, .. } => {
                 let frame = self.linker.frame(
                     self.lister.draft(batch).share_out(&Faults::default(), 1)[0].encode(),
                     redo_cursor,

@@ -2,6 +2,7 @@
 
 use super::{Term, is_window_full, redo::Redoing};
 use crate::{
+    assembler::Submitters,
     effect::{Effect, Job},
     executor::Executor,
     head::Head,
@@ -284,8 +285,14 @@ impl Term {
     ) {
         self.run.budget.spend(&batch, load, &head.view);
         self.pool.note_nonces(&included, &batch, now);
+        let submitters = Submitters::of(&included);
         let id = self.outbox.issue(included, now);
-        effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor: self.run.redo_cursor }));
+        effects.push(Effect::Publish(Job::Frame {
+            id,
+            batch,
+            submitters,
+            redo_cursor: self.run.redo_cursor,
+        }));
     }
 }
 

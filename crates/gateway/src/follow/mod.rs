@@ -13,7 +13,7 @@ mod state;
 use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
 use alloy_primitives::map::B256Set;
 use flotilla_log::{LogClient, LogError};
-use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Redo, RedoSource};
+use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Origins, Redo, RedoSource};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::BoxStream};
 use parts::Outliners;
 use state::StateThread;
@@ -69,14 +69,18 @@ async fn apply_all(
         OptionFuture::from(parts).map(move |parts| (index, event, parts, arrived))
     };
     let mut events = pin!(events.map(read).buffered(EVENTS_AHEAD));
+    let mut origins = Arc::<Origins>::default();
     while let Some((index, event, parts, arrived)) = events.next().await {
         if let (Event::Frame(frame), Some(parts)) = (&event, parts) {
             let slot = frame.header.position.slot;
             let parts = mirror.extend(frame, parts?).map_err(|cause| Error::Frame { slot, cause })?;
-            sender.executed(&parts);
+            sender.executed(&parts, std::mem::take(&mut origins).as_ref());
             frame_seconds.record(arrived.elapsed());
             state.write(index, if is_full { parts } else { Vec::new() })?;
+        } else if let Event::Origins(of_next) = event {
+            origins = of_next;
         } else {
+            origins = Arc::default();
             event.check_rules()?;
             if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
                 mirror.inherit(

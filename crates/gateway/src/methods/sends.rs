@@ -14,7 +14,7 @@ use crate::{
     limits,
     message::{Call, Params, only_bytes},
     render::Json,
-    send::{Claim, Outcome, Sent},
+    send::{Origin, Outcome, Sent},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Chain, Refusal, Transaction};
@@ -104,20 +104,21 @@ impl Api {
         transaction: Transaction,
         is_backlogged: bool,
     ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
-        let sent =
-            self.sender.send(transaction, is_backlogged, Instant::now(), None).map_err(Failure::Refused)?;
-        Ok(self.await_entry(connection, sent))
+        let sent = self.sender.send(transaction, is_backlogged, Instant::now()).map_err(Failure::Refused)?;
+        Ok(self.await_entry(connection, sent).map_ok(|(entry, _)| entry))
     }
 
     fn await_entry<'a>(
         &'a self,
         connection: &'a Connection,
         Sent { outcome, is_repeat, .. }: Sent,
-    ) -> impl Future<Output = Result<Placed, Failure>> + use<'a> {
+    ) -> impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a> {
         let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
         outcome.then(move |outcome| match outcome {
-            Outcome::Executed(entry) => ready(Ok(*entry)).right_future(),
-            Outcome::ExecutedEarlier(entry) => Box::pin(self.confirm(connection, *entry)).left_future(),
+            Outcome::Executed(entry, origin) => ready(Ok((*entry, origin))).right_future(),
+            Outcome::ExecutedEarlier(entry, origin) => {
+                Box::pin(self.confirm(connection, *entry)).map_ok(move |entry| (entry, origin)).left_future()
+            }
             failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
         })
     }
@@ -153,11 +154,7 @@ impl Api {
         if self.sender.home_of(&hash).is_some() {
             return Ok(false);
         }
-        // The redo is asked about first, since what leaves it has executed by the next question.
-        let before = self.sender.catch_up(hash).await.and_then(|()| {
-            let ledger = self.mirror.ledger().or(Err(RpcError::NotReady(hash)))?;
-            Ok((ledger.heights().finalized, ledger.awaits_redo(&hash)))
-        });
+        let caught_up = self.sender.catch_up(hash).await;
         if self.sender.has_likely_executed(&hash) {
             let sender = self.sender.clone();
             let search = look_up(connection, async move { sender.has_executed(home, hash).await }, |_| 0);
@@ -165,20 +162,20 @@ impl Api {
                 return Ok(false);
             }
         }
-        let (finalized, was_revoked) = match before {
+        match caught_up {
             Err(_) if self.sender.home_of(&hash).is_some() => return Ok(false),
-            before => before.map_err(Failure::Refused)?,
+            caught_up => caught_up.map_err(Failure::Refused)?,
         };
-        let claim = Claim::default();
-        let sent =
-            self.sender.send(transaction, false, arrived, Some(claim.clone())).map_err(Failure::Refused)?;
+        let sent = self.sender.send(transaction, false, arrived).map_err(Failure::Refused)?;
         if sent.is_repeat {
             return Ok(false);
         }
-        let was_unseen = !was_revoked && !sent.was_known;
-        // One that is older than the held slots is found only once the builder has refused its nonce.
-        let slot = self.await_entry(connection, sent).await?.block().slot;
-        Ok(slot > finalized && was_unseen && claim.came_first().await)
+        let was_known = sent.was_known;
+        match self.await_entry(connection, sent).await?.1 {
+            Origin::Here => Ok(!was_known),
+            Origin::Elsewhere => Ok(false),
+            Origin::Unknown => Err(Failure::OriginUnknown),
+        }
     }
 
     fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {

@@ -31,13 +31,15 @@ pub enum Failure {
     /// It joined an earlier send that was still pending, and that was refused.
     JoinedRefused(Refusal),
     Unknown(String),
+    /// It has executed, but the hash might be a second one, and `already known` might make its only sender pay again.
+    OriginUnknown,
 }
 
 impl Failure {
     /// `None` if it has executed.
     pub fn of(outcome: Outcome, is_repeat: bool) -> Option<Self> {
         match outcome {
-            Outcome::Executed(_) | Outcome::ExecutedEarlier(_) => None,
+            Outcome::Executed(..) | Outcome::ExecutedEarlier(..) => None,
             Outcome::Refused(refusal) if is_repeat => Some(Self::JoinedRefused(refusal)),
             Outcome::Refused(refusal) => Some(Self::Refused(refusal.into())),
             Outcome::Unknown(cause) => Some(Self::Unknown(cause)),
@@ -48,6 +50,7 @@ impl Failure {
 pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> RpcError {
     let unknown = |cause: &str| RpcError::OutcomeUnknown { hash, cause: cause.into() };
     let refusal = match failure {
+        Failure::OriginUnknown => return unknown("it has executed, perhaps through another gateway"),
         _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown,
         Failure::Unknown(cause) => return unknown(&cause),
         // The gateway held it when this copy came, so only the first is told that a wait ran out.
@@ -85,7 +88,8 @@ mod tests {
             (Overload::NoBuilder.retry_in(Duration::ZERO), Refusal::NonceTooHigh { expected: 0, got: 1 });
         let refused = |refusal: &Refusal| Failure::Refused(refusal.clone().into());
         // For a gateway that knows nothing, an earlier send, a revoked receipt and a standing one.
-        let table: [(&dyn Fn() -> Failure, _, _); 8] = [
+        let table: [(&dyn Fn() -> Failure, _, _); 9] = [
+            (&|| Failure::OriginUnknown, [4; 4], [4; 4]),
             (&|| refused(&load), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
             (&|| Failure::Refused(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
             (&|| refused(&Refusal::NonceTaken), [-32000, -32000, 4, KNOWN], [-32000, -32000, 4, 4]),

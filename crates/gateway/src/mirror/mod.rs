@@ -178,7 +178,7 @@ impl Mirror {
                 _ = self.reorgs.send(Upheaval::Reorg { reorg: reorg.clone(), revoked });
             }
             Event::RedoneAhead(places) => head.ledger.expect_ahead(places.clone()),
-            Event::Heartbeat | Event::Frame(_) => {}
+            Event::Heartbeat | Event::Frame(_) | Event::Origins(_) => {}
         }
         let has_opened = was_closed && head.may_answer();
         drop((head, view));

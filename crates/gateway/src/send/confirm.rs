@@ -2,7 +2,7 @@
 //!
 //! A gateway cannot tell by itself how old a frame is: it may have been paused or cut off while a reorg revoked that.
 
-use super::outcome::{Outcome, Waiters};
+use super::outcome::{Origin, Outcome, Waiters};
 use crate::{block::Placed, limits};
 use flotilla_protocol::Branch;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::{
 };
 
 /// One frame's receipts, each with the requests that wait for it.
-type Receipts = Vec<(Waiters, Placed)>;
+type Receipts = Vec<((Waiters, Origin), Placed)>;
 
 #[derive(Default)]
 pub struct Unconfirmed {
@@ -46,10 +46,10 @@ impl Unconfirmed {
             // After a pause, an answer that has lain in the socket beats the timeout.
             let branch = branch.filter(|_| asked.elapsed() <= limits::FOLLOWER_LAG);
             // Waking all waiters at once lets each connection send its receipts in one write.
-            for (waiters, receipt) in frames.into_iter().flatten() {
+            for ((waiters, origin), receipt) in frames.into_iter().flatten() {
                 let stands = branch == Some(receipt.block().branch);
                 let outcome = if stands { Outcome::Executed } else { Outcome::ExecutedEarlier };
-                waiters.tell(outcome(receipt.into()));
+                waiters.tell(outcome(receipt.into(), origin));
             }
         }
     }
@@ -77,7 +77,7 @@ mod tests {
             let (mut waiters, receipt) =
                 (Waiters::default(), PlacedPart::receipts(&parts, |_| true).remove(0));
             let outcome = waiters.add();
-            unconfirmed.add(vec![(waiters, receipt)]);
+            unconfirmed.add(vec![((waiters, Origin::Here), receipt)]);
             outcome
         };
         let mut first = execute(0);
@@ -87,22 +87,22 @@ mod tests {
 
         answer.send(0).unwrap();
         (&mut release).now_or_never();
-        assert!(matches!(first.try_recv(), Ok(Outcome::Executed(_))));
+        assert!(matches!(first.try_recv(), Ok(Outcome::Executed(..))));
         assert!(second.try_recv().is_err(), "it came after the question");
 
         answer.send(1).unwrap();
         (&mut release).now_or_never();
-        assert!(matches!(second.try_recv(), Ok(Outcome::ExecutedEarlier(_))));
+        assert!(matches!(second.try_recv(), Ok(Outcome::ExecutedEarlier(..))));
 
         let mut unanswered = execute(2);
         _ = timeout(2 * limits::FOLLOWER_LAG, &mut release).await;
-        assert!(matches!(unanswered.try_recv(), Ok(Outcome::ExecutedEarlier(_))));
+        assert!(matches!(unanswered.try_recv(), Ok(Outcome::ExecutedEarlier(..))));
 
         let mut paused = execute(3);
         (&mut release).now_or_never();
         answer.send(0).unwrap();
         tokio::time::advance(2 * limits::FOLLOWER_LAG).await;
         release.now_or_never();
-        assert!(matches!(paused.try_recv(), Ok(Outcome::ExecutedEarlier(_))), "the answer was stale");
+        assert!(matches!(paused.try_recv(), Ok(Outcome::ExecutedEarlier(..))), "the answer was stale");
     }
 }

@@ -3,7 +3,7 @@
 //! It lasts for one epoch. The follower starts a new one only after applying every frame of the old builder,
 //! so what is still pending then is exactly what that builder did not publish.
 
-use super::{Outcome, Sender, pending::Batch};
+use super::{Outcome, Sender};
 use alloy_primitives::TxHash;
 use flotilla_net::Peer;
 use flotilla_protocol::{
@@ -47,7 +47,8 @@ impl Sender {
     async fn converse(&self, lease: Lease) -> Infallible {
         let Some(holder) = &lease.holder else { return pending().await };
         let builder = self.directory.find(holder).await;
-        self.submit_to(&self.node.net.peer(&builder), lease.epoch, rand::random()).await
+        let session = self.pending().session;
+        self.submit_to(&self.node.net.peer(&builder), lease.epoch, session).await
     }
 
     async fn submit_to(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {
@@ -65,15 +66,14 @@ impl Sender {
                 let (now, sequence_before) = (tokio::time::Instant::now(), sequence);
                 while now >= due
                     && in_flight.len() < BATCHES_IN_FLIGHT
-                    && let Batch { transactions, claims } =
-                        self.pending().take_batch(epoch, BATCH_BYTES, now.into_std())
+                    && let transactions = self.pending().take_batch(epoch, BATCH_BYTES, now.into_std())
                     && !transactions.is_empty()
                 {
                     metrics::counter!("flotilla_gateway_forwarded_total")
                         .increment(transactions.len() as u64);
                     let batch = Submit { epoch, session, sequence, transactions };
                     sequence += 1;
-                    in_flight.push(async move { claims.answer(insist(peer, &batch).await) });
+                    in_flight.push(async move { insist(peer, &batch).await });
                 }
                 if sequence > sequence_before && in_flight.len() < BATCHES_IN_FLIGHT {
                     due = now + GATHER;
@@ -161,7 +161,9 @@ impl Sender {
     /// `None` if the transaction has not executed.
     async fn look_up(&self, home: Chain, hash: TxHash) -> Option<Outcome> {
         match self.find(home, hash).await {
-            Ok(found) => found.map(|transaction| Outcome::ExecutedEarlier(transaction.into())),
+            Ok(found) => found.map(|transaction| {
+                Outcome::ExecutedEarlier(transaction.into(), self.pending().origin(&hash, None))
+            }),
             Err(error) => Some(Outcome::Unknown(format!("the history is {error}"))),
         }
     }

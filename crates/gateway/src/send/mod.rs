@@ -7,7 +7,6 @@
 //! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
-mod claim;
 mod confirm;
 mod forward;
 mod history;
@@ -20,16 +19,21 @@ mod pending;
 mod recover;
 mod steady;
 
-pub use claim::Claim;
-pub use outcome::Outcome;
+pub use outcome::{Origin, Outcome};
 pub use pending::Nonce;
 
-use crate::{block::PlacedPart, error::RpcError, limits, mirror::Mirror, upstream::Upstream};
+use crate::{
+    block::{Placed, PlacedPart},
+    error::RpcError,
+    limits,
+    mirror::Mirror,
+    upstream::Upstream,
+};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::Tuning;
 use flotilla_net::{Directory, Node};
-use flotilla_protocol::{Chain, Event, Lease, Overload, Transaction};
+use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Transaction};
 use label::Marks;
 use lag::Lag;
 use parking_lot::Mutex;
@@ -127,13 +131,12 @@ impl Sender {
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     /// `is_backlogged` says that the connection has no room for its receipt.
-    /// Its deadlines count from `arrived`. A repeat does not get the `claim`.
+    /// Its deadlines count from `arrived`.
     pub fn send(
         self: &Arc<Self>,
         transaction: Transaction,
         is_backlogged: bool,
         arrived: Instant,
-        claim: Option<Claim>,
     ) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending();
@@ -147,9 +150,6 @@ impl Sender {
             return Err(RpcError::overloaded(Overload::SlowConnection));
         }
         let outcome = pending.admit(transaction, &marks, arrived).map_err(RpcError::overloaded)?;
-        if let Some(claim) = claim {
-            pending.attach(&hash, claim);
-        }
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
@@ -173,7 +173,7 @@ impl Sender {
     }
 
     /// Gives receipts for a committed frame.
-    pub fn executed(&self, parts: &[PlacedPart]) {
+    pub fn executed(&self, parts: &[PlacedPart], origins: &Origins) {
         let awaited: B256Set = {
             let pending = self.pending();
             let at_home =
@@ -183,7 +183,8 @@ impl Sender {
         let receipts = PlacedPart::receipts(parts, |hash| awaited.contains(hash));
         self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
-        let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
+        let end = |receipt: &Placed| pending.executed(&receipt.hash(), origins.of(receipt.entry().rank), now);
+        let waiters = Vec::from_iter(receipts.iter().map(end));
         drop(pending);
         self.unconfirmed.add(waiters.into_iter().zip(receipts).collect());
     }
@@ -191,14 +192,15 @@ impl Sender {
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
     pub fn observe(&self, event: &Event) {
         self.silent_sweeps.store(0, Relaxed);
+        // The frames between the two come without their origins.
+        if matches!(event, Event::Start { .. } | Event::CaughtUp { .. }) {
+            self.pending().skipped_frames();
+        }
         let lease = match event {
             Event::Epoch(_) if !self.mirror.has_caught_up() => return,
             Event::CaughtUp { lease, .. } | Event::Epoch(lease) => lease.clone(),
             _ => return,
         };
-        if matches!(event, Event::CaughtUp { .. }) {
-            self.pending().skipped_frames();
-        }
         if self.pending().reroute(lease.epoch) {
             self.route.send_replace(lease);
         } else {

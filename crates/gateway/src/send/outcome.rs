@@ -7,13 +7,22 @@ use tokio::sync::oneshot;
 #[derive(Clone, Debug)]
 pub enum Outcome {
     /// It is in a committed frame, on the branch that the log has just named. Its calls may be left out.
-    Executed(Box<Placed>),
+    Executed(Box<Placed>, Origin),
     /// It is in a committed frame, which a reorg may have revoked.
-    ExecutedEarlier(Box<Placed>),
+    ExecutedEarlier(Box<Placed>, Origin),
     /// It will not execute unless it is sent again.
     Refused(Refusal),
     /// The gateway stopped trying, for this reason. It may have executed, or yet do so.
     Unknown(String),
+}
+
+/// Whose copy of a transaction executed, by its frame's [origins](flotilla_protocol::Origins).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Here,
+    Elsewhere,
+    /// The gateway forwarded its copy, and then fell so far behind that the log no longer says.
+    Unknown,
 }
 
 /// The requests for one transaction. Waking them can cost the caller its core, so it should hold no lock.

@@ -9,7 +9,7 @@ use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
-use flotilla_protocol::{Branch, Epoch, Frame, Lease, Seal};
+use flotilla_protocol::{Branch, Epoch, Frame, Lease, Origins, Seal};
 use futures::{
     StreamExt, TryStreamExt,
     future::join_all,
@@ -73,7 +73,7 @@ enum Input {
 }
 
 enum Unstored {
-    Frame(Arc<Frame>),
+    Frame(Arc<Frame>, Origins),
     Seal(Item),
 }
 
@@ -126,7 +126,12 @@ impl Appender {
 
     /// Queues a frame, waiting only if the pipeline is full.
     pub async fn frame(&self, frame: Arc<Frame>) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Frame(frame))).await
+        self.sent_frame(frame, Origins::default()).await
+    }
+
+    /// The same, for a frame whose followers are to learn its origins.
+    pub async fn sent_frame(&self, frame: Arc<Frame>, origins: Origins) -> Result<(), AppendError> {
+        self.queue(Input::Append(Unstored::Frame(frame, origins))).await
     }
 
     /// Queues a seal.
@@ -224,7 +229,7 @@ impl Pipeline {
 
     async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
         match input {
-            Unstored::Frame(frame) => {
+            Unstored::Frame(frame, origins) => {
                 let (body, hash) = (Body::pack(&frame), frame.header.hash());
                 self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();
@@ -233,9 +238,10 @@ impl Pipeline {
                     Upload { stores, safety: &self.safety, leader, frame: hash, body: body.packed, turn };
                 let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
-                Ok(Item::Frame {
-                    header: frame.header.clone().into(),
-                    holders: holders.map_err(AppendError::Invalid)?,
+                let (header, holders) = (frame.header.clone().into(), holders.map_err(AppendError::Invalid)?);
+                Ok(match origins.is_empty() {
+                    true => Item::Frame { header, holders },
+                    false => Item::SentFrame { header, holders, origins: origins.into() },
                 })
             }
             Unstored::Seal(seal) => Ok(seal),

@@ -1,7 +1,9 @@
 //! Epochs, frames and seals.
 
 use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
-use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Places, Position, Seal, Sealing};
+use flotilla_protocol::{
+    Epoch, Event, ExtendError, FrameHeader, Lease, Origins, Places, Position, Seal, Sealing,
+};
 use std::sync::Arc;
 
 impl Ledger {
@@ -61,8 +63,11 @@ impl Ledger {
             _ if item.position().branch != tip.branch => Err(Rejection::Reorged(tip.branch)),
             _ if item.position() != tip && self.already_has(&item) => Ok(()),
             _ if item.position() != tip => Err(Rejection::Extend(ExtendError::NotAtTip)),
-            Item::Frame { header, holders } => self.add_frame(&header, holders, Vec::new(), out),
-            Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, holders, ahead, out),
+            Item::Frame { header, holders } => self.add_frame(&header, holders, Vec::new(), None, out),
+            Item::SentFrame { header, holders, origins } => {
+                self.add_frame(&header, holders, Vec::new(), Some(origins), out)
+            }
+            Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, holders, ahead, None, out),
             Item::Seal(seal) => self.seal(seal, out),
             Item::SealV1 { next_timestamp, .. } => self.seal(self.tip.plain_seal(next_timestamp), out),
             Item::SealV2 { next_timestamp, rules, .. } => {
@@ -94,7 +99,7 @@ impl Ledger {
         let Position { slot, index, previous, .. } = item.position();
         let sealed = self.held(slot);
         match item {
-            Item::Frame { header, .. } | Item::FrameAhead { header, .. } => {
+            Item::Frame { header, .. } | Item::FrameAhead { header, .. } | Item::SentFrame { header, .. } => {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }
@@ -111,6 +116,7 @@ impl Ledger {
         header: &FrameHeader,
         holders: Vec<StoreId>,
         ahead: Places,
+        origins: Option<Arc<Origins>>,
         out: &mut Effects,
     ) -> Result<(), Rejection> {
         if header.epoch != self.lease.epoch {
@@ -135,6 +141,9 @@ impl Ledger {
         if !ahead.is_empty() {
             self.recovery.note_ahead(&ahead);
             self.emit(Notice::Other(Event::RedoneAhead(ahead)), out);
+        }
+        if let Some(origins) = origins {
+            self.emit(Notice::Other(Event::Origins(origins)), out);
         }
         self.open_frames.push(frame.clone());
         self.emit(Notice::Frame(frame), out);

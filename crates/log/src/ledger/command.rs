@@ -3,8 +3,8 @@
 use super::{Clearings, FrameRef, StoreAddress, StoreId};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHeader, Lease, Placement, Places, Position, RecordHash, Reorg, Rules,
-    Seal, Slot, Verdict,
+    Branch, Epoch, ExtendError, FrameHeader, Lease, Origins, Placement, Places, Position, RecordHash, Reorg,
+    Rules, Seal, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
@@ -114,12 +114,20 @@ pub enum Item {
         salt: B256,
     },
     Seal(Seal),
+    /// A frame of transactions that gateways submitted.
+    SentFrame {
+        header: Arc<FrameHeader>,
+        holders: Vec<StoreId>,
+        origins: Arc<Origins>,
+    },
 }
 
 impl Item {
     pub fn position(&self) -> Position {
         match self {
-            Self::Frame { header, .. } | Self::FrameAhead { header, .. } => header.position,
+            Self::Frame { header, .. } | Self::FrameAhead { header, .. } | Self::SentFrame { header, .. } => {
+                header.position
+            }
             Self::Seal(Seal { position, .. })
             | Self::SealV1 { position, .. }
             | Self::SealV2 { position, .. }

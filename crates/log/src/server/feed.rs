@@ -43,7 +43,10 @@ impl State {
 }
 
 fn is_of_records(notice: &Notice) -> bool {
-    !matches!(notice, Notice::Frame(_) | Notice::Other(Event::Heartbeat | Event::RedoneAhead(_)))
+    !matches!(
+        notice,
+        Notice::Frame(_) | Notice::Other(Event::Heartbeat | Event::RedoneAhead(_) | Event::Origins(_))
+    )
 }
 
 fn raise(signal: &watch::Sender<u64>, value: u64) {

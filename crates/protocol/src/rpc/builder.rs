@@ -17,12 +17,6 @@
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
 //! transaction in a frame, provided that it has not since sent the transaction to a later builder. Earlier builders do
 //! not matter: the log takes no frame of theirs after the new epoch's entry.
-//!
-//! # Whose copy came first
-//!
-//! Clients take each hash for a payment, so only one gateway may give it. In each epoch, the first session to submit a
-//! transaction has the claim to it, until that session acknowledges a refusal of it: till then its gateway could still
-//! answer from a frame. The reply to a [`Submit`] lists the transactions to which another session has the claim.
 
 use crate::{Epoch, LogIndex, Refusal, request};
 use alloy_primitives::{Address, Bytes, TxHash};
@@ -42,17 +36,16 @@ request!(Greet, "builder.greet", Result<(), NotBuilding>);
 
 /// Hands transactions to the holder of `epoch`. Each ends in a frame or among the session's [`Refusals`],
 /// unless the epoch ends first. After any failure, send the same batch again: a repeat is harmless.
-/// Returns those that another session submitted first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
     pub epoch: Epoch,
-    /// Drawn at random for each epoch. Names its queue of [`Refusals`].
+    /// Drawn at random when the gateway starts. Names its queue of [`Refusals`].
     pub session: u64,
     /// Counts the session's batches in this epoch from 0. The builder takes them in this order, once each.
     pub sequence: u64,
     pub transactions: Vec<Submission>,
 }
-request!(Submit, "builder.submit", Result<Vec<TxHash>, NotBuilding>);
+request!(Submit, "builder.submit", Result<(), NotBuilding>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {

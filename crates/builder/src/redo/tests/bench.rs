@@ -148,7 +148,7 @@ impl Bench {
                 self.assembler =
                     Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
             }
-            Effect::Publish(Job::Frame { id, batch, redo_cursor }) => {
+            Effect::Publish(Job::Frame { id, batch, redo_cursor, .. }) => {
                 self.results.extend(batch.transactions.iter().map(|included| included.executed.clone()));
                 self.cursor = redo_cursor;
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));

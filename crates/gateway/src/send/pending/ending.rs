@@ -3,18 +3,31 @@
 //! The current builder's refusal is definite. The gateway has read every frame of the earlier ones, or else searches the
 //! history first, so it knows that none of them executed the transaction.
 
-use super::{Nonce, Outcome, Pending, Stage, Waiters, Waiting};
+use super::{Nonce, Origin, Outcome, Pending, Stage, Waiters, Waiting};
 use crate::limits;
 use alloy_primitives::{B64, TxHash};
-use flotilla_protocol::{Epoch, Overload, Refusal};
+use flotilla_protocol::{Epoch, Overload, Refusal, Session};
 use std::time::{Duration, Instant};
 
 impl Pending {
-    pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
-        let Some(waiting) = self.remove(hash, true) else { return Waiters::default() };
+    /// `named` is the session that its frame names, if any.
+    pub fn executed(&mut self, hash: &TxHash, named: Option<Session>, now: Instant) -> (Waiters, Origin) {
+        let origin = self.origin(hash, named);
+        let Some(waiting) = self.remove(hash, true) else { return (Waiters::default(), origin) };
         self.note_known(hash);
         self.longest_wait = self.longest_wait.max(now - waiting.since);
-        waiting.waiters
+        (waiting.waiters, origin)
+    }
+
+    /// The frame that names this gateway ends the wait. So unless that was skipped, any other find is another's copy.
+    pub fn origin(&self, hash: &TxHash, named: Option<Session>) -> Origin {
+        match named {
+            Some(session) if session == self.session => Origin::Here,
+            None if self.waiting.get(hash).is_some_and(|waiting| waiting.may_be_in_history) => {
+                Origin::Unknown
+            }
+            _ => Origin::Elsewhere,
+        }
     }
 
     /// Takes a builder's refusal. Returns the nonce if this very transaction may have used it: the caller must

@@ -7,24 +7,23 @@
 //!
 //! [`ending`] says which refusals are definite, and [`flow`] what is admitted.
 
-#[cfg(test)]
-mod claim_tests;
 mod ending;
 mod flow;
+#[cfg(test)]
+mod origin_tests;
 #[cfg(test)]
 mod tests;
 
 use super::{
-    claim::{Claim, Claims},
     label::{Labeller, Marks},
-    outcome::{Outcome, Waiters},
+    outcome::{Origin, Outcome, Waiters},
 };
 use crate::limits;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
 use flotilla_lanes::{FairQueue, Recent, Tuning};
 use flotilla_protocol::{
-    Chain, Epoch, Overload, Refusal, Transaction,
+    Chain, Epoch, Overload, Refusal, Session, Transaction,
     rpc::builder::{Lane, LineId, Submission},
 };
 use flow::Flow;
@@ -55,6 +54,7 @@ pub struct Authorizations {
 }
 
 pub struct Pending {
+    pub session: Session,
     waiting: B256Map<Waiting>,
     bytes: usize,
     labeller: Labeller,
@@ -98,14 +98,6 @@ struct Waiting {
     /// The follower has skipped frames since it was forwarded, so only the history can show that it has not executed.
     may_be_in_history: bool,
     waiters: Waiters,
-    /// Only a plain send has one.
-    claim: Option<Claim>,
-}
-
-#[derive(Default)]
-pub struct Batch {
-    pub transactions: Vec<Submission>,
-    pub claims: Claims,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +119,7 @@ impl Default for Pending {
 impl Pending {
     pub fn new(tuning: Tuning) -> Self {
         Self {
+            session: rand::random(),
             waiting: B256Map::default(),
             bytes: 0,
             labeller: Labeller::default(),
@@ -178,7 +171,6 @@ impl Pending {
             forwarded_in: None,
             may_be_in_history: false,
             waiters,
-            claim: None,
         };
         self.bytes += waiting.raw.len();
         self.waiting.insert(transaction.hash, waiting);
@@ -186,11 +178,6 @@ impl Pending {
         self.admitted.push_back(transaction.hash);
         self.intake.push(lane, gas_limit, transaction);
         Ok(receiver)
-    }
-
-    /// Gives a claim to a transaction that was just admitted.
-    pub fn attach(&mut self, hash: &TxHash, claim: Claim) {
-        self.waiting.get_mut(hash).expect("it was just admitted").claim = Some(claim);
     }
 
     pub fn unrecovered(&self) -> usize {
@@ -243,8 +230,8 @@ impl Pending {
     }
 
     /// The next transactions for the builder of `epoch`. From now on they count as forwarded.
-    pub fn take_batch(&mut self, epoch: Epoch, most_bytes: usize, now: Instant) -> Batch {
-        let (mut batch, mut bytes, mut oldest) = (Batch::default(), 0, None::<Instant>);
+    pub fn take_batch(&mut self, epoch: Epoch, most_bytes: usize, now: Instant) -> Vec<Submission> {
+        let (mut batch, mut bytes, mut oldest) = (Vec::new(), 0, None::<Instant>);
         if epoch != self.epoch {
             return batch;
         }
@@ -260,10 +247,7 @@ impl Pending {
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
             let waited_ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
-            if let Some(claim) = &waiting.claim {
-                batch.claims.add(hash, claim);
-            }
-            batch.transactions.push(Submission { raw, signer, hash, lane: waiting.lane, waited_ms });
+            batch.push(Submission { raw, signer, hash, lane: waiting.lane, waited_ms });
             bytes < most_bytes
         });
         self.backed_up_since.take_if(|_| self.outbox.is_empty());
@@ -300,10 +284,6 @@ impl Pending {
         let mut queued = Vec::new();
         for (hash, waiting) in self.waiting.iter_mut().filter(|(_, it)| it.stage != Stage::Recovering) {
             waiting.stage = Stage::Queued;
-            // A claim ends with a builder that is known not to have executed it.
-            if let Some(claim) = waiting.claim.as_ref().filter(|_| !waiting.may_be_in_history) {
-                claim.set_first(false);
-            }
             queued.push((waiting.since, waiting.lane, waiting.gas_limit, *hash));
         }
         queued.sort_unstable_by_key(|(since, ..)| *since);

@@ -36,7 +36,7 @@ fn forwarded(builders: u8) -> (Pending, Receiver<Outcome>) {
     for epoch in 1..=builders.into() {
         pending.reroute(epoch);
         assert_eq!(pending.forwarded().is_empty(), epoch == 1);
-        assert_eq!(pending.take_batch(epoch, 1, Instant::now()).transactions.len(), 1);
+        assert_eq!(pending.take_batch(epoch, 1, Instant::now()).len(), 1);
     }
     (pending, outcome)
 }
@@ -64,7 +64,7 @@ fn after_skipped_frames_no_refusal_is_definite_until_the_history_has_been_search
     pending.skipped_frames();
     pending.reroute(2);
     pending.sweep(Instant::now() + 2 * limits::UNFORWARDED_LIFETIME);
-    assert_eq!(pending.take_batch(2, 1, Instant::now()).transactions.len(), 1);
+    assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
     assert!(pending.refused(2, hash(0), OVERLOADED).is_some());
     assert!(outcome.try_recv().is_err());
     pending.settle(2, hash(0), Outcome::Refused(OVERLOADED));
@@ -90,7 +90,7 @@ fn a_refusal_ends_a_send_at_once_even_behind_an_earlier_nonce() {
         pending.refused(1, hash(1), refusal.clone());
         assert!(matches!(second.try_recv(), Ok(Outcome::Refused(told)) if told == refusal));
         pending.sweep(now);
-        assert!(pending.take_batch(1, 1, now).transactions.is_empty());
+        assert!(pending.take_batch(1, 1, now).is_empty());
         assert_eq!(pending.nonces(HOME, SIGNER), [0]);
     }
 }
@@ -105,7 +105,7 @@ fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused()
     let late = start + 2 * limits::UNFORWARDED_LIFETIME;
     pending.sweep(late);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
-    assert!(pending.take_batch(0, 1, Instant::now()).transactions.is_empty());
+    assert!(pending.take_batch(0, 1, Instant::now()).is_empty());
     assert!(admit(&mut pending, 1, late).is_some());
 }
 
@@ -113,8 +113,8 @@ fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused()
 fn an_old_route_can_neither_take_nor_refuse() {
     let (mut pending, mut outcome) = forwarded(1);
     pending.reroute(2);
-    assert!(pending.take_batch(1, 1, Instant::now()).transactions.is_empty());
-    assert_eq!(pending.take_batch(2, 1, Instant::now()).transactions.len(), 1);
+    assert!(pending.take_batch(1, 1, Instant::now()).is_empty());
+    assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
     pending.refused(1, hash(0), Refusal::FeeCapTooLow);
     assert!(outcome.try_recv().is_err());
 }
@@ -124,20 +124,18 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     let (mut pending, start) = (Pending::default(), Instant::now());
     let mut outcomes: Vec<_> =
         (0..20).map(|nonce| queue(&mut pending, nonce, start + Duration::from_micros(nonce))).collect();
-    assert_eq!(pending.take_batch(0, usize::MAX, Instant::now()).transactions.len(), 20);
+    assert_eq!(pending.take_batch(0, usize::MAX, Instant::now()).len(), 20);
     let mut repeat = pending.watch(&hash(0)).unwrap();
 
     let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
-    pending.executed(&hash(0), start).tell(Outcome::Executed(part.find(&hash(0)).unwrap().unwrap().into()));
+    let (waiters, origin) = pending.executed(&hash(0), None, start);
+    waiters.tell(Outcome::Executed(part.find(&hash(0)).unwrap().unwrap().into(), origin));
     pending.reroute(2);
 
-    assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));
-    assert!(matches!(repeat.try_recv(), Ok(Outcome::Executed(_))));
-    let resent = pending
-        .take_batch(2, usize::MAX, Instant::now())
-        .transactions
-        .into_iter()
-        .map(|submission| submission.raw);
+    assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(..))));
+    assert!(matches!(repeat.try_recv(), Ok(Outcome::Executed(..))));
+    let resent =
+        pending.take_batch(2, usize::MAX, Instant::now()).into_iter().map(|submission| submission.raw);
     assert!(resent.eq((1..20).map(|nonce| transaction(nonce).raw)));
 }
 
@@ -181,7 +179,7 @@ fn offer_signatures(burst: u64, each_turn: u64) -> (usize, usize, Duration) {
                 None => refused += 1,
             }
         }
-        pending.take_unrecovered(20, now).iter().for_each(|it| drop(pending.executed(&it.hash, now)));
+        pending.take_unrecovered(20, now).iter().for_each(|it| drop(pending.executed(&it.hash, None, now)));
         waiting.retain_mut(|(since, outcome)| {
             longest = longest.max(now - *since);
             let outcome = outcome.try_recv();
@@ -215,7 +213,7 @@ fn a_place_is_freed_only_by_an_answer_even_while_the_builder_is_silent() {
         nonces.by_ref().take(9).filter_map(|nonce| admit(pending, nonce, later)).count()
     };
     assert!(taken(&mut pending) <= 1);
-    (0..3).for_each(|nonce| drop(pending.executed(&hash(nonce), later)));
+    (0..3).for_each(|nonce| drop(pending.executed(&hash(nonce), None, later)));
     assert_eq!(taken(&mut pending), 3);
 }
 
@@ -225,7 +223,7 @@ fn a_deadline_counts_from_arrival_through_takeovers_and_each_builder_gets_some_t
     queue(&mut pending, 0, now);
     let waited = [(0, 70), (1, 5_000), (2, 20_000)].map(|(epoch, ms)| {
         pending.reroute(epoch);
-        pending.take_batch(epoch, 1, now + Duration::from_millis(ms)).transactions[0].waited_ms
+        pending.take_batch(epoch, 1, now + Duration::from_millis(ms))[0].waited_ms
     });
     assert_eq!(waited, [70, 5_000, 7_400]);
 }
@@ -236,7 +234,7 @@ fn a_bad_signature_is_refused_and_never_forwarded() {
     let mut outcome = admit(&mut pending, 0, Instant::now()).unwrap();
     pending.recovered(hash(0), None);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::InvalidSender))));
-    assert!(pending.take_batch(0, 1, Instant::now()).transactions.is_empty());
+    assert!(pending.take_batch(0, 1, Instant::now()).is_empty());
 }
 
 #[test]
@@ -254,7 +252,7 @@ fn one_that_is_refused_for_its_age_leaves_the_intake() {
 fn a_follower_that_restarts_finds_the_same_builder() {
     let (mut pending, mut outcome) = forwarded(1);
     assert!(!pending.reroute(1));
-    assert!(pending.take_batch(1, 1, Instant::now()).transactions.is_empty());
+    assert!(pending.take_batch(1, 1, Instant::now()).is_empty());
     pending.refused(1, hash(0), Refusal::FeeCapTooLow);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::FeeCapTooLow))));
 }
@@ -268,7 +266,7 @@ fn every_nonce_is_listed_once_its_signer_is_known_and_until_then_none_is_sure() 
         pending.recovered(hash(nonce), Some(SIGNER));
         assert_eq!(pending.oldest_unrecovered(), oldest.map(came));
     }
-    drop(pending.executed(&hash(0), came(3)));
+    drop(pending.executed(&hash(0), None, came(3)));
     assert_eq!(pending.nonces(HOME, SIGNER), [1, 2]);
 }
 
@@ -290,7 +288,7 @@ fn what_has_executed_is_remembered_and_what_was_refused_is_not() {
     let ((mut pending, _), now) = (forwarded(1), Instant::now());
     queue(&mut pending, 1, now);
     pending.take_batch(1, 1, Instant::now());
-    drop(pending.executed(&hash(0), now));
+    drop(pending.executed(&hash(0), None, now));
     pending.refused(1, hash(1), OVERLOADED);
     assert_eq!([0, 1].map(|nonce| pending.may_have_executed(&hash(nonce))), [true, false]);
     assert!(pending.deadlines.is_empty());
