@@ -4,17 +4,21 @@ The namespaces have no route out. Clients run in the switch's namespace, which n
 """
 
 import fcntl
+import json
 import os
 import struct
 import subprocess
 import sys
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
 # From linux/fs.h: stop the file system at once, and write neither its cached data nor its journal.
 FS_IOC_SHUTDOWN = 0x8004587D
 FS_SHUTDOWN_FLAGS_NOLOGFLUSH = 2
+# From linux/if_tun.h: make a TAP device, whose packets have no prefix.
+TUNSETIFF, IFF_TAP, IFF_NO_PI = 0x400454CA, 0x2, 0x1000
 
 SUBNET = "198.18.0"  # Set aside for tests by RFC 2544.
 DISK_BYTES = 32 << 30  # Sparse.
@@ -28,8 +32,56 @@ def ip(namespace: str, *commands: str) -> None:
     run("ip", "-netns", namespace, "-batch", "-", stdin="\n".join(commands))
 
 
+def open_tap(name: str) -> int:
+    """The device lasts as long as the descriptor."""
+    descriptor = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TAP | IFF_NO_PI))
+    return descriptor
+
+
+class Delay:
+    """Delay and loss from one host to another. Each one's link to the switch gives half."""
+
+    def __init__(self, root: Path, delay_ms: float, jitter_ms: float, loss: float) -> None:
+        self.program = root / "delay"
+        self.arguments = [delay_ms * 500, jitter_ms * 500, loss / 2]
+        run(
+            "cc",
+            "-O2",
+            "-Wall",
+            "-Wextra",
+            "-Werror",
+            "-pthread",
+            "-o",
+            self.program,
+            Path(__file__).with_name("delay.c"),
+        )
+
+    def join(self, *ends: tuple[str, str]) -> subprocess.Popen[bytes]:
+        """Links two new devices, each given by its namespace and name, until the process ends."""
+        taps = []
+        for namespace, device in ends:
+            name = f"tap{os.getpid()}"
+            taps.append(open_tap(name))
+            run("ip", "link", "set", name, "netns", namespace, "name", device)
+        process = subprocess.Popen([self.program, *map(str, [*taps, *self.arguments])], pass_fds=taps)
+        for tap in taps:
+            os.close(tap)
+        return process
+
+
+@dataclass(frozen=True)
+class Links:
+    """The caps are in MB/s: on what a host sends to each other, and to all of them together."""
+
+    pair_cap: int
+    host_cap: int = 1000
+    delay: Delay | None = None
+
+
 class Host:
-    def __init__(self, switch: str, number: int, root: Path) -> None:
+    def __init__(self, switch: str, number: int, root: Path, links: Links) -> None:
+        self.links = links
         self.switch = switch
         self.port = f"host{number}"
         self.namespace = f"{switch}-{number}"
@@ -50,26 +102,35 @@ class Host:
         run("mount", "-o", "loop,discard,noinit_itable", self.image, self.disk)
         run("ip", "netns", "add", self.namespace)
         self.is_on = True
-        ip(
-            self.switch,
-            f"link add {self.port} type veth peer name eth0 address {self.mac} netns {self.namespace}",
-            f"link set {self.port} mtu 60000 master bridge0 up",
-        )
+        if self.links.delay:
+            self.processes.append(self.links.delay.join((self.switch, self.port), (self.namespace, "eth0")))
+        else:
+            ip(self.switch, f"link add {self.port} type veth peer name eth0 netns {self.namespace}")
+        ip(self.switch, f"link set {self.port} mtu 60000 master bridge0 up")
         ip(
             self.namespace,
             "link set lo up",
             f"address add {self.address}/24 dev eth0",
-            "link set eth0 mtu 60000 up",
+            f"link set eth0 address {self.mac} mtu 60000 up",
         )
 
-    def cap_links(self, peers: Iterable[str], megabytes_per_s: int) -> None:
-        """Limits what this host sends to each of these addresses."""
-        commands = ["qdisc add dev eth0 root handle 1: htb"]
+    def cap_links(self, peers: Iterable[str]) -> None:
+        """Limits what this host sends to these addresses."""
+        bursts = "burst 128k cburst 128k quantum 60000"
+        commands = [
+            "qdisc add dev eth0 root handle 1: htb",
+            f"class add dev eth0 parent 1: classid 1:fff htb rate {self.links.host_cap}mbps {bursts}",
+        ]
         for number, peer in enumerate(peers, 1):
-            rate = f"rate {megabytes_per_s}mbps burst 128k cburst 128k quantum 60000"
-            commands.append(f"class add dev eth0 parent 1: classid 1:{number:x} htb {rate}")
+            rates = f"rate 1mbps ceil {self.links.pair_cap}mbps"
+            commands.append(f"class add dev eth0 parent 1:fff classid 1:{number:x} htb {rates} {bursts}")
             commands.append(f"filter add dev eth0 parent 1: protocol ip u32 match ip dst {peer} flowid 1:{number:x}")
         run("tc", "-netns", self.namespace, "-batch", "-", stdin="\n".join(commands))
+
+    def sent(self) -> tuple[int, int]:
+        """The bytes and packets that have left this host since it was powered on."""
+        [link] = json.loads(run("ip", "-netns", self.namespace, "-json", "-stats", "link", "show", "eth0"))
+        return link["stats64"]["tx"]["bytes"], link["stats64"]["tx"]["packets"]
 
     def start(self, command: Sequence[str | Path], log: Path) -> None:
         # Unlike `ip netns exec`, nsenter makes no copy of the mounts, which would keep the other disks in use.
@@ -92,9 +153,9 @@ class Host:
 
 
 class Lab:
-    def __init__(self, count: int, root: Path) -> None:
+    def __init__(self, count: int, root: Path, links: Links) -> None:
         self.switch = f"flotilla-{os.getpid()}"
-        self.hosts = [Host(self.switch, number, root) for number in range(1, count + 1)]
+        self.hosts = [Host(self.switch, number, root, links) for number in range(1, count + 1)]
         self.as_client = ["nsenter", f"--net=/run/netns/{self.switch}"]
 
     def __enter__(self) -> Self:
@@ -125,7 +186,8 @@ class Lab:
             while host.processes:
                 host.processes.pop().wait()
             run("umount", host.disk)
-            ip(self.switch, f"link delete {host.port}")
+            if not host.links.delay:
+                ip(self.switch, f"link delete {host.port}")
             run("ip", "netns", "delete", host.namespace)
             host.is_on = False
 

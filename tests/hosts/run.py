@@ -10,12 +10,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import LAYOUT, Cluster
+from cluster import Cluster
 from faults import Faults
-from lab import Lab, run
+from lab import Lab, Links, run
 from lying_disk import LyingDisk
 
-WORKLOAD = Path(__file__).parents[2] / "workloads/tidewater.toml"
+LAYOUT = [(8, ["builder"])] * 2 + [(4, ["gateway"])] * 2 + [(2, ["log"])] * 5 + [(6, ["chain", "verifier"])] * 3
 # Load before the first fault, between faults, and left over for the last fault and the calm after it.
 WARM_UP_S, CALM_S, TAIL_S = 10, 3, 25
 EVERY_KIND = [
@@ -59,19 +59,12 @@ def disturb(faults: Faults, listed: list[str], until: float) -> None:
 def test(options: argparse.Namespace, lab: Lab, root: Path) -> int:
     lab.prove_power_loss()
     log_disk = LyingDisk(root) if options.without_fsync else None
-    cluster = Cluster(lab, options.flotilla.resolve(), root, options.link, log_disk)
-    uniswap = ["--uniswap", options.uniswap] if options.uniswap else []
-    cluster.plan(["--users", str(options.users), "--state-gb", "0.002", "--copies", "2", "--hot", "7=4", *uniswap])
-    for host in lab.hosts:
-        host.new_disk()
-    cluster.boot(lab.hosts)
-    cluster.settled(300)
+    cluster = Cluster(lab, LAYOUT, options.flotilla.resolve(), root, log_disk)
+    cluster.start(options.users, options.uniswap, ["--hot", "7=4"])
 
     start = int(time.time()) + 5
-    shape = {"scale": options.users / 2e6, "rate": options.rate, "seconds": options.seconds, "seed": options.seed}
-    flags = [f"--{flag}={value}" for flag, value in shape.items()]
     faults = Faults(cluster, options.seed)
-    with subprocess.Popen(cluster.command("load", WORKLOAD, f"--start-at={start}", *flags)) as load:
+    with subprocess.Popen(cluster.load_command(options, start)) as load:
         try:
             time.sleep(start + WARM_UP_S - time.time())
             disturb(faults, list(options.faults), start + options.seconds - TAIL_S)
@@ -94,7 +87,7 @@ def main() -> int:
     with contextlib.ExitStack() as stack:
         root = options.dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         root.mkdir(exist_ok=not options.dir)
-        return test(options, stack.enter_context(Lab(len(LAYOUT), root)), root)
+        return test(options, stack.enter_context(Lab(len(LAYOUT), root, Links(options.link))), root)
 
 
 if __name__ == "__main__":
