@@ -1,6 +1,6 @@
 //! What every node answers, whatever its role.
 
-use crate::{Introduce, Node, Revocations, Router, Sent};
+use crate::{Introduce, Node, Revocations, Router};
 use flotilla_protocol::{cluster::Role, request};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,6 @@ pub struct Health {
     pub cpu_time: Duration,
     /// Resident memory of the whole process.
     pub memory_bytes: u64,
-    pub sent: Sent,
     pub pid: u32,
 }
 
@@ -109,7 +108,6 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
                 reason: readiness.reason(),
                 cpu_time,
                 memory_bytes,
-                sent: Sent::so_far(),
                 pid: std::process::id(),
             })
         })

@@ -38,6 +38,5 @@ pub use push::{Pushes, Subscription};
 pub use revocation::{Generation, Revocations, Revoked};
 pub use router::{Refusal, Router};
 pub use server::{ServeError, listen_ip};
-pub use traffic::Sent;
 pub use tunnel::Tunnel;
 pub use wire::MAX_MESSAGE_BYTES;

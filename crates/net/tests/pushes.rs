@@ -45,15 +45,13 @@ async fn start() -> (TestCluster, Peer, Streams) {
 }
 
 #[tokio::test]
-async fn every_response_arrives_in_order_and_is_counted() {
+async fn every_response_arrives_in_order() {
     let (_test, peer, _) = start().await;
     let mut counted = peer.subscribe(&Count { to: 500, padding: 9000 }, LONG).await.unwrap();
     for n in 0..500 {
         assert_eq!(counted.next(LONG).await.unwrap().unwrap().0, n);
     }
     assert_eq!(counted.next(LONG).await, Ok(None));
-    let sent = peer.call(&Probe, LONG).await.unwrap().sent;
-    assert!(sent.messages > 500 && sent.bytes > 500 * 9000, "{sent:?}");
 }
 
 #[tokio::test]

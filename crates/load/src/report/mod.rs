@@ -15,7 +15,7 @@ pub use series::{ClassWindow, Second, SlowRequest, Window};
 
 use crate::{
     history::{Class, HistoryError, Micros, NEVER, Plan},
-    run::Costs,
+    run::{Costs, Sent},
 };
 use fates::{Fate, Fates, since};
 use rayon::prelude::*;
@@ -81,6 +81,8 @@ pub struct Report {
     /// What each role sent to other nodes.
     pub sent_bytes_per_tx: BTreeMap<String, f64>,
     pub messages_per_tx: BTreeMap<String, f64>,
+    /// The same by method, for the whole run.
+    pub sent_by_method: BTreeMap<String, BTreeMap<String, Sent>>,
     /// `None` until the history has been checked.
     pub violations: Option<u64>,
     pub slowest: Vec<SlowRequest>,
@@ -170,8 +172,12 @@ impl Report {
             refused: count(of_class(sends, class), Fate::is_refused),
         };
         let per_tx = |total: f64| (costs.transactions > 0).then(|| total / costs.transactions as f64);
-        let by_role = |totals: &BTreeMap<String, f64>, unit: f64| {
-            totals.iter().filter_map(|(role, total)| Some((role.clone(), per_tx(total * unit)?))).collect()
+        let cpu = costs.cpu.iter().filter_map(|(role, seconds)| Some((role.clone(), per_tx(seconds * 1e6)?)));
+        let sent = |figure: fn(&Sent) -> f64| {
+            let of_role = |(role, methods): (&String, &BTreeMap<_, _>)| {
+                Some((role.clone(), per_tx(methods.values().map(figure).sum())?))
+            };
+            costs.sent.iter().filter_map(of_role).collect()
         };
         Ok(Self {
             workload: fates.workload.clone(),
@@ -203,9 +209,10 @@ impl Report {
             faults: recovery::reports(&fates),
             record_bytes_per_tx: per_tx(costs.record_bytes as f64),
             witness_bytes_per_tx: costs.witness_bytes_per_tx,
-            cpu_us_per_tx: by_role(&costs.cpu, 1e6),
-            sent_bytes_per_tx: by_role(&costs.sent_bytes, 1.0),
-            messages_per_tx: by_role(&costs.messages, 1.0),
+            cpu_us_per_tx: cpu.collect(),
+            sent_bytes_per_tx: sent(|sent| sent.bytes),
+            messages_per_tx: sent(|sent| sent.messages),
+            sent_by_method: costs.sent.clone(),
             violations: None,
             slowest: series::slowest(&fates),
             windows,

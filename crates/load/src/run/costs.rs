@@ -9,6 +9,9 @@ use rustix::time::{ClockId, clock_gettime};
 use std::{collections::BTreeMap, time::Duration};
 
 const INTERVAL: Duration = Duration::from_millis(500);
+/// Nodes are asked at this many moments of each interval.
+const TURNS: u32 = 512;
+const SENT: [&str; 2] = ["flotilla_net_sent_bytes_total", "flotilla_net_sent_messages_total"];
 const WITNESS_BYTES: &str = "flotilla_verifier_witness_bytes_total";
 const VERIFIED_TRANSACTIONS: &str = "flotilla_verifier_transactions_total";
 
@@ -17,11 +20,9 @@ const VERIFIED_TRANSACTIONS: &str = "flotilla_verifier_transactions_total";
 pub struct Costs {
     /// CPU seconds of all nodes of each role, and of this generator as `load`.
     pub cpu: BTreeMap<String, f64>,
-    /// What all nodes of each role sent to other nodes.
+    /// What all nodes of each role sent to other nodes, by role and then by method.
     #[serde(default)]
-    pub sent_bytes: BTreeMap<String, f64>,
-    #[serde(default)]
-    pub messages: BTreeMap<String, f64>,
+    pub sent: BTreeMap<String, BTreeMap<String, Sent>>,
     /// The most resident bytes that any one node of each role had, in each window of the report.
     pub memory: Vec<BTreeMap<String, u64>>,
     /// For each window of the report.
@@ -32,6 +33,12 @@ pub struct Costs {
     pub record_bytes: u64,
     /// `None` if the verifiers could not be asked.
     pub witness_bytes_per_tx: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Sent {
+    pub bytes: f64,
+    pub messages: f64,
 }
 
 /// Where one window's time went, so that a change in the waits can be traced to a stage and a node.
@@ -93,8 +100,10 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
     let operator = operator.filter(|_| shared.header.generator == 0);
     let nodes =
         operator.iter().flat_map(|operator| operator.cluster.nodes.iter().map(move |node| (*operator, node)));
-    let measured =
-        join_all(nodes.map(async |(operator, node)| (node.role, follow(operator, node, shared).await))).await;
+    let measured = join_all(nodes.zip((0..TURNS).cycle()).map(async |((operator, node), place)| {
+        (node.role, follow(operator, node, INTERVAL * place / TURNS, shared).await)
+    }))
+    .await;
     while !shared.is_stopped() {
         tokio::time::sleep(INTERVAL).await;
     }
@@ -102,7 +111,7 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
     let mut costs = Costs::default();
     costs.cpu.insert("load".into(), (own_cpu() - own_start).as_secs_f64());
     let (mut witness_bytes, mut verified) = (0.0, 0.0);
-    for (role, Usage { cpu, sent_bytes, messages, bytes, transactions, memory, effort }) in measured {
+    for (role, Usage { cpu, sent, bytes, transactions, memory, effort }) in measured {
         for (window, effort) in effort {
             costs.effort.resize(costs.effort.len().max(window + 1), Effort::default());
             costs.effort[window].add(effort);
@@ -113,8 +122,10 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
             *most = resident.max(*most);
         }
         *costs.cpu.entry(role.to_string()).or_default() += cpu.total;
-        *costs.sent_bytes.entry(role.to_string()).or_default() += sent_bytes.total;
-        *costs.messages.entry(role.to_string()).or_default() += messages.total;
+        for (method, [bytes, messages]) in sent {
+            let sum = costs.sent.entry(role.to_string()).or_default().entry(method).or_default();
+            *sum = Sent { bytes: sum.bytes + bytes.total, messages: sum.messages + messages.total };
+        }
         witness_bytes += bytes.total;
         verified += transactions.total;
     }
@@ -130,8 +141,8 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
 #[derive(Default)]
 struct Usage {
     cpu: Growth,
-    sent_bytes: Growth,
-    messages: Growth,
+    /// Bytes and messages, by method.
+    sent: BTreeMap<String, [Growth; 2]>,
     /// A verifier's witness bytes, and the transactions that they were for.
     bytes: Growth,
     transactions: Growth,
@@ -140,27 +151,37 @@ struct Usage {
     effort: BTreeMap<usize, Effort>,
 }
 
-async fn follow(operator: &Operator, node: &NodeSpec, shared: &Shared) -> Usage {
+/// `turn` is how far into each interval the node is asked.
+async fn follow(operator: &Operator, node: &NodeSpec, turn: Duration, shared: &Shared) -> Usage {
     let (mut usage, mut last) = (Usage::default(), None::<Reading>);
     let peer = operator.net.peer(node);
     let agent: ureq::Agent =
         ureq::Agent::config_builder().proxy(None).timeout_global(Some(INTERVAL)).build().into();
-    while !shared.is_stopped() {
+    // Hundreds of nodes that all answered at once would delay the traffic that is being timed.
+    tokio::time::sleep(turn).await;
+    // A method that is missing from the first reading had not been used.
+    let mut unseen = Growth::default();
+    loop {
+        let is_last = shared.is_stopped();
         if let Ok(health) = peer.call(&Probe, INTERVAL).await {
             usage.cpu.observe(health.cpu_time.as_secs_f64());
-            usage.sent_bytes.observe(health.sent.bytes as f64);
-            usage.messages.observe(health.sent.messages as f64);
             let most = usage.memory.entry((shared.now() / WINDOW) as usize).or_default();
             *most = health.memory_bytes.max(*most);
         }
         let at = shared.now();
         let is_new_window = last.as_ref().is_none_or(|last| last.at / WINDOW < at / WINDOW);
-        if is_new_window || node.role == Role::Verifier {
+        if is_new_window || is_last || node.role == Role::Verifier {
             let request = agent.get(format!("http://{}:{}/metrics", node.host, node.metrics_port));
             if let Ok(text) = blocking(|| request.call()?.body_mut().read_to_string()).await {
                 let reading = Reading { at, cpu: usage.cpu.total, metrics: Scrape::parse(&text) };
                 usage.bytes.observe(reading.metrics.counter(WITNESS_BYTES));
                 usage.transactions.observe(reading.metrics.counter(VERIFIED_TRANSACTIONS));
+                for (place, counter) in SENT.into_iter().enumerate() {
+                    for (method, total) in reading.metrics.by_label(counter) {
+                        usage.sent.entry(method.into()).or_insert([unseen; 2])[place].observe(total);
+                    }
+                }
+                unseen.last = Some(0.0);
                 if is_new_window {
                     let ended = |last: Reading| {
                         ((last.at / WINDOW) as usize, Effort::between(&node.name, &last, &reading))
@@ -170,7 +191,9 @@ async fn follow(operator: &Operator, node: &NodeSpec, shared: &Shared) -> Usage 
                 }
             }
         }
+        if is_last {
+            return usage;
+        }
         tokio::time::sleep(INTERVAL).await;
     }
-    usage
 }

@@ -21,7 +21,7 @@ mod wire;
 
 pub(crate) mod http;
 
-pub use costs::{Costs, Effort};
+pub use costs::{Costs, Effort, Sent};
 pub use http::{Http, RpcFailure};
 pub use shared::Progress;
 pub(crate) use shared::Shared;

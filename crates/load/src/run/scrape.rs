@@ -19,6 +19,13 @@ impl Scrape {
         named.map(|(_, value)| value).sum()
     }
 
+    /// Each series of a counter that has one label, by that label's value.
+    pub fn by_label(&self, name: &str) -> impl Iterator<Item = (&str, f64)> {
+        self.0.iter().filter_map(move |(series, value)| {
+            Some((series.strip_prefix(name)?.strip_prefix('{')?.split('"').nth(1)?, *value))
+        })
+    }
+
     /// The mean seconds of each timer that has run since `earlier`, by a short name such as `builder_stage.commit`.
     pub fn means_since(&self, earlier: &Self) -> impl Iterator<Item = (String, f64)> {
         let growth = |series: &str| Some(self.0.get(series)? - earlier.0.get(series).unwrap_or(&0.0));
@@ -62,5 +69,6 @@ mod tests {
     fn a_counter_sums_its_own_series() {
         let scrape = Scrape::parse("# TYPE a counter\na{x=\"1\"} 2\na{x=\"2\"} 3\nab 7\n");
         assert_eq!(scrape.counter("a"), 5.0);
+        assert_eq!(Vec::from_iter(scrape.by_label("a")), [("1", 2.0), ("2", 3.0)]);
     }
 }
