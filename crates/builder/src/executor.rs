@@ -4,11 +4,14 @@ use crate::{
     chase::CHASE_TIME,
     checked::{Checked, Checker},
     faults::{self, Faults},
+    pool::{Pool, Ticket},
     read_ahead::ReadAhead,
     stage::Stage,
+    steering::Steering,
 };
 use alloy_primitives::TxHash;
 use flotilla_engine::{Clock, Engine, LeftOut, Limits, LongRuns, Options, Outcome, Pulse, Scout, Stats};
+use flotilla_machine::Env;
 use flotilla_protocol::{Overload, Params, SlotEnv, StateReader, Transaction};
 use flotilla_view::ChainKey;
 use std::{
@@ -36,6 +39,7 @@ pub struct Executor {
     pulse: Pulse,
     pub clock: Clock,
     pub read_ahead: ReadAhead,
+    steering: Steering,
 }
 
 impl Executor {
@@ -52,6 +56,7 @@ impl Executor {
             pulse,
             clock: Clock::default(),
             read_ahead: ReadAhead::default(),
+            steering: Steering::new(Default::default()),
         })
     }
 
@@ -62,6 +67,7 @@ impl Executor {
         Self {
             for_stale_slots: Engine::for_stale_slots(params.clone(), NEEDS_RECENT_SLOT)
                 .with_clock(clock.clone()),
+            steering: Steering::new(clock.clone()),
             fast: Engine::serial(params.clone()).with_clock(clock.clone()),
             clock,
             checker: None,
@@ -106,6 +112,10 @@ impl Executor {
         self.fast.long_runs()
     }
 
+    pub fn needs_slot(&self) -> bool {
+        self.fast.needs_slot()
+    }
+
     pub fn report(&self) {
         let Stats { redone, composed, speculated, aside, serial, programs, rejected_traces, .. } =
             self.fast.stats();
@@ -141,6 +151,17 @@ impl Executor {
         env: &SlotEnv,
     ) -> impl FnMut(&Transaction) -> Option<Vec<ChainKey>> {
         self.fast.missing_keys(state, env, CHASE_TIME)
+    }
+
+    /// See [`Steering::form_convoys`].
+    pub fn form_convoys(
+        &mut self,
+        state: &impl StateReader,
+        env: &SlotEnv,
+        pool: &mut Pool,
+        missing: &mut Vec<(Ticket, Vec<ChainKey>)>,
+    ) {
+        self.steering.form_convoys(&Env::new(&self.params, env), state, &mut self.fast, pool, missing);
     }
 
     /// With `is_checked` the order is strict, and every result is one that the plain machine has given too.

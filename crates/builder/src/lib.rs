@@ -39,6 +39,7 @@ mod sequencer;
 #[cfg(test)]
 mod simulation;
 mod stage;
+mod steering;
 mod term;
 #[cfg(test)]
 mod testing;

@@ -59,7 +59,7 @@ impl Clock {
     }
 
     /// Whether `deadline` has come. `Duration::MAX` never does, and costs no reading.
-    pub(crate) fn has_reached(&self, deadline: Duration) -> bool {
+    pub fn has_reached(&self, deadline: Duration) -> bool {
         deadline != Duration::MAX && self.now() >= deadline
     }
 }

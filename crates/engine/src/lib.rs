@@ -198,6 +198,19 @@ impl Engine {
         }
     }
 
+    /// Whether a long transaction is running again because it read its slot's number, time or randomness, and that slot ended.
+    pub fn needs_slot(&self) -> bool {
+        matches!(&self.kind, Kind::Parallel(parallel) if parallel.needs_slot())
+    }
+
+    /// For a while, has calls of this transaction's target run only on the true state. That suits a contract whose calls
+    /// steer each other's keys, since a guess on stale state would report keys that are not needed.
+    pub fn stop_guessing(&mut self, transaction: &Transaction) {
+        if let Kind::Parallel(parallel) = &mut self.kind {
+            parallel.stop_guessing(transaction);
+        }
+    }
+
     /// All zeros for a serial engine.
     pub fn stats(&self) -> Stats {
         match &self.kind {

@@ -15,9 +15,14 @@ const SWEEP: Duration = Duration::from_millis(5);
 const SWEEP_PER_SENDER: Duration = Duration::from_nanos(500);
 /// A transaction that has needed more rounds of fetching than this is late of its own making, and not a shard's.
 const USUAL_FETCH_ROUNDS: usize = 8;
+/// A long call gets this much longer while the pool has few senders. Nothing then queues between
+/// its result and its receipt, so that still comes within promise 8's second.
+const GRACE: Duration = Duration::from_millis(300);
+const FEW_SENDERS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Deadline {
+    grace: Duration,
     /// Whoever has waited since then is past it.
     cutoff: Option<Instant>,
     next_sweep: Option<Instant>,
@@ -35,15 +40,17 @@ pub enum Delay {
 
 impl Deadline {
     pub fn has_passed(&self, pending: &Pending) -> bool {
-        self.cutoff.is_some_and(|cutoff| pending.since <= cutoff)
+        let has_grace = |cutoff| pending.is_long && pending.since + self.grace > cutoff;
+        self.cutoff.is_some_and(|cutoff| pending.since <= cutoff && !has_grace(cutoff))
     }
 
     fn delay(&self, queue: &Queue, now: Instant) -> Option<Delay> {
         let first = &queue.transactions[0];
         match queue.wait {
             Wait::Nonce(_) => None,
-            Wait::Turn(_) | Wait::Keys(..) | Wait::Redo if !self.has_passed(first) => None,
+            Wait::Turn(_) | Wait::Keys(..) | Wait::Redo | Wait::Convoy if !self.has_passed(first) => None,
             Wait::Redo => Some(Delay::Redo),
+            Wait::Convoy => Some(Delay::Chase),
             _ if first.rounds() > USUAL_FETCH_ROUNDS => Some(Delay::Chase),
             // A shard is to blame only for most of the wait.
             Wait::Keys(_, asked) if now - asked >= asked - first.since => Some(Delay::Shard),
@@ -57,6 +64,7 @@ impl Pool {
     /// transactions.
     pub fn evict_late(&mut self, cutoff: Instant, now: Instant) -> Vec<(Delay, VecDeque<Pending>)> {
         self.deadline.cutoff = Some(cutoff);
+        self.deadline.grace = if self.queues.len() <= FEW_SENDERS { GRACE } else { Duration::ZERO };
         if self.deadline.next_sweep.is_some_and(|next| now < next) {
             return Vec::new();
         }

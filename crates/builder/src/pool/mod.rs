@@ -4,6 +4,7 @@
 //! A line gives its transactions in order of arrival. A sender that has to wait for keys or an earlier nonce steps out.
 //! Every change of state gives the sender a new [`Ticket`], so stale places in line are simply skipped.
 
+mod convoy;
 mod early;
 mod late;
 #[cfg(test)]
@@ -18,11 +19,11 @@ pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS};
 
 use crate::pending::{Pending, Sender};
 use flotilla_lanes::{Lines, Tuning};
-use flotilla_protocol::rpc::builder::LineId;
+use flotilla_protocol::rpc::builder::{Lane, LineId};
 use foldhash::HashMap;
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
+    collections::{BTreeMap, BinaryHeap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -46,6 +47,7 @@ enum Wait {
     /// With the bytes that the queue takes.
     Nonce(usize),
     Redo,
+    Convoy,
     /// Its turn came after its deadline.
     Refusal,
 }
@@ -76,6 +78,7 @@ pub struct Pool {
     /// When to stop waiting for a missing nonce.
     nonce_waits: BinaryHeap<Reverse<(Instant, Ticket)>>,
     redo: redo::RedoWaits,
+    convoys: BTreeMap<Lane, convoy::Convoy>,
     early: early::Early,
     deadline: late::Deadline,
     /// Emptied queues. The allocator would give memory that another core has just freed.
@@ -100,6 +103,7 @@ impl Pool {
             lines: Lines::new(tuning),
             nonce_waits: BinaryHeap::new(),
             redo: Default::default(),
+            convoys: BTreeMap::new(),
             early: Default::default(),
             deadline: Default::default(),
             spare: Vec::new(),
@@ -184,6 +188,16 @@ impl Pool {
         Ok(())
     }
 
+    /// Moves a sender to the front of its line, whatever it waited for.
+    pub fn put_first(&mut self, sender: Sender) {
+        let ticket = self.queues.get(&sender).map(|queue| Ticket { number: queue.ticket, sender });
+        if let Some(mut transactions) = ticket.and_then(|ticket| self.unseat(ticket)) {
+            transactions[0].place = 0;
+            let (ticket, line) = self.line_up(sender, transactions);
+            line.resumed.push_front(ticket);
+        }
+    }
+
     /// Notes that one of the things that a sender waits for has come.
     pub fn answer(&mut self, ticket: Ticket) {
         let queue = self.queues.get_mut(&ticket.sender).filter(|queue| queue.ticket == ticket.number);
@@ -194,10 +208,18 @@ impl Pool {
         }
     }
 
-    /// The first transaction of a sender that one more answer would put back in line.
+    fn queue(&self, ticket: Ticket) -> Option<&Queue> {
+        self.queues.get(&ticket.sender).filter(|queue| queue.ticket == ticket.number)
+    }
+
+    pub fn first(&self, ticket: Ticket) -> Option<&Pending> {
+        self.queue(ticket).map(|queue| &queue.transactions[0])
+    }
+
+    /// The first transaction of a sender that one more answer would put back in line, unless others wait for it.
     pub fn awaiting_one_key(&self, ticket: Ticket) -> Option<&Pending> {
-        let queue = self.queues.get(&ticket.sender).filter(|queue| queue.ticket == ticket.number)?;
-        matches!(queue.wait, Wait::Keys(1, _)).then(|| &queue.transactions[0])
+        let queue = self.queue(ticket).filter(|queue| matches!(queue.wait, Wait::Keys(1, _)))?;
+        Some(&queue.transactions[0]).filter(|first| !self.convoys.contains_key(&first.lane))
     }
 
     /// Has such a sender wait for another key instead.
@@ -224,6 +246,7 @@ impl Pool {
     /// Keeps the lines' time, and ends the waits for nonces that have gone on too long.
     pub fn expire(&mut self, now: Instant) {
         self.lines.tick(now);
+        self.release_convoys();
         // A table that a backlog has left huge would cost a cache miss at every use.
         if self.queues.capacity() > 8 * self.queues.len().max(FRAME_TRANSACTIONS) {
             self.queues.shrink_to(2 * self.queues.len().max(FRAME_TRANSACTIONS));
@@ -266,7 +289,7 @@ impl Pool {
         match queue.wait {
             Wait::Turn(line) => self.lines.leave(line, queue.transactions.len()),
             Wait::Nonce(bytes) => self.early.remove(ticket.sender, bytes),
-            Wait::Keys(..) | Wait::Redo | Wait::Refusal => {}
+            Wait::Keys(..) | Wait::Redo | Wait::Convoy | Wait::Refusal => {}
         }
         Some(queue.transactions)
     }

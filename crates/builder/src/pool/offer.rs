@@ -126,7 +126,8 @@ impl Pool {
                 && !offer.is_full()
                 && let Some(ticket) = self.lines.queue(line).next()
             {
-                if let Some(queue) = self.take_turn(ticket) {
+                if let Some(queue) = self.take_turn(ticket).and_then(|it| self.join_convoy(ticket.sender, it))
+                {
                     offer.turns.push(Turn { sender: ticket.sender, queue, offered: 0, line });
                     self.extend_turn(offer.turns.len() - 1, TURN.min(room(&offer)), &mut offer);
                 }

@@ -187,6 +187,7 @@ fn whatever_the_verdicts_and_the_clock_nothing_is_offered_after_its_deadline_and
         let owed =
             (0..200).step_by(5).map(|user| ((template.home, signer(user)), random.random_range(1..300)));
         pool.owe(first_nonces(owed), 0);
+        let mut long = Vec::new();
         let odds = verdicts.each_ref().map(|_| random.random_range(1..10u32).pow(3));
         let odds = WeightedIndex::new(odds).unwrap();
         for _ in 0..200 {
@@ -206,22 +207,30 @@ fn whatever_the_verdicts_and_the_clock_nothing_is_offered_after_its_deadline_and
             waiters.extract_if(.., |_| random.random_bool(0.3)).for_each(|(ticket, _)| pool.answer(ticket));
 
             let cutoff = now - MS * if random.random_bool(0.2) { 1_700 } else { 600 };
+            let grace = if waiting.len() <= 32 { 300 * MS } else { Duration::ZERO };
+            let is_in_time =
+                |signer: &Address, since: Instant| since + grace * long.contains(signer).into() > cutoff;
             for pending in late(&mut pool, cutoff, now) {
                 let since = waiting.remove(&pending.sender().1).unwrap();
                 assert!(since + 600 * MS <= now, "seed {seed}: refused early");
                 refused += 1;
             }
             assert!(
-                step < 10 * MS || waiting.values().all(|since| *since > cutoff),
+                step < 10 * MS || waiting.iter().all(|(signer, since)| is_in_time(signer, *since)),
                 "seed {seed}: not swept"
             );
             pool.expire(now);
             let offer = pool.offer(random.random_range(1..40_000_000));
-            assert!(offer.transactions.iter().all(|it| waiting[&it.signer] > cutoff), "seed {seed}: offered");
+            assert!(
+                offer.transactions.iter().all(|it| is_in_time(&it.signer, waiting[&it.signer])),
+                "seed {seed}: offered"
+            );
             offered += offer.transactions.len();
             let left_out = (0..offer.transactions.len())
                 .filter_map(|place| Some((place, verdicts[random.sample(&odds)].clone()?)));
-            let left_out = left_out.collect();
+            let left_out = Vec::from_iter(left_out);
+            let running = left_out.iter().filter(|(_, why)| *why == LeftOut::Running);
+            long.extend(running.map(|(place, _)| offer.transactions[*place].signer));
             let settled = pool.settle(offer, left_out, now);
             waiters.extend(settled.missing);
             for pending in settled.included.into_iter().chain(settled.shed.into_iter().flat_map(|it| it.1)) {

@@ -34,6 +34,8 @@ const OVERDUE: Duration = Duration::from_millis(200);
 const LOG_STALL: Duration = Duration::from_millis(400);
 /// A redo counts as a fault for this long after its reorg. With the recovery, that ends inside promise 8's 10 s.
 const REORG_FAULT: Duration = Duration::from_secs(6);
+/// A shorter slot lasts up to this long while a long call runs that has lost a result to a seal.
+const HELD_SLOT: Duration = Duration::from_secs(1);
 /// One included transaction in this many has its wait recorded.
 const SAMPLE_EVERY: usize = 61;
 
@@ -150,7 +152,9 @@ impl Term {
     fn seal_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let env =
             self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot && !is_window_full(head))?;
-        self.slot_ends(head, env, now)
+        let is_held = self.run.is_slot_needed && self.run.redo.is_none() && self.pool.has_work();
+        let end = self.slot_ends(head, env, now)?;
+        Some(if is_held { end.max(head.opened + HELD_SLOT) } else { end })
     }
 
     /// The slot for the next frame, if the log can be sent one.
@@ -215,12 +219,12 @@ impl Term {
         } else {
             self.execute_in_stale_slot(&head.view, executor, env, &offer.transactions, limits)
         };
-        self.reserving = executor.reserving();
+        (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
         let Outcome { batch, left_out, load } = outcome;
         let settle = || self.pool.settle(offer, left_out, now);
-        let settled = if batch.transactions.is_empty() {
+        let mut settled = if batch.transactions.is_empty() {
             settle()
         } else {
             head.view.apply_while(changes(&batch), settle)
@@ -243,6 +247,9 @@ impl Term {
             self.outbox.refuse(pending, refusal);
         }
         settled.shed.into_iter().for_each(|(reason, evicted)| self.shed(evicted, reason));
+        if self.run.redo.is_none() && !settled.missing.is_empty() {
+            executor.form_convoys(&head.view, env, &mut self.pool, &mut settled.missing);
+        }
         for (waiter, keys) in settled.missing {
             if let Some(until) = self.passing(&head.view).withheld_until(&keys) {
                 head.cold.warm(&head.view, keys, now);

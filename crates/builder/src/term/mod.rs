@@ -63,6 +63,8 @@ struct Run {
     rested_at: Instant,
     /// The last attempt at a frame got nowhere, so even a full pool waits for `frame_at`.
     stalled: bool,
+    /// See [`flotilla_engine::Engine::needs_slot`].
+    is_slot_needed: bool,
 }
 
 impl Run {
@@ -90,6 +92,7 @@ impl Run {
             frame_at: now,
             rested_at: now,
             stalled: false,
+            is_slot_needed: false,
         };
         let start = RunStart { epoch, tip: head.tip.clone(), redo };
         effects.push(Effect::StartRun(start.into()));
@@ -168,9 +171,17 @@ impl Term {
 
     fn admit(&mut self, mut pending: Pending) {
         self.outbox.withdraw_for(&mut pending);
-        if let Err(pending) = self.pool.insert(pending) {
-            self.outbox.refuse(pending, Refusal::NonceTaken);
+        let (sender, is_reserving) = (pending.sender(), self.is_reserving(&pending));
+        match self.pool.insert(pending) {
+            // Behind the writers that it holds up, it would get no turn before its reservation lapsed.
+            Ok(()) if is_reserving => self.pool.put_first(sender),
+            Ok(()) => {}
+            Err(pending) => self.outbox.refuse(pending, Refusal::NonceTaken),
         }
+    }
+
+    fn is_reserving(&self, pending: &Pending) -> bool {
+        self.reserving.is_some_and(|hash| hash == pending.transaction.hash)
     }
 
     pub fn key_arrived(&mut self, waiters: impl Iterator<Item = Ticket>) {
@@ -202,7 +213,7 @@ impl Term {
     fn shed(&mut self, evicted: impl IntoIterator<Item = Pending>, reason: Overload) {
         for pending in evicted {
             self.admission.note_shed(&pending);
-            let is_reserving = self.reserving.is_some_and(|hash| hash == pending.transaction.hash);
+            let is_reserving = self.is_reserving(&pending);
             self.outbox
                 .refuse(pending, reason.retry_in(if is_reserving { RESERVING_RETRY } else { SHED_RETRY }));
         }

@@ -142,6 +142,14 @@ impl Parallel {
         self.aside.long_runs().collect()
     }
 
+    pub fn stop_guessing(&mut self, transaction: &Transaction) {
+        self.contention.unguessable.targets.insert(shares::target(transaction));
+    }
+
+    pub fn needs_slot(&self) -> bool {
+        self.aside.needs_slot()
+    }
+
     pub fn reserving(&self) -> Option<TxHash> {
         self.aside.reservation.holder()
     }

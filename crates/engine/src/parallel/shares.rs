@@ -108,6 +108,10 @@ impl Marked {
         self.0.is_empty()
     }
 
+    pub fn insert(&mut self, target: Contract) {
+        self.0.insert(target, MARKED_CALLS);
+    }
+
     pub fn remove(&mut self, target: &Contract) {
         self.0.remove(target);
     }

@@ -295,11 +295,14 @@ fn a_schedule_throttles_the_contract_that_took_the_time_and_not_a_bystander_afte
     assert_eq!(throttled, HashSet::from([GRINDER]));
 }
 
-/// Why a call at the gas cap is left out in the end, if it is, when a slot ends after every frame.
-fn end_across_slots(duel: &mut Duel, to: Address) -> Option<(usize, LeftOut)> {
+/// Why a call at the gas cap is left out in the end, if it is, when a slot ends after every frame or, if seals `wait`,
+/// whenever the engine does not need it.
+fn end_across_slots(duel: &mut Duel, to: Address, wait: bool) -> Option<(usize, LeftOut)> {
     let offer = [send(duel, 0, to, TX_GAS_CAP)];
     let end = (0..5_000).find_map(|_| {
-        duel.next_slot();
+        if !(wait && duel.parallel.needs_slot()) {
+            duel.next_slot();
+        }
         match frame(duel, &offer, FREE).pop() {
             Some((_, why)) if why.will_return() => None,
             end => Some(end),
@@ -315,14 +318,13 @@ fn a_transaction_that_takes_longer_than_a_slot_executes_unless_it_read_the_slot(
         let duel = &mut duel();
         let code = until_spent(asm().ops(&[op, PUSH0, MSTORE]), round()).ops(&[PUSH0, MLOAD]).save(0);
         duel.install(HOME, OTHER, &code.0, 0);
-        assert_eq!(end_across_slots(duel, OTHER).is_none(), op == CALLER, "{op:#x}");
+        assert_eq!(end_across_slots(duel, OTHER, false).is_none(), op == CALLER, "{op:#x}");
     }
 }
 
 #[test]
-#[should_panic(expected = "K24:")]
-fn known_k24_a_transaction_that_reads_its_slot_and_takes_longer_executes() {
-    assert_eq!(end_across_slots(&mut duel(), GRINDER), None, "K24: each seal threw its result away");
+fn one_that_read_the_slot_executes_if_a_seal_waits_for_it() {
+    assert_eq!(end_across_slots(&mut duel(), GRINDER, true), None);
 }
 
 /// The builder's deadline is the only one for new transactions.

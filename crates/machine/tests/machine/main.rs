@@ -13,6 +13,7 @@ mod failed;
 mod gas;
 mod history;
 mod legs;
+mod p256_checks;
 mod properties;
 mod proxies;
 mod replay;

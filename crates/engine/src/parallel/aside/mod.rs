@@ -49,6 +49,8 @@ struct Entry {
     took: Duration,
     /// Whether it runs only with its keys reserved.
     is_contended: bool,
+    /// A seal has cost it a result.
+    needs_slot: bool,
     stage: Stage,
 }
 
@@ -91,6 +93,10 @@ impl Aside {
             limits: Limits::NONE,
             now: Duration::ZERO,
         })
+    }
+
+    pub fn needs_slot(&self) -> bool {
+        self.entries.values().any(|entry| entry.needs_slot && self.now < entry.offered + LAPSES_AFTER)
     }
 
     pub fn wait(&mut self) {
@@ -159,6 +165,7 @@ impl Aside {
                     runs: 0,
                     took: Duration::ZERO,
                     is_contended: false,
+                    needs_slot: false,
                     stage,
                 };
                 self.entries.insert(transaction.hash, entry);
@@ -198,6 +205,7 @@ impl Aside {
                 },
                 Err(why) => Err(why),
             };
+            entry.needs_slot |= !suits_slot;
             let fits = took <= self.limits.time && !entry.is_contended;
             let mut inline = None;
             match result {

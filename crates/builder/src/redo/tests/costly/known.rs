@@ -62,16 +62,6 @@ fn known_k39_a_rejected_records_redo_fetches_no_final_key_again() {
 }
 
 #[test]
-#[should_panic(expected = "K41:")]
-fn known_k41_k47_one_contended_contract_serves_a_hundred_calls_a_second() {
-    let mut bench = idle();
-    bench.stream = draws(200).into_iter().map(|(send, _)| send).collect();
-    bench.run_for(12.0);
-    assert_eq!(bench.executed.len() + bench.refused.len(), 200);
-    assert!(bench.refused.is_empty(), "K41: {} of 200 were refused", bench.refused.len());
-}
-
-#[test]
 #[should_panic(expected = "K40:")]
 fn known_k40_k45_a_refusal_for_state_that_does_not_come_takes_a_tenth_of_a_second() {
     let mut bench = Bench { unreadable: Some(Key::Account(address(0))), ..idle() };

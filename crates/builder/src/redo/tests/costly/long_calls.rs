@@ -80,3 +80,20 @@ fn known_k42_an_idle_builder_refuses_none_of_sixteen_long_calls() {
     assert_eq!(refused(1), 0, "one fits in its deadline");
     assert_eq!(refused(16), 0, "K42: those that came together were refused");
 }
+
+#[test]
+fn an_idle_builder_serves_a_long_call_that_ends_within_the_second() {
+    for (state, served) in [(scanning::<70> as fn(&Key) -> Value, 1), (scanning::<100>, 0)] {
+        let mut bench = scanner(state, 1);
+        assert!(bench.seconds_to_answer(&call(10, 0, SCANNER)) < 1.0);
+        assert_eq!(bench.executed.len(), served);
+    }
+}
+
+#[test]
+fn calls_that_steer_each_others_keys_are_served_at_a_hundred_a_second() {
+    let mut bench = idle();
+    bench.stream = draws(200).into_iter().map(|(send, _)| send).collect();
+    bench.run_for(3.0);
+    assert_eq!((bench.executed.len(), bench.refused.len()), (200, 0));
+}
