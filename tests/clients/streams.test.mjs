@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readdirSync } from "node:fs";
 import { Agent, request } from "node:http";
 import { createConnection } from "node:net";
 import { text as readAll } from "node:stream/consumers";
@@ -14,7 +15,7 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 await useOwnCluster("--chains", "2", "--gateways", "2", "--full-gateways", "1", "--slot-ms", "1000");
 const { FAUCET, ask, eventually, newUser, post, reached, rpc } = await import("./support.mjs");
 const { newLogger, place } = await import("./logger.mjs");
-const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
+const { paused, pidsOf, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 
 const GATEWAYS = [0, 1];
 
@@ -178,6 +179,18 @@ test("a subscription with no events stays open on a sending gateway", { skip }, 
   await sleep(12_000);
   await emit(1);
   await eventually(() => messages.length === 2);
+});
+
+test("a sending gateway's clients share its connections to the full one", { skip }, async (t) => {
+  const descriptors = () => readdirSync(`/proc/${pidsOf("gateway-1")[0]}/fd`).length;
+  const [before, sockets] = [descriptors(), await Promise.all(Array.from({ length: 300 }, () => listen(t, 1)))];
+  for (const count of [1, 2]) {
+    sockets.forEach(({ socket }) => socket.send(JSON.stringify(call("eth_getCode", [`0x${"77".repeat(20)}`, "latest"]))));
+    await eventually(() => sockets.every(({ messages }) => messages[count - 1]?.result === "0x"));
+    assert.ok(descriptors() < before + sockets.length + 50, `${descriptors() - before} more descriptors`);
+    // Idle links close meanwhile.
+    if (count === 1) await sleep(1_200);
+  }
 });
 
 test("a filter whose reply is cut off between the gateways does not go on without it", { skip }, async (t) => {

@@ -21,7 +21,7 @@ use crate::{
     limits,
     message::{Message, rejection, reply},
     methods::{Api, Client, Origin, Polling},
-    upstream::{Links, Opening},
+    upstream::{Links, tunnels},
 };
 use axum::{
     Extension, Router,
@@ -59,9 +59,12 @@ pub fn serve_tunnels(
     clients: Arc<Clients>,
     api: Arc<Api>,
 ) -> flotilla_net::Router {
-    router.tunnels(Role::Gateway, move |Opening(address), tunnel| {
-        let serve = |connection| socket::serve(tunnel, api.clone(), connection, Origin::Gateway, None);
-        OptionFuture::from(clients.admit(address).map(serve)).map(drop)
+    router.tunnels(Role::Gateway, move |tunnels::Opening, tunnel| {
+        let (clients, api) = (clients.clone(), api.clone());
+        tunnels::accept(tunnel, move |address, stream| {
+            let serve = |connection| socket::serve(stream, api, connection, Origin::Gateway, None);
+            OptionFuture::from(clients.admit(address).map(serve)).map(drop)
+        })
     })
 }
 

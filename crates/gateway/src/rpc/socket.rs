@@ -72,7 +72,7 @@ pub async fn serve(
     chain: Option<Chain>,
 ) {
     let wire = Wire::open(stream, &connection).await;
-    let wire = if matches!(origin, Origin::Gateway) { wire.with_beats() } else { wire };
+    let wire = if matches!(origin, Origin::Gateway) { wire.telling_lengths() } else { wire };
     let (pushes, queue) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let client = Client::new(api, connection.clone(), origin, chain, Some(Subscriptions::new(pushes)));
     connection.until_evicted(converse(wire, &client, queue)).await;

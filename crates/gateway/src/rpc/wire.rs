@@ -64,7 +64,6 @@ pub struct Wire {
     pings: Interval,
     /// Intervals in a row in which nothing was read or written.
     quiet: u8,
-    beats: Option<Interval>,
 }
 
 pub enum Out {
@@ -94,14 +93,13 @@ impl Wire {
             WebSocketStream::from_raw_socket(Box::new(stream) as _, Role::Server, Some(config)).await;
         let (writer, pings) =
             (Writer { socket, rest: Unsent::default(), tells_lengths: false }, every(limits::PING_INTERVAL));
-        Self { writer, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0, beats: None }
+        Self { writer, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0 }
     }
 
-    /// Has it write pongs unasked, which show the other end that it is there even while it reads no requests.
-    /// Some also tell it the length of the next message.
-    pub fn with_beats(mut self) -> Self {
+    /// Has it tell the length of each long message first, in a pong.
+    pub fn telling_lengths(mut self) -> Self {
         self.writer.tells_lengths = true;
-        Self { beats: Some(every(limits::TUNNEL_BEAT)), ..self }
+        self
     }
 
     /// A client's silence counts only while this is being polled.
@@ -151,11 +149,6 @@ impl Wire {
 
     /// Writes as much as the socket takes without waiting, and says how many messages that was.
     pub fn write(&mut self, cx: &mut Context) -> Result<usize, Ended> {
-        while self.beats.as_mut().is_some_and(|beats| beats.poll_tick(cx).is_ready()) {
-            if self.backlog.is_empty() {
-                self.backlog.push((Out::Control(Message::Pong(Bytes::new())), false), 0, Kind::Error);
-            }
-        }
         let (mut written, mut room) = (0, self.writer.poll_ready(cx));
         if matches!(room, Poll::Ready(Ok(()))) && !self.backlog.is_empty() {
             self.backlog.serve(std::time::Instant::now(), |(out, is_pushed)| {

@@ -1,11 +1,8 @@
 //! The client's end of a WebSocket in a tunnel. The library's would gather a long reply in one buffer, uncounted.
 
-use crate::{clients::Charge, error::RpcError, limits, render::Json};
+use crate::{clients::Charge, error::RpcError, render::Json};
 use std::io;
-use tokio::{
-    io::{AsyncRead, AsyncReadExt},
-    time::timeout,
-};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_tungstenite::tungstenite::protocol::frame::{
     FrameHeader,
     coding::{Control, Data, OpCode},
@@ -39,8 +36,6 @@ fn frame(opcode: OpCode, payload: &[u8]) -> Vec<u8> {
 
 /// Reads a gateway's next message. A gateway ends each fragment on a whole character, and tells the length of a long
 /// message first. One that does not fit is skipped, if its first fragment shows that it `may_be_skipped`.
-///
-/// It fails if even the beats stop, since nothing else tells of a connection that was lost on the way.
 pub async fn read(
     stream: &mut (impl AsyncRead + Unpin),
     charge: &mut Charge,
@@ -48,7 +43,7 @@ pub async fn read(
 ) -> io::Result<Incoming> {
     let (mut pieces, mut bytes, mut refusal) = (Vec::new(), 0, None);
     loop {
-        let (first, payload) = timeout(limits::FEED_STALL, read_frame(stream)).await??;
+        let (first, payload) = read_frame(stream).await?;
         match OpCode::from(first & 0x0f) {
             OpCode::Data(_) if refusal.is_some() && !pieces.is_empty() => {}
             OpCode::Data(_) => {
@@ -79,7 +74,7 @@ pub async fn read(
     }
 }
 
-/// Its first byte, and its payload. That is a fragment at most, which counts among a tunnel's buffers.
+/// Its first byte, and its payload. That is a fragment at most, which counts among its stream's window.
 async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u8, Vec<u8>)> {
     let [first, second] = stream.read_u16().await?.to_be_bytes();
     let length = match second {
@@ -90,25 +85,4 @@ async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u8, Ve
     let mut payload = vec![0; length];
     stream.read_exact(&mut payload).await?;
     Ok((first, payload))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::rpc::{clients, wire::Wire};
-    use std::{future::poll_fn, task::Poll};
-
-    #[tokio::test(start_paused = true)]
-    async fn a_tunnel_lasts_while_it_is_idle_and_fails_once_it_is_silent() {
-        let connection = clients().admit([10, 0, 0, 1].into()).unwrap();
-        let (ours, mut theirs) = tokio::io::duplex(1 << 10);
-        let (mut wire, mut charge) = (Wire::open(ours, &connection).await.with_beats(), connection.charge(0));
-        let served = poll_fn(|cx| if wire.write(cx).is_ok() { Poll::Pending } else { Poll::Ready(()) });
-        tokio::select! {
-            _ = read(&mut theirs, &mut charge, |_| true) => panic!("an idle tunnel was given up"),
-            served = timeout(10 * limits::FEED_STALL, served) => assert!(served.is_err()),
-        }
-        let silence = timeout(2 * limits::FEED_STALL, read(&mut theirs, &mut charge, |_| true)).await;
-        assert!(silence.is_ok_and(|read| read.is_err()), "a silent tunnel was kept");
-    }
 }

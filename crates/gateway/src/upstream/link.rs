@@ -1,11 +1,13 @@
 //! One connection's reads and subscriptions, on their way to a full gateway and back.
 //!
-//! Each connection has a tunnel of its own, and the full gateway counts it as a connection from the client's address. So
+//! Each connection has a stream of its own, and the full gateway counts it as a connection from the client's address. So
 //! clients share that gateway as if they had connected to it, and one that reads slowly holds up only itself.
+//! An idle link closes, unless the full gateway holds something for it.
 
 use super::{
-    Opening, RETRY_PAUSE, Upstream,
+    RETRY_PAUSE, Upstream,
     frames::{self, Incoming},
+    tunnels::{Stream, WINDOW_BYTES},
     unreachable,
 };
 use crate::{
@@ -15,11 +17,12 @@ use crate::{
     message::{self, Relayed},
     render::Json,
 };
-use flotilla_net::{Peer, Tunnel};
+use flotilla_net::Peer;
 use flotilla_protocol::Chain;
 use foldhash::HashMap;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncWriteExt, BufReader, ReadHalf, WriteHalf},
     sync::{mpsc, oneshot},
@@ -28,8 +31,9 @@ use tokio::{
 
 /// By this call a gateway that only sends says whether its client got the changes that a poll gave.
 pub const SETTLE_POLL: &str = "flotilla_settlePoll";
-/// What a tunnel's buffers count as.
-const TUNNEL_BYTES: usize = 128 << 10;
+/// What a link counts as while it reads all that comes.
+const LINK_BYTES: usize = 16 << 10;
+const IDLE: Duration = Duration::from_secs(1);
 const WRITTEN_AT_ONCE: usize = 256;
 
 /// A connection's link, made when it is first needed and again after it breaks. It closes with the last clone of this.
@@ -65,6 +69,8 @@ struct Conversation {
 struct State {
     unanswered: HashMap<u64, Request>,
     has_subscribed: bool,
+    /// The full gateway ends a filter whose poll is unsettled when the link closes.
+    has_polled: bool,
 }
 
 /// One call, and the connection that made it.
@@ -143,11 +149,11 @@ impl Link {
 
 impl Conversation {
     async fn run(self, upstream: Arc<Upstream>, mut queue: mpsc::UnboundedReceiver<Request>) {
-        let _buffers = self.connection.charge(TUNNEL_BYTES);
-        let (this, requests) = (&self, &mut queue);
+        let _buffers = self.connection.charge(LINK_BYTES);
+        let (this, requests, tunnels) = (&self, &mut queue, &upstream.tunnels);
         let converse = |peer: Peer| async move {
-            let tunnel = peer.tunnel(&Opening(this.connection.id().address)).await.ok()?;
-            let ((reader, writer), (pings, pinged)) = (tokio::io::split(tunnel), mpsc::channel(1));
+            let stream = tunnels.open(peer, this.connection.id()).await?;
+            let ((reader, writer), (pings, pinged)) = (tokio::io::split(stream), mpsc::channel(1));
             tokio::select! {
                 ended = this.read(reader, pings) => ended.ok(),
                 ended = this.write(writer, requests, pinged) => ended.ok(),
@@ -155,7 +161,7 @@ impl Conversation {
         };
         upstream.with_chosen(converse).await;
         drop(queue);
-        let State { unanswered, has_subscribed } = std::mem::take(&mut *self.state.lock());
+        let State { unanswered, has_subscribed, .. } = std::mem::take(&mut *self.state.lock());
         unanswered.into_values().for_each(|request| _ = request.answer.send(None));
         if let Some(pushes) = self.pushes.filter(|_| has_subscribed) {
             _ = pushes.send(Push::Broken("the gateway that served a subscription has broken it off")).await;
@@ -164,7 +170,7 @@ impl Conversation {
 
     async fn write(
         &self,
-        mut tunnel: WriteHalf<Tunnel>,
+        mut stream: WriteHalf<Stream>,
         queue: &mut mpsc::UnboundedReceiver<Request>,
         mut pinged: mpsc::Receiver<()>,
     ) -> io::Result<()> {
@@ -176,24 +182,27 @@ impl Conversation {
                     _ => Vec::new(),
                 },
                 Some(()) = pinged.recv() => frames::pong(),
+                () = self.idle() => return Ok(()),
             };
             for mut request in requests.drain(..) {
                 bytes.extend(std::mem::take(&mut request.frame));
-                self.state.lock().unanswered.insert(request.id, request);
+                let mut state = self.state.lock();
+                state.has_polled |= request.moves_filter;
+                state.unanswered.insert(request.id, request);
             }
-            tunnel.write_all(&bytes).await?;
-            tunnel.flush().await?;
+            stream.write_all(&bytes).await?;
+            stream.flush().await?;
         }
     }
 
-    async fn read(&self, tunnel: ReadHalf<Tunnel>, pings: mpsc::Sender<()>) -> io::Result<()> {
-        let (mut tunnel, mut charge) = (BufReader::new(tunnel), self.connection.charge(0));
+    async fn read(&self, stream: ReadHalf<Stream>, pings: mpsc::Sender<()>) -> io::Result<()> {
+        let (mut stream, mut charge) = (BufReader::new(stream), self.connection.charge(0));
         loop {
-            self.connection.room_for_replies().await;
-            let incoming = frames::read(&mut tunnel, &mut charge, |start| self.may_be_refused(start)).await?;
+            self.await_client(self.connection.room_for_replies()).await;
+            let incoming = frames::read(&mut stream, &mut charge, |start| self.may_be_refused(start)).await?;
             charge.resize(0);
             match incoming {
-                Incoming::Text(text) => self.deliver(text).await,
+                Incoming::Text(text) => self.await_client(self.deliver(text)).await,
                 Incoming::Skipped(start, refusal) => {
                     Relayed::id_in(start.start())
                         .into_iter()
@@ -203,6 +212,29 @@ impl Conversation {
                 Incoming::Close => return Ok(()),
             }
         }
+    }
+
+    /// The stream's window can fill meanwhile.
+    async fn await_client(&self, wait: impl Future<Output = ()>) {
+        let mut wait = std::pin::pin!(tokio::task::coop::unconstrained(wait));
+        if wait.as_mut().now_or_never().is_none() {
+            let _window = self.connection.charge(WINDOW_BYTES);
+            wait.await;
+        }
+    }
+
+    /// Ends once nothing would be lost with the link.
+    async fn idle(&self) {
+        loop {
+            sleep(IDLE).await;
+            let State { unanswered, has_subscribed: false, has_polled: false } = &*self.state.lock() else {
+                break;
+            };
+            if unanswered.is_empty() {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     fn may_be_refused(&self, start: &str) -> bool {

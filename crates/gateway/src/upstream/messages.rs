@@ -5,11 +5,7 @@ use alloy_primitives::TxHash;
 use flotilla_net::Router;
 use flotilla_protocol::{Chain, cluster::Role, request};
 use serde::{Deserialize, Serialize};
-use std::{net::IpAddr, sync::Arc};
-
-/// Opens a tunnel for the reads of one connection from this address. It carries the frames of a WebSocket.
-#[derive(Serialize, Deserialize)]
-pub struct Opening(pub IpAddr);
+use std::sync::Arc;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Probe;

@@ -6,9 +6,10 @@
 mod frames;
 mod link;
 mod messages;
+pub mod tunnels;
 
 pub use link::{Call, Links, SETTLE_POLL};
-pub use messages::{Opening, answer_senders};
+pub use messages::answer_senders;
 
 use crate::{block::Placed, error::RpcError, limits};
 use alloy_primitives::TxHash;
@@ -39,6 +40,7 @@ pub struct Upstream {
     place: usize,
     /// `None` once none has answered for a while.
     chosen: watch::Sender<Option<Peer>>,
+    tunnels: tunnels::Tunnels,
     lookups: Semaphore,
     large_entries: Semaphore,
 }
@@ -49,7 +51,15 @@ impl Upstream {
         let place = senders.take_while(|spec| spec.name != node.spec.name).count();
         let (chosen, lookups) = (watch::Sender::new(None), Semaphore::new(LOOKUPS_AT_ONCE));
         let large_entries = Semaphore::new(LARGE_ENTRIES_BYTES);
-        let upstream = Self { net: node.net.clone(), directory, place, chosen, lookups, large_entries };
+        let upstream = Self {
+            net: node.net.clone(),
+            directory,
+            place,
+            chosen,
+            tunnels: Default::default(),
+            lookups,
+            large_entries,
+        };
         upstream.chosen.send_replace(upstream.peers().into_iter().next());
         upstream
     }
