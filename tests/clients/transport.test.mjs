@@ -2,8 +2,11 @@
 // @ts-check
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
+import { gzipSync } from "node:zlib";
 import { keccak256, parseEther, toHex } from "viem";
+import WebSocket from "ws";
 import { openSocket } from "./socket.mjs";
 import { GATEWAY, ask, calldata, chainId, eventually, failure, httpUrl, newCounter, newUser, post, rpc, socketUrl } from "./support.mjs";
 
@@ -32,6 +35,34 @@ test("a batch keeps its ids and order, and skips notifications", async () => {
   assert.deepEqual(replies.map((/** @type {any} */ reply) => [reply.id, reply.result ?? reply.error.code]), [
     ["a", result], [null, -32600], [null, result], [2.5, result],
   ]);
+});
+
+test("HTTP requests and long replies may be compressed, within the same limit", async () => {
+  /** @param {string} text */
+  const zipped = (text, accepted = "gzip") =>
+    fetch(httpUrl(1), { method: "POST", headers: { "content-encoding": "gzip", "accept-encoding": accepted }, body: new Uint8Array(gzipSync(text)) });
+  for (const [calls, accepted, encoding] of /** @type {const} */ ([[1, "gzip", null], [9_000, "gzip", "gzip"], [9_000, "identity", null]])) {
+    const batch = Array.from({ length: calls }, (_, id) => chainIdCall(id));
+    const response = await zipped(JSON.stringify(batch), accepted);
+    assert.equal(response.headers.get("content-encoding"), encoding);
+    assert.deepEqual(await response.json(), batch.map(({ id }) => ({ jsonrpc: "2.0", id, result: toHex(chainId(1)) })));
+  }
+  assert.equal((await zipped(" ".repeat((5 << 20) + 1))).status, 413);
+});
+
+test("so may a socket's", async () => {
+  const socket = new WebSocket(socketUrl(1), { perMessageDeflate: { threshold: 0 } });
+  const [[{ socket: tcp }]] = await Promise.all([once(socket, "upgrade"), once(socket, "open")]);
+  let bytes = 0;
+  for (const id of ["short", "é long one".repeat(50_000), "short again"]) {
+    socket.send(JSON.stringify(chainIdCall(id)));
+    const [text] = await once(socket, "message");
+    assert.deepEqual(JSON.parse(text), { jsonrpc: "2.0", id, result: toHex(chainId(1)) });
+    bytes += text.length;
+  }
+  assert.ok(tcp.bytesRead < bytes / 10, `${tcp.bytesRead} of ${bytes}`);
+  socket.send(" ".repeat((5 << 20) + 1));
+  await once(socket, "close");
 });
 
 test("browsers may call from any origin, and the root is a page", async () => {

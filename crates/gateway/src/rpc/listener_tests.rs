@@ -112,7 +112,7 @@ async fn accepted() -> (TcpStream, TcpStream) {
 /// The gateway's end of a socket on which it is asked nothing, and the client's.
 async fn idle_socket() -> (JoinHandle<Result<(), Ended>>, WebSocketStream<DuplexStream>) {
     let (ours, theirs) = tokio::io::duplex(1 << 10);
-    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap()).await;
+    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), false).await;
     let served = poll_fn(move |cx| {
         assert!(wire.poll_request(cx)?.is_pending());
         wire.write(cx)?;
@@ -141,7 +141,7 @@ async fn an_idle_socket_lasts_for_as_long_as_it_answers_pings() {
 #[tokio::test]
 async fn a_request_keeps_none_of_the_buffer_that_it_was_read_into() {
     let (ours, theirs) = tokio::io::duplex(1 << 10);
-    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap()).await;
+    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), false).await;
     let mut client = WebSocketStream::from_raw_socket(theirs, Role::Client, None).await;
     client.send("{}".into()).await.unwrap();
     assert!(poll_fn(|cx| wire.poll_request(cx)).await.is_ok_and(|request| request.is_unique()));

@@ -8,12 +8,12 @@
 
 mod backlog;
 mod batch;
-mod inflow;
+mod compression;
 mod listener;
 #[cfg(test)]
 mod listener_tests;
 mod socket;
-pub(crate) mod wire;
+mod wire;
 
 use crate::{
     clients::{Capacity, Clients, Connection, Tcp, Unsent},
@@ -25,11 +25,11 @@ use crate::{
 };
 use axum::{
     Extension, Router,
-    body::Body,
+    body::{Body, HttpBody},
     extract::{Path, Request, State},
     http::{
-        StatusCode,
-        header::{CONTENT_LENGTH, CONTENT_TYPE},
+        HeaderMap, StatusCode,
+        header::{ACCEPT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE},
     },
     response::{Html, IntoResponse, Response},
     routing::{get, post},
@@ -39,7 +39,9 @@ use flotilla_protocol::{Chain, cluster::Role};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::time::timeout;
-use tower_http::cors::CorsLayer;
+use tower_http::{cors::CorsLayer, decompression::RequestDecompressionLayer};
+
+const INFLATER_BYTES: usize = 48 << 10;
 
 type Shared = State<Arc<Api>>;
 type ChainPath = Option<Path<String>>;
@@ -62,7 +64,7 @@ pub fn serve_tunnels(
     router.tunnels(Role::Gateway, move |tunnels::Opening, tunnel| {
         let (clients, api) = (clients.clone(), api.clone());
         tunnels::accept(tunnel, move |address, stream| {
-            let serve = |connection| socket::serve(stream, api, connection, Origin::Gateway, None);
+            let serve = |connection| socket::serve(stream, false, api, connection, Origin::Gateway, None);
             OptionFuture::from(clients.admit(address).map(serve)).map(drop)
         })
     })
@@ -76,6 +78,8 @@ pub async fn serve(address: SocketAddr, clients: Arc<Clients>, api: Arc<Api>) ->
         .route("/any", rpc.clone())
         .route("/chain/{number}", rpc.clone())
         .route("/chain/{number}/", rpc)
+        .layer(RequestDecompressionLayer::new())
+        .layer(compression::layer())
         .layer(CorsLayer::permissive())
         .with_state(api);
     tracing::info!(%address, "serving JSON-RPC");
@@ -88,8 +92,11 @@ async fn over_http(
     Extension(links): Extension<Links>,
     Extension(tcp): Extension<Tcp>,
     path: ChainPath,
+    headers: HeaderMap,
     body: Body,
 ) -> Response {
+    let accepts_encodings = headers.contains_key(ACCEPT_ENCODING);
+    drop(headers);
     let body = timeout(limits::BODY_WAIT, receive(body, &connection)).await;
     let body = match body.unwrap_or(Err(StatusCode::REQUEST_TIMEOUT)) {
         Ok(body) => body,
@@ -105,13 +112,20 @@ async fn over_http(
     let mut text =
         answer(&client, &body, Polling::Steady).await.map(|answer| answer.text).unwrap_or_default();
     let length = [(CONTENT_LENGTH, text.len())];
-    let pieces =
-        std::iter::from_fn(move || (!text.is_empty()).then(|| io::Result::Ok(text.take(usize::MAX))));
-    (length, json(Body::from_stream(stream::iter(pieces)))).into_response()
+    let compressor =
+        accepts_encodings.then(|| compression::charge_for(&client.connection, text.len())).flatten();
+    let mark = compressor.is_some().then_some(Extension(compression::Compressible));
+    let pieces = std::iter::from_fn(move || {
+        let _held = &compressor;
+        (!text.is_empty()).then(|| io::Result::Ok(text.take(usize::MAX)))
+    });
+    (length, mark, json(Body::from_stream(stream::iter(pieces)))).into_response()
 }
 
 /// Reads a request's body, counting it as it comes.
 async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, StatusCode> {
+    // The length of a compressed body is unknown.
+    let _inflater = body.size_hint().exact().is_none().then(|| connection.charge(INFLATER_BYTES));
     let (mut chunks, mut body, mut charge) = (body.into_data_stream(), Vec::new(), connection.charge(0));
     while let Some(chunk) = chunks.next().await {
         body.extend_from_slice(&chunk.map_err(|_| StatusCode::BAD_REQUEST)?);

@@ -21,11 +21,12 @@ use crate::{
 use axum::{
     body::Body,
     extract::Request,
-    http::StatusCode,
+    http::{HeaderValue, StatusCode, header::SEC_WEBSOCKET_EXTENSIONS},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use flotilla_protocol::Chain;
+use flotilla_websocket::{ACCEPTANCE, is_acceptable};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hyper_util::rt::TokioIo;
 use std::{
@@ -52,13 +53,18 @@ pub fn accept(
     origin: Origin,
     chain: Option<Chain>,
 ) -> Response {
-    let response = match create_response_with_body(&request, Body::empty) {
+    let mut response = match create_response_with_body(&request, Body::empty) {
         Ok(response) => response,
         Err(cause) => return (StatusCode::BAD_REQUEST, cause.to_string()).into_response(),
     };
+    let offers = request.headers().get_all(SEC_WEBSOCKET_EXTENSIONS);
+    let compresses = offers.iter().flat_map(HeaderValue::to_str).any(is_acceptable);
+    if compresses {
+        response.headers_mut().insert(SEC_WEBSOCKET_EXTENSIONS, HeaderValue::from_static(ACCEPTANCE));
+    }
     tokio::spawn(async move {
         let Ok(stream) = hyper::upgrade::on(request).await else { return };
-        serve(TokioIo::new(stream), api, connection, origin, chain).await;
+        serve(TokioIo::new(stream), compresses, api, connection, origin, chain).await;
     });
     response
 }
@@ -66,12 +72,13 @@ pub fn accept(
 /// Serves a stream that carries a WebSocket's frames.
 pub async fn serve(
     stream: impl Stream + 'static,
+    compresses: bool,
     api: Arc<Api>,
     connection: Connection,
     origin: Origin,
     chain: Option<Chain>,
 ) {
-    let wire = Wire::open(stream, &connection).await;
+    let wire = Wire::open(stream, &connection, compresses).await;
     let wire = if matches!(origin, Origin::Gateway) { wire.telling_lengths() } else { wire };
     let (pushes, queue) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let client = Client::new(api, connection.clone(), origin, chain, Some(Subscriptions::new(pushes)));
@@ -87,9 +94,11 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
         let (mut read, mut finished, mut has_refused) = (0, 0, false);
         client.set_backlogged(!wire.backlog.takes_sends());
         let is_within_share = load == 0 || client.connection.is_within_share();
+        // A few compressed bytes can be a long request, and what a round reads is counted only after it.
+        let most = limits::SOCKET_BYTES.min(load + limits::REQUEST_BYTES);
         while read < BURST
             && is_within_share
-            && load < limits::SOCKET_BYTES
+            && load < most
             && !wire.backlog.is_full()
             && let Poll::Ready(request) = wire.poll_request(cx)?
         {

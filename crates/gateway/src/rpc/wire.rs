@@ -2,13 +2,14 @@
 
 use super::{
     backlog::{Backlog, Kind},
-    inflow::Inflow,
+    compression::{Compressor, inflate_request},
 };
 use crate::{
-    clients::{Connection, Push, Unsent},
+    clients::{Charge, Connection, Push, Unsent},
     limits,
 };
 use bytes::Bytes;
+use flotilla_websocket::Inflow;
 use futures::{SinkExt, StreamExt};
 use std::{
     task::{Context, Poll, ready},
@@ -31,7 +32,6 @@ use tokio_tungstenite::{
         },
     },
 };
-use tokio_util::io::InspectReader;
 
 /// The whole buffer is zeroed before every read, so it is kept small.
 const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -55,6 +55,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 pub struct Wire {
     writer: Writer,
+    buffers: Charge,
     /// Each message with whether a subscription pushed it.
     pub backlog: Backlog<(Out, bool)>,
     /// How many of those there are. The rest wait in their subscriptions.
@@ -72,7 +73,8 @@ pub enum Out {
 }
 
 struct Writer {
-    socket: WebSocketStream<Box<dyn Stream>>,
+    socket: WebSocketStream<Inflow<Box<dyn Stream>>>,
+    compressor: Option<Compressor>,
     /// What is left of a reply in fragments. No other may come between those.
     rest: Unsent,
     /// Whether a reply in fragments follows a pong that gives its length.
@@ -80,20 +82,20 @@ struct Writer {
 }
 
 impl Wire {
-    pub async fn open(stream: impl Stream + 'static, connection: &Connection) -> Self {
-        let (mut inflow, mut buffers) = (Inflow::default(), connection.charge(limits::CONNECTION_BYTES));
-        let stream = InspectReader::new(stream, move |bytes: &[u8]| {
-            buffers.resize(limits::CONNECTION_BYTES + inflow.read(bytes));
-        });
+    pub async fn open(stream: impl Stream + 'static, connection: &Connection, compresses: bool) -> Self {
+        let stream = Inflow::new(Box::new(stream) as _, compresses);
         let config = WebSocketConfig::default()
             .max_message_size(Some(limits::REQUEST_BYTES))
             .max_frame_size(Some(limits::REQUEST_BYTES))
             .read_buffer_size(READ_BUFFER_BYTES);
-        let socket =
-            WebSocketStream::from_raw_socket(Box::new(stream) as _, Role::Server, Some(config)).await;
-        let (writer, pings) =
-            (Writer { socket, rest: Unsent::default(), tells_lengths: false }, every(limits::PING_INTERVAL));
-        Self { writer, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0 }
+        let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
+        let compressor = compresses.then(|| Compressor::new(connection.clone()));
+        let buffers = connection.charge(limits::CONNECTION_BYTES);
+        let (writer, pings) = (
+            Writer { socket, compressor, rest: Unsent::default(), tells_lengths: false },
+            every(limits::PING_INTERVAL),
+        );
+        Self { writer, buffers, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0 }
     }
 
     /// Has it tell the length of each long message first, in a pong.
@@ -109,18 +111,28 @@ impl Wire {
                 ready!(self.writer.socket.poll_flush_unpin(cx))?;
                 self.pongs = 0;
             }
-            let Poll::Ready(message) = self.writer.socket.poll_next_unpin(cx) else { break };
+            let message = self.writer.socket.poll_next_unpin(cx);
+            let inflow = self.writer.socket.get_mut();
+            self.buffers.resize(limits::CONNECTION_BYTES + inflow.room(limits::REQUEST_BYTES));
+            let Poll::Ready(message) = message else { break };
             self.quiet = 0;
             match message.ok_or(Ended)?? {
                 // The library's bytes are a slice of its buffer, so a short call that waits would keep all of that.
                 request @ (Message::Text(_) | Message::Binary(_)) => {
-                    return Poll::Ready(Ok(Bytes::copy_from_slice(&request.into_data())));
+                    let mut request = request.into_data();
+                    if inflow.was_compressed() {
+                        request = inflate_request(&request).or(Err(Ended))?.into();
+                    }
+                    return Poll::Ready(Ok(Bytes::copy_from_slice(&request)));
                 }
                 control => self.pongs += usize::from(control.is_ping()),
             }
         }
         loop {
             ready!(self.pings.poll_tick(cx));
+            if self.writer.rest.is_empty() {
+                self.writer.expect(0);
+            }
             self.quiet += 1;
             match self.quiet {
                 1 => {}
@@ -187,10 +199,15 @@ impl Writer {
                     let length = (text.len() as u64).to_be_bytes().to_vec();
                     self.socket.start_send_unpin(Message::Frame(Frame::pong(length)))?;
                 }
+                self.expect(text.len());
                 self.rest = text;
                 self.send_fragment(Data::Text)
             }
         }
+    }
+
+    fn expect(&mut self, bytes: usize) {
+        self.compressor.iter_mut().for_each(|compressor| compressor.expect(bytes, Instant::now()));
     }
 
     /// Ready once the last message is wholly with the library, and that has room for another.
@@ -206,6 +223,14 @@ impl Writer {
 
     fn send_fragment(&mut self, kind: Data) -> tungstenite::Result<()> {
         let (fragment, is_last) = (self.rest.take(FRAGMENT_BYTES), self.rest.is_empty());
-        self.socket.start_send_unpin(Message::Frame(Frame::message(fragment, OpCode::Data(kind), is_last)))
+        let deflater = self.compressor.as_mut().and_then(Compressor::deflater);
+        let is_marked = deflater.is_some() && kind != Data::Continue;
+        let payload = match deflater {
+            Some(deflater) => deflater.deflate(&fragment, is_last).into(),
+            None => fragment,
+        };
+        let mut frame = Frame::message(payload, OpCode::Data(kind), is_last);
+        frame.header_mut().rsv1 = is_marked;
+        self.socket.start_send_unpin(Message::Frame(frame))
     }
 }

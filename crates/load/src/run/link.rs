@@ -2,12 +2,19 @@
 
 use super::Shared;
 use crate::history::{GatewayId, Micros};
+use flotilla_websocket::{Inflater, Inflow, OFFER};
 use futures::{SinkExt, StreamExt};
-use std::{sync::Arc, time::Duration};
-use tokio::{sync::mpsc, task::coop::unconstrained, time::timeout};
+use parking_lot::Mutex;
+use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
+use tokio::{net::TcpStream, sync::mpsc, task::coop::unconstrained, time::timeout};
 use tokio_tungstenite::{
-    connect_async_with_config,
-    tungstenite::{Message, Utf8Bytes, protocol::WebSocketConfig},
+    MaybeTlsStream, WebSocketStream, connect_async_with_config,
+    tungstenite::{
+        Message, Utf8Bytes,
+        client::IntoClientRequest,
+        http::{HeaderValue, header::SEC_WEBSOCKET_EXTENSIONS},
+        protocol::{Role, WebSocketConfig},
+    },
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -15,6 +22,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// The whole buffer is zeroed before every read.
 const READ_BUFFER_BYTES: usize = 32 << 10;
 const QUEUED_REQUESTS: usize = 1 << 20;
+const REPLY_BYTES: usize = 64 << 20;
 const BURST: usize = 1024;
 
 pub enum LinkEvent {
@@ -36,24 +44,43 @@ pub async fn maintain(shared: Arc<Shared>, gateway: GatewayId, events: Events) {
     }
 }
 
-async fn converse(shared: &Shared, url: &str, gateway: GatewayId, events: &Events) -> Option<()> {
+/// It asks for compression unless the gateway is on this machine, where bytes cost less than compressing them.
+async fn connect(url: &str) -> Option<WebSocketStream<Inflow<MaybeTlsStream<TcpStream>>>> {
+    let mut request = url.into_client_request().ok()?;
+    let is_remote = !request.uri().host()?.parse().is_ok_and(|host: IpAddr| host.is_loopback());
+    if is_remote {
+        request.headers_mut().insert(SEC_WEBSOCKET_EXTENSIONS, HeaderValue::from_static(OFFER));
+    }
+    // A gateway says nothing unasked, so the handshake has read no frame.
+    let stream = connect_async_with_config(request, None, true).await.ok()?.0.into_inner();
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
-    let (socket, _) =
-        timeout(CONNECT_TIMEOUT, connect_async_with_config(url, Some(config), true)).await.ok()?.ok()?;
-    let (mut sink, mut stream) = socket.split();
+    Some(WebSocketStream::from_raw_socket(Inflow::new(stream, is_remote), Role::Client, Some(config)).await)
+}
+
+async fn converse(shared: &Shared, url: &str, gateway: GatewayId, events: &Events) -> Option<()> {
+    let socket = Mutex::new(timeout(CONNECT_TIMEOUT, connect(url)).await.ok()??);
     let (requests, mut queue) = mpsc::channel(QUEUED_REQUESTS);
     events.send((gateway, LinkEvent::Up(requests))).await.ok()?;
     let write = async {
         let mut burst = Vec::new();
         while queue.recv_many(&mut burst, BURST).await > 0 {
-            let messages = burst.drain(..).map(|request: String| Ok(Message::text(request)));
-            sink.send_all(&mut futures::stream::iter(messages)).await.ok()?;
+            for request in burst.drain(..) {
+                poll_fn(|cx| socket.lock().poll_ready_unpin(cx)).await.ok()?;
+                socket.lock().start_send_unpin(Message::text(request)).ok()?;
+            }
+            poll_fn(|cx| socket.lock().poll_flush_unpin(cx)).await.ok()?;
         }
         None
     };
     let read = async {
+        let mut inflater = Inflater::default();
         loop {
-            if let Message::Text(text) = stream.next().await?.ok()? {
+            let message = poll_fn(|cx| socket.lock().poll_next_unpin(cx)).await?.ok()?;
+            if message.is_text() || message.is_binary() {
+                let text = match socket.lock().get_mut().was_compressed() {
+                    true => inflater.inflate(&message.into_data(), REPLY_BYTES).ok()?.try_into().ok()?,
+                    false => message.into_text().ok()?,
+                };
                 // Tokio's budget would let through 128 in a turn, fewer than a lane that is late sends in one.
                 unconstrained(events.send((gateway, LinkEvent::Reply(shared.now(), text)))).await.ok()?;
             }
