@@ -128,4 +128,7 @@ pub enum Refusal {
     Overloaded { retry_after_ms: u32, reason: Overload },
     #[error("transaction set aside: executing it stops the builder")]
     Poisonous,
+    /// The builder has let go of this copy, but its redo may still execute the same transaction.
+    #[error("a reorg revoked a receipt for its nonce, and the redo has not reached that yet")]
+    AwaitsRedo,
 }

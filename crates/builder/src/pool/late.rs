@@ -5,6 +5,7 @@ use super::{Pool, Queue, Ticket, Wait};
 use crate::pending::Pending;
 use std::{
     collections::VecDeque,
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -26,6 +27,8 @@ pub(super) struct Deadline {
     /// Whoever has waited since then is past it.
     cutoff: Option<Instant>,
     next_sweep: Option<Instant>,
+    /// Whoever has waited since one of these times is not refused.
+    pub spared: Option<RangeInclusive<Instant>>,
 }
 
 /// What kept a sender waiting until its deadline.
@@ -42,6 +45,7 @@ impl Deadline {
     pub fn has_passed(&self, pending: &Pending) -> bool {
         let has_grace = |cutoff| pending.is_long && pending.since + self.grace > cutoff;
         self.cutoff.is_some_and(|cutoff| pending.since <= cutoff && !has_grace(cutoff))
+            && !self.spared.as_ref().is_some_and(|spared| spared.contains(&pending.since))
     }
 
     fn delay(&self, queue: &Queue, now: Instant) -> Option<Delay> {

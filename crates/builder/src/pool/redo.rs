@@ -8,6 +8,7 @@ use crate::{
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
+    time::Instant,
 };
 
 #[derive(Default)]
@@ -60,6 +61,12 @@ impl Pool {
     pub fn evict_behind_redo(&mut self) -> Vec<Pending> {
         let parked = std::mem::take(&mut self.redo.parked);
         parked.into_iter().flat_map(|Reverse((_, ticket))| self.evict(ticket)).collect()
+    }
+
+    /// Lifts the deadline of all that have waited since `through` or longer. That lasts until they have waited since `limit`.
+    pub fn spare(&mut self, limit: Instant, through: Option<Instant>) {
+        let before = self.deadline.spared.take().map(|spared| *spared.end());
+        self.deadline.spared = before.max(through).map(|through| limit..=through).filter(|it| !it.is_empty());
     }
 
     pub(super) fn waits_for_redo(&self, pending: &Pending) -> bool {

@@ -8,6 +8,7 @@
 
 mod chunk;
 mod cost;
+mod forecast;
 mod load;
 mod owed;
 mod passing;
@@ -19,6 +20,7 @@ mod tests;
 
 pub use chunk::{Chunk, Source};
 pub use cost::TIME_BUDGET;
+pub use forecast::Forecast;
 pub use load::Loader;
 pub use owed::OwedKeys;
 pub use passing::Passing;

@@ -100,6 +100,10 @@ impl RedoQueue {
         self.items.front().map_or(unloaded, |next| next.place)
     }
 
+    pub fn left(&self) -> u64 {
+        self.total - self.cursor()
+    }
+
     pub fn is_finished(&self) -> bool {
         self.items.is_empty() && self.unloaded == 0
     }

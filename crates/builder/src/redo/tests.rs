@@ -256,7 +256,8 @@ fn sends_are_refused_while_a_competing_transaction_waits_for_a_dead_shard() {
     bench.load(&first);
     bench.submit([&send, &first]);
     bench.wait(3);
-    assert_eq!((bench.executed, bench.refused), (vec![], vec![send.hash]), "`first` will yet execute");
+    assert_eq!((bench.executed, bench.refused), (vec![], vec![send.hash, first.hash]));
+    assert_eq!(bench.refusals[1], Refusal::AwaitsRedo, "`first` will yet execute");
     assert!(matches!(bench.refusals[0], Refusal::Overloaded { reason: Overload::RedoStalled, .. }));
 }
 

@@ -126,6 +126,7 @@ impl Clients {
         let sent = &mut self.sent[self.by_hash[&hash]];
         match refusal {
             Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. } => sent.given_in = None,
+            Refusal::AwaitsRedo => sent.given_in = None,
             Refusal::NonceTooLow { .. } if sent.is_rivalled => sent.lost_its_nonce = true,
             _ => panic!("a gateway would tell the sender of a good transaction: {refusal}"),
         }

@@ -32,8 +32,6 @@ const MAX_OVERDUE: usize = 8;
 const OVERDUE: Duration = Duration::from_millis(200);
 /// A log that confirms nothing for this long has stalled, as in an election.
 const LOG_STALL: Duration = Duration::from_millis(400);
-/// A redo counts as a fault for this long after its reorg. With the recovery, that ends inside promise 8's 10 s.
-const REORG_FAULT: Duration = Duration::from_secs(6);
 /// A shorter slot lasts up to this long while a long call runs that has lost a result to a seal.
 const HELD_SLOT: Duration = Duration::from_secs(1);
 /// One included transaction in this many has its wait recorded.
@@ -83,9 +81,8 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        let follows_reorg =
-            self.run.redo.is_some() && head.reorged_at.is_some_and(|at| now < at + REORG_FAULT);
-        if follows_reorg || self.outbox.silence(now) >= LOG_STALL {
+        self.follow_redo(head, now);
+        if self.outbox.silence(now) >= LOG_STALL {
             self.gauge.disturb(now);
         }
         self.give_up_waits(head, now);
@@ -182,7 +179,14 @@ impl Term {
         let [has_redo, has_new] =
             [self.redo_due(head, now), self.new_due(head, now)].map(|due| due.is_some_and(|due| due <= now));
         let Some(env) = self.run.env.clone().filter(|_| has_redo || has_new) else { return };
-        if has_redo && (!has_new || self.run.redo.as_ref().is_some_and(|redo| redo.has_turn(now))) {
+        if has_redo
+            && (!has_new
+                || self
+                    .run
+                    .redo
+                    .as_ref()
+                    .is_some_and(|redo| redo.has_turn(self.gauge.is_holding && self.has_full_frame(), now)))
+        {
             self.build_redo(head, executor, &env, now, effects);
         } else {
             let unconfirmed = self.outbox.steps();

@@ -4,6 +4,7 @@
 //! starts a new run of frames from the fork.
 
 mod build;
+mod patience;
 mod pressure;
 mod redo;
 mod time;
@@ -146,7 +147,7 @@ impl Term {
         now: Instant,
     ) {
         self.gauge.submitted(&transactions, now);
-        transactions.iter_mut().for_each(|pending| self.gauge.excuse(pending, now));
+        transactions.iter_mut().for_each(|pending| self.excuse(pending, now));
         let (closed, gas_limit) = (self.is_closed(head), head.params.slot_gas_limit);
         let consider =
             || transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));

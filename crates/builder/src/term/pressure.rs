@@ -1,6 +1,6 @@
 //! What gateways are told of the builder's backlog, and how long a transaction may wait. No I/O.
 
-use crate::{pending::Pending, pool::Pool};
+use crate::{pending::Pending, pool::Pool, redo::Forecast};
 use flotilla_lanes::Tuning;
 use flotilla_protocol::rpc::builder::Pressure;
 use std::time::{Duration, Instant};
@@ -10,6 +10,10 @@ const USUAL_INTAKE: Duration = Duration::from_millis(40);
 
 pub struct Gauge {
     pub tuning: Tuning,
+    /// From a reorg until the backlog behind its redo has drained, with that reorg's time.
+    pub forecast: Option<(Instant, Forecast)>,
+    /// That backlog will drain in time, so it is no reason to refuse anything.
+    pub is_holding: bool,
     recovers_at: Instant,
     /// The least that a batch has lately taken to reach the pool, and when that one did.
     intake: (Duration, Instant),
@@ -19,7 +23,14 @@ pub struct Gauge {
 
 impl Gauge {
     pub fn new(tuning: Tuning, now: Instant) -> Self {
-        Self { tuning, recovers_at: now, intake: (Duration::ZERO, now), reported: None }
+        Self {
+            tuning,
+            forecast: None,
+            is_holding: false,
+            recovers_at: now,
+            intake: (Duration::ZERO, now),
+            reported: None,
+        }
     }
 
     /// Notes a takeover, a reorg or a stall of the log. The backlog that it leaves is given time to drain.
@@ -29,14 +40,6 @@ impl Gauge {
 
     pub fn deadline(&self, now: Instant) -> Duration {
         self.tuning.patience(now < self.recovers_at).deadline
-    }
-
-    /// One that comes after even the longer deadline was held up by a fault: a takeover, its trial or a cut link. A
-    /// refusal would be late too, so its clock starts here.
-    pub fn excuse(&self, pending: &mut Pending, now: Instant) {
-        if pending.since + self.tuning.recovering.deadline <= now {
-            pending.postpone(now);
-        }
     }
 
     pub fn submitted(&mut self, batch: &[Pending], now: Instant) {
@@ -57,6 +60,9 @@ impl Gauge {
         if now < self.intake.1 + self.tuning.memory {
             let before_pool = self.intake.0.saturating_sub(USUAL_INTAKE);
             backlog.waits.iter_mut().for_each(|(_, wait)| *wait += before_pool);
+        }
+        if self.is_holding {
+            backlog.waits.iter_mut().for_each(|(_, wait)| *wait = Duration::ZERO);
         }
         let is_quiet = !is_halted && backlog.waits.iter().all(|(_, wait)| wait.is_zero());
         if is_quiet && self.reported.is_some_and(|last| last.1 && since(last) < self.tuning.heartbeat) {

@@ -24,6 +24,8 @@ use std::{
 const FRAME_TIME: Duration = Duration::from_millis(25);
 /// A redo that has work to do gets this long between two frames of new transactions, which take a third of that.
 const TURN: Duration = Duration::from_millis(30);
+/// The same while sends queue and none will be refused for its wait. Many that try to pass must then run again after the redo.
+const LONG_TURN: Duration = Duration::from_millis(200);
 /// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
 const STALL: Duration = Duration::from_secs(3);
 
@@ -54,13 +56,17 @@ impl Redoing {
         }
     }
 
+    pub fn left(&self) -> u64 {
+        self.queue.left()
+    }
+
     pub fn is_stalled(&self, now: Instant) -> bool {
         now >= self.moved_at + STALL
     }
 
     /// Whether it goes before new transactions that are also due.
-    pub fn has_turn(&self, now: Instant) -> bool {
-        self.turn_began.is_none_or(|began| now < began + TURN)
+    pub fn has_turn(&self, is_patient: bool, now: Instant) -> bool {
+        self.turn_began.is_none_or(|began| now < began + if is_patient { LONG_TURN } else { TURN })
     }
 
     /// Notes a frame of new transactions.
@@ -144,14 +150,22 @@ impl Term {
     }
 
     /// A refusal waits until its transaction is known not to be in the rest of the redo. After an invalid record a frame
-    /// may name a false signer, but gateways know revoked transactions by hash and never call one refused.
+    /// may name a false signer, but gateways know revoked transactions by hash and never call one refused. One
+    /// that can wait no longer is told only that its nonce awaits the redo.
     pub(super) fn release_refusals(&mut self, head: &Head, now: Instant) -> Vec<(Pending, Refusal)> {
         let owed = self.pool.owed();
         if head.redo.is_some() && owed.is_none() {
             return Vec::new();
         }
+        let may_be_owed = |it: &Pending| owed.is_some_and(|owed| owed.may_include(it, head.redo_cursor));
+        let is_stalled = self.run.redo.as_ref().is_some_and(|redo| redo.is_stalled(now));
+        let can_wait = |it: &Pending| !is_stalled && now < it.since + self.gauge.tuning.longest_wait;
         self.outbox.review_held(now);
-        self.outbox.release(|pending| owed.is_some_and(|owed| owed.may_include(pending, head.redo_cursor)))
+        let mut released = self.outbox.release(|pending| may_be_owed(pending) && can_wait(pending));
+        for (_, refusal) in released.iter_mut().filter(|(pending, _)| may_be_owed(pending)) {
+            *refusal = Refusal::AwaitsRedo;
+        }
+        released
     }
 
     pub(super) fn build_redo(

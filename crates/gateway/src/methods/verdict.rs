@@ -40,6 +40,7 @@ impl Failure {
     pub fn of(outcome: Outcome, is_repeat: bool) -> Option<Self> {
         match outcome {
             Outcome::Executed(..) | Outcome::ExecutedEarlier(..) => None,
+            Outcome::Refused(cause @ Refusal::AwaitsRedo) => Some(Self::Unknown(cause.to_string())),
             Outcome::Refused(refusal) if is_repeat => Some(Self::JoinedRefused(refusal)),
             Outcome::Refused(refusal) => Some(Self::Refused(refusal.into())),
             Outcome::Unknown(cause) => Some(Self::Unknown(cause)),

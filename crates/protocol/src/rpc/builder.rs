@@ -10,7 +10,7 @@
 //! - The builder holds a refusal back until every frame that it executed earlier is committed and no redo
 //!   is unfinished. If those frames are abandoned instead, it takes the transaction up again.
 //! - A refusal for load does not wait for a redo that has left none of its sender's transactions with that nonce or a
-//!   higher. Any other refusal becomes one for load at the transaction's last deadline.
+//!   higher. Any other becomes [`Refusal::AwaitsRedo`], which is not definite, at the transaction's last deadline.
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!

@@ -5,6 +5,7 @@ mod long_calls;
 mod passing;
 mod refusals;
 mod slow_gas;
+mod waiting;
 
 use super::*;
 use crate::{

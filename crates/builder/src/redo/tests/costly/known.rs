@@ -32,14 +32,6 @@ fn known_k33_a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds
     assert!(bench.now - start <= Duration::from_secs(10), "K33: it took {:?}", bench.now - start);
 }
 
-#[test]
-#[should_panic(expected = "K37:")]
-fn known_k37_a_resend_of_a_revoked_transaction_has_its_outcome_in_ten_seconds() {
-    let owed = many_draws();
-    let seconds = redo(&owed).seconds_to_answer(&owed[719].0);
-    assert!(seconds <= 10.0, "K37: it came after {seconds} s");
-}
-
 /// One of its causes. No rate can be shown in the bench's time.
 #[test]
 #[should_panic(expected = "K39:")]

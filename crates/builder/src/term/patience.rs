@@ -1,0 +1,58 @@
+//! Which sends wait beyond their deadline. No I/O.
+//!
+//! Near a fault a refusal is promised in 2 s, and a receipt in 10 s. So a send waits past the first only if it is
+//! expected to make the second, and is then not refused until its time is nearly up, whatever happens to the forecast.
+
+use super::{Term, redo::Redoing};
+use crate::{head::Head, pending::Pending, pool::FRAME_TRANSACTIONS, redo::Forecast};
+use std::time::{Duration, Instant};
+
+/// A redo counts as a fault for this long after its reorg. With the recovery, that ends inside promise 8's 10 s.
+const REORG_FAULT: Duration = Duration::from_secs(6);
+/// A forecast must leave this much of the longest wait to spare.
+const MARGIN: Duration = Duration::from_secs(1);
+
+impl Term {
+    /// Lets sends wait for a redo, and for the backlog that it leaves, for as long as both will end in time.
+    pub(super) fn follow_redo(&mut self, head: &Head, now: Instant) {
+        let (left, tuning) = (self.run.redo.as_ref().map(Redoing::left), self.gauge.tuning);
+        let is_drained = left.is_none() && self.pool.runnable() < FRAME_TRANSACTIONS;
+        let current = &mut self.gauge.forecast;
+        current.take_if(|(at, _)| is_drained || Some(*at) != head.reorged_at);
+        if let Some(at) = head.reorged_at.filter(|_| left.is_some()) {
+            current.get_or_insert_with(|| (at, Forecast::default()));
+        }
+        let mut fits = Some(false);
+        if let Some((reorged_at, forecast)) = current {
+            forecast.observe(left.unwrap_or(0), now);
+            let elapsed = now.saturating_duration_since(*reorged_at);
+            let time = tuning.longest_wait.checked_sub(MARGIN + elapsed);
+            fits = time.map_or(fits, |time| forecast.fits(self.pool.len(), time));
+            if elapsed < REORG_FAULT {
+                self.gauge.disturb(now);
+            }
+        }
+        self.gauge.is_holding = fits != Some(false);
+        self.spare(now.checked_sub(self.gauge.deadline(now)).filter(|_| fits == Some(true)), now);
+    }
+
+    /// One that comes after even the longer deadline was held up by a fault: a takeover, its trial or a cut link. A
+    /// refusal would be late too, so it waits for any redo, or else its clock starts here.
+    pub(super) fn excuse(&mut self, pending: &mut Pending, now: Instant) {
+        let (waited, tuning) = (now.saturating_duration_since(pending.since), self.gauge.tuning);
+        if waited < tuning.recovering.deadline {
+            return;
+        }
+        if self.run.redo.is_some() && waited + tuning.recovering.deadline < tuning.longest_wait {
+            self.spare(Some(pending.since), now);
+        } else {
+            pending.postpone(now);
+        }
+    }
+
+    fn spare(&mut self, through: Option<Instant>, now: Instant) {
+        if let Some(limit) = now.checked_sub(self.gauge.tuning.longest_wait) {
+            self.pool.spare(limit, through);
+        }
+    }
+}
