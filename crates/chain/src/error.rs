@@ -42,8 +42,6 @@ pub enum Error {
     Stopping,
     #[error("a worker thread panicked")]
     Panicked,
-    #[error("cannot start worker threads: {0}")]
-    Threads(#[from] rayon::ThreadPoolBuildError),
     #[error(transparent)]
     Serve(#[from] flotilla_net::ServeError),
 }

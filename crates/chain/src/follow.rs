@@ -1,14 +1,23 @@
 //! Keeps a ledger up with the log. A task fetches records, a little ahead of the thread that applies them.
 
-use crate::{Ledger, error::Result, in_thread, stored::Stored};
-use flotilla_log::{LogClient, LogError, OtherHistory, RecordReader, Select};
-use flotilla_protocol::{ChainRoots, ChainSet, Event, Record, RecordHash, Slot};
+use crate::{
+    Ledger, error::Result, in_thread, intake::Intake, keeper::Keeper, ledger::block::Share, stored::Stored,
+};
+use flotilla_log::{Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
+use flotilla_protocol::{ChainRoots, ChainSet, Event, MAX_CHAINS, RecordHash, RecordHeader, Slot};
+use flotilla_workers::Workers;
 use std::{
     convert::Infallible,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{sleep, timeout_at},
+};
 
 /// A slot takes three steps, so about two records wait at most.
 const QUEUED_STEPS: usize = 6;
@@ -18,7 +27,7 @@ enum Step {
     /// The log says that this record is final, and the steps so far have reached it.
     Base(Slot, RecordHash),
     CaughtUp,
-    Apply(Record),
+    Apply(Arc<RecordHeader>, Vec<Share>),
     Check(Slot, Arc<[ChainRoots]>),
     Finalize,
     Rewind(Slot),
@@ -34,7 +43,7 @@ pub fn publish(publisher: &Publisher, ledger: &Ledger) {
 /// Follows the log until `pause` ends, and gives the ledger back.
 pub async fn follow<T>(
     ledger: Ledger,
-    log: LogClient,
+    keeper: &Keeper,
     caught_up: watch::Sender<bool>,
     publisher: Publisher,
     pause: impl Future<Output = Result<T>>,
@@ -43,9 +52,17 @@ pub async fn follow<T>(
         return pause.await.map(|reason| (ledger, reason));
     }
     let (steps, queue) = mpsc::channel(QUEUED_STEPS);
-    let chains = ledger.shards().iter().map(|shard| shard.chain).collect();
-    let feed =
-        Feed { records: RecordReader::new(log.clone()), log, chains, steps, final_slot: ledger.final_slot() };
+    let (workers, applied) = (ledger.workers.clone(), Arc::new(AtomicU64::new(ledger.final_slot())));
+    let feed = Feed {
+        log: &keeper.log,
+        records: RecordReader::new(keeper.log.clone()),
+        intake: Intake::new(keeper, ledger.shards(), workers.clone()),
+        workers,
+        steps,
+        applied: applied.clone(),
+        final_slot: ledger.final_slot(),
+        is_live: false,
+    };
     // The thread stops once the feed is dropped.
     let fed = async {
         tokio::select! {
@@ -53,12 +70,13 @@ pub async fn follow<T>(
             reason = pause => reason,
         }
     };
-    tokio::try_join!(in_thread(move || take_steps(ledger, queue, &caught_up, &publisher)), fed)
+    tokio::try_join!(in_thread(move || take_steps(ledger, queue, &applied, &caught_up, &publisher)), fed)
 }
 
 fn take_steps(
     mut ledger: Ledger,
     mut queue: mpsc::Receiver<Step>,
+    applied: &AtomicU64,
     caught_up: &watch::Sender<bool>,
     publisher: &Publisher,
 ) -> Result<Ledger> {
@@ -74,10 +92,11 @@ fn take_steps(
                 tracing::info!(final_slot = ledger.final_slot(), "caught up with the log");
                 caught_up.send_replace(true);
             }
-            Step::Apply(record) => {
-                ledger.apply(&record)?;
+            Step::Apply(header, shares) => {
+                ledger.apply_shares(&header, shares)?;
+                applied.store(header.slot(), Relaxed);
                 publisher.send_modify(|_| {});
-                metrics::gauge!("flotilla_chain_sealed_slot").set(record.header.slot() as f64);
+                metrics::gauge!("flotilla_chain_sealed_slot").set(header.slot() as f64);
                 metrics::histogram!("flotilla_chain_apply_seconds").record(started.elapsed());
             }
             Step::Check(slot, roots) => ledger.check(slot, &roots)?,
@@ -100,37 +119,81 @@ fn take_steps(
     Ok(ledger)
 }
 
-struct Feed {
-    log: LogClient,
+struct Feed<'a> {
+    log: &'a LogClient,
     records: RecordReader,
-    chains: ChainSet,
+    intake: Intake<'a>,
+    workers: Arc<Workers>,
     steps: mpsc::Sender<Step>,
+    /// The last slot that the ledger applied.
+    applied: Arc<AtomicU64>,
     /// The ledger's, once it has taken the steps sent so far.
     final_slot: Slot,
+    /// Whether events now come as they happen.
+    is_live: bool,
 }
 
-impl Feed {
+impl Feed<'_> {
     /// A record may be abandoned before it is fetched. Following afresh then gives the branch that replaced it.
     async fn run(mut self) -> Infallible {
         loop {
-            let mut follower = self.log.follow(Select::Records { after: self.final_slot });
-            let error = loop {
-                if let Err(error) = self.observe(follower.next().await.1).await {
-                    break error;
-                }
-            };
+            let Err(error) = self.follow().await;
             tracing::warn!(%error, final_slot = self.final_slot, "cannot read a record; following the log again");
-            tokio::time::sleep(RETRY_PAUSE).await;
+            sleep(RETRY_PAUSE).await;
         }
+    }
+
+    async fn follow(&mut self) -> Result<Infallible, LogError> {
+        let (mut follower, mut next) = (self.log.follow(Select::Records { after: self.final_slot }), None);
+        loop {
+            let event = match next.take() {
+                Some(event) => event,
+                None => follower.next().await.1,
+            };
+            if let Event::Sealed { record, .. } = &event {
+                next = self.await_turn(record, &mut follower).await?;
+            }
+            self.observe(event).await?;
+        }
+    }
+
+    /// Earlier slots become final meanwhile. Any other event ends the wait, and is returned.
+    async fn await_turn(
+        &mut self,
+        header: &RecordHeader,
+        follower: &mut Follower,
+    ) -> Result<Option<Event>, LogError> {
+        let is_late = !self.is_live || self.applied.load(Relaxed) + 1 < header.slot();
+        self.workers.begin(header.slot(), header.bytes(ChainSet::first(MAX_CHAINS)), is_late);
+        let turn = self.intake.turn(header);
+        if is_late || turn.is_zero() {
+            return Ok(None);
+        }
+        let turn = tokio::time::Instant::now() + turn;
+        while let Ok((_, event)) = timeout_at(turn, follower.next()).await {
+            match event {
+                Event::Verified { slot, .. } | Event::Final { slot } if slot < header.slot() => {
+                    self.observe(event).await?
+                }
+                other => return Ok(Some(other)),
+            }
+        }
+        Ok(None)
     }
 
     async fn observe(&mut self, event: Event) -> Result<(), LogError> {
         match event {
-            Event::Start { base, .. } => self.send(Step::Base(base.slot(), base.hash())).await,
-            Event::CaughtUp { .. } => self.send(Step::CaughtUp).await,
+            Event::Start { base, .. } => {
+                self.is_live = false;
+                self.send(Step::Base(base.slot(), base.hash())).await
+            }
+            Event::CaughtUp { .. } => {
+                self.is_live = true;
+                self.send(Step::CaughtUp).await
+            }
             Event::Sealed { record, .. } => {
-                let record = self.records.read(&record, self.chains).await?;
-                self.send(Step::Apply(record)).await
+                let shares = self.intake.take(&mut self.records, &record, !self.is_live).await?;
+                self.send(Step::Apply(record, shares)).await
             }
             Event::Verified { slot, roots } => self.send(Step::Check(slot, roots)).await,
             Event::Final { slot } => {

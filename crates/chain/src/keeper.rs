@@ -8,6 +8,7 @@ use crate::{
     error::{Error, Failure, Result},
     in_thread,
     index::Suspect,
+    intake::Offers,
     service::Published,
     stored::{Stored, finest},
     transfer::{self, Job},
@@ -45,6 +46,7 @@ pub struct Keeper {
     pub published: Published,
     pub suspect: Suspect,
     pub vetter: Vetter,
+    pub offers: Offers,
 }
 
 impl Keeper {

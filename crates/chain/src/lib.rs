@@ -29,6 +29,7 @@ mod files;
 mod follow;
 mod history;
 mod index;
+mod intake;
 mod keeper;
 mod label;
 mod ledger;
@@ -99,11 +100,12 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let recall = recall::Recall::new(log.clone(), budget.recalled_blocks());
     let finder = index::Finder::new(log.clone(), budget.recalled_blocks() / 4);
     let (placements, suspect) = (log.placements(), finder.suspect.clone());
-    let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads)?;
+    let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads);
     let router = transfer::add_routes(service.clone().router(), service, node.net.alarm.clone());
     let vetter = flotilla_view::Vetter::new(log.clone());
     let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone(), vetter.clone());
-    let stores = published.clone();
+    let (stores, offers) = (published.clone(), intake::Offers::default());
+    let router = offers.clone().add_route(router);
     let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));
     let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
@@ -132,6 +134,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
         published,
         suspect,
         vetter,
+        offers,
     };
     let stopped = tokio::select! {
         served = node.serve(with_progress(router)) => served.map_err(Error::from),
@@ -186,8 +189,9 @@ async fn serve(
         );
         metrics::gauge!("flotilla_chain_shards").set(ledger.shards().len() as f64);
         follow::publish(&publisher, &ledger);
-        let (log, caught_up, change) = (keeper.log.clone(), caught_up.clone(), keeper.next_change());
-        let (mut paused, change) = follow::follow(ledger, log, caught_up, publisher.clone(), change).await?;
+        let (caught_up, change) = (caught_up.clone(), keeper.next_change());
+        let (mut paused, change) =
+            follow::follow(ledger, keeper, caught_up, publisher.clone(), change).await?;
         ledger = match change {
             Change::Hold(shards) => in_thread(move || paused.hold(shards).map(|()| paused)).await?,
             Change::Join(joiner) => {
@@ -241,21 +245,16 @@ impl Settings {
         self.shards.iter().flat_map(|&shard| self.budget.tablets_of(shard)).collect()
     }
 
-    fn pool(&self) -> Result<rayon::ThreadPool> {
-        pool("shards", self.threads, os::Priority::Slots)
+    fn pool(&self) -> rayon::ThreadPool {
+        os::SLOTS.pool("shards", self.threads)
     }
-}
-
-fn pool(name: &'static str, threads: usize, priority: os::Priority) -> Result<rayon::ThreadPool> {
-    let builder = rayon::ThreadPoolBuilder::new().thread_name(move |index| format!("{name}-{index}"));
-    Ok(builder.num_threads(threads.max(1)).start_handler(move |_| os::step_back(priority)).build()?)
 }
 
 /// Runs long blocking work on a thread of its own, which a runtime that is shutting down does not wait for.
 async fn in_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let (done, result) = oneshot::channel();
     std::thread::spawn(move || {
-        os::step_back(os::Priority::Slots);
+        os::SLOTS.adopt();
         done.send(work())
     });
     result.await.unwrap_or(Err(Error::Panicked))

@@ -1,15 +1,12 @@
 //! What Linux offers to keep reads quick. Elsewhere a node gives the same answers without it.
 
+use flotilla_workers::Priority;
 use std::{fs::File, io, ops::Range};
 
-/// Work that is less urgent than reads of state, which receipts wait for. The numbers are niceness.
-#[derive(Clone, Copy)]
-pub enum Priority {
-    /// Finality waits for these.
-    Slots = 5,
-    /// Checkpoints and copies.
-    Upkeep = 12,
-}
+/// Finality waits for this work. It is less urgent than reads of state, which receipts wait for.
+pub const SLOTS: Priority = Priority::Nice(5);
+/// Checkpoints and copies.
+pub const UPKEEP: Priority = Priority::Nice(12);
 
 /// Hints that part of a file will soon be read.
 #[cfg(target_os = "linux")]
@@ -39,12 +36,6 @@ pub fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()
     if read == wanted { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }
 
-/// Lets more urgent threads go ahead of this one.
-#[cfg(target_os = "linux")]
-pub fn step_back(to: Priority) {
-    _ = rustix::process::setpriority_process(None, to as i32);
-}
-
 #[cfg(not(target_os = "linux"))]
 pub fn will_read(_: &File, _: Range<u64>) {}
 
@@ -52,9 +43,6 @@ pub fn will_read(_: &File, _: Range<u64>) {}
 pub fn read_cached(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
-
-#[cfg(not(target_os = "linux"))]
-pub fn step_back(_: Priority) {}
 
 #[cfg(not(target_os = "linux"))]
 pub fn reads_are_random(_: &File) {}

@@ -6,8 +6,7 @@ use crate::{
     MAX_READ_KEYS, blocks,
     error::Error,
     index::Finder,
-    os::Priority,
-    pool,
+    os,
     recall::Recall,
     stored::{Answer, Stored},
     witnesses,
@@ -76,11 +75,11 @@ impl Service {
         recall: Recall,
         finder: Finder,
         cores: usize,
-    ) -> Result<Self, Error> {
+    ) -> Self {
         // One more, for the time that they wait for the disk.
-        let copiers = Arc::new(pool("copies", cores + 1, Priority::Upkeep)?);
+        let copiers = Arc::new(os::UPKEEP.pool("copies", cores + 1));
         let lanes = [READ_THREADS, BULK_THREADS, 2 * (cores + 1)].map(|jobs| Arc::new(Semaphore::new(jobs)));
-        Ok(Self {
+        Self {
             published,
             lanes,
             copiers,
@@ -88,7 +87,7 @@ impl Service {
             recall: recall.into(),
             finder: finder.into(),
             failures,
-        })
+        }
     }
 
     pub fn router(self) -> Router {
@@ -193,7 +192,7 @@ impl Service {
     async fn parts(self, request: Parts) -> Reply<Page> {
         let Parts { chain, slot, frames } = request.clone();
         let stored = self.reaching_for_lookup(slot).await?;
-        let stores = |shard: &&Shard| **shard == Shard::of_block(chain, shard.bits, slot);
+        let stores = |shard: &&Shard| shard.chain == chain && shard.stores_block(slot);
         let shard = *stored.shards.iter().find(stores).ok_or(ShardError::NotHeld)?;
         match self.on_disk(Lane::Bulk, move || blocks::read(&stored.dir, &request).map(Ok)).await? {
             Some(page) => Ok(page),

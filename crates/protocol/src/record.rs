@@ -1,6 +1,6 @@
 //! Records: one sealed slot, holding a block for every chain.
 
-use crate::{Branch, Chain, EncodedPart, Params, PartInfo, Rules, Slot, Totals, block_hash, codec};
+use crate::{Branch, Chain, ChainSet, EncodedPart, Params, PartInfo, Rules, Slot, Totals, block_hash, codec};
 use alloy_primitives::B256;
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -236,6 +236,12 @@ impl RecordHeader {
 
     pub fn transactions(&self) -> u64 {
         self.blocks.iter().fold(0, |sum, block| sum.saturating_add(block.totals.home))
+    }
+
+    /// The size of some chains' blocks, as stored.
+    pub fn bytes(&self, chains: ChainSet) -> u64 {
+        let blocks = chains.iter().filter_map(|chain| self.blocks.get(chain.index()));
+        blocks.fold(0, |sum, block| sum.saturating_add(block.bytes))
     }
 
     pub fn gas_used(&self) -> u64 {

@@ -28,6 +28,10 @@ impl Shard {
         Self { chain, bits, index: (slot % (1 << bits)) as u8 }
     }
 
+    pub fn stores_block(self, slot: Slot) -> bool {
+        self == Self::of_block(self.chain, self.bits, slot)
+    }
+
     pub fn all(chain: Chain, bits: u8) -> impl Iterator<Item = Self> {
         (0..1u16 << bits).map(move |index| Self { chain, bits, index: index as u8 })
     }

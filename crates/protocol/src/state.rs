@@ -106,7 +106,16 @@ impl Value {
 
     /// The bytes that the trie's leaf commits to, or `None` if there is no leaf.
     pub fn leaf_bytes(&self) -> Option<Vec<u8>> {
-        (*self != Self::Absent).then(|| codec::encode(self))
+        let mut bytes = Vec::with_capacity(64);
+        self.put_leaf_bytes(&mut bytes);
+        Some(bytes).filter(|bytes| !bytes.is_empty())
+    }
+
+    /// Appends those, if there are any.
+    pub fn put_leaf_bytes(&self, bytes: &mut Vec<u8>) {
+        if *self != Self::Absent {
+            codec::encode_into(self, bytes);
+        }
     }
 }
 

@@ -5,10 +5,11 @@ use crate::{
     hashing::{Placed, Plan, paths},
     prefix,
 };
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U256};
 use flotilla_protocol::{Changes, Key, Shard, Value};
 use rayon::prelude::*;
-use std::cmp::Reverse;
+use smallvec::SmallVec;
+use std::{cmp::Reverse, ops::Range};
 
 /// Fewer are not worth another thread.
 const KEYS_IN_JOB: usize = 2_048;
@@ -16,14 +17,28 @@ const KEYS_IN_JOB: usize = 2_048;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Access {
     pub path: B256,
-    pub key: Key,
     /// The leaf bytes of the block's last write, if it has one. Empty for a delete.
-    pub write: Option<Vec<u8>>,
+    pub write: Option<SmallVec<[u8; 40]>>,
+}
+
+/// Those of some accesses, which are in order of path, that fall in one shard.
+pub fn within(accesses: &[Access], shard: Shard) -> &[Access] {
+    &accesses[places(accesses, shard)]
+}
+
+fn places(accesses: &[Access], shard: Shard) -> Range<usize> {
+    let index = |access: &Access| Shard::of(shard.chain, shard.bits, &access.path).index;
+    let start = accesses.partition_point(|access| index(access) < shard.index);
+    start..accesses.partition_point(|access| index(access) <= shard.index)
 }
 
 /// Every key that a chain's block lists, once each and in order of path.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Accesses(Vec<Access>);
+pub struct Accesses {
+    all: Vec<Access>,
+    /// One for each.
+    keys: Vec<Key>,
+}
 
 impl Accesses {
     /// From the changes of the block's parts, in frame order.
@@ -44,16 +59,23 @@ impl Accesses {
         // Of one key's places, the last write comes first.
         let rank = |place: usize| Reverse((listed[place].1.is_some(), place));
         let mut order = Vec::from_iter(all_paths.iter().map(|path| prefix(path, 63)).zip(0..));
-        order.par_sort_unstable_by(|&(a_prefix, a), &(b_prefix, b)| {
-            a_prefix.cmp(&b_prefix).then_with(|| (&all_paths[a], rank(a)).cmp(&(&all_paths[b], rank(b))))
-        });
+        order.sort_unstable_by_key(|(prefix, _)| *prefix);
+        for alike in order.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1) {
+            alike.sort_unstable_by_key(|&(_, place)| (U256::from_be_bytes(all_paths[place].0), rank(place)));
+        }
         order.dedup_by(|later, kept| later.0 == kept.0 && all_paths[later.1] == all_paths[kept.1]);
+        let mut encoded = Vec::new();
         let access = |(_, place): (u64, usize)| {
             let (&key, write) = listed[place];
-            let write = write.map(|value: &Value| value.leaf_bytes().unwrap_or_default());
-            Access { path: all_paths[place], key, write }
+            let write = write.map(|value: &Value| {
+                encoded.clear();
+                value.put_leaf_bytes(&mut encoded);
+                SmallVec::from_slice(&encoded)
+            });
+            (Access { path: all_paths[place], write }, key)
         };
-        Self(order.into_par_iter().with_min_len(KEYS_IN_JOB).map(access).collect())
+        let (all, keys) = order.into_iter().map(access).unzip();
+        Self { all, keys }
     }
 
     /// Those of a block that only reads.
@@ -62,14 +84,21 @@ impl Accesses {
     }
 
     pub fn all(&self) -> &[Access] {
-        &self.0
+        &self.all
+    }
+
+    pub fn into_all(self) -> Vec<Access> {
+        self.all
     }
 
     /// Those that fall in one shard.
     pub fn of(&self, shard: Shard) -> &[Access] {
-        let index = |access: &Access| Shard::of(shard.chain, shard.bits, &access.path).index;
-        let start = self.0.partition_point(|access| index(access) < shard.index);
-        &self.0[start..self.0.partition_point(|access| index(access) <= shard.index)]
+        within(&self.all, shard)
+    }
+
+    /// The key of each of those.
+    pub fn keys(&self, shard: Shard) -> &[Key] {
+        &self.keys[places(&self.all, shard)]
     }
 }
 
@@ -81,7 +110,7 @@ pub(crate) fn leaves_after(
     leaves: &mut Vec<Placed>,
 ) {
     leaves.clear();
-    for Access { path, write, .. } in accesses {
+    for Access { path, write } in accesses {
         let Some(value) = write else { continue };
         leaves.extend(old.take_if(|old| old.0 <= *path).filter(|old| old.0 != *path));
         if !value.is_empty() {

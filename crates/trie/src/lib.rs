@@ -25,7 +25,7 @@ mod tree;
 mod verify;
 mod witness;
 
-pub use access::{Access, Accesses};
+pub use access::{Access, Accesses, within};
 pub use hashing::{BucketHasher, paths};
 pub use memory::MemoryState;
 pub use node::{EMPTY_ROOT, Leaf, combine, prefix};

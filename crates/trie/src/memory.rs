@@ -38,7 +38,7 @@ impl MemoryState {
         for access in accesses.all() {
             match &access.write {
                 Some(value) if value.is_empty() => self.leaves.remove(&access.path),
-                Some(value) => self.leaves.insert(access.path, value.clone()),
+                Some(value) => self.leaves.insert(access.path, value.to_vec()),
                 None => None,
             };
         }

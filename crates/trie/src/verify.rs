@@ -27,13 +27,14 @@ pub struct Transition {
 /// The result is true **if** the `before` roots of the chain's shards [`combine`](crate::combine) into a
 /// root that the caller trusts. A changed witness gives either an error or another `before`.
 pub fn verify(shard: Shard, witness: &[u8], accesses: &Accesses) -> Result<Transition, WitnessError> {
+    let old = accesses.keys(shard).iter().map(|key| (*key, Value::Absent)).collect();
     let accesses = accesses.of(shard);
-    let old = Vec::with_capacity(accesses.len());
     let mut walk = Walk {
         shard,
         reader: Reader::new(witness)?,
         plan: Plan::default(),
         old,
+        visited: 0,
         leaves: vec![],
         waiting: vec![],
     };
@@ -47,6 +48,8 @@ struct Walk<'a> {
     reader: Reader<'a>,
     plan: Plan,
     old: Vec<(Key, Value)>,
+    /// How many keys lie under the nodes that are read.
+    visited: usize,
     leaves: Vec<Placed>,
     /// The subtrees that are read, and whose parents are not.
     waiting: Vec<Subtree>,
@@ -72,10 +75,10 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), WitnessError> {
 impl Walk<'_> {
     fn visit(&mut self, depth: usize, accesses: &[Access]) -> Result<Subtree, WitnessError> {
         let at_root = depth == usize::from(self.shard.bits);
-        let start = self.old.len();
+        let start = self.visited;
         let tag = self.reader.tag()?;
         if tag != Tag::Subtree {
-            self.old.extend(accesses.iter().map(|access| (access.key, Value::Absent)));
+            self.visited += accesses.len();
         }
         let leaf = match tag {
             Tag::Subtree if accesses.is_empty() => return self.sibling(at_root),

@@ -98,7 +98,7 @@ proptest! {
                 let witness = witness(bits, &sections, block.of(shard));
                 prop_assert_eq!(&witness, &state.witness(shard, block));
                 let transition = verify(shard, &witness, block)?;
-                let old: Vec<_> = block.of(shard).iter().map(|at| (at.key, state.get(&at.key))).collect();
+                let old: Vec<_> = block.keys(shard).iter().map(|key| (*key, state.get(key))).collect();
                 prop_assert_eq!(transition.old, old);
                 prop_assert_eq!(transition.after, combine(&Vec::from_iter(trees.iter().map(Tree::root))));
                 before.push(transition.before);

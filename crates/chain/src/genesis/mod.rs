@@ -57,7 +57,7 @@ pub(crate) fn write_tables(
         })?;
         Ok((chain, sorter))
     };
-    let pool = settings.pool()?;
+    let pool = settings.pool();
     let sorters: BTreeMap<_, _> = pool.install(|| chains.into_par_iter().map(deal).collect::<Result<_>>())?;
 
     let total: Size = tablets.iter().map(|&tablet| sorters[&tablet.chain].size(tablet)).sum();

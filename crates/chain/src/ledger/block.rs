@@ -3,14 +3,16 @@
 use crate::{
     blocks::Block,
     index::{Listing, Prefix, Row, Series, buckets, prefix_of, prefixes_in},
+    state::leaves,
 };
-use alloy_primitives::TxHash;
+use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{
-    Chain, EncodedPart, Shard, Slot, Totals,
+    Chain, EncodedPart, Shard, Slot, Totals, codec,
     rpc::shard::{Location, StoredPart},
 };
-use flotilla_trie::Accesses;
+use flotilla_trie::{Access, Accesses, within};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 const PARTS_IN_JOB: usize = 16;
@@ -20,6 +22,74 @@ pub struct Taken {
     /// If the node holds the shard that stores the block.
     pub stored: Option<Block>,
     pub rows: Rows,
+}
+
+/// What a ledger applies of one block. It may have the accesses of other shards too.
+pub struct Share {
+    pub accesses: Vec<Access>,
+    pub stored: Option<Block>,
+    pub rows: Rows,
+}
+
+/// What one shard needs of a block that it does not store: its keys' paths and last writes, and its rows of the index.
+#[derive(Serialize, Deserialize)]
+pub struct Extract<'a> {
+    #[serde(borrow)]
+    accesses: Vec<(B256, Option<&'a [u8]>)>,
+    entries: Vec<(Prefix, u32)>,
+    drops: Vec<(Prefix, Vec<u32>)>,
+}
+
+impl<'a> Extract<'a> {
+    /// `None` unless its paths are in order, and all of it is of this shard.
+    pub fn decode(shard: Shard, bytes: &'a [u8]) -> Option<Self> {
+        let extract: Self = postcard::from_bytes(codec::strip_version(bytes).ok()?).ok()?;
+        let (Self { accesses, entries, drops }, keys) = (&extract, prefixes_in(shard));
+        let is_sound = accesses.is_sorted_by(|a, b| leaves::order(&a.0) < leaves::order(&b.0))
+            && accesses.iter().all(|(path, _)| shard.contains(path))
+            && entries
+                .iter()
+                .map(|it| &it.0)
+                .chain(drops.iter().map(|it| &it.0))
+                .all(|key| keys.contains(key));
+        is_sound.then_some(extract)
+    }
+}
+
+impl From<Taken> for Share {
+    fn from(Taken { accesses, stored, rows }: Taken) -> Self {
+        Self { accesses: accesses.into_all(), stored, rows }
+    }
+}
+
+impl Share {
+    /// The [`Extract`] for a shard of which it has everything.
+    pub fn encode(&self, shard: Shard) -> Vec<u8> {
+        let (Rows { entries, drops, .. }, keys) = (&self.rows, prefixes_in(shard));
+        let entries = &entries[entries.partition_point(|(key, _)| key < keys.start())..];
+        codec::encode(&Extract {
+            accesses: within(&self.accesses, shard).iter().map(|it| (it.path, it.write.as_deref())).collect(),
+            entries: entries[..entries.partition_point(|(key, _)| key <= keys.end())].into(),
+            drops: drops.range(keys).map(|(key, frames)| (*key, frames.clone())).collect(),
+        })
+    }
+
+    /// From the extracts of some shards of one chain, none of which overlap.
+    pub fn unite(shards: &[Shard], slot: Slot, mut extracts: Vec<Extract>) -> Self {
+        let (mut accesses, mut rows) = (Vec::new(), Rows::new(shards[0].chain, shards, slot));
+        extracts.sort_by_key(|extract| extract.accesses.first().map(|(path, _)| *path));
+        for extract in extracts {
+            let access = |(path, write): (_, Option<&[u8]>)| Access { path, write: write.map(Into::into) };
+            accesses.extend(extract.accesses.into_iter().map(access));
+            rows.entries.extend(extract.entries);
+            rows.drops.extend(extract.drops);
+        }
+        Self { accesses, stored: None, rows }
+    }
+}
+
+pub fn of_chain(shards: &[Shard], chain: Chain) -> Vec<Shard> {
+    shards.iter().copied().filter(|shard| shard.chain == chain).collect()
 }
 
 /// What one block adds to the index of some shards.
@@ -34,6 +104,19 @@ pub struct Rows {
 }
 
 impl Rows {
+    fn new(chain: Chain, shards: &[Shard], slot: Slot) -> Self {
+        Self { chain, shards: shards.into(), slot, entries: Vec::new(), drops: BTreeMap::new() }
+    }
+
+    /// Keeps only the rows of some of its shards' parts.
+    pub fn narrow(&mut self, shards: Vec<Shard>) {
+        let ranges = Vec::from_iter(shards.iter().copied().map(prefixes_in));
+        let is_kept = |key: &Prefix| ranges.iter().any(|keys| keys.contains(key));
+        self.entries.retain(|(key, _)| is_kept(key));
+        self.drops.retain(|key, _| is_kept(key));
+        self.shards = shards;
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len() + self.drops.len()
     }
@@ -68,9 +151,8 @@ impl Rows {
 /// the record, and until then the node has only to stay up.
 pub fn read(shards: &[Shard], indexed: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
     let chain = shards[0].chain;
-    let mut stored =
-        shards.iter().any(|&shard| shard == Shard::of_block(chain, shard.bits, slot)).then(Block::new);
-    let mut rows = Rows { chain, shards: indexed.into(), slot, entries: Vec::new(), drops: BTreeMap::new() };
+    let mut stored = shards.iter().any(|shard| shard.stores_block(slot)).then(Block::new);
+    let mut rows = Rows::new(chain, indexed, slot);
     let (mut changes, mut before) = (Vec::new(), Totals::default());
     let outline = |encoded: &EncodedPart| {
         encoded.outline_with_reads().map(|part| (part.frame, part.changes, part.entries, part.dropped))

@@ -63,7 +63,7 @@ impl Checkpoint {
         let (settings, stop) = (settings.clone(), Arc::new(AtomicBool::new(false)));
         let stopped = stop.clone();
         let thread = std::thread::spawn(move || {
-            os::step_back(os::Priority::Upkeep);
+            os::UPKEEP.adopt();
             let write = |(index, state, root)| {
                 write_table(&settings, &state, slot, root, &stopped).map(|(table, tree)| (index, table, tree))
             };

@@ -10,18 +10,20 @@ use crate::{
     error::{At, Error, Result},
     files::StoreDir,
     history::{Head, History},
-    records,
+    os, records,
     state::State,
     stored::{Stored, is_made_of},
     window::Window,
     witnesses,
 };
 use alloy_primitives::B256;
+use block::Share;
 use checkpoint::Checkpoint;
 use flotilla_log::OtherHistory;
 use flotilla_protocol::{Chain, ChainRoots, MAX_SHARD_BITS, Record, RecordHash, RecordHeader, Shard, Slot};
-use flotilla_trie::{combine, witness};
-use rayon::{ThreadPool, prelude::*};
+use flotilla_trie::{combine, within, witness};
+use flotilla_workers::Workers;
+use rayon::prelude::*;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
@@ -69,7 +71,7 @@ pub struct Ledger {
     /// First, so that its thread has ended before the database lets another process in.
     checkpoint: Option<Checkpoint>,
     settings: Settings,
-    pool: ThreadPool,
+    pub(crate) workers: Arc<Workers>,
     history: History,
     standing: Standing,
     head: Head,
@@ -113,13 +115,13 @@ impl Ledger {
         let file_bytes =
             |&tablet: &Shard| fs::metadata(dir.table(tablet)).map(|file| file.len()).at(&dir.table(tablet));
         settings.budget = settings.budget.adding(tablets.iter().map(file_bytes).sum::<Result<_>>()?);
-        let pool = settings.pool()?;
+        let workers = Arc::new(Workers::new("shards", settings.threads, os::SLOTS));
         let open = |&shard: &Shard| Tablet::open(&settings, &history, &head, shard);
-        let tablets = pool.install(|| tablets.par_iter().map(open).collect::<Result<_>>())?;
+        let tablets = workers.pool().install(|| tablets.par_iter().map(open).collect::<Result<_>>())?;
         Ok(Self {
             checkpoint: None,
             settings,
-            pool,
+            workers,
             history,
             standing,
             head,
@@ -211,25 +213,38 @@ impl Ledger {
 
     /// Applies a sealed record and writes its witnesses and blocks, in place of any other at or after its slot.
     pub fn apply(&mut self, record: &Record) -> Result<()> {
-        let (slot, hash) = (record.header.slot(), record.header.hash());
-        if slot.checked_sub(1).and_then(|parent| self.record_at(parent)) != Some(record.header.env.parent) {
+        let (slot, shards, mut indexed) = (record.header.slot(), &self.head.shards, self.head.shards.clone());
+        if let Standing::Joining { indexed: by_node } = &self.standing {
+            indexed.retain(|shard| !shard.is_covered_by(by_node));
+        }
+        let read = |shards: &[Shard]| {
+            let parts = record.blocks.get(&shards[0].chain).ok_or(Error::OutOfOrder(slot))?;
+            Ok(block::read(shards, &block::of_chain(&indexed, shards[0].chain), slot, parts).into())
+        };
+        let read_all = || shards.par_chunk_by(|a, b| a.chain == b.chain).map(read).collect::<Result<_>>();
+        let shares = self.workers.pool().install(read_all)?;
+        self.apply_shares(&record.header, shares)
+    }
+
+    /// The same, given one share for each of the node's chains.
+    pub(crate) fn apply_shares(&mut self, header: &Arc<RecordHeader>, mut shares: Vec<Share>) -> Result<()> {
+        let (slot, hash) = (header.slot(), header.hash());
+        if slot.checked_sub(1).and_then(|parent| self.record_at(parent)) != Some(header.env.parent) {
             return Err(Error::OutOfOrder(slot));
         }
         if self.record_at(slot) == Some(hash) {
             return Ok(());
         }
         self.rewind(slot - 1)?;
-        let (shards, mut indexed) = (&self.head.shards, self.head.shards.clone());
-        if let Standing::Joining { indexed: by_node } = &self.standing {
-            indexed.retain(|shard| !shard.is_covered_by(by_node));
-        }
+        shares.sort_by_key(|share| share.rows.chain);
+        let tablets = Vec::from_iter(self.tablets.chunk_by_mut(|a, b| a.shard.chain == b.shard.chain));
+        assert!(tablets.iter().map(|it| it[0].shard.chain).eq(shares.iter().map(|share| share.rows.chain)));
         // The largest block takes longest, so it starts first.
-        let mut chains = Vec::from_iter(self.tablets.chunk_by_mut(|a, b| a.shard.chain == b.shard.chain));
-        let bytes = |chain: Chain| record.header.blocks.get(chain.index()).map(|block| block.bytes);
-        chains.sort_by_key(|tablets| Reverse(bytes(tablets[0].shard.chain)));
-        let chains = chains.into_iter().par_bridge();
-        let mut applied: Vec<_> = self.pool.install(|| {
-            chains.map(|tablets| apply_block(shards, &indexed, tablets, record)).collect::<Result<_>>()
+        let mut chains = Vec::from_iter(tablets.into_iter().zip(shares));
+        chains.sort_by_key(|(_, share)| Reverse(share.accesses.len()));
+        let (chains, shards) = (chains.into_iter().par_bridge(), &self.head.shards);
+        let mut applied: Vec<_> = self.workers.pool().install(|| {
+            chains.map(|(tablets, share)| apply_block(shards, tablets, share)).collect::<Result<_>>()
         })?;
         applied.sort_by_key(|block| block.chain);
         let (mut rows, mut stored, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
@@ -239,18 +254,15 @@ impl Ledger {
             proofs.extend(block.witnesses);
         }
         if let Standing::Own { witnesses, blocks, records } = &self.standing {
-            let (proved, kept) = self.pool.join(
+            let (proved, kept) = self.workers.pool().join(
                 || witnesses::write(witnesses, slot, hash, &proofs),
-                || {
-                    blocks::write(blocks, slot, &stored)
-                        .and_then(|()| records::write(records, &record.header, None))
-                },
+                || blocks::write(blocks, slot, &stored).and_then(|()| records::write(records, header, None)),
             );
             proved.and(kept)?;
         } else {
             witnesses::extend(&StoreDir::of(&self.settings.data_dir), slot, hash, &proofs, false)?;
         }
-        self.sealed.push_back(Sealed { record: hash, header: record.header.clone(), rows, verified: false });
+        self.sealed.push_back(Sealed { record: hash, header: header.clone(), rows, verified: false });
         Ok(())
     }
 
@@ -263,7 +275,7 @@ impl Ledger {
         for (slot, _) in (fork + 1..).zip(self.sealed.split_off(keep)) {
             self.standing.windows().try_for_each(|window| window.remove(slot))?;
         }
-        self.pool.install(|| self.tablets.par_iter_mut().try_for_each(|tablet| tablet.rewind(keep)))
+        self.workers.pool().install(|| self.tablets.par_iter_mut().try_for_each(|tablet| tablet.rewind(keep)))
     }
 
     /// Each shard's root after a record that is applied and not yet final.
@@ -297,7 +309,8 @@ impl Ledger {
         let sealed = self.sealed.pop_front_if(|sealed| sealed.verified).ok_or(Error::OutOfOrder(slot))?;
         (self.head.slot, self.head.record, self.head.roots) = (slot, sealed.record, roots);
         let finalize = |tablet: &mut Tablet| Some((tablet.shard, tablet.finalize(slot)?));
-        let writes: Vec<_> = self.pool.install(|| self.tablets.par_iter_mut().filter_map(finalize).collect());
+        let writes: Vec<_> =
+            self.workers.pool().install(|| self.tablets.par_iter_mut().filter_map(finalize).collect());
 
         let mut batch = self.history.batch();
         if let Standing::Own { .. } = self.standing {
@@ -351,15 +364,11 @@ struct Applied {
 /// Applies one chain's block to all the node's tablets of that chain.
 fn apply_block(
     shards: &[Shard],
-    indexed: &[Shard],
     tablets: &mut [Tablet],
-    record: &Record,
+    Share { accesses, stored, rows }: Share,
 ) -> Result<Applied> {
-    let (chain, slot) = (tablets[0].shard.chain, record.header.slot());
-    let [shards, indexed] =
-        [shards, indexed].map(|all| Vec::from_iter(all.iter().copied().filter(|shard| shard.chain == chain)));
-    let parts = record.blocks.get(&chain).ok_or(Error::OutOfOrder(slot))?;
-    let block::Taken { accesses, stored, rows } = block::read(&shards, &indexed, slot, parts);
+    let (chain, slot) = (rows.chain, rows.slot);
+    let shards = block::of_chain(shards, chain);
     let sections: Vec<_> =
         tablets.par_iter_mut().map(|tablet| tablet.apply(slot, &accesses)).collect::<Result<_>>()?;
     let prove = |&shard: &Shard| {
@@ -367,8 +376,8 @@ fn apply_block(
         let is_part = |tablet: &Tablet| shard.includes(tablet.shard);
         let sections = &sections[tablets.iter().position(is_part).unwrap_or(0)..]
             [..tablets.iter().filter(|tablet| is_part(tablet)).count()];
-        let witness = witness(shard.bits, sections, accesses.of(shard));
-        let keys = accesses.of(shard).len();
+        let witness = witness(shard.bits, sections, within(&accesses, shard));
+        let keys = within(&accesses, shard).len();
         tracing::debug!(%shard, slot, keys, bytes = witness.len(), "built a witness");
         metrics::counter!("flotilla_chain_keys_total").increment(keys as u64);
         metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);

@@ -9,7 +9,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
-use flotilla_trie::{Accesses, Leaf, Section, Tree};
+use flotilla_trie::{Access, Leaf, Section, Tree, within};
 use std::{collections::VecDeque, sync::Arc};
 
 /// A slot that is sealed and not yet final.
@@ -79,8 +79,8 @@ impl Tablet {
     }
 
     /// Adds a layer for the next slot.
-    pub fn apply(&mut self, slot: Slot, accesses: &Accesses) -> Result<Section> {
-        let (accesses, state, before) = (accesses.of(self.shard), self.layered(), self.tree.root());
+    pub fn apply(&mut self, slot: Slot, accesses: &[Access]) -> Result<Section> {
+        let (accesses, state, before) = (within(accesses, self.shard), self.layered(), self.tree.root());
         let grid = state.table.grid;
         state.table.prefetch(accesses.iter().map(|access| grid.bucket_of(&access.path)));
         let writes =

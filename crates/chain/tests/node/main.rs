@@ -1,6 +1,7 @@
 //! Chain nodes on a real log. The test plays the builder, the verifiers and the clients.
 
 mod copy;
+mod extracts;
 mod headers;
 mod index;
 mod large;

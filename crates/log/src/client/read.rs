@@ -3,7 +3,7 @@
 use super::{LogClient, LogError};
 use crate::{
     body::Body,
-    ledger::{FrameRef, Listing, SlotInfo},
+    ledger::{FrameRef, SlotInfo},
     messages::{
         ARCHIVE_PAGE_BYTES, Found, GetBody, GetParts, ListUnfinal, Lookup, MAX_FRAMES_ASKED, ReadArchive,
         Source, StoreError,
@@ -69,24 +69,13 @@ impl LogClient {
         hash: RecordHash,
         chains: ChainSet,
     ) -> Result<Record, LogError> {
-        self.read_rest_of_record(slot, hash, chains, PartsByFrame::new()).await
-    }
-
-    /// The same, with the parts of some frames already `read`.
-    pub(super) async fn read_rest_of_record(
-        &self,
-        slot: Slot,
-        hash: RecordHash,
-        chains: ChainSet,
-        mut read: PartsByFrame,
-    ) -> Result<Record, LogError> {
         let lookup = Lookup { slot, with_frames: true };
         if let Ok(Ok(found)) = self.nearby_voter(slot).call(&lookup, LISTING_PATIENCE).await
-            && let Ok(record) = self.read_found(found, hash, chains, std::mem::take(&mut read)).await
+            && let Ok(record) = self.read_found(found, hash, chains).await
         {
             return Ok(record);
         }
-        self.read_found(self.lookup(lookup).await?, hash, chains, read).await
+        self.read_found(self.lookup(lookup).await?, hash, chains).await
     }
 
     /// A record's hash vouches for any voter's answer, so readers spread over them and spare the leader.
@@ -174,13 +163,7 @@ impl LogClient {
         found.map_err(|shortfall| if shortfall.lost { LogError::Lost } else { LogError::Unavailable })
     }
 
-    async fn read_found(
-        &self,
-        found: Found,
-        hash: RecordHash,
-        chains: ChainSet,
-        read: PartsByFrame,
-    ) -> Result<Record, LogError> {
+    async fn read_found(&self, found: Found, hash: RecordHash, chains: ChainSet) -> Result<Record, LogError> {
         let (Found::OnLog(listing) | Found::InArchive(listing)) = &found else {
             return Err(LogError::NotFound);
         };
@@ -192,9 +175,9 @@ impl LogClient {
         // What the log still holds comes first, since the archive may be out of reach.
         let is_archived = matches!(found, Found::InArchive(_));
         if !is_archived || !listing.frames.is_empty() || header.frames == 0 {
-            match self.read_striped(listing, chains, read).await {
+            match self.read_striped(&header, &listing.frames, chains, PartsByFrame::new()).await {
                 Err(_) if is_archived => {}
-                blocks => return checked(header, chains, blocks?).await,
+                record => return record,
             }
         }
         let header = &header;
@@ -213,25 +196,25 @@ impl LogClient {
         Err(LogError::Corrupt)
     }
 
-    async fn read_striped(
+    /// From the log's nodes. `frames` has all that have parts of these chains, and some are already `read`.
+    pub(super) async fn read_striped(
         &self,
-        listing: &Listing,
+        header: &Arc<RecordHeader>,
+        frames: &[FrameRef],
         chains: ChainSet,
         mut read: PartsByFrame,
-    ) -> Result<Blocks, LogError> {
-        let unread =
-            Vec::from_iter(listing.frames.iter().filter(|frame| !read.contains_key(&frame.hash)).cloned());
-        let bytes: u64 = chains.iter().map(|chain| listing.info.header.blocks[chain.index()].bytes).sum();
-        let bytes = bytes * unread.len() as u64 / listing.frames.len().max(1) as u64;
+    ) -> Result<Record, LogError> {
+        let unread = Vec::from_iter(frames.iter().filter(|frame| !read.contains_key(&frame.hash)).cloned());
+        let bytes = header.bytes(chains) * unread.len() as u64 / frames.len().max(1) as u64;
         read.extend(self.read_parts(&unread, chains, bytes).await?);
         let mut blocks: Blocks = chains.iter().map(|chain| (chain, Vec::new())).collect();
-        for frame in listing.frames.iter() {
+        for frame in frames {
             let parts = read.remove(&frame.hash).unwrap_or_default();
             for (chain, part) in frame.chains.intersection(chains).iter().zip(parts) {
                 blocks.entry(chain).or_default().push(part);
             }
         }
-        Ok(blocks)
+        checked(header.clone(), chains, blocks).await
     }
 
     /// The parts that these frames have of some chains, which take about `bytes`. They are not checked.

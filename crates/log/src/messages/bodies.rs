@@ -23,4 +23,4 @@ pub struct GetParts {
     pub frames: Vec<FrameHash>,
     pub chains: ChainSet,
 }
-request!(GetParts, "log.parts", Result<Vec<Option<Vec<EncodedPart>>>, StoreError>);
+request!(GetParts, "log.parts", Result<Vec<Option<Vec<EncodedPart>>>, StoreError>, bulk);

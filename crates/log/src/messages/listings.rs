@@ -2,7 +2,7 @@
 
 use super::NotLeader;
 use crate::ledger::{FrameRef, Listing};
-use flotilla_protocol::{FrameHash, Slot, request};
+use flotilla_protocol::{ChainSet, FrameHash, Slot, codec, request};
 use serde::{Deserialize, Serialize};
 
 /// Lists the frames that are not final, or only the one with this hash.
@@ -10,13 +10,24 @@ use serde::{Deserialize, Serialize};
 pub struct ListUnfinal(pub Option<FrameHash>);
 request!(ListUnfinal, "log.unfinal", Result<Vec<FrameRef>, NotLeader>);
 
-/// Asks any voter for the frames of a slot after the first `from`. There are none unless that voter has it open.
+/// Asks any voter which frames of a slot, after the first `from`, have parts of these chains. It also says how many
+/// frames it knows of in all: none, unless the slot is open or recent.
 #[derive(Serialize, Deserialize)]
-pub struct ListOpen {
+pub struct ListFrames {
     pub slot: Slot,
     pub from: usize,
+    pub chains: ChainSet,
+    /// The voter waits a little for the seal.
+    pub is_sealed: bool,
 }
-request!(ListOpen, "log.open", Vec<FrameRef>);
+request!(ListFrames, "log.frames", Listed, bulk);
+
+#[derive(Serialize, Deserialize)]
+pub struct Listed {
+    #[serde(with = "codec::packed")]
+    pub frames: Vec<FrameRef>,
+    pub count: usize,
+}
 
 /// Only the leader says that a slot is not sealed.
 #[derive(Serialize, Deserialize)]

@@ -154,6 +154,12 @@ unsafe extern "C" fn sched_getaffinity(process: usize, bytes: usize, mask: *mut 
     with_errno(answer.map(|_| 0)) as c_int
 }
 
+/// Idle priority would slow the one real thread.
+#[unsafe(no_mangle)]
+extern "C" fn sched_setscheduler(_process: usize, _policy: usize, _parameters: usize) -> c_int {
+    0
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_nanosleep(clock: usize, flags: usize, time: usize, left: usize) -> c_int {
     unsafe { call(libc::SYS_clock_nanosleep, [clock, flags, time, left, 0, 0]) }.err().unwrap_or(0)

@@ -30,15 +30,16 @@ pub(super) fn add(
                     .collect()
             }))
         })
-        .add(None, |voter, _, ListOpen { slot, from }| async move {
+        .add(None, |voter, _, ListFrames { slot, from, chains, is_sealed }| async move {
+            if is_sealed {
+                voter.feed.wait_for_seal(slot, SEAL_DELAY).await;
+            }
             voter.feed.read(|ledger| {
-                ledger
-                    .open_frames()
-                    .iter()
-                    .skip(from)
-                    .take_while(|frame| frame.slot == slot)
-                    .cloned()
-                    .collect()
+                let all = ledger.listing(slot).map_or(ledger.open_frames(), |listing| &listing.frames);
+                let all = &all[..all.partition_point(|frame| frame.slot == slot)];
+                let wanted =
+                    all.iter().skip(from).filter(|frame| !frame.chains.intersection(chains).is_empty());
+                Listed { frames: wanted.cloned().collect(), count: all.len() }
             })
         })
         .0;
