@@ -1,10 +1,14 @@
 //! Small machines on a simulated clock: their links and disks take time, and their processors none.
 
+use crate::Options;
 use bytes::Bytes;
 use flotilla_log::disk::{Disk, Io};
-use flotilla_net::{CallError, Caller, Channel, Network, Router, Transport};
+use flotilla_net::{CallError, Caller, Channel, Network, Pushes, Router, Transport};
 use flotilla_protocol::cluster::NodeSpec;
-use futures::future::{BoxFuture, FutureExt, ok};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, FutureExt, ok},
+};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -23,28 +27,32 @@ const CONNECTION_RATE: u64 = 35;
 const MACHINE_RATE: u64 = 400;
 const DISK_RATE: u64 = 300;
 const SYNC: Duration = Duration::from_micros(750);
+/// How long a lost packet holds up its connection.
+const RECOVERY_MS: Range<u64> = 10..50;
 /// As in the real transport: small messages share one connection, and others take the least busy of four.
-const BULK_BYTES: usize = 32 << 10;
-const BULK_CONNECTIONS: usize = 4;
+const LARGE_BYTES: usize = 32 << 10;
+const PARALLEL_LANES: usize = 4;
 
 type Name = Arc<str>;
+/// The name of a set of connections, and their number.
+type Lanes = (&'static str, usize);
 
 #[derive(PartialEq, Eq, Hash)]
 enum Bottleneck {
-    Connection(Name, Name, usize),
+    Connection(Name, Name, &'static str, usize),
     Pair(Name, Name),
     Out(Name),
     In(Name),
 }
 
-#[derive(Default)]
 pub struct Links {
-    /// What all connections from one machine to another carry together, in MB/s.
-    pair_rate: u64,
+    options: Options,
     routers: Mutex<HashMap<Name, Arc<Router>>>,
     free_at: Mutex<HashMap<Bottleneck, Instant>>,
-    /// By method: calls, and their bytes both ways.
-    pub traffic: Mutex<BTreeMap<&'static str, (u64, u64)>>,
+    /// When each connection has delivered all that it was given.
+    delivered_at: Mutex<HashMap<Bottleneck, Instant>>,
+    /// Messages and their bytes, by the sender's role and the method.
+    pub traffic: Mutex<BTreeMap<(String, &'static str), (u64, u64)>>,
 }
 
 fn time_for(bytes: usize, rate: u64) -> Duration {
@@ -52,8 +60,9 @@ fn time_for(bytes: usize, rate: u64) -> Duration {
 }
 
 impl Links {
-    pub fn new(pair_rate: u32) -> Arc<Self> {
-        Self { pair_rate: pair_rate.into(), ..Self::default() }.into()
+    pub fn new(options: Options) -> Arc<Self> {
+        let (routers, free_at, delivered_at, traffic) = Default::default();
+        Self { options, routers, free_at, delivered_at, traffic }.into()
     }
 
     pub fn connect(self: &Arc<Self>, from: Caller) -> Network {
@@ -64,29 +73,58 @@ impl Links {
         self.routers.lock().insert(name.into(), router.into());
     }
 
-    /// A message queues whole for its connection, and packet by packet for what connections share.
-    async fn carry(&self, from: &Name, to: &Name, bytes: usize) {
+    fn router(&self, name: &Name) -> Result<Arc<Router>, CallError> {
+        self.routers.lock().get(name).cloned().ok_or_else(|| CallError::NotSent("not listening".into()))
+    }
+
+    /// A message queues whole for the least busy of its `lanes`, and packet by packet for what connections share.
+    async fn carry(&self, from: &Name, to: &Name, method: &'static str, lanes: Lanes, bytes: usize) {
         if from == to {
             return;
         }
-        let (now, connection) =
-            (Instant::now(), |lane| Bottleneck::Connection(from.clone(), to.clone(), lane));
-        let lanes = if bytes > BULK_BYTES { 1..1 + BULK_CONNECTIONS } else { 0..1 };
-        let lane = lanes.min_by_key(|&lane| self.free_at.lock().get(&connection(lane)).copied());
-        let end = self.occupy(connection(lane.unwrap_or(0)), now, time_for(bytes, CONNECTION_RATE));
+        let role = from.split('-').next().unwrap_or_default();
+        let count =
+            |(messages, sum): &mut (u64, u64)| (*messages, *sum) = (*messages + 1, *sum + bytes as u64);
+        count(self.traffic.lock().entry((role.into(), method)).or_default());
+        let connection = |lane| Bottleneck::Connection(from.clone(), to.clone(), lanes.0, lane);
+        let now = Instant::now();
+        let lane = (0..lanes.1).min_by_key(|&lane| {
+            [&self.free_at, &self.delivered_at]
+                .map(|at| at.lock().get(&connection(lane)).copied())
+                .into_iter()
+                .max()
+        });
+        let lane = lane.unwrap_or(0);
+        let end = self.occupy(connection(lane), now, time_for(bytes, CONNECTION_RATE));
         let mut at = end - time_for(bytes, CONNECTION_RATE);
+        let out_rate = if role == "builder" { self.options.builder_rate.into() } else { MACHINE_RATE };
         for sent in (0..bytes).step_by(PACKET_BYTES) {
             sleep_until(at - Duration::from_millis(1)).await;
             let packet = PACKET_BYTES.min(bytes - sent);
             let shared = [
-                (Bottleneck::Pair(from.clone(), to.clone()), self.pair_rate),
-                (Bottleneck::Out(from.clone()), MACHINE_RATE),
+                (Bottleneck::Pair(from.clone(), to.clone()), self.options.pair_rate.into()),
+                (Bottleneck::Out(from.clone()), out_rate),
                 (Bottleneck::In(to.clone()), MACHINE_RATE),
             ];
             let passed = shared.map(|(bottleneck, rate)| self.occupy(bottleneck, at, time_for(packet, rate)));
             at = passed.into_iter().fold(at + time_for(packet, CONNECTION_RATE), Instant::max);
         }
-        sleep_until(at + ONE_WAY).await;
+        // A late message holds up those behind it.
+        let at = at + ONE_WAY + self.extra_delay(bytes.div_ceil(PACKET_BYTES));
+        let at = *self
+            .delivered_at
+            .lock()
+            .entry(connection(lane))
+            .and_modify(|last| *last = at.max(*last))
+            .or_insert(at);
+        sleep_until(at).await;
+    }
+
+    fn extra_delay(&self, packets: usize) -> Duration {
+        let jitter =
+            Duration::from_micros(self.options.jitter_us.into()).mul_f64(-(1.0 - rand::random::<f64>()).ln());
+        let is_lost = (0..packets).any(|_| rand::random_ratio(self.options.lost_per_mille, 1000));
+        jitter + Duration::from_millis(if is_lost { rand::random_range(RECOVERY_MS) } else { 0 })
     }
 
     fn occupy(&self, bottleneck: Bottleneck, from: Instant, time: Duration) -> Instant {
@@ -110,6 +148,28 @@ impl Transport for Link {
     }
 }
 
+impl Link {
+    fn call(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        limit: Duration,
+        lanes: fn(usize) -> Lanes,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        let Self { links, from, to } = self.clone();
+        let call = tokio::spawn(async move {
+            links.carry(&from.name, &to, method, lanes(request.len()), request.len()).await;
+            let response = links.router(&to)?.dispatch(&from, method.as_bytes(), request).await?;
+            links.carry(&to, &from.name, method, lanes(response.len()), response.len()).await;
+            Ok(response)
+        });
+        Box::pin(async move {
+            let answer = timeout(limit, call).await.map_err(|_| CallError::Unknown("timed out".into()))?;
+            answer.expect("no panic")
+        })
+    }
+}
+
 impl Channel for Link {
     fn exchange(
         &self,
@@ -117,22 +177,34 @@ impl Channel for Link {
         request: Bytes,
         limit: Duration,
     ) -> BoxFuture<'_, Result<Bytes, CallError>> {
-        let Self { links, from, to } = self.clone();
-        let call = tokio::spawn(async move {
-            let sent = request.len();
-            links.carry(&from.name, &to, sent).await;
-            let router = links.routers.lock().get(&to).cloned();
-            let router = router.ok_or_else(|| CallError::NotSent("not listening".into()))?;
-            let response = router.dispatch(&from, method.as_bytes(), request).await?;
-            links.carry(&to, &from.name, response.len()).await;
-            let mut traffic = links.traffic.lock();
-            let (calls, bytes) = traffic.entry(method).or_default();
-            (*calls, *bytes) = (*calls + 1, *bytes + (sent + response.len()) as u64);
-            Ok(response)
-        });
+        self.call(method, request, limit, |bytes| {
+            if bytes > LARGE_BYTES { ("large", PARALLEL_LANES) } else { ("small", 1) }
+        })
+    }
+
+    fn exchange_bulk(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        limit: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        self.call(method, request, limit, |_| ("bulk", PARALLEL_LANES))
+    }
+
+    fn subscribe(&self, method: &'static str, request: Bytes) -> BoxFuture<'_, Result<Pushes, CallError>> {
+        let link = self.clone();
         Box::pin(async move {
-            let answer = timeout(limit, call).await.map_err(|_| CallError::Unknown("timed out".into()))?;
-            answer.expect("no panic")
+            let Self { links, from, to } = &link;
+            links.carry(&from.name, to, method, (method, 1), request.len()).await;
+            let pushes = links.router(to)?.open(from, method.as_bytes(), &request)?;
+            let carried = pushes.map(move |push| {
+                let Self { links, from, to } = link.clone();
+                async move {
+                    links.carry(&to, &from.name, method, (method, 1), push.len()).await;
+                    Ok(push)
+                }
+            });
+            Ok(carried.buffered(64).boxed())
         })
     }
 }

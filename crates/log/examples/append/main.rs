@@ -42,6 +42,11 @@ struct Options {
     readers: u32,
     /// From one simulated machine to another, in MB/s.
     pair_rate: u32,
+    /// From the simulated builder to all others, in MB/s.
+    builder_rate: u32,
+    /// The mean of a random delay on each simulated message.
+    jitter_us: u32,
+    lost_per_mille: u32,
 }
 
 fn main() {
@@ -50,7 +55,19 @@ fn main() {
     let mut number = |default| given.next().map_or(default, |text| text.parse().expect("a number"));
     let [rate, interval_ms, seconds, log_nodes, followers, readers, pair_rate] =
         [16, 8, 8, 3, 3, 32, 70].map(&mut number);
-    let options = Options { rate, interval_ms, seconds, log_nodes, followers, readers, pair_rate };
+    let [builder_rate, jitter_us, lost_per_mille] = [400, 0, 0].map(&mut number);
+    let options = Options {
+        rate,
+        interval_ms,
+        seconds,
+        log_nodes,
+        followers,
+        readers,
+        pair_rate,
+        builder_rate,
+        jitter_us,
+        lost_per_mille,
+    };
     println!("{options:?}");
 
     let counts = [
@@ -72,7 +89,7 @@ fn main() {
 }
 
 async fn on_links(options: Options, nodes: Vec<NodeSpec>) {
-    let (cluster, links) = (Arc::new(cluster(Params::default(), nodes)), Links::new(options.pair_rate));
+    let (cluster, links) = (Arc::new(cluster(Params::default(), nodes)), Links::new(options));
     for spec in cluster.with_role(Role::Log).cloned() {
         let (net, links) = (links.connect(Caller::node(&spec)), links.clone());
         let node =
@@ -98,10 +115,14 @@ async fn on_links(options: Options, nodes: Vec<NodeSpec>) {
     };
     stream::measure(options, client).await;
     let seconds = u64::from(options.seconds);
-    for (method, (calls, bytes)) in
-        links.traffic.lock().iter().filter(|(_, (calls, _))| *calls > 10 * seconds)
-    {
-        println!("{method:>14}: {:5} calls/s, {:6.1} MB/s", calls / seconds, (bytes / seconds) as f64 / 1e6);
+    for ((role, method), (messages, bytes)) in links.traffic.lock().iter() {
+        let share = (bytes / seconds) as f64 / 1e6 / f64::from(options.rate);
+        if *messages > 50 * seconds || share > 0.01 {
+            println!(
+                "{role:>8} {method:<16} {:5} messages/s, {share:5.2} times the frames",
+                messages / seconds
+            );
+        }
     }
 }
 
