@@ -28,7 +28,6 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("log.put", "builder-0", LOG),
     ("builder.submit", "gateway-0", "builder-0"),
     ("builder.greet", "gateway-0", "builder-0"),
-    ("log.put_piece", "builder-0", LOG),
     ("log.piece", "log-0", LOG),
     ("log.propose", "builder-0", LOG),
     ("log.propose", "verifier-0", LOG),

@@ -34,6 +34,7 @@ const LARGE_BYTES: usize = 32 << 10;
 const PARALLEL_LANES: usize = 4;
 
 type Name = Arc<str>;
+type Traffic = BTreeMap<(String, &'static str), (u64, u64)>;
 /// The name of a set of connections, and their number.
 type Lanes = (&'static str, usize);
 
@@ -52,7 +53,7 @@ pub struct Links {
     /// When each connection has delivered all that it was given.
     delivered_at: Mutex<HashMap<Bottleneck, Instant>>,
     /// Messages and their bytes, by the sender's role and the method.
-    pub traffic: Mutex<BTreeMap<(String, &'static str), (u64, u64)>>,
+    pub traffic: Mutex<Traffic>,
 }
 
 fn time_for(bytes: usize, rate: u64) -> Duration {

@@ -4,7 +4,12 @@
 //! that are not yet acknowledged. So proposals may overlap, pass each other or be repeated, and the log still
 //! takes each item once and in order.
 
-use super::{LogClient, LogError, Safety, stores::Store, upload::Upload};
+use super::{
+    LogClient, LogError, Safety,
+    choice::Choice,
+    stores::Store,
+    upload::{Hedging, Upload},
+};
 use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
@@ -73,7 +78,7 @@ enum Input {
 }
 
 enum Unstored {
-    Frame(Arc<Frame>, Origins),
+    Frame(Arc<Frame>, Arc<Origins>),
     Seal(Item),
 }
 
@@ -104,6 +109,7 @@ impl Appender {
             log,
             epoch,
             large_body,
+            hedging: Default::default(),
             signals: signals.into(),
             stalled_since: Default::default(),
             cut_off_since: Default::default(),
@@ -131,7 +137,7 @@ impl Appender {
 
     /// The same, for a frame whose followers are to learn its origins.
     pub async fn sent_frame(&self, frame: Arc<Frame>, origins: Origins) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Frame(frame, origins))).await
+        self.queue(Input::Append(Unstored::Frame(frame, origins.into()))).await
     }
 
     /// Queues a seal.
@@ -180,6 +186,7 @@ struct Pipeline {
     epoch: Epoch,
     large_body: usize,
     safety: Safety,
+    hedging: parking_lot::Mutex<Hedging>,
     signals: Arc<Signals>,
     /// Since when the oldest upload has been the oldest.
     stalled_since: parking_lot::Mutex<Option<Instant>>,
@@ -234,14 +241,15 @@ impl Pipeline {
                 self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();
                 let (stores, leader) = (&self.log.0.stores, self.log.0.leader.last_known());
+                let choice = Choice { stores, safety: &self.safety, leader, frame: hash, turn };
                 let upload =
-                    Upload { stores, safety: &self.safety, leader, frame: hash, body: body.packed, turn };
+                    Upload { choice, hedging: &self.hedging, body: body.packed, origins: origins.clone() };
                 let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
                 let (header, holders) = (frame.header.clone().into(), holders.map_err(AppendError::Invalid)?);
                 Ok(match origins.is_empty() {
                     true => Item::Frame { header, holders },
-                    false => Item::SentFrame { header, holders, origins: origins.into() },
+                    false => Item::SentFrame { header, holders, origins },
                 })
             }
             Unstored::Seal(seal) => Ok(seal),

@@ -1,8 +1,10 @@
 //! How every other role uses the log.
 
 mod appender;
+mod choice;
 mod early;
 mod follower;
+mod hedging;
 mod leader;
 mod lineage;
 pub(crate) mod objects;

@@ -9,6 +9,7 @@ use flotilla_net::{CallError, Network, Peer};
 use flotilla_protocol::{
     FrameHash,
     cluster::{NodeSpec, Role},
+    rpc::Request,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -25,10 +26,15 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+/// How long this many bytes take on a slow link.
+pub(super) fn crossing_time(bytes: u64) -> Duration {
+    const SLOW_LINK_BYTES_PER_US: u64 = 20;
+    Duration::from_micros(bytes / SLOW_LINK_BYTES_PER_US)
+}
+
 /// How long to wait for a body of this size to cross a link before also trying another node.
 pub(super) fn patience(bytes: u64) -> Duration {
-    const SLOW_LINK_BYTES_PER_MS: u64 = 20_000;
-    Duration::from_millis(25 + bytes / SLOW_LINK_BYTES_PER_MS)
+    Duration::from_millis(25) + crossing_time(bytes)
 }
 
 /// To one node, for one read. It keeps the link busy, and its queue short.
@@ -37,6 +43,11 @@ const REQUESTS_AT_ONCE: usize = 2;
 const SHUN: Duration = Duration::from_millis(500);
 /// A node that is merely busy acknowledges some body in this time.
 const SILENCE: Duration = Duration::from_millis(250);
+/// A node that syncs a body this soon is well, though it may have been shunned for a lost packet.
+const PROMPT: Duration = Duration::from_millis(80);
+const PUT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node that owes acknowledgements for this much is sent no more. Repair gives it its copies later.
+const MAX_UPLOADING_BYTES: usize = 32 << 20;
 
 pub(crate) struct Store {
     pub id: StoreId,
@@ -56,8 +67,44 @@ impl Store {
         *self.shunned_until.lock() = Some(Instant::now() + SHUN);
     }
 
-    pub fn hear(&self) {
-        *self.heard.lock() = Instant::now();
+    /// Whether it has synced a body since it was last shunned.
+    pub fn is_proven(&self) -> bool {
+        self.shunned_until.lock().is_none()
+    }
+
+    pub fn takes_more(&self) -> bool {
+        self.uploading.load(Relaxed) < MAX_UPLOADING_BYTES
+    }
+
+    /// Sends a request that has `bytes` of a body. The future must be run to its end.
+    pub fn put<R>(self: &Arc<Self>, request: R, bytes: usize) -> impl Future<Output = R::Response> + use<R>
+    where
+        R: Request<Response = Result<(), StoreError>>,
+    {
+        let (store, sent) = (self.clone(), Instant::now());
+        if store.uploading.fetch_add(bytes, Relaxed) == 0 {
+            *store.heard.lock() = sent;
+        }
+        async move {
+            let answer = store.peer.call(&request, PUT_TIMEOUT).await;
+            let answer = answer.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string())));
+            store.uploading.fetch_sub(bytes, Relaxed);
+            match &answer {
+                Ok(()) => {
+                    *store.heard.lock() = Instant::now();
+                    store
+                        .shunned_until
+                        .lock()
+                        .take_if(|until| sent.elapsed() < PROMPT || *until <= Instant::now());
+                }
+                Err(StoreError::Incomplete) => {}
+                Err(error) => {
+                    store.shun();
+                    store.has_room.fetch_and(*error != StoreError::Full, Relaxed);
+                }
+            }
+            answer
+        }
     }
 
     /// Whether it owes acknowledgements and gives none. Then what it owes says nothing about its link.

@@ -41,4 +41,6 @@ pub enum StoreError {
     Failed(String),
     #[error("there is no second archive")]
     NoSuchArchive,
+    #[error("another node did not relay its piece of the body")]
+    Incomplete,
 }

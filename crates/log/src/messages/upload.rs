@@ -1,45 +1,58 @@
 //! A new body's way from the builder to its holders and the followers.
 
 use super::StoreError;
-use crate::{COPIES, ledger::StoreId};
+use crate::ledger::StoreId;
 use bytes::Bytes;
-use flotilla_protocol::{FrameHash, request};
+use flotilla_protocol::{FrameHash, Origins, codec, request};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// The longest that a log node holds an [`AwaitBodies`].
 pub const BODIES_POLL: Duration = Duration::from_millis(500);
-/// The longest that a log node holds a [`GetPiece`].
-pub const PIECE_WAIT: Duration = Duration::from_millis(250);
+/// The longest that a log node waits for the rest of a body.
+pub const PIECES_WAIT: Duration = Duration::from_secs(4);
 
-/// Answered once the body is synced.
+/// The builder asks this of each of a body's holders. It is answered once the node has synced the whole body.
 #[derive(Serialize, Deserialize)]
 pub struct PutBody {
-    pub body: Bytes,
+    pub frame: FrameHash,
+    /// Other holders relay the rest.
+    pub piece: Option<Piece>,
+    /// The nodes to relay the piece to, or the whole body if there is no piece.
+    pub relay_to: Vec<StoreId>,
     /// The followers to pass it on to.
     pub share: Option<Share>,
+    #[serde(with = "codec::packed")]
+    pub origins: Arc<Origins>,
 }
 request!(PutBody, "log.put", Result<(), StoreError>);
 
-/// One holder's piece of a body. Answered once it has the others' too, and has synced the whole.
+/// From one holder to another, and answered like a [`PutBody`].
 #[derive(Serialize, Deserialize)]
-pub struct PutPiece {
+pub struct RelayPiece {
     pub frame: FrameHash,
-    /// In the order of their pieces.
-    pub holders: [StoreId; COPIES],
-    /// Which of them this is for.
-    pub place: u8,
-    pub piece: Bytes,
+    pub piece: Piece,
 }
-request!(PutPiece, "log.put_piece", Result<(), StoreError>);
+request!(RelayPiece, "log.piece", Result<(), StoreError>);
 
-/// Answered as soon as the builder's [`PutPiece`] arrives, or after [`PIECE_WAIT`].
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GetPiece {
-    pub frame: FrameHash,
+/// One of `count` that make a body.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
     pub place: u8,
+    pub count: u8,
+    pub bytes: Bytes,
 }
-request!(GetPiece, "log.piece", Option<Bytes>);
+
+impl Piece {
+    pub fn of(body: &Bytes, place: usize, count: usize) -> Self {
+        let cut = |place| place * body.len() / count;
+        Self { place: place as u8, count: count as u8, bytes: body.slice(cut(place)..cut(place + 1)) }
+    }
+
+    pub fn whole(body: &Bytes) -> Self {
+        Self::of(body, 0, 1)
+    }
+}
 
 /// The part of all followers that one of a body's holders serves.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -9,16 +9,16 @@ use flotilla_protocol::{ChainSet, Frame, rpc::Request};
 pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
     let (hash, body) = (frame.header.hash(), Body::pack(frame).packed);
     let chains = ChainSet::from_iter(frame.header.parts.iter().map(|part| part.chain));
-    // One node is named as all three holders, so the leader gets every piece of some body.
-    let pieces = (0..3).flat_map(|holder| {
-        (0..).zip(body.chunks(body.len().div_ceil(3))).map(move |(place, piece)| {
-            sample(PutPiece { frame: hash, holders: [holder; 3], place, piece: piece.to_vec().into() })
-        })
-    });
+    let pieces = (0..3).map(|place| sample(RelayPiece { frame: hash, piece: Piece::of(&body, place, 3) }));
     let mark = tagged::decode(&tagged::encode(&hash)).expect("a mark is a hash");
     let others = [
-        sample(PutBody { body: body.clone(), share: None }),
-        sample(GetPiece { frame: hash, place: 0 }),
+        sample(PutBody {
+            frame: hash,
+            piece: Some(Piece::whole(&body)),
+            relay_to: vec![0, 1],
+            share: None,
+            origins: Default::default(),
+        }),
         sample(Propose(Command::Append { epoch: 1, items: Vec::new() })),
         sample(Propose(Command::Reject { slot: 1, record: hash, whole: false })),
         sample(GetWork { seen_version: None, cores: 1 }),

@@ -37,7 +37,7 @@ fn a_large_logs_leader_gets_no_bodies() {
         world.settle().await;
         let mut builder = Builder::replace_clients(&mut world).await;
         let leader = world.wait_for("the leader", |_| true).await.leader;
-        let puts = |name: &Name| ["log.put", "log.put_piece"].map(|method| world.net.calls(name, method));
+        let puts = |name: &Name| ["log.put", "log.piece"].map(|method| world.net.calls(name, method));
         let before = Vec::from_iter(world.disks.keys().map(puts));
         for bytes in [SMALL, LARGE].repeat(10) {
             builder.commit(bytes).await;

@@ -2,21 +2,19 @@
 
 use super::{Routes, Shelves};
 use crate::{
-    body::{Body, MAX_FRAME_BYTES},
     messages::*,
-    server::arrivals::Arrival,
+    server::{arrivals::Arrival, pieces::Assembly},
 };
 use bytes::Bytes;
 use flotilla_net::{Caller, Router};
-use flotilla_protocol::cluster::Role;
+use flotilla_protocol::{FrameHash, cluster::Role};
 use std::sync::Arc;
 
 pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
     Routes(router, shelves)
         .add(Some(Role::Builder), put)
-        .add(Some(Role::Builder), put_piece)
-        .add(Some(Role::Log), |node, _, request: GetPiece| async move {
-            node.pieces.wait(request).await.inspect(|piece| node.pacer.note_frames(piece.len()))
+        .add(Some(Role::Log), |node, _, RelayPiece { frame, piece }| async move {
+            sync(&node, &*receive(&node, frame, Some(piece)).await?).await
         })
         .add(None, |node, caller, request: AwaitBodies| async move {
             let new = node.arrivals.wait(&caller.name, request, BODIES_POLL).await;
@@ -26,33 +24,44 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
         .0
 }
 
-async fn put(node: Arc<Shelves>, caller: Caller, PutBody { body, share }: PutBody) -> Result<(), StoreError> {
-    keep(&node, caller, unpack(body)?, share).await
-}
-
-async fn put_piece(node: Arc<Shelves>, caller: Caller, request: PutPiece) -> Result<(), StoreError> {
-    let Some(&own) = request.holders.get(usize::from(request.place)) else {
-        return Err(StoreError::Invalid("a piece is for none of its holders".into()));
+async fn put(node: Arc<Shelves>, caller: Caller, request: PutBody) -> Result<(), StoreError> {
+    let PutBody { frame, piece, relay_to, share, origins } = request;
+    let relay = |piece: Piece| {
+        let stores = node.log.0.stores.all();
+        for store in stores.iter().filter(|store| relay_to.contains(&store.id) && store.takes_more()) {
+            node.pacer.note_frames(piece.bytes.len());
+            tokio::spawn(store.put(RelayPiece { frame, piece: piece.clone() }, piece.bytes.len()));
+        }
     };
-    let body = unpack(node.pieces.exchange(&node.log, &request).await?)?;
-    if body.frame.header.hash() != request.frame {
-        return Err(StoreError::Invalid("the pieces make another frame".into()));
+    let assembly = receive(&node, frame, piece.clone()).await?;
+    if !relay_to.is_empty() {
+        match piece {
+            Some(piece) => relay(piece),
+            None => relay(Piece::whole(&assembly.body().await?.packed)),
+        }
+        // The other holders are a hop behind, so the piece leaves before this node checks it.
+        tokio::task::yield_now().await;
     }
-    keep(&node, caller, body, Some(Share::among(&request.holders, own))).await
-}
-
-fn unpack(body: Bytes) -> Result<Body, StoreError> {
-    if body.len() > MAX_FRAME_BYTES {
-        return Err(StoreError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
-    }
-    Body::unpack(body).map_err(|error| StoreError::Invalid(error.to_string()))
-}
-
-/// Passes a builder's body on to `share` of the followers, and syncs it.
-async fn keep(node: &Shelves, caller: Caller, body: Body, share: Option<Share>) -> Result<(), StoreError> {
     if let Some(share) = share {
-        let hash = body.frame.header.hash();
-        node.arrivals.add(Arrival { builder: caller.name, hash, share, body: body.packed.clone() });
+        let body = assembly.body().await?.packed.clone();
+        node.arrivals.add(Arrival { builder: caller.name, hash: frame, share, body, origins });
     }
-    node.store.put(body).await
+    sync(&node, &assembly).await
+}
+
+async fn receive(
+    node: &Shelves,
+    frame: FrameHash,
+    piece: Option<Piece>,
+) -> Result<Arc<Assembly>, StoreError> {
+    // An earlier assembly lasts until its body is stored, so in this order a body that has come is always found.
+    let assembly = node.pieces.assembly(frame);
+    let stored = node.store.body(frame).await?.as_ref().map(Piece::whole);
+    piece.into_iter().chain(stored).try_for_each(|piece| assembly.add(piece))?;
+    Ok(assembly)
+}
+
+async fn sync(node: &Shelves, assembly: &Assembly) -> Result<(), StoreError> {
+    let body = assembly.body().await?;
+    assembly.synced.get_or_try_init(|| node.store.put(body.clone())).await.copied()
 }
