@@ -11,7 +11,10 @@ use flotilla_log::{
     server::{Host, run_on},
 };
 use flotilla_net::{Node, Ready, Revocations};
-use flotilla_protocol::{Rules, cluster::Role};
+use flotilla_protocol::{
+    Rules,
+    cluster::{NodeSpec, Role},
+};
 use std::{io::IsTerminal, num::NonZeroU16, path::PathBuf, time::Duration};
 use tracing_subscriber::EnvFilter;
 
@@ -54,10 +57,8 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         rustix::process::nice(10)?;
     }
     rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;
-    // A gateway's workers read every request, even those that it refuses.
-    let most_workers = if spec.role == Role::Gateway { 8 } else { 4 };
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(spec.threads.clamp(2, most_workers))
+        .worker_threads(runtime_workers(&spec))
         .enable_all()
         .build()?;
 
@@ -79,6 +80,17 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     });
     runtime.shutdown_background();
     outcome
+}
+
+/// Each further worker costs wake-ups at every message; see journal/runtime-threads.md.
+fn runtime_workers(spec: &NodeSpec) -> usize {
+    match spec.role {
+        // They read every request, even those that they refuse.
+        Role::Gateway => (spec.threads / 2).max(2),
+        // Heartbeats go on while one handles a large message.
+        Role::Builder | Role::Log => 2,
+        Role::Chain | Role::Verifier => (spec.threads / 4).max(1),
+    }
 }
 
 /// So that the node honours them from its next start on, before the log answers. A full disk must not stop it.
