@@ -10,7 +10,6 @@ use crate::{
     sequencer::{Input, RunNews, Sequencer, Standing},
 };
 use flotilla_engine::Pulse;
-use flotilla_net::Ready;
 use flotilla_protocol::Slot;
 use futures::FutureExt;
 use std::{
@@ -39,7 +38,6 @@ pub struct Driver {
     pub key_reading: Option<KeyReading>,
     pub fetcher: Fetcher,
     pub intake: Arc<Intake>,
-    pub ready: Ready,
     pub standing: watch::Sender<Standing>,
     pub window: watch::Sender<RangeInclusive<Slot>>,
     /// From the follower. The thread ends when this closes.
@@ -133,10 +131,6 @@ impl Driver {
 
     fn perform(&mut self) {
         let standing = self.sequencer.standing(Instant::now());
-        // Only on a change, so that a reason for not being ready stays.
-        if self.ready.get() != standing.lease.is_some() {
-            self.ready.set(standing.lease.is_some());
-        }
         self.standing.send_replace(standing);
         self.window.send_replace(self.sequencer.window());
         for effect in self.sequencer.take_effects() {
@@ -233,7 +227,6 @@ mod tests {
                 flotilla_protocol::ChainIds::TEST,
             )
             .into(),
-            ready: node.ready,
             standing,
             window: watch::Sender::new(sequencer.window()),
             sequencer,

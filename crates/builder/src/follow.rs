@@ -7,8 +7,8 @@ use crate::{
     offload::offload,
     sequencer::{Input, Standing},
 };
-use flotilla_log::{Follower, LogClient, LogError, Select};
-use flotilla_net::{Directory, Ready};
+use flotilla_log::{Follower, LogClient, LogError, Select, Status};
+use flotilla_net::{Directory, Ready, health::Condition};
 use flotilla_protocol::{ChainIds, Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
 use futures::{
     FutureExt, StreamExt,
@@ -47,14 +47,20 @@ impl Following {
     /// Ends only if the network has moved to rules that this release lacks.
     pub async fn run(self, ready: &Ready) -> UnknownRules {
         let (knows_time, mut has_time) = watch::channel(false);
-        let keep_time = keep_time(self.log.clone(), self.sequencer.clone(), knows_time, ready);
+        let [time, lag] = ready.require(["time", "lag"]);
+        let keep_time = keep_time(self.log.clone(), self.sequencer.clone(), knows_time, time);
+        let (log, standing) = (self.log.clone(), self.standing.clone());
+        let reach = |Status { index, .. }| {
+            let mut standing = standing.clone();
+            async move { drop(standing.wait_for(|it| it.lease.is_some() && it.index >= index).await) }
+        };
         let follow = async {
             _ = has_time.wait_for(|has_time| *has_time).await;
-            ready.set(false);
             self.follow(has_time).await
         };
         tokio::select! {
             never = keep_time => never,
+            never = log.watch_lag(&lag, reach) => match never {},
             unknown = follow => unknown,
         }
     }
@@ -136,7 +142,7 @@ async fn keep_time(
     log: LogClient,
     sequencer: mpsc::Sender<Input>,
     has_time: watch::Sender<bool>,
-    ready: &Ready,
+    condition: Condition,
 ) -> ! {
     let mut has_warned = false;
     loop {
@@ -144,6 +150,7 @@ async fn keep_time(
             Ok(Ok(time)) => {
                 _ = sequencer.send(Input::Time(Clock { time, read_at: Instant::now() })).await;
                 has_time.send_replace(true);
+                condition.set(None);
                 has_warned = false;
             }
             Ok(Err(trouble)) => {
@@ -151,11 +158,9 @@ async fn keep_time(
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!("{trouble}");
                 }
-                if !ready.get() {
-                    ready.lacks(trouble);
-                }
+                condition.set(Some(trouble));
             }
-            Err(error) if !ready.get() => ready.lacks(error.to_string()),
+            Err(error) if !*has_time.borrow() => condition.set(Some(error.to_string())),
             Err(_) => {}
         }
         sleep(CLOCK_INTERVAL).await;

@@ -174,7 +174,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let router = Notices::serve(router, docket);
     let relief =
         Relief { node: node.clone(), directory, log: log.clone(), placement, standing: standing.clone() };
-    let router = log.serve_bodies(relief.serve(router));
+    let router = log.serve_bodies(router);
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
     let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
@@ -184,7 +184,6 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         key_reading: None,
         fetcher,
         intake,
-        ready: node.ready.clone(),
         standing: standing_sender,
         window: window_sender,
         events,
@@ -197,7 +196,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         served = node.serve(router) => Ok(served?),
         unknown = following.run(&node.ready) => Err(unknown.into()),
         other = followed.other_history() => Err(other.into()),
-        never = relief.watch(stored.clone()) => match never {},
+        never = relief.watch() => match never {},
         () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
         _ = stopped => Err(Error::Panicked),

@@ -67,8 +67,6 @@ pub enum Input {
     FetchFailed(Vec<ChainKey>),
     /// Every shard can serve this final slot.
     Stored(Slot),
-    /// The epoch in which this builder has lost every gateway or every chain node, and cannot ask a standby to take over.
-    Stranded(Option<Epoch>),
     /// From the current run's tasks only.
     Run(RunNews),
 }
@@ -88,8 +86,6 @@ pub struct Standing {
     /// `None` until it has caught up with the log.
     pub lease: Option<Lease>,
     pub building: bool,
-    /// See [`Input::Stranded`].
-    pub is_stranded: bool,
     /// The newest event that it has applied.
     pub index: LogIndex,
     /// When the sequencer last ran.
@@ -105,7 +101,6 @@ pub struct Sequencer {
     executor: Executor,
     lease: Option<Lease>,
     term: Option<Term>,
-    stranded_in: Option<Epoch>,
     /// The branch whose owed keys it reads as a standby.
     reading_keys_of: Option<Branch>,
     /// The view takes these in while the pool takes their transactions, or else before the next step.
@@ -125,7 +120,6 @@ impl Sequencer {
             executor,
             lease: None,
             term: None,
-            stranded_in: None,
             reading_keys_of: None,
             prefetched: VecDeque::new(),
             effects: Vec::new(),
@@ -151,7 +145,6 @@ impl Sequencer {
         Standing {
             lease: self.lease.clone(),
             building: self.term.is_some(),
-            is_stranded: self.term.as_ref().is_some_and(|term| Some(term.epoch) == self.stranded_in),
             index: self.head.index,
             stepped: now,
             waiting_since: self.term.as_ref().and_then(Term::waiting_since),
@@ -262,7 +255,6 @@ impl Sequencer {
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),
             Input::Stored(slot) => head.view.release(slot),
-            Input::Stranded(epoch) => self.stranded_in = epoch,
             Input::Run(news) => match (&mut self.term, news) {
                 (None, _) => {}
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),

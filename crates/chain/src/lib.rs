@@ -142,7 +142,6 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
         other = log.other_history() => Err(other.into()),
         Some(failure) = failed.recv() => Err(failure),
     };
-    node.ready.set(false);
     if let Err(error @ Error::OtherHistory(_)) = &stopped {
         tracing::error!(%error, "this node stops");
         _ = tokio::time::timeout(LAST_WORD, node.serve(with_progress(Router::new()))).await;

@@ -2,8 +2,13 @@
 
 use crate::{Stored, service::Published};
 use flotilla_log::{LogClient, Status};
-use flotilla_net::Node;
-use flotilla_protocol::Placement;
+use flotilla_net::{
+    Introduce, Node,
+    control::CallBack,
+    health::{Condition, shared_interval},
+};
+use flotilla_protocol::{Placement, cluster::Role};
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
@@ -13,9 +18,11 @@ use tokio::{
 /// A start waits this long for a rebuild of the index. A longer one goes on while the node serves.
 const REBUILD_WAIT: Duration = Duration::from_secs(10);
 const REBUILD_POLL: Duration = Duration::from_millis(20);
+const CALL_BACK_INTERVAL: Duration = Duration::from_secs(4);
+const CALL_BACK_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-/// Keeps the node's flag true while it keeps up with every shard that readers ask it for. A node with no shards
-/// follows nothing, and is ready unless some are on their way.
+/// Keeps the conditions of a chain node up to date.
 pub async fn report(
     node: &Node,
     log: &LogClient,
@@ -24,15 +31,48 @@ pub async fn report(
     caught_up: watch::Receiver<bool>,
 ) -> Infallible {
     _ = timeout(REBUILD_WAIT, index_is_proved(&published)).await;
-    let (is_behind, stores) = (watch::Sender::new(false), published.clone());
-    let reach = |Status { finalized, .. }| {
-        let mut stores = stores.clone();
-        async move { drop(stores.wait_for(|it| it.as_ref().is_none_or(|it| it.slot >= finalized)).await) }
-    };
+    let [shards, lag, callable] = node.ready.require(["shards", "lag", "callable"]);
     tokio::select! {
         biased;
-        never = tell(node, placements, published, caught_up, is_behind.subscribe()) => never,
-        never = log.watch_lag(&is_behind, reach) => never,
+        never = watch_lag(&lag, log, &published, caught_up.clone()) => never,
+        never = watch_shards(&shards, node, placements, published.clone(), caught_up) => never,
+        never = watch_callers(&callable, node) => never,
+    }
+}
+
+/// A follower that starts again, as after a change of shards, must catch up again. With no shards there is none.
+async fn watch_lag(
+    condition: &Condition,
+    log: &LogClient,
+    published: &Published,
+    mut caught_up: watch::Receiver<bool>,
+) -> Infallible {
+    let reach = |Status { finalized, .. }| {
+        let has_reached = move |it: &Arc<Stored>| it.shards.is_empty() || it.slot >= finalized;
+        let mut stores = published.clone();
+        async move { drop(stores.wait_for(|it| it.as_ref().is_some_and(has_reached)).await) }
+    };
+    loop {
+        tokio::select! {
+            biased;
+            Ok(()) = caught_up.changed() => {}
+            never = log.watch_lag(condition, reach) => return never,
+        }
+    }
+}
+
+/// Only voters that answer and cannot call back show that others cannot reach this node.
+async fn watch_callers(condition: &Condition, node: &Node) -> Infallible {
+    let voters = Vec::from_iter(node.cluster.nodes.iter().filter(|it| it.voter).map(|it| node.net.peer(it)));
+    let request = CallBack { within: CALL_BACK_TIMEOUT, at: Introduce::of(&node.spec) };
+    let interval = shared_interval(CALL_BACK_INTERVAL, node.cluster.with_role(Role::Chain).count());
+    loop {
+        let (calls, mut is_denied) =
+            (voters.iter().map(|voter| voter.call(&request, 2 * CALL_BACK_TIMEOUT)), false);
+        let answers = FuturesUnordered::from_iter(calls).inspect(|answer| is_denied |= *answer == Ok(false));
+        let is_callable = answers.any(|answer| ready(answer == Ok(true))).await || !is_denied;
+        condition.check(is_callable, "no voter can call it");
+        sleep(if is_callable { interval } else { RETRY_PAUSE }).await;
     }
 }
 
@@ -45,12 +85,13 @@ async fn index_is_proved(published: &Published) {
     }
 }
 
-async fn tell(
+/// A node with no shards is ready unless some are on their way.
+async fn watch_shards(
+    condition: &Condition,
     node: &Node,
     mut placements: watch::Receiver<Arc<Placement>>,
     mut published: Published,
     mut caught_up: watch::Receiver<bool>,
-    mut is_behind: watch::Receiver<bool>,
 ) -> Infallible {
     loop {
         let held = published.borrow_and_update().as_ref().map(|stored| stored.shards.clone());
@@ -58,20 +99,17 @@ async fn tell(
         let (holder, is_caught_up) = (placement.holder(&node.spec.name), *caught_up.borrow_and_update());
         let (served, target) = holder.map_or((&[][..], &[][..]), |holder| (&holder.shards, &holder.target));
         match held.as_ref().map(|held| (held, served.iter().find(|shard| !held.contains(shard)))) {
-            None => node.ready.set(false),
-            Some((_, Some(shard))) => node.ready.lacks(format!("it does not have {shard} yet")),
-            Some((held, None)) if !held.is_empty() && *is_behind.borrow_and_update() => {
-                node.ready.lacks("it has lost touch with the log, or fallen behind it")
+            None => condition.fail("its store is not open"),
+            Some((_, Some(shard))) => condition.fail(&format!("it does not have {shard} yet")),
+            Some((held, None)) if held.is_empty() => {
+                condition.check(target.is_empty(), "its first are on their way")
             }
-            Some((held, None)) => {
-                node.ready.set(if held.is_empty() { target.is_empty() } else { is_caught_up })
-            }
+            Some(_) => condition.check(is_caught_up, "it is replaying the log"),
         }
         tokio::select! {
             Ok(()) = placements.changed() => {}
             Ok(()) = published.changed() => {}
             Ok(()) = caught_up.changed() => {}
-            Ok(()) = is_behind.changed() => {}
             else => std::future::pending().await,
         }
     }

@@ -22,7 +22,7 @@ pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{
     AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, Progress, Release, Releases, Vouch,
-    Work,
+    Work, Workload, execution_cost,
 };
 pub use server::{CLOCK_TOLERANCE, Error, run};
 pub use time::{NetworkTime, date};

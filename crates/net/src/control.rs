@@ -1,8 +1,8 @@
 //! What every node answers, whatever its role.
 
-use crate::{Introduce, Node, Revocations, Router};
+use crate::{Caller, Introduce, Node, Peer, Revocations, Router};
 use flotilla_protocol::{cluster::Role, request};
-use rustix::time::{ClockId, clock_gettime};
+use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use std::{future::ready, time::Duration};
 
@@ -40,7 +40,7 @@ request!(Ping, "node.ping", ());
 pub struct ListRevoked;
 request!(ListRevoked, "node.revoked", Revocations);
 
-/// Whether the node can call the builder that asks, within this time.
+/// Whether the node can call the builder or chain node that asks, within this time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallBack {
     pub within: Duration,
@@ -48,22 +48,6 @@ pub struct CallBack {
     pub at: Introduce,
 }
 request!(CallBack, "node.call_back", bool);
-
-/// A message from one builder to another, and its answer. Only builders can read them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Errand(pub Vec<u8>);
-request!(Errand, "builder.errand", Vec<u8>);
-
-/// Has the node carry a builder's errand to another, which that one cannot reach itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PassOn {
-    pub errand: Errand,
-    pub to: String,
-    /// For a node whose config is older than that builder.
-    pub at: Introduce,
-    pub within: Duration,
-}
-request!(PassOn, "node.pass_on", Option<Vec<u8>>);
 
 /// Sets the node's wall clock wrong by this much. The answer is false in a cluster without `fault_injection`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,22 +61,19 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let allowed = node.cluster.fault_injection;
     let (clock, revoked) = (node.net.clock.clone(), node.net.revoked.clone());
     let (cluster, net, own) = (node.cluster.clone(), node.net.clone(), node.spec.clone());
-    let builder = move |name: &str, at: Introduce| {
-        let added = at.into_spec(name, Role::Builder, &own);
-        net.peer(cluster.node(name).unwrap_or(&added))
+    let call_back = move |caller: Caller, CallBack { within, at }| {
+        let role = caller.role.expect("the route is for two roles");
+        let (announced, listed) = (at.into_spec(&caller.name, role, &own), cluster.node(&caller.name));
+        // A chain node may have moved since this node read its config, which its other callers need not share.
+        let moved = Some(&announced).filter(|_| listed.is_none() || role == Role::Chain);
+        let ping = |peer: Peer| async move { peer.call(&Ping, within).await.is_ok() };
+        FuturesUnordered::from_iter(listed.into_iter().chain(moved).map(|spec| ping(net.peer(spec))))
+            .any(ready)
     };
-    let addressee = builder.clone();
     router
         .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
         .route_if(|_| true, |_, Ping| ready(()))
-        .route_role(Role::Builder, move |caller, CallBack { within, at }| {
-            let builder = builder(&caller.name, at);
-            async move { builder.call(&Ping, within).await.is_ok() }
-        })
-        .route_role(Role::Builder, move |_, PassOn { errand, to, at, within }| {
-            let builder = addressee(&to, at);
-            async move { builder.call(&errand, within).await.ok() }
-        })
+        .route_if(|caller| matches!(caller.role, Some(Role::Builder | Role::Chain)), call_back)
         .route_operator(move |SkewClock { seconds }| {
             if allowed {
                 tracing::warn!(seconds, "the operator has skewed the clock");
@@ -101,7 +82,7 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
             ready(allowed)
         })
         .route_operator(move |Probe| {
-            let cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+            let cpu_time = crate::health::cpu_time();
             let memory_bytes = memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64);
             ready(Health {
                 ready: readiness.get(),

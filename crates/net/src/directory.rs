@@ -57,8 +57,7 @@ impl Directory {
 
     pub fn add_routes(&self, router: Router, node: &Node) -> Router {
         let (nodes, own, config) = (self.0.clone(), node.spec.clone(), node.cluster.clone());
-        let may_introduce =
-            |caller: &Caller| matches!(caller.role, Some(Role::Builder | Role::Gateway | Role::Chain));
+        let may_introduce = |caller: &Caller| matches!(caller.role, Some(Role::Builder | Role::Gateway));
         router.route_if(may_introduce, move |Caller { name, role }, address: Introduce| {
             // The config decides for the nodes that it lists, since a machine may have its own way to reach them.
             if let (None, Some(role)) = (config.node(&name), role) {
@@ -106,7 +105,7 @@ impl Directory {
 pub(crate) async fn keep_introducing(node: &Node) -> Infallible {
     let needs_it = |other: &&NodeSpec| match (node.spec.role, other.role) {
         (Role::Builder, Role::Gateway) => true,
-        (Role::Builder | Role::Gateway | Role::Chain, Role::Builder) => other.name != node.spec.name,
+        (Role::Builder | Role::Gateway, Role::Builder) => other.name != node.spec.name,
         (Role::Gateway, Role::Gateway) => other.sends_only && !node.spec.sends_only,
         _ => false,
     };

@@ -6,6 +6,7 @@
 //! A node that follows another takes a [`Subscription`]. What fits neither goes through a [`Tunnel`].
 
 pub mod control;
+pub mod health;
 pub mod tagged;
 pub mod testing;
 
@@ -31,9 +32,10 @@ pub use alarm::Alarm;
 pub use clock::WallClock;
 pub use directory::{Directory, Introduce};
 pub use handshake::VERSIONS;
+pub use health::Ready;
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};
-pub use node::{Node, Ready};
+pub use node::Node;
 pub use push::{Pushes, Subscription};
 pub use revocation::{Generation, Revocations, Revoked};
 pub use router::{Refusal, Router};

@@ -1,9 +1,8 @@
 //! What every role is started with.
 
-use crate::{Network, Router, ServeError, control, directory, server};
+use crate::{Network, Ready, Router, ServeError, control, directory, server};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use std::{path::PathBuf, sync::Arc};
-use tokio::sync::watch;
 
 #[derive(Clone)]
 pub struct Node {
@@ -38,36 +37,5 @@ impl Node {
             }
             _ = mismatched.changed().await;
         }
-    }
-}
-
-/// Whether a node can do its job now and, if not, what it lacks. Starts as not ready. Clones share the state.
-#[derive(Clone, Debug, Default)]
-pub struct Ready(watch::Sender<(bool, Option<String>)>);
-
-impl Ready {
-    pub fn set(&self, ready: bool) {
-        self.change((ready, None));
-    }
-
-    /// Not ready, for a reason that `/ready` and `flotilla status` give.
-    pub fn lacks(&self, reason: impl Into<String>) {
-        self.change((false, Some(reason.into())));
-    }
-
-    fn change(&self, new: (bool, Option<String>)) {
-        self.0.send_if_modified(|old| std::mem::replace(old, new) != *old);
-    }
-
-    pub fn get(&self) -> bool {
-        self.0.borrow().0
-    }
-
-    pub fn reason(&self) -> Option<String> {
-        self.0.borrow().1.clone()
-    }
-
-    pub async fn wait(&self) {
-        _ = self.0.subscribe().wait_for(|(ready, _)| *ready).await;
     }
 }

@@ -1,4 +1,4 @@
-//! The verifier node: asks the log what is unverified, takes its share, and posts what it finds.
+//! The verifier node: asks the log for leases on unverified chains, and posts what it finds.
 
 use crate::{
     FetchError, GetReport, Report, Segment, Signers, Sources, assignment,
@@ -7,7 +7,7 @@ use crate::{
     room::Room,
     task::{Helpers, Shared, Task, judge},
 };
-use flotilla_log::{Unverified, Work};
+use flotilla_log::{Unverified, Work, Workload};
 use flotilla_net::{Node, Peer, Router, ServeError};
 use flotilla_protocol::{
     ChainSet, MAX_SLOT_BYTES, MAX_SLOT_FOOTPRINT, RecordHash, UnknownRules, cluster::Role,
@@ -63,15 +63,14 @@ async fn help(shared: Arc<Shared>, segment: Segment) -> bool {
 }
 
 /// What this verifier has under way for one record. Dropping it abandons that.
+#[derive(Default)]
 struct Job {
-    first_seen: Instant,
-    /// How long this verifier took to finish its first task on it.
-    own_time: Option<Duration>,
     /// Chains that are being verified, or were.
     taken: ChainSet,
     replaying_whole: bool,
     obstacles: Obstacles,
-    tasks: JoinSet<(Task, Result<(), FetchError>)>,
+    /// Each gives the time that it took.
+    tasks: JoinSet<(Task, Result<Duration, FetchError>)>,
 }
 
 /// Ends only at a record whose rules this release lacks, since it would call that invalid.
@@ -85,51 +84,49 @@ async fn take_work(
     let peers: HashMap<&str, Peer> = verifiers.map(|spec| (&*spec.name, node.net.peer(spec))).collect();
     let mut jobs = HashMap::<RecordHash, Job>::new();
     let mut last: Option<Work> = None;
-    let mut stuck = Stuck::default();
+    let [has_log] = node.ready.require(["log"]);
+    let (mut stuck, mut last_finished) = (Stuck::default(), None);
     loop {
-        let work = shared.sources.log.work(last.as_ref()).await;
-        node.ready.set(work.is_ok());
+        let begun = jobs.iter().map(|(hash, job)| (*hash, job.taken)).collect();
+        let workload = Workload { begun, last_finished, is_stuck: stuck.is_stuck(&jobs, Instant::now()) };
+        let work = shared.sources.log.work(last.as_ref(), workload).await;
+        has_log.set(work.as_ref().err().map(ToString::to_string));
         let Ok(work) = work else {
             tokio::time::sleep(RETRY_DELAY).await;
             continue;
         };
         shared.sources.shards.reach_placement(work.placement).await;
         metrics::gauge!("flotilla_verifier_unverified_slots").set(work.records.len() as f64);
-        let records = &work.records[..work.records.len().min(assignment::records_at_once(slot))];
+        let records = &work.records;
         if let Err(unknown) = records.iter().try_for_each(|record| record.header.env.rules.check()) {
             return unknown;
         }
+        for record in last.iter().flat_map(|work| &work.records) {
+            last_finished = jobs.get_mut(&record.hash).and_then(|job| job.collect(record)).or(last_finished);
+        }
         jobs.retain(|hash, _| records.iter().any(|record| record.hash == *hash));
-        jobs.values_mut().for_each(Job::release_failed);
 
-        let place = work.verifiers.iter().position(|(name, _)| *name == node.spec.name);
-        let cores: Vec<_> = work.verifiers.iter().map(|(_, cores)| *cores).collect();
-        for record in records {
-            let can_cover = stuck.can_cover(&jobs, Instant::now());
-            let job = jobs.entry(record.hash).or_insert_with(Job::new);
+        let others = work
+            .verifiers
+            .iter()
+            .filter_map(|(name, cores)| Some((peers.get(&**name)?.clone(), usize::from(*cores))));
+        let others = Vec::from_iter(others.take(assignment::MOST_HELPERS));
+        for (record, leased) in records.iter().zip(&work.leased) {
+            let job = jobs.entry(record.hash).or_default();
             let task = if record.disputed {
                 // A whole replay is the last word, so it waits until it can check witnesses against known roots.
                 let can_judge = record.before.is_some() || record.header.slot() == 1;
                 let judged = job.replaying_whole || record.judged_by.contains(&node.spec.name);
                 (can_judge && !judged).then_some(Task::Whole)
             } else {
-                // Stuck shares move on every round.
-                let age = job.first_seen.elapsed();
-                let round = |own| assignment::round(&record.header, &cores, slot, own, age);
-                let rounds = if can_cover { round(job.own_time.unwrap_or_default()) } else { 0 };
-                let share = |place, round| assignment::share(&record.header, place, &cores, round);
-                let mine = place.map(|place| share(place, 0).union(share(place, rounds))).unwrap_or_default();
-                let chains = mine.intersection(record.missing).difference(job.taken);
+                let chains = leased.difference(job.taken);
                 (!chains.is_empty()).then_some(Task::Chains(chains))
             };
             if let Some(task) = task {
-                let peer =
-                    |other: usize| Some((peers.get(&*work.verifiers[other].0)?.clone(), cores[other].into()));
-                let helpers = record.missing.iter().filter_map(|chain| {
-                    let others = assignment::helpers(&record.header, chain, place?, &cores, slot);
-                    Some((chain, Vec::from_iter(others.into_iter().filter_map(peer))))
-                        .filter(|(_, peers)| !peers.is_empty())
-                });
+                let needs_help = |chain: &_| {
+                    !others.is_empty() && assignment::needs_help(record, *chain, node.spec.threads, slot)
+                };
+                let helpers = leased.iter().filter(needs_help).map(|chain| (chain, others.clone()));
                 job.start(task, helpers.collect(), shared.clone(), record.clone());
             }
         }
@@ -138,33 +135,20 @@ async fn take_work(
     }
 }
 
-/// When a verifier last lacked a shard. It is then never idle, and is not busy either.
+/// When a verifier last lacked a shard.
 #[derive(Default)]
 struct Stuck(Option<Instant>);
 
 impl Stuck {
-    /// Whether this verifier may take on others' shares.
-    fn can_cover(&mut self, jobs: &HashMap<RecordHash, Job>, now: Instant) -> bool {
+    fn is_stuck(&mut self, jobs: &HashMap<RecordHash, Job>, now: Instant) -> bool {
         if jobs.values().any(|job| job.obstacles.lacks_a_shard()) {
             self.0 = Some(now);
         }
         self.0.is_some_and(|since| now < since + STUCK_MEMORY)
-            || jobs.values().all(|job| job.tasks.is_empty())
     }
 }
 
 impl Job {
-    fn new() -> Self {
-        Self {
-            first_seen: Instant::now(),
-            own_time: None,
-            taken: ChainSet::EMPTY,
-            replaying_whole: false,
-            obstacles: Obstacles::default(),
-            tasks: JoinSet::new(),
-        }
-    }
-
     fn start(&mut self, task: Task, helpers: Helpers, shared: Arc<Shared>, record: Unverified) {
         match task {
             Task::Chains(chains) => self.taken = self.taken.union(chains),
@@ -172,13 +156,14 @@ impl Job {
         }
         let obstacles = self.obstacles.clone();
         self.tasks.spawn(async move {
+            let began = Instant::now();
             let outcome = judge(&shared, &record, task, &helpers, &obstacles).await;
             if let Err(error) = &outcome {
                 obstacles.note(error);
                 tracing::warn!(slot = record.header.slot(), ?task, %error, "cannot verify yet");
                 tokio::time::sleep(RETRY_DELAY).await;
             }
-            (task, outcome)
+            (task, outcome.map(|()| began.elapsed()))
         });
     }
 
@@ -192,15 +177,18 @@ impl Job {
         }
     }
 
-    /// Makes the work of tasks that could not finish available again.
-    fn release_failed(&mut self) {
+    /// Makes the work of tasks that could not finish available again. Gives the cost and time of one that did.
+    fn collect(&mut self, record: &Unverified) -> Option<(Duration, Duration)> {
+        let mut timed = None;
         while let Some(finished) = self.tasks.try_join_next() {
             match finished.expect("a verifier that panics must stop") {
-                (_, Ok(())) => _ = self.own_time.get_or_insert(self.first_seen.elapsed()),
+                (Task::Chains(chains), Ok(time)) => timed = Some((record.cost(chains), time)),
+                (Task::Whole, Ok(_)) => {}
                 (Task::Chains(chains), Err(_)) => self.taken = self.taken.difference(chains),
                 (Task::Whole, Err(_)) => self.replaying_whole = false,
             }
         }
+        timed
     }
 }
 
@@ -212,19 +200,19 @@ mod tests {
 
     #[tokio::test]
     async fn a_verifier_that_is_stuck_on_a_shard_covers_for_others_and_one_that_is_busy_does_not() {
-        let (mut job, chain) = (Job::new(), Chain::new(1).unwrap());
+        let (mut job, chain) = (Job::default(), Chain::new(1).unwrap());
         job.tasks.spawn(std::future::pending());
         let (obstacles, shard) = (job.obstacles.clone(), Shard::of_block(chain, 0, 1));
         let jobs = HashMap::from([(RecordHash::ZERO, job)]);
         let (mut stuck, now) = (Stuck::default(), Instant::now());
-        assert!(!stuck.can_cover(&jobs, now));
+        assert!(!stuck.is_stuck(&jobs, now));
         obstacles
             .note(&FetchError::Witness(shard, Refused { node: "chain-0".into(), error: ShardError::Behind }));
-        assert!(!stuck.can_cover(&jobs, now), "its witness is only late");
+        assert!(!stuck.is_stuck(&jobs, now), "its witness is only late");
         obstacles.note(&FetchError::Witness(shard, NoCopy(shard)));
-        assert!(stuck.can_cover(&jobs, now));
+        assert!(stuck.is_stuck(&jobs, now));
         obstacles.clear(Some(chain));
-        assert!(stuck.can_cover(&jobs, now + STUCK_MEMORY / 2));
-        assert!(!stuck.can_cover(&jobs, now + STUCK_MEMORY));
+        assert!(stuck.is_stuck(&jobs, now + STUCK_MEMORY / 2));
+        assert!(!stuck.is_stuck(&jobs, now + STUCK_MEMORY));
     }
 }

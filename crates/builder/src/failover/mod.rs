@@ -1,9 +1,10 @@
-//! When a builder shows that it is alive, and when a standby takes over. Only `relief` does I/O.
+//! When a builder shows that it is alive, and when a standby takes over. Only `relief` and `links` do I/O.
 
 use crate::sequencer::Standing;
 use flotilla_protocol::{Epoch, Lease};
 use std::time::{Duration, Instant};
 
+mod links;
 mod relief;
 #[cfg(test)]
 mod tests;
@@ -24,9 +25,7 @@ const UNCONFIRMED: Duration = Duration::from_secs(10);
 
 /// Heartbeats come from another thread, so that a long frame costs no lease. This keeps them honest.
 pub fn is_healthy(standing: &Standing, now: Instant) -> bool {
-    !standing.is_stranded
-        && now < standing.stepped + WEDGED
-        && standing.waiting_since.is_none_or(|since| now < since + UNCONFIRMED)
+    now < standing.stepped + WEDGED && standing.waiting_since.is_none_or(|since| now < since + UNCONFIRMED)
 }
 
 pub struct Failover {

@@ -12,8 +12,10 @@ use flotilla_log::{LogClient, LogError};
 use flotilla_net::control::Probe;
 use flotilla_protocol::{
     Chain, FINALITY_DEPTH, Holder, Placement, Shard, Slot,
+    cluster::Role,
     rpc::shard::{GetHolding, Holding},
 };
+use flotilla_verifier::GetReport;
 use futures::future::{join_all, try_join_all};
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -231,7 +233,7 @@ impl Finality {
         }
     }
 
-    /// The holders that say that they are not ready, while finality stands. They answer, but make no witnesses.
+    /// While finality stands, the holders that say that they are not ready, or whose witnesses verifiers lack.
     async fn stuck<'a>(&self, operator: &Operator, placement: &'a Placement) -> Vec<&'a str> {
         if self.since.elapsed() < STALL {
             return Vec::new();
@@ -240,7 +242,17 @@ impl Finality {
             let health = operator.net.peer(&holder.spec()).call(&Probe, ASK_TIMEOUT).await.ok()?;
             (!health.ready).then_some(&*holder.name)
         };
-        join_all(placement.holders.iter().map(ask)).await.into_iter().flatten().collect()
+        let report = async |verifier| operator.net.peer(verifier).call(&GetReport, ASK_TIMEOUT).await.ok()?;
+        let (unready, reports) = tokio::join!(
+            join_all(placement.holders.iter().map(ask)),
+            join_all(operator.cluster.with_role(Role::Verifier).map(report))
+        );
+        let lacked = Vec::from_iter(
+            reports.into_iter().flatten().flat_map(|it| it.obstacles).filter_map(|it| it.shard),
+        );
+        let unheard =
+            placement.holders.iter().filter(|holder| lacked.iter().any(|shard| holder.serves(*shard)));
+        unready.into_iter().flatten().chain(unheard.map(|holder| &*holder.name)).collect()
     }
 }
 

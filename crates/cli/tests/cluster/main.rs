@@ -10,6 +10,7 @@ mod directory;
 mod examples;
 mod gateways;
 mod harness;
+mod health;
 mod index;
 mod keys;
 mod known;

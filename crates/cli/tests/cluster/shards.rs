@@ -81,6 +81,26 @@ fn plan_two_spares(cluster: &Cluster) {
 
 #[test]
 fn a_dead_node_is_replaced_while_the_other_copy_is_cut_off_from_the_log() {
+    replaces_a_dead_node_despite(|cluster| cluster.isolate("chain-1", Duration::from_secs(600)));
+}
+
+#[test]
+fn a_dead_node_is_replaced_while_no_verifier_reaches_the_other_copy() {
+    replaces_a_dead_node_despite(|cluster| {
+        // The verifiers restart with the dead node's port for the other copy, and the reverse.
+        let path = cluster.dir.path().join("config.toml");
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        let nodes = config["nodes"].as_array_mut().unwrap().iter_mut();
+        let mut ports =
+            nodes.filter(|node| node["role"].as_str() == Some("chain")).map(|node| &mut node["port"]);
+        std::mem::swap(ports.next().unwrap(), ports.next().unwrap());
+        fs::write(&path, config.to_string()).unwrap();
+        let verifiers = cluster.nodes().into_iter().filter(|node| node.name.starts_with("verifier"));
+        Vec::from_iter(verifiers.inspect(|node| node.kill()).map(|node| Restarted::once_stopped(&node)))
+    });
+}
+
+fn replaces_a_dead_node_despite<T>(fault: impl FnOnce(&Cluster) -> T) {
     let flags = "--chains 1 --slot-ms 200 --chain-nodes 2 --state-slots 128 --fault-injection";
     let cluster = Cluster::up(&Vec::from_iter(flags.split(' ')));
     plan_two_spares(&cluster);
@@ -93,7 +113,7 @@ fn a_dead_node_is_replaced_while_the_other_copy_is_cut_off_from_the_log() {
     let has_copy =
         |line: &str| line.starts_with("chain-2") && line.contains("MiB") && !line.contains(" 0 MiB");
     until("the spare has a copy", || shards(&cluster, 0, "").lines().any(has_copy).then_some(()));
-    cluster.isolate("chain-1", Duration::from_secs(600));
+    let _fault = fault(&cluster);
 
     assert!(until("the change ends", || replacing.0.try_wait().unwrap()).success());
     let before = slot(&cluster, "final_slot");

@@ -57,7 +57,7 @@ impl Sender {
         insist(peer, &Greet { epoch, session, suspects }).await;
         tracing::info!(builder = peer.name(), epoch, "forwarding");
         self.unanswered_sweeps.store(0, Relaxed);
-        self.node.ready.set(true);
+        self.tell_readiness();
 
         let submit = async {
             let (mut in_flight, mut sequence) = (FuturesUnordered::new(), 0);

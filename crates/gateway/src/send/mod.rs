@@ -32,7 +32,7 @@ use crate::{
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::Tuning;
-use flotilla_net::{Directory, Node};
+use flotilla_net::{Directory, Node, health::Condition};
 use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Transaction};
 use label::Marks;
 use lag::Lag;
@@ -58,6 +58,7 @@ const SIGNERS_CHECK: Duration = Duration::from_millis(2);
 
 pub struct Sender {
     node: Node,
+    conditions: [Condition; 3],
     pub directory: Directory,
     mirror: Arc<Mirror>,
     /// Only a gateway that only sends has this.
@@ -100,6 +101,7 @@ impl Sender {
             upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
             directory,
             unconfirmed: Unconfirmed::default(),
+            conditions: node.ready.require(["log", "lag", "builder"]),
             node,
             mirror,
             pending: Pending::new(tuning).into(),
@@ -213,8 +215,21 @@ impl Sender {
     }
 
     fn is_ready(&self) -> bool {
-        let unanswered = SWEEP_INTERVAL.saturating_mul(self.unanswered_sweeps.load(Relaxed));
-        self.silence().max(unanswered) < limits::LOG_SILENCE
+        self.silence().max(self.unanswered()) < limits::LOG_SILENCE
+    }
+
+    fn tell_readiness(&self) {
+        let [log, lag, builder] = &self.conditions;
+        log.check(
+            self.silence() < limits::LOG_SILENCE && self.mirror.ledger().is_ok(),
+            "it is not following the log",
+        );
+        lag.check(!self.lag.is_long(), "it has fallen behind the log");
+        builder.check(self.unanswered() < limits::LOG_SILENCE, "no builder answers it");
+    }
+
+    fn unanswered(&self) -> Duration {
+        SWEEP_INTERVAL.saturating_mul(self.unanswered_sweeps.load(Relaxed))
     }
 
     fn silence(&self) -> Duration {
@@ -242,7 +257,7 @@ impl Sender {
             self.steady.tick(Instant::now());
             self.silent_sweeps.fetch_add(1, Relaxed);
             _ = self.unanswered_sweeps.fetch_update(Relaxed, Relaxed, |sweeps| sweeps.checked_add(1));
-            self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());
+            self.tell_readiness();
             let is_cut_off = self.silence().min(self.lag.unconfirmed()) >= limits::FEED_STALL;
             self.is_cut_off.send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
             let (count, limited, wait) = {

@@ -49,6 +49,10 @@ impl Leader {
         *self.known.borrow()
     }
 
+    pub fn is_searching(&self) -> bool {
+        running(&self.search.lock()).is_some()
+    }
+
     /// May run `request` more than once. `hold` is how long the leader may keep it waiting for news.
     pub async fn call<T, R>(&self, request: &R, hold: Duration) -> Result<T, LogError>
     where
@@ -96,13 +100,16 @@ impl Leader {
     /// that is no longer being polled holds up no other.
     fn search(&self) -> Shared<Search> {
         let mut newest = self.search.lock();
-        let running = newest.as_ref().and_then(WeakShared::upgrade).filter(|search| search.peek().is_none());
-        running.unwrap_or_else(|| {
+        running(&newest).unwrap_or_else(|| {
             let search = find(self.voters.clone(), self.known.clone(), self.seen.clone()).boxed().shared();
             *newest = search.downgrade();
             search
         })
     }
+}
+
+fn running(search: &Option<WeakShared<Search>>) -> Option<Shared<Search>> {
+    search.as_ref().and_then(WeakShared::upgrade).filter(|search| search.peek().is_none())
 }
 
 async fn find(voters: Vec<Peer>, known: watch::Sender<usize>, seen: Seen) -> usize {

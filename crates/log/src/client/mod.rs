@@ -4,7 +4,9 @@ mod appender;
 mod choice;
 mod early;
 mod follower;
+mod health;
 mod hedging;
+mod lag;
 mod leader;
 mod lineage;
 pub(crate) mod objects;
@@ -26,23 +28,20 @@ pub(crate) use safety::Safety;
 use crate::{
     cache::BodyCache,
     ledger::{Applied, Command, Rejection, Status},
-    messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work},
+    messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work, Workload},
 };
 use alloy_primitives::Bytes;
-use flotilla_net::{Alarm, Network, Refusal, Router};
+use flotilla_net::{Alarm, Network, OPERATOR, Refusal, Router};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, Role},
 };
 use futures::future::{BoxFuture, FutureExt, Shared, join};
-use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::sync::{Semaphore, SetOnce, watch};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, SetOnce};
 
 /// With one, a caller would wait for the rest of a round trip before its own began.
 const READS_AT_ONCE: usize = 4;
-/// A node that takes longer than this to hear where the log is, and to get there, is not ready.
-const LONGEST_LAG: Duration = Duration::from_secs(10);
-const LAG_CHECK_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LogError {
@@ -87,6 +86,11 @@ pub(crate) struct Inner {
     reading: Semaphore,
     other_history: SetOnce<OtherHistory>,
     alarm: Alarm,
+    /// How many nodes have this one's role. `None` for the operator.
+    peers: Option<usize>,
+    reporting: std::sync::Once,
+    /// To each voter, as last [measured](health).
+    pub round_trips: parking_lot::Mutex<Vec<Duration>>,
 }
 
 type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
@@ -100,6 +104,10 @@ impl LogClient {
         let builder = own.filter(|node| node.role == Role::Builder);
         Self(Arc::new(Inner {
             unfinal: BodyCache::new(builder.map_or(0, |node| (node.cache_mib as usize) << 19)).into(),
+            peers: (network.name() != OPERATOR)
+                .then(|| own.map_or(1, |node| cluster.with_role(node.role).count())),
+            reporting: std::sync::Once::new(),
+            round_trips: vec![Duration::ZERO; voters.len()].into(),
             leader: leader::Leader::new(voters),
             stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
             cores: own.map_or(1, |node| node.threads as u16),
@@ -121,6 +129,7 @@ impl LogClient {
 
     /// Whoever keeps what it learns from this must also watch [`Self::other_history`].
     pub fn follow(&self, select: Select) -> Follower {
+        self.report_round_trips();
         Follower::start(self.clone(), select)
     }
 
@@ -157,26 +166,6 @@ impl LogClient {
         tokio::time::timeout(leader::GIVE_UP_AFTER, shared).await.unwrap_or(Err(LogError::Unavailable))
     }
 
-    /// Keeps `is_behind` true while this node does not get to where the log is in time. `reach` waits until it has.
-    pub async fn watch_lag<Reached: Future>(
-        &self,
-        is_behind: &watch::Sender<bool>,
-        reach: impl Fn(Status) -> Reached,
-    ) -> Infallible {
-        loop {
-            let check = async {
-                loop {
-                    tokio::time::sleep(LAG_CHECK_PAUSE).await;
-                    if let Ok(status) = self.status().await {
-                        return drop(reach(status).await);
-                    }
-                }
-            };
-            let is_late = tokio::time::timeout(LONGEST_LAG, check).await.is_err();
-            is_behind.send_if_modified(|was| std::mem::replace(was, is_late) != is_late);
-        }
-    }
-
     /// Only its own task takes a turn. Callers that queued for one would wake one by one.
     fn queue_read(&self) -> SharedRead {
         let log = self.clone();
@@ -199,11 +188,10 @@ impl LogClient {
 
     /// For verifiers, who show that they are alive by calling this at least twice a second. Given the last
     /// answer, it waits up to 250 ms for a seal, a dispute, a reorg or a slot to be verified.
-    pub async fn work(&self, after: Option<&Work>) -> Result<Work, LogError> {
-        self.0
-            .leader
-            .call(&GetWork { seen_version: after.map(|work| work.version), cores: self.0.cores }, IDLE_POLL)
-            .await
+    pub async fn work(&self, after: Option<&Work>, workload: Workload) -> Result<Work, LogError> {
+        self.report_round_trips();
+        let request = GetWork { seen_version: after.map(|work| work.version), cores: self.0.cores, workload };
+        self.0.leader.call(&request, IDLE_POLL).await
     }
 
     /// For verifiers: verdicts on distinct chains of one record. All its chains at once accept it whole.

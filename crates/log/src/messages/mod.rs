@@ -3,6 +3,7 @@
 mod archive;
 mod bodies;
 mod following;
+mod health;
 mod leader;
 mod listings;
 mod members;
@@ -14,6 +15,7 @@ mod work;
 pub use archive::*;
 pub use bodies::*;
 pub use following::*;
+pub use health::*;
 pub use leader::*;
 pub use listings::*;
 pub use members::*;

@@ -11,12 +11,14 @@ mod debts;
 mod feed;
 mod guard;
 mod keeper;
+mod leases;
 mod mend;
 mod ownership;
 mod pacer;
 mod pieces;
 mod raft;
 mod reach;
+mod reports;
 mod roster;
 mod routes;
 mod scrub;
@@ -183,6 +185,7 @@ where
         pacer: pacer::Pacer::new(),
         log: LogClient::new(&node.net, node.cluster.clone()),
     });
+    shelves.log.report_round_trips();
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
     let mut own_voter = None;
@@ -200,12 +203,10 @@ where
         }
     }
     tasks.spawn(Keeper::new(node.clone(), shelves, own_voter, hangs).run());
-    let ended = tokio::select! {
+    tokio::select! {
         biased;
         Some(error) = halted.recv() => Err(error),
         Some(ended) = tasks.join_next() => ended?,
         ended = serve(router) => Ok(ended?),
-    };
-    node.ready.set(false);
-    ended
+    }
 }

@@ -5,7 +5,9 @@ use super::{
     attendance::{self, Attendance},
     feed::Feed,
     guard::Guard,
-    raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Searches, Seekers, Succession, Wal},
+    leases::Leases,
+    raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Succession, Wal},
+    reports::Reports,
     roster::Roster,
     store::Store,
     time::{self, Timekeeper},
@@ -18,12 +20,12 @@ use crate::{
     ledger::{Clearings, Ledger},
     messages::NotLeader,
 };
-use flotilla_net::{Caller, Node, Peer};
-use flotilla_protocol::{Placement, cluster::Role};
-use futures::{
-    FutureExt,
-    future::{join, try_join5},
+use flotilla_net::{
+    Node, Peer,
+    health::{Contest, RoundTrip, Stalls},
 };
+use flotilla_protocol::{Placement, cluster::Role};
+use futures::{FutureExt, future::try_join5};
 use openraft::{
     Instant as _, ReadPolicy, TokioInstant, async_runtime::WatchReceiver,
     raft::linearizable_read::LinearizerOption,
@@ -44,7 +46,7 @@ use tokio::{
 const CHECK_LEAD: Duration = Duration::from_millis(25);
 
 pub(super) struct Voter {
-    id: u64,
+    pub id: u64,
     /// All voters, this one included.
     pub peers: Vec<Peer>,
     pub feed: Arc<Feed>,
@@ -57,8 +59,13 @@ pub(super) struct Voter {
     roster: Mutex<Option<(Roster, Instant)>>,
     /// Held while an operator's revocation is checked and written.
     pub revoking: tokio::sync::Mutex<()>,
-    pub seekers: Seekers,
-    pub searches: Searches,
+    /// This node's own client.
+    pub log: LogClient,
+    pub reports: Reports,
+    /// To each voter, the way that Raft calls it.
+    pub round_trips: Vec<RoundTrip>,
+    pub stalls: Stalls,
+    pub contest: Mutex<Contest>,
     pub succession: Succession,
     pub time: Timekeeper,
     last_term_led: AtomicU64,
@@ -103,8 +110,11 @@ impl Voter {
             mandate: Mutex::default(),
             roster: Mutex::default(),
             revoking: Default::default(),
-            seekers: Seekers::default(),
-            searches: Searches::default(),
+            log,
+            reports: Reports::default(),
+            round_trips: voters.iter().map(|_| RoundTrip::default()).collect(),
+            stalls: Stalls::default(),
+            contest: Contest::new(raft::HANDOVER_PATIENCE).into(),
             succession: Succession::default(),
             time: Timekeeper::new(node.net.clock.clone()),
             last_term_led: 0.into(),
@@ -119,19 +129,13 @@ impl Voter {
             hangs,
             placement: Placement::of(&node.cluster).into(),
         });
-        Ok(Some((voter.clone(), voter.run(machine, host.clone(), node.clone(), log))))
+        Ok(Some((voter.clone(), voter.run(machine, host.clone(), node.clone()))))
     }
 
-    async fn run(
-        self: Arc<Self>,
-        machine: Machine,
-        host: Host,
-        node: Node,
-        log: LogClient,
-    ) -> Result<(), Error> {
+    async fn run(self: Arc<Self>, machine: Machine, host: Host, node: Node) -> Result<(), Error> {
         self.rejoin.prepare().await?;
         let voters =
-            raft::Voters::new(self.peers.clone(), log.clone(), self.hangs.clone(), self.trust.clone());
+            raft::Voters::new(self.peers.clone(), self.log.clone(), self.hangs.clone(), self.trust.clone());
         let raft =
             StopOnDrop(raft::start(self.id, voters.clone(), self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
@@ -143,13 +147,12 @@ impl Voter {
         };
         let guard = Guard::new(&node, &self, &host).run();
         let share = self.rejoin.share_clearings().map(Ok);
-        let safety = Safety::of(&node.cluster);
-        let unreachable = raft::hand_over_when_unreachable(&self, raft, &voters, &log, safety);
-        let hand_over = join(unreachable, raft::hand_over_when_far(&self, raft, &voters)).map(Ok);
+        let hand_over = raft::hand_over_when_beaten(&self, raft, &voters, Safety::of(&node.cluster)).map(Ok);
         tokio::select! {
             biased;
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)) => ended.map(drop),
             never = time::keep(&self) => never,
+            never = self.stalls.measure() => match never {},
         }
     }
 
@@ -203,18 +206,13 @@ impl Voter {
         let mandate @ Mandate { term, acked, .. } = mandate.ok_or(NotLeader)?;
         let start = || {
             let just_elected = self.last_term_led.swap(term, Relaxed) != term;
-            let epoch = self.feed.read(|ledger| ledger.lease().epoch);
-            Roster::new(term, epoch, just_elected, &self.verifiers, Attendance::new(self.expected.clone()))
+            let (epoch, slot_ms) = self.feed.read(|ledger| (ledger.lease().epoch, ledger.params().slot_ms));
+            let leases = Leases::new(Duration::from_millis(slot_ms), &self.verifiers);
+            Roster::new(term, epoch, just_elected, leases, Attendance::new(self.expected.clone()))
         };
         let (roster, end) = roster.get_or_insert_with(|| (start(), mandate.end()));
         *end = mandate.end();
         Ok(act(roster, acked))
-    }
-
-    /// Notes a caller that polls, and fails if it should look for the leader.
-    pub fn hear(&self, caller: &Caller) -> Result<(), NotLeader> {
-        self.lead(|roster, _| roster.hear(caller))?;
-        if self.searches.is_due(caller) { Err(NotLeader) } else { Ok(()) }
     }
 
     /// Makes sure that no other voter had been elected when this call began. That is free within the lease.

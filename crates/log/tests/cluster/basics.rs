@@ -167,7 +167,7 @@ async fn each_role_may_do_only_its_own_job() {
     assert_eq!(builder.reorg(0, vec![]).await.unwrap_err(), forbidden);
     assert_eq!(builder.post_verdicts(vec![]).await.unwrap_err(), forbidden);
     assert_eq!(log.operator().reject(1, Default::default(), true, "").await.unwrap_err(), forbidden);
-    assert!(matches!(gateway.work(None).await, Err(LogError::Denied(_))));
+    assert!(matches!(gateway.work(None, Default::default()).await, Err(LogError::Denied(_))));
     let oversized = log.operator().reorg(0, vec![vec![0; 2 << 20].into()]).await;
     assert!(matches!(oversized, Err(LogError::Refused(Rejection::Invalid(_)))));
 }

@@ -181,18 +181,14 @@ impl Actor {
     pub async fn verify(&self) {
         let mut last = None;
         loop {
-            let Ok(work) = self.log.work(last.as_ref()).await else { continue };
-            let Some(place) = work.verifiers.iter().position(|(name, _)| **name == *self.name) else {
-                continue;
-            };
-            let judge = |record| self.judge(record, place, work.verifiers.len());
-            futures::future::join_all(work.records.iter().map(judge)).await;
+            let Ok(work) = self.log.work(last.as_ref(), Default::default()).await else { continue };
+            let judge = |(record, share)| self.judge(record, share);
+            futures::future::join_all(work.records.iter().zip(work.leased.clone()).map(judge)).await;
             last = Some(work);
         }
     }
 
-    async fn judge(&self, record: &Unverified, place: usize, verifiers: usize) -> Option<()> {
-        let share = record.missing.iter().filter(|chain| chain.index() % verifiers == place).collect();
+    async fn judge(&self, record: &Unverified, share: flotilla_protocol::ChainSet) -> Option<()> {
         let chains = if record.disputed { ALL } else { share };
         if chains.is_empty() || record.disputed && record.judged_by.iter().any(|name| **name == *self.name) {
             return None;

@@ -126,28 +126,48 @@ fn the_log_serves_however_slow_the_links_of_its_leader() {
     }
 }
 
-#[test]
-#[should_panic(expected = "N313:")]
-fn known_n313_a_leader_that_is_far_from_every_gateway_hands_over() {
-    let has_moved = for_seeds(0..1, async |dice| {
-        let world = slowed(dice, 0, |_, _| false).await;
-        let leader = Name::from(world.wait_for("the leader", |_| true).await.leader);
-        world
-            .net
-            .weather
-            .lock()
-            .slow
-            .insert((leader.clone(), "gateway-0".into()), Duration::from_millis(900));
-        sleep(Duration::from_secs(10)).await;
-        *world.wait_for("the leader", |_| true).await.leader != *leader
+/// The leader is replaced within three seconds of a fault, and its heir stays.
+fn hands_over_once(fault: fn(&World, &Name)) {
+    for_seeds(seeds(0..6), async |dice| {
+        let (world, old) = led(dice).await;
+        fault(&world, &old);
+        sleep(Duration::from_secs(3)).await;
+        let heir = Name::from(world.wait_for("the leader", |_| true).await.leader);
+        assert_ne!(heir, old);
+        stays_and_serves(&world, &heir).await;
     });
-    assert_eq!(has_moved, [true], "N313: any request that arrives counts, however late its answer");
+}
+
+fn slow_answers_to_the_gateway(world: &World, voter: &Name) {
+    world.net.weather.lock().slow.insert((voter.clone(), "gateway-0".into()), Duration::from_millis(900));
 }
 
 #[test]
-#[should_panic(expected = "N314:")]
-fn known_n314_a_standby_that_cannot_call_the_leader_takes_over_in_two_seconds() {
-    let took = for_seeds(0..1, async |dice| {
+fn a_leader_that_is_far_from_every_gateway_hands_over() {
+    hands_over_once(slow_answers_to_the_gateway);
+}
+
+#[test]
+fn a_leader_whose_syncs_take_four_seconds_hands_over() {
+    hands_over_once(|world, leader| world.disks[leader].lock().lag_ms = 4000);
+}
+
+#[test]
+fn a_leader_stays_if_every_voter_is_as_slow() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (world, _) = led(dice).await;
+        for (voter, disk) in &world.disks {
+            slow_answers_to_the_gateway(&world, voter);
+            disk.lock().lag_ms = 350;
+        }
+        sleep(Duration::from_secs(20)).await;
+        assert!(world.disks.keys().all(|voter| world.net.calls(voter, "raft.transfer") == 0));
+    });
+}
+
+#[test]
+fn a_standby_that_cannot_call_the_leader_takes_over_in_two_seconds() {
+    let took = for_seeds(seeds(0..4), async |dice| {
         let mut world = slowed(dice, 0, |_, _| false).await;
         let status = world.wait_for("the builder", |_| true).await;
         let (builder, next) = (Name::from(status.lease.holder.unwrap()), status.lease.epoch + 1);
@@ -156,29 +176,14 @@ fn known_n314_a_standby_that_cannot_call_the_leader_takes_over_in_two_seconds() 
         sleep(Duration::from_secs(5)).await;
         let died = Instant::now();
         world.cut_power(&builder);
-        let first_frame = || world.oracle.lock().first_frames.range(next..).next().map(|(_, at)| *at);
-        world.wait_for("a successor", |_| first_frame().is_some()).await;
-        first_frame().unwrap() - died
+        world.wait_for("a successor", |status| status.lease.epoch >= next).await;
+        died.elapsed()
     });
-    assert!(took[0] <= Duration::from_secs(2), "N314: the leader hands over only once it misses builders");
+    assert!(took.iter().all(|took| *took <= Duration::from_secs(2)), "{took:?}");
 }
 
 #[test]
-#[should_panic(expected = "N315:")]
-fn known_n315_a_leader_whose_syncs_take_four_seconds_hands_over() {
-    let has_moved = for_seeds(0..1, async |dice| {
-        let (world, leader) = led(dice).await;
-        world.disks[&leader].lock().lag_ms = 4000;
-        sleep(Duration::from_secs(30)).await;
-        world.disks[&leader].lock().lag_ms = 0;
-        *world.wait_for("the leader", |_| true).await.leader != *leader
-    });
-    assert_eq!(has_moved, [true], "N315: a disk counts as hung only from 5 s");
-}
-
-#[test]
-#[should_panic(expected = "N322:")]
-fn known_n322_followers_that_cannot_reach_each_other_are_not_ready() {
+fn followers_that_cannot_reach_each_other_are_not_ready() {
     let are_all_ready = for_seeds(0..1, async |dice| {
         let (world, leader) = led(dice).await;
         let is_follower = |name: &Name| world.disks.contains_key(name) && *name != leader;
@@ -188,7 +193,7 @@ fn known_n322_followers_that_cannot_reach_each_other_are_not_ready() {
         sleep(Duration::from_secs(30)).await;
         world.disks.keys().all(|name| world.ready[name].get())
     });
-    assert_eq!(are_all_ready, [false], "N322: readiness looks only at a node's own link to the leader");
+    assert_eq!(are_all_ready, [false]);
 }
 
 #[test]

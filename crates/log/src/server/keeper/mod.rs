@@ -15,7 +15,7 @@ use crate::{
 };
 use flotilla_net::Node;
 use flotilla_protocol::Slot;
-use futures::future::{try_join, try_join5};
+use futures::future::try_join5;
 use readiness::Refill;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -34,7 +34,6 @@ pub(super) struct Keeper {
     safety: Safety,
     duties: watch::Sender<Option<Arc<Duties>>>,
     voter: Option<Arc<Voter>>,
-    is_behind: watch::Sender<bool>,
     hangs: Hangs,
     /// The node has its share of the final slots up to this one.
     audited: watch::Sender<Slot>,
@@ -50,7 +49,6 @@ impl Keeper {
             shelves,
             duties: watch::Sender::new(None),
             voter,
-            is_behind: watch::Sender::new(false),
             hangs,
             audited: watch::Sender::new(0),
             refill: watch::Sender::new(Refill::Unknown),
@@ -62,8 +60,8 @@ impl Keeper {
         let upkeep = try_join5(self.report(), unfinal, history, self.archive(), self.trim());
         tokio::select! {
             biased;
-            ended = try_join(upkeep, self.tell_readiness()) => ended.map(drop),
-            never = self.log.watch_lag(&self.is_behind, |status| self.reach(status)) => match never {},
+            ended = upkeep => ended.map(drop),
+            never = self.tell_readiness() => match never {},
         }
     }
 

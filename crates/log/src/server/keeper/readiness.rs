@@ -3,12 +3,17 @@
 
 use super::{Keeper, REPORT_INTERVAL};
 use crate::{
-    ledger::{Ledger, Status},
-    server::Error,
+    ledger::{Ledger, Status, StoreAddress},
+    server::roster::STORE_TIMEOUT,
 };
+use flotilla_net::health::{Condition, UNSERVED};
 use flotilla_protocol::Slot;
 use futures::future::OptionFuture;
-use tokio::{sync::watch, time::sleep};
+use std::convert::Infallible;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 /// What a node that has started, or come back, must still make sure of.
 #[derive(Clone, Copy)]
@@ -21,36 +26,62 @@ pub(super) enum Refill {
 
 impl Keeper {
     /// Waits while this node is a voter that has applied less.
-    pub(super) async fn reach(&self, status: Status) {
+    async fn reach(&self, status: Status) {
         while self.voter.as_ref().is_some_and(|voter| voter.feed.read(Ledger::index) < status.index) {
             sleep(REPORT_INTERVAL).await;
         }
     }
 
-    pub(super) async fn tell_readiness(&self) -> Result<(), Error> {
+    pub(super) async fn tell_readiness(&self) -> Infallible {
+        let [lag, peers, others @ ..] = self.node.ready.require(["lag", "peers", "disk", "vote", "copies"]);
+        tokio::select! {
+            biased;
+            never = self.watch_own_state(others) => never,
+            never = self.log.watch_lag(&lag, |status| self.reach(status)) => never,
+            never = self.watch_peers(&peers) => never,
+        }
+    }
+
+    /// Voters that reach only the leader could elect no other. A dead one counts as alive for a while.
+    async fn watch_peers(&self, condition: &Condition) -> Infallible {
+        let mut reached_all = Instant::now();
+        loop {
+            let (duties, delays) = (self.duties.borrow().clone(), self.log.0.round_trips.lock().clone());
+            let alive = || duties.iter().flat_map(|duties| &duties.stores).filter(|store| store.alive);
+            let lost = crate::voters(&self.node.cluster).zip(delays).find(|(voter, delay)| {
+                *delay >= UNSERVED
+                    && voter.name != self.node.spec.name
+                    && alive().any(|store| store.address == StoreAddress::from(*voter))
+            });
+            if lost.is_none() {
+                reached_all = Instant::now();
+            }
+            let lost = lost.filter(|_| reached_all.elapsed() > 2 * STORE_TIMEOUT);
+            condition.set(lost.map(|(voter, _)| format!("it cannot reach {}", voter.name)));
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    async fn watch_own_state(&self, [disk, vote, copies]: [Condition; 3]) -> Infallible {
         let (mut refill, mut audited) = (self.refill.subscribe(), self.audited.subscribe());
-        let (mut belief, ready) = (self.voter.as_ref().map(|voter| voter.trust.watch()), &self.node.ready);
-        let (mut hangs, mut is_behind) = (self.hangs.watch(), self.is_behind.subscribe());
+        let (mut belief, mut hangs) =
+            (self.voter.as_ref().map(|voter| voter.trust.watch()), self.hangs.watch());
         loop {
             let (stage, reached) = (*refill.borrow_and_update(), *audited.borrow_and_update());
             let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
-            let hindrance = belief.as_mut().and_then(|belief| belief.borrow_and_update().hindrance());
+            disk.check(!self.hangs.any(), "its disk hangs");
+            vote.set(belief.as_mut().and_then(|belief| belief.borrow_and_update().hindrance()));
             match stage {
-                _ if self.hangs.any() => ready.lacks("its disk hangs"),
-                _ if hindrance.is_some() => ready.lacks(hindrance.unwrap_or_default()),
-                Refill::Unknown => ready.lacks("it has not heard from the log's leader"),
-                Refill::Unfinal { frames } => ready.lacks(format!("it lacks {frames} recent frames{room}")),
+                Refill::Unknown => copies.fail("it has not heard from the log's leader"),
+                Refill::Unfinal { frames } => copies.fail(&format!("it lacks {frames} recent frames{room}")),
                 Refill::Final { through } if reached < through => {
                     let slots = through - reached;
-                    ready.lacks(format!(
+                    copies.fail(&format!(
                         "it has yet to check or fetch its share of {slots} final slots{room}"
                     ));
                 }
                 Refill::Final { .. } => drop(self.refill.send_replace(Refill::Done)),
-                Refill::Done if *is_behind.borrow_and_update() => {
-                    ready.lacks("it has lost touch with the log's leader, or fallen behind it")
-                }
-                Refill::Done => ready.set(true),
+                Refill::Done => copies.set(None),
             }
             tokio::select! {
                 biased;
@@ -58,7 +89,6 @@ impl Keeper {
                 _ = refill.changed() => {}
                 _ = audited.changed() => {}
                 _ = hangs.changed() => {}
-                _ = is_behind.changed() => {}
             }
         }
     }

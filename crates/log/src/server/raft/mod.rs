@@ -3,7 +3,6 @@
 mod addresses;
 mod backoff;
 mod ballot;
-mod distance;
 mod handover;
 mod machine;
 mod mandate;
@@ -14,8 +13,7 @@ mod rejoin_tests;
 mod wal;
 
 pub(super) use backoff::{Succession, allow_elections};
-pub(super) use distance::{Searches, hand_over_when_far};
-pub(super) use handover::{Seekers, hand_over_when_unreachable};
+pub(super) use handover::{HANDOVER_PATIENCE, hand_over_when_beaten};
 pub(super) use machine::Machine;
 pub(super) use mandate::Mandate;
 pub(super) use network::{Voters, routes};

@@ -5,8 +5,7 @@ use super::{
     addresses::Addresses,
     backoff::GetLag,
     ballot::Ballots,
-    distance::{MayInherit, may_inherit},
-    handover::GetSeekers,
+    handover::{GetFitness, fitness},
     rejoin::{Boot, GetEntries, GetStanding},
 };
 use crate::{
@@ -88,12 +87,8 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
         voter.rejoin.admit(vote, install).await.ok()?.ok()
     });
-    let router = route(router, voter, |voter, _, GetSeekers| async move {
-        voter.is_fit_to_lead().then(|| voter.seekers.current())
-    });
-    let router = route(router, voter, |voter, _, MayInherit(callers)| async move {
-        may_inherit(&voter, &callers).await.then_some(())
-    });
+    let router =
+        route(router, voter, |voter, _, GetFitness { leader }| async move { fitness(&voter, leader) });
     let router = route(router, voter, |voter, raft, Transfer(request)| async move {
         voter.succession.begin(request.from_leader().leader_id.term);
         voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()

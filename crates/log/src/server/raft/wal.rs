@@ -94,7 +94,15 @@ pub(in crate::server) struct Wal {
     state: Arc<Mutex<State>>,
     /// Kept until the next checkpoint.
     replay: Arc<Mutex<Option<Arc<Replay>>>>,
-    lag: Arc<Mutex<Duration>>,
+    syncs: Arc<Mutex<Syncs>>,
+}
+
+#[derive(Default)]
+struct Syncs {
+    /// How long the last change took to become durable.
+    last: Duration,
+    /// When each change that is not durable yet began, oldest first.
+    pending: std::collections::VecDeque<Instant>,
 }
 
 impl Wal {
@@ -106,7 +114,7 @@ impl Wal {
             state.apply(codec::decode(&journal.read(*place).await?)?);
         }
         let wal =
-            Self { journal, state: Arc::new(state.into()), replay: Arc::default(), lag: Arc::default() };
+            Self { journal, state: Arc::new(state.into()), replay: Arc::default(), syncs: Arc::default() };
         if records.is_empty() {
             wal.checkpoint(wal.snapshot()).await?;
         }
@@ -138,7 +146,13 @@ impl Wal {
 
     /// How long the last change took to become durable.
     pub(super) fn lag(&self) -> Duration {
-        *self.lag.lock()
+        self.syncs.lock().last
+    }
+
+    /// The same, or how long one has waited so far if that is longer.
+    pub(super) fn delay(&self) -> Duration {
+        let syncs = self.syncs.lock();
+        syncs.pending.front().map(Instant::elapsed).unwrap_or_default().max(syncs.last)
     }
 
     pub(super) fn entries_after(&self, known: LogId) -> Vec<Entry> {
@@ -182,14 +196,16 @@ impl Wal {
     /// Changes memory at once, and the disk in the same order.
     async fn change(&self, change: Change, done: Box<dyn FnOnce(Place) + Send>) -> io::Result<()> {
         let data = codec::encode(&change).into();
-        let (lag, began) = (self.lag.clone(), Instant::now());
+        let (syncs, began) = (self.syncs.clone(), Instant::now());
         let done = Box::new(move |place| {
-            *lag.lock() = began.elapsed();
+            syncs.lock().last = began.elapsed();
+            syncs.lock().pending.pop_front();
             done(place);
         });
         let turn = self.journal.reserve().await?;
         let mut state = self.state.lock();
         state.apply(change);
+        self.syncs.lock().pending.push_back(began);
         turn.send(Write { label: Label::default(), data, new_segment: false, done });
         Ok(())
     }

@@ -30,7 +30,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
 }
 
 async fn poll(voter: &Voter, pacer: &Pacer, caller: Caller, request: Poll) -> Result<Polled, NotLeader> {
-    voter.hear(&caller)?;
+    voter.lead(|_, _| ())?;
     let Poll { with_frames, after } = request;
     // A new leader may not have applied all that the follower has seen.
     let is_ahead = |ledger: &Ledger| after.index > ledger.index();

@@ -17,14 +17,9 @@ use tokio::time::timeout;
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter)
         .add(None, |voter, caller, AwaitLead(seen)| async move {
-            voter.searches.note(&caller);
             seen.into_iter().for_each(|seen| voter.trust.hear(&caller.name, seen));
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
-            let answer = voter.lead(|roster, _| roster.hear(&caller));
-            if let (Err(NotLeader), Some(role)) = (answer, caller.role) {
-                voter.seekers.note(caller.name, role);
-            }
-            answer
+            voter.lead(|_, _| ())
         })
         .add(None, |voter, caller, Propose(command)| async move {
             if !may_propose(&voter, &caller, &command) {

@@ -3,6 +3,7 @@
 mod archive;
 mod bodies;
 mod following;
+mod health;
 mod leader;
 mod listings;
 mod members;
@@ -68,6 +69,7 @@ pub(super) fn of_voter(
     ancestry: Option<Arc<Ancestry>>,
 ) -> Router {
     let router = leader::add(router, voter.clone());
+    let router = health::add(router, voter.clone());
     let router = members::add(router, voter.clone());
     let router = time::add(router, voter.clone());
     let router = upkeep::add(router, voter.clone());

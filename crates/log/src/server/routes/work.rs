@@ -6,8 +6,10 @@ use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
 
-/// How many records verifiers are shown.
-const WORK_AHEAD: usize = 8;
+/// Verifiers work on this many milliseconds of slots at once, within these numbers. That bounds their memory.
+const WORK_AHEAD_MS: u64 = 4000;
+const LEAST_RECORDS: u64 = 3;
+const MOST_RECORDS: u64 = 8;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter).add(Some(Role::Verifier), work).0
@@ -16,16 +18,28 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
 async fn work(
     voter: Arc<Voter>,
     caller: Caller,
-    GetWork { seen_version, cores }: GetWork,
+    GetWork { seen_version, cores, workload }: GetWork,
 ) -> Result<Work, NotLeader> {
-    voter.lead(|roster, _| roster.hear_verifier(caller.name.clone(), cores))?;
-    voter.hear(&caller)?;
+    let work = lease(&voter, &caller, cores, &workload)?;
+    if Some(work.version) != seen_version {
+        return Ok(work);
+    }
     voter.feed.wait_for_work(seen_version, IDLE_POLL).await;
-    let verifiers = voter.lead(|roster, _| roster.live_verifiers())?;
-    Ok(voter.feed.read(|ledger| Work {
-        records: ledger.unverified().take(WORK_AHEAD).collect(),
-        verifiers,
-        placement: ledger.placement_version(),
-        version: ledger.work_version(),
-    }))
+    lease(&voter, &caller, cores, &workload)
+}
+
+fn lease(voter: &Voter, caller: &Caller, cores: u16, workload: &Workload) -> Result<Work, NotLeader> {
+    // The ledger is read under the roster's lock, so the leases never see it go back.
+    voter.lead(|roster, _| {
+        let (records, placement, version) = voter.feed.read(|ledger| {
+            let count = WORK_AHEAD_MS.div_ceil(ledger.params().slot_ms).clamp(LEAST_RECORDS, MOST_RECORDS);
+            (
+                Vec::from_iter(ledger.unverified().take(count as usize)),
+                ledger.placement_version(),
+                ledger.work_version(),
+            )
+        });
+        let leased = roster.leases.pull(&caller.name, cores, workload, &records);
+        Work { records, leased, verifiers: roster.leases.takers(version), placement, version }
+    })
 }

@@ -1,0 +1,25 @@
+//! What nodes tell the voters, so that each job goes to a node that [can do it](flotilla_net::health).
+
+use super::NotLeader;
+use flotilla_net::health::Delays;
+use flotilla_protocol::{Epoch, request};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A caller's report, which it sends to every voter. The answers give it the times for the next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoundTrips {
+    /// In the order of the voters.
+    pub to_voters: Vec<Duration>,
+    /// If no other has come by then, the caller is gone.
+    pub valid_for: Duration,
+}
+request!(RoundTrips, "log.round_trips", ());
+
+/// A builder's delays. The answer has those of the holder of this epoch, if it has just told them.
+#[derive(Serialize, Deserialize)]
+pub struct CompareBuilders {
+    pub epoch: Epoch,
+    pub delays: Delays,
+}
+request!(CompareBuilders, "log.compare_builders", Result<Option<Delays>, NotLeader>);

@@ -1,0 +1,20 @@
+//! One model of health.
+//!
+//! A node is [`Ready`] when all its conditions hold.
+//!
+//! A job that one node does at a time (building, or leading the log) has [needs](Need). Each node that could do it
+//! knows its [`Delays`] for those, and a [`Contest`] moves the job to one that would do it far better.
+
+mod contest;
+mod meters;
+mod ready;
+
+pub use contest::{Contest, Delays, Need, TOLERANCE, UNSERVED};
+pub(crate) use meters::cpu_time;
+pub use meters::{RoundTrip, Stalls};
+pub use ready::{Condition, Ready};
+
+/// How often each of so many `nodes` may do what a few do at this interval, so that their total does not grow.
+pub fn shared_interval(interval: std::time::Duration, nodes: usize) -> std::time::Duration {
+    interval * nodes.div_ceil(8).max(1) as u32
+}
