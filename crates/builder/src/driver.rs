@@ -56,14 +56,11 @@ impl Driver {
         let watching = note_progress(self.sequencer.pulse(), self.standing.clone());
         watchers.spawn_on(self.runner.alarm.guard(watching), &self.runner.runtime);
         while !self.events.is_closed() {
-            // Waking a thread costs more than handling most inputs, so they wait for the next frame.
-            if let Some(until) = self.sequencer.resting_until() {
-                std::thread::sleep(until.saturating_duration_since(Instant::now()));
-            }
             let now = Instant::now();
             let due = self.sequencer.due(now).map_or(now + TICK, |due| due.min(now + TICK));
             if due > now
-                && let Ok(input) = timeout_at(due.into(), self.next_input(true)).await
+                && let Ok(input) =
+                    timeout_at(due.into(), self.next_input(true, !self.sequencer.awaits_log(now))).await
             {
                 self.handle(input);
             }
@@ -97,7 +94,7 @@ impl Driver {
     /// Says whether it took all that were waiting before its time was up.
     fn take_inputs(&mut self, wants_answers: bool) -> bool {
         let deadline = Instant::now() + INPUT_TIME;
-        while let Some(input) = self.next_input(wants_answers).now_or_never() {
+        while let Some(input) = self.next_input(wants_answers, true).now_or_never() {
             self.handle(input);
             if Instant::now() >= deadline {
                 return false;
@@ -107,9 +104,9 @@ impl Driver {
     }
 
     /// Cancel-safe. A run's news comes first, since the log's events about that run follow from it.
-    async fn next_input(&mut self, wants_answers: bool) -> Input {
+    async fn next_input(&mut self, wants_answers: bool, wants_submissions: bool) -> Input {
         let (wants_redo, wants_transactions) =
-            (self.sequencer.wants_redo(), self.sequencer.wants_transactions());
+            (self.sequencer.wants_redo(), wants_submissions && self.sequencer.wants_transactions());
         let (news, redo) = self.run.as_mut().map(|run| (&mut run.news, &mut run.redo)).unzip();
         let news = async { news?.recv().await };
         let redo = async { redo?.recv().await };

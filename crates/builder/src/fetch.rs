@@ -1,24 +1,15 @@
 //! Reads cold keys from the shards, and hands the answers to the sequencer.
 
-use crate::{cold::MAX_KEYS, sequencer::Input, stage::Stage};
+use crate::sequencer::Input;
 use flotilla_net::Alarm;
 use flotilla_protocol::Slot;
-use flotilla_view::{ChainKey, Fetched, Shards, Unfetched};
-use foldhash::HashSet;
-use futures::{Stream, StreamExt};
-use std::{
-    ops::RangeInclusive,
-    pin::pin,
-    sync::Arc,
-    time::{Duration, Instant},
-};
-use tokio::{
-    runtime::Handle,
-    sync::{Semaphore, mpsc, oneshot},
-    time::sleep,
-};
+use flotilla_view::{Answers, ChainKey, Fetched, Shards, Unfetched, Urgency};
+use std::{ops::RangeInclusive, time::Duration};
+use tokio::{runtime::Handle, sync::mpsc, time::sleep};
 
 const REFETCH_PAUSE: Duration = Duration::from_millis(25);
+/// How many answers are taken together.
+pub const ANSWERS_AT_ONCE: usize = 1024;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -26,101 +17,56 @@ pub struct Fetcher {
     runtime: Handle,
     alarm: Alarm,
     shards: Shards,
-    answers: mpsc::Sender<Input>,
-    /// One permit for each key that may be on its way because of a prediction.
-    room: Arc<Semaphore>,
+    sequencer: mpsc::Sender<Input>,
 }
 
 impl Fetcher {
-    pub fn new(shards: Shards, answers: mpsc::Sender<Input>, alarm: Alarm) -> Self {
-        Self { runtime: Handle::current(), alarm, shards, answers, room: Semaphore::new(MAX_KEYS / 2).into() }
+    pub fn new(shards: Shards, sequencer: mpsc::Sender<Input>, alarm: Alarm) -> Self {
+        Self { runtime: Handle::current(), alarm, shards, sequencer }
     }
 
     /// Reads keys that the sequencer waits for. It hears of each, whether that comes or fails.
     pub fn fetch(&self, window: RangeInclusive<Slot>, keys: Vec<ChainKey>) {
         let this = self.clone();
-        self.runtime.spawn(self.alarm.guard(async move { this.deliver(this.read(window, keys)).await }));
-    }
-
-    /// Reads predicted keys, unless too many are on their way. The receiver closes when the sequencer has been sent
-    /// every answer, or else after `patience`, once it has been told which keys to expect.
-    pub fn prefetch(
-        &self,
-        window: RangeInclusive<Slot>,
-        keys: Vec<ChainKey>,
-        patience: Duration,
-    ) -> Option<oneshot::Receiver<()>> {
-        let room = self.room.clone().try_acquire_many_owned(keys.len().try_into().ok()?).ok()?;
-        let ((hold, held), this) = (oneshot::channel(), self.clone());
         self.runtime.spawn(self.alarm.guard(async move {
-            let (_room, mut answers) = (room, pin!(this.read(window, keys.clone())));
-            let prompt: Vec<_> = answers.as_mut().take_until(sleep(patience)).collect().await;
-            let late = unanswered(keys, &prompt);
-            // The engine will ask for a key that failed, if it is really needed.
-            for fetched in join(prompt.into_iter().flatten()) {
-                _ = this.answers.send(Input::Prefetched(fetched)).await;
-            }
-            if !late.is_empty() {
-                _ = this.answers.send(Input::Requested(late)).await;
-                drop(hold);
-                this.deliver(answers).await;
+            let ((reader, mut answers), mut batch) = (mpsc::unbounded_channel(), Vec::new());
+            this.ask(window, keys, Urgency::Now, reader);
+            while answers.recv_many(&mut batch, ANSWERS_AT_ONCE).await > 0 {
+                this.deliver(std::mem::take(&mut batch)).await;
             }
         }));
-        Some(held)
     }
 
-    fn read(
-        &self,
-        window: RangeInclusive<Slot>,
-        keys: Vec<ChainKey>,
-    ) -> impl Stream<Item = Result<Fetched, Unfetched>> {
+    pub fn ask(&self, window: RangeInclusive<Slot>, keys: Vec<ChainKey>, urgency: Urgency, reader: Answers) {
         metrics::counter!("flotilla_builder_cold_keys_total").increment(keys.len() as u64);
-        let started = Instant::now();
-        self.shards.read(window, keys).inspect(move |answer| match answer {
-            Ok(_) => Stage::ColdRead.record(started.elapsed()),
-            Err(unfetched) => {
-                tracing::debug!(error = %unfetched.error, "cannot read cold keys");
-                metrics::counter!("flotilla_builder_failed_reads_total").increment(1);
-            }
-        })
+        self.shards.ask_for(window, keys, urgency, reader);
     }
 
-    async fn deliver(&self, answers: impl Stream<Item = Result<Fetched, Unfetched>>) {
-        let deliver = async |answer: Result<_, Unfetched>| {
-            let input = match answer {
-                Ok(fetched) => Input::Fetched(fetched),
-                Err(unfetched) => {
-                    sleep(REFETCH_PAUSE).await;
-                    Input::FetchFailed(unfetched.keys)
+    /// Tells the sequencer of keys that are on their way. Their answers must then be [delivered](Self::deliver).
+    pub async fn announce(&self, keys: Vec<ChainKey>) {
+        _ = self.sequencer.send(Input::Requested(keys)).await;
+    }
+
+    pub async fn deliver(&self, answers: Vec<Result<Fetched, Unfetched>>) {
+        let mut failed = Vec::new();
+        for answer in answers {
+            match answer {
+                Ok(fetched) => _ = self.sequencer.send(Input::Fetched(fetched)).await,
+                Err(Unfetched { keys, error }) => {
+                    if failed.is_empty() {
+                        tracing::debug!(%error, "cannot read cold keys");
+                    }
+                    failed.extend(keys);
                 }
-            };
-            _ = self.answers.send(input).await;
-        };
-        answers.for_each_concurrent(None, deliver).await;
-    }
-}
-
-fn unanswered(mut keys: Vec<ChainKey>, answers: &[Result<Fetched, Unfetched>]) -> Vec<ChainKey> {
-    let answered = answers.iter().map(|answer| answer.as_ref().map_or_else(|no| &no.keys, |yes| &yes.keys));
-    if answered.clone().map(Vec::len).sum::<usize>() == keys.len() {
-        return Vec::new();
-    }
-    let answered: HashSet<_> = answered.flatten().collect();
-    keys.retain(|key| !answered.contains(key));
-    keys
-}
-
-/// One answer for each slot that was read, which the view can install on several threads.
-fn join(answers: impl Iterator<Item = Fetched>) -> Vec<Fetched> {
-    let mut joined = Vec::<Fetched>::new();
-    for answer in answers {
-        match joined.iter_mut().find(|earlier| earlier.slot == answer.slot) {
-            Some(earlier) => {
-                earlier.keys.extend(answer.keys);
-                earlier.values.extend(answer.values);
             }
-            None => joined.push(answer),
+        }
+        if !failed.is_empty() {
+            metrics::counter!("flotilla_builder_failed_reads_total").increment(1);
+            let sequencer = self.sequencer.clone();
+            tokio::spawn(async move {
+                sleep(REFETCH_PAUSE).await;
+                _ = sequencer.send(Input::FetchFailed(failed)).await;
+            });
         }
     }
-    joined
 }

@@ -25,6 +25,7 @@ mod failover;
 mod faults;
 mod fetch;
 mod follow;
+mod gate;
 mod head;
 mod intake;
 mod offload;
@@ -130,7 +131,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let (window_sender, window) = watch::channel(sequencer.window());
     let [(follower, events), (stored, answers)] = [QUEUE; 2].map(mpsc::channel);
     let (gateways, arrivals) = mpsc::channel(QUEUE);
-    let (submitter, submissions) = mpsc::channel(prefetch::ROUNDS);
+    let (submitter, submissions) = mpsc::channel(QUEUE);
     let alarm = node.net.alarm.clone();
     let fetcher = Fetcher::new(shards.clone(), stored.clone(), alarm.clone());
     let prefetching = Prefetcher { fetcher: fetcher.clone(), window }.run(arrivals, submitter.clone());

@@ -1,36 +1,30 @@
 //! Brings transactions' keys into the view before the sequencer sees the transactions, so that each is executed once.
 //!
-//! The thread that decodes a batch predicts its keys, while it has the transactions in its cache. Every few milliseconds
-//! the batches that have arrived form a round, whose missing keys are asked of the shards. The round goes on to the
-//! sequencer, in order, once they have come or have taken too long, and starts a frame there. Nothing depends on a
+//! The thread that decodes a batch predicts its keys, while it has the transactions in its cache. Those that the view
+//! lacks are asked for at once, and the [`Gate`] holds only the transactions that need them. Nothing depends on a
 //! prediction: the engine still reports what is missing.
 
-use crate::{fetch::Fetcher, pending::Pending, sequencer::Input, stage::Stage};
+use crate::{
+    fetch::{ANSWERS_AT_ONCE, Fetcher},
+    gate::Gate,
+    pending::Pending,
+    sequencer::Input,
+};
 use flotilla_engine::Scout;
 use flotilla_protocol::{Epoch, Slot};
-use flotilla_view::{Census, ChainKey};
-use foldhash::HashSet;
-use futures::future::OptionFuture;
+use flotilla_view::{Census, Fetched, Unfetched, Urgency};
 use parking_lot::Mutex;
 use std::{
+    mem::take,
     ops::RangeInclusive,
     panic::{AssertUnwindSafe, catch_unwind},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
-    sync::{mpsc, oneshot, watch},
-    time::{Instant, timeout_at},
+    sync::{mpsc, watch},
+    time::sleep_until,
 };
 
-/// Each round costs a frame and a request to each chain node, so they are this far apart unless they are full.
-const ROUND_GAP: Duration = Duration::from_millis(5);
-/// A round is full with transactions that take this much memory. That is about 700 usual ones, whose frame crosses a
-/// slow link in 10 ms.
-const ROUND_BYTES: usize = 1_150 << 10;
-/// How many rounds may wait for their keys, and how many more for the sequencer.
-pub const ROUNDS: usize = 16;
-/// How long a slow shard may hold up transactions that don't need it.
-const LONGEST_HOLD: Duration = Duration::from_millis(15);
 /// Past this, the rest of a batch goes without predictions. So costly ones cannot hold everybody up.
 const PREDICTION_TIME: Duration = Duration::from_millis(10);
 /// The clock is read once for so many predictions.
@@ -42,8 +36,6 @@ const MAX_HINTS: usize = 256;
 pub struct Arrival {
     pub epoch: Epoch,
     pub transactions: Vec<Pending>,
-    /// The keys that they will probably need, and that the view lacks.
-    pub missing: Vec<ChainKey>,
 }
 
 pub struct Predictor {
@@ -58,79 +50,98 @@ pub struct Prefetcher {
     pub window: watch::Receiver<RangeInclusive<Slot>>,
 }
 
-struct Round {
-    /// Batches of one epoch are joined up.
-    batches: Vec<(Epoch, Vec<Pending>)>,
-    started: Instant,
-    /// Closes when the round need wait no longer.
-    keys: Option<oneshot::Receiver<()>>,
-}
-
 impl Predictor {
     pub fn new(scout: Scout, census: Census) -> Self {
         Self { scouts: vec![scout].into(), census }
     }
 
-    pub fn missing(&self, transactions: &[Pending]) -> Vec<ChainKey> {
+    pub fn find_cold_keys(&self, transactions: &mut [Pending]) {
         let mut scout = match &mut *self.scouts.lock() {
             scouts if scouts.len() == 1 => scouts[0].clone(),
             scouts => scouts.pop().expect("one is always left"),
         };
         let (started, mut keys) = (Instant::now(), Vec::with_capacity(8 * transactions.len()));
+        let mut ends = Vec::with_capacity(transactions.len());
         let in_time =
             transactions.chunks(PREDICTIONS_AT_ONCE).take_while(|_| started.elapsed() < PREDICTION_TIME);
         for group in in_time {
-            let transactions = group.iter().map(|pending| &*pending.transaction);
+            let (transactions, predicted) =
+                (group.iter().map(|it| &*it.transaction), ends.len() + group.len());
             // A scout starts each group afresh, so a panic costs only these predictions.
-            _ = catch_unwind(AssertUnwindSafe(|| scout.keys(transactions, MAX_HINTS, &mut keys)));
+            _ = catch_unwind(AssertUnwindSafe(|| {
+                scout.keys_of_each(transactions, MAX_HINTS, &mut keys, &mut ends)
+            }));
+            ends.resize(predicted, keys.len());
         }
         self.scouts.lock().push(scout);
-        self.census.missing(&keys)
+        let lacking = self.census.lacking(&keys);
+        let mut rest = &lacking[..];
+        for (pending, end) in transactions.iter_mut().zip(ends) {
+            let own;
+            (own, rest) = rest.split_at(rest.iter().take_while(|at| **at < end).count());
+            pending.cold_keys = own.iter().map(|at| keys[*at]).collect();
+        }
     }
 }
 
 impl Prefetcher {
     /// Passes `arrivals` on to `sequencer`, until either closes.
-    pub async fn run(self, arrivals: mpsc::Receiver<Arrival>, sequencer: mpsc::Sender<Input>) {
-        let (rounds, held) = mpsc::channel(ROUNDS);
-        tokio::select! {
-            _ = self.gather(arrivals, rounds) => {}
-            _ = release(held, sequencer) => {}
-        }
-    }
-
-    async fn gather(self, mut arrivals: mpsc::Receiver<Arrival>, rounds: mpsc::Sender<Round>) -> Option<()> {
-        let (mut started, mut asked) = (Instant::now(), HashSet::default());
+    pub async fn run(
+        self,
+        mut arrivals: mpsc::Receiver<Arrival>,
+        sequencer: mpsc::Sender<Input>,
+    ) -> Option<()> {
+        let (reader, mut answers) = mpsc::unbounded_channel();
+        let (mut gate, mut epoch, mut answered) = (Gate::default(), 0, Vec::new());
         loop {
-            let (mut batches, mut keys, mut bytes) = (Vec::<(Epoch, Vec<_>)>::new(), Vec::new(), 0);
-            let mut next = Some(arrivals.recv().await?);
-            while let Some(Arrival { epoch, mut transactions, missing }) = next.take() {
-                bytes += transactions.iter().map(Pending::bytes).sum::<usize>();
-                keys.extend(missing.into_iter().filter(|key| asked.insert(*key)));
-                match batches.last_mut() {
-                    Some((same, earlier)) if *same == epoch => earlier.append(&mut transactions),
-                    _ => batches.push((epoch, transactions)),
+            let due = gate.due();
+            let arrival = tokio::select! {
+                arrival = arrivals.recv() => Some(arrival?),
+                _ = answers.recv_many(&mut answered, ANSWERS_AT_ONCE) => None,
+                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => None,
+            };
+            let now = Instant::now();
+            if let Some(arrival) = arrival {
+                if arrival.epoch != epoch {
+                    gate.release_all(now);
+                    self.pass_on(&mut gate, std::mem::replace(&mut epoch, arrival.epoch), &sequencer).await?;
                 }
-                if bytes < ROUND_BYTES {
-                    next = timeout_at(started + ROUND_GAP, arrivals.recv()).await.ok().flatten();
-                }
+                arrival.transactions.into_iter().for_each(|pending| gate.admit(pending, now));
+                let window = self.window.borrow().clone();
+                self.fetcher.ask(window, take(&mut gate.to_read), Urgency::Paced, reader.clone());
             }
-            started = Instant::now();
-            asked.clear();
-            let window = self.window.borrow().clone();
-            let keys = (!keys.is_empty()).then(|| self.fetcher.prefetch(window, keys, LONGEST_HOLD));
-            rounds.send(Round { batches, started, keys: keys.flatten() }).await.ok()?;
+            self.take_answers(&mut gate, take(&mut answered), &sequencer).await?;
+            gate.expire(now);
+            self.pass_on(&mut gate, epoch, &sequencer).await?;
         }
     }
-}
 
-async fn release(mut held: mpsc::Receiver<Round>, sequencer: mpsc::Sender<Input>) -> Option<()> {
-    loop {
-        let Round { batches, started, keys } = held.recv().await?;
-        OptionFuture::from(keys).await;
-        Stage::Prefetch.record(started.elapsed());
-        for (epoch, transactions) in batches {
-            sequencer.send(Input::Submitted { epoch, transactions }).await.ok()?;
+    async fn take_answers(
+        &self,
+        gate: &mut Gate,
+        answers: Vec<Result<Fetched, Unfetched>>,
+        sequencer: &mpsc::Sender<Input>,
+    ) -> Option<()> {
+        let (now, mut others) = (Instant::now(), Vec::new());
+        for answer in answers {
+            let keys = answer.as_ref().map_or_else(|failed| &failed.keys, |fetched| &fetched.keys);
+            let late = keys.iter().filter(|key| gate.answered(key, now)).count();
+            match answer {
+                Ok(fetched) if late == 0 => sequencer.send(Input::Prefetched(fetched)).await.ok()?,
+                answer => others.push(answer),
+            }
         }
+        self.fetcher.deliver(others).await;
+        Some(())
+    }
+
+    async fn pass_on(&self, gate: &mut Gate, epoch: Epoch, sequencer: &mpsc::Sender<Input>) -> Option<()> {
+        if !gate.late.is_empty() {
+            self.fetcher.announce(take(&mut gate.late)).await;
+        }
+        if !gate.ready.is_empty() {
+            sequencer.send(Input::Submitted { epoch, transactions: take(&mut gate.ready) }).await.ok()?;
+        }
+        Some(())
     }
 }

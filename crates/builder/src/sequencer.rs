@@ -22,7 +22,6 @@ use flotilla_protocol::{
 };
 use flotilla_view::{Census, ChainKey, Fetched};
 use std::{
-    collections::VecDeque,
     ops::RangeInclusive,
     time::{Duration, Instant},
 };
@@ -32,7 +31,7 @@ use tokio::sync::oneshot;
 const MIN_POOL_MIB: usize = 256;
 /// A request costs far more than a key, so keys gather for this long unless a frame has just missed some.
 const FETCH_PAUSE: Duration = Duration::from_millis(10);
-const STANDBY_FETCH_PAUSE: Duration = Duration::from_millis(100);
+const STANDBY_FETCH_PAUSE: Duration = Duration::from_millis(400);
 
 pub enum Input {
     /// `digest` is a frame's, if that has been decoded already.
@@ -103,8 +102,6 @@ pub struct Sequencer {
     term: Option<Term>,
     /// The branch whose owed keys it reads as a standby.
     reading_keys_of: Option<Branch>,
-    /// The view takes these in while the pool takes their transactions, or else before the next step.
-    prefetched: VecDeque<Fetched>,
     effects: Vec<Effect>,
 }
 
@@ -121,7 +118,6 @@ impl Sequencer {
             lease: None,
             term: None,
             reading_keys_of: None,
-            prefetched: VecDeque::new(),
             effects: Vec::new(),
         }
     }
@@ -182,9 +178,9 @@ impl Sequencer {
         building.into_iter().chain(self.head.cold.due(now)).min()
     }
 
-    /// Until when it would only gather its inputs, so that it need not wake for each.
-    pub fn resting_until(&self) -> Option<Instant> {
-        self.term.as_ref()?.resting_until()
+    /// Whether new transactions would only wait for the log, so that it need not wake for each batch.
+    pub fn awaits_log(&self, now: Instant) -> bool {
+        self.term.as_ref().is_some_and(|term| term.log_holds_until(now).is_some())
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -193,7 +189,6 @@ impl Sequencer {
 
     /// Executes a frame or seals the slot, if either is due.
     pub fn step(&mut self, now: Instant) {
-        self.prefetched.drain(..).for_each(|fetched| _ = self.head.view.install(fetched));
         if let Some(term) = &mut self.term {
             term.step(&mut self.head, &mut self.executor, now, &mut self.effects);
         }
@@ -235,7 +230,7 @@ impl Sequencer {
             Input::Time(clock) => head.clock = clock,
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
-                    term.submit(head, transactions, self.prefetched.pop_front(), now);
+                    term.submit(head, transactions, now);
                 }
             }
             Input::SetAside { epoch, transactions, refusal } => {
@@ -250,7 +245,7 @@ impl Sequencer {
                 head.cold.hurry();
                 _ = reply.send(Evidence { env: head.tip.env().clone(), values });
             }
-            Input::Prefetched(fetched) => self.prefetched.push_back(fetched),
+            Input::Prefetched(fetched) => _ = head.view.install(fetched),
             Input::Requested(keys) => head.cold.requested(keys, now),
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),

@@ -7,9 +7,9 @@ use std::time::Duration;
 pub enum Stage {
     /// From a transaction's arrival until the call that includes it starts. Sampled.
     BeforeExecution,
-    /// A round of arrivals, from its end until its keys have come.
+    /// A transaction that lacks predicted keys, until they have come. Sampled.
     Prefetch,
-    /// One request to a chain node.
+    /// One predicted key. Sampled.
     ColdRead,
     /// One call to the engine.
     Execution,

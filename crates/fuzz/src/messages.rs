@@ -115,8 +115,8 @@ fn message_seeds() -> Vec<Vec<u8>> {
         seed_of(&read),
         seed_of(&Submit { epoch: 1, session: 1, sequence: 0, transactions }),
         seed_of(&Locate(chains.iter().map(|chain| Sought::new(chain, hash, 0)).collect())),
-        seed_of(&Relay { placement: 0, wait: PATIENCE, requests: vec![(0, read)] }),
-        seed_of(&Relay { placement: 0, wait: PATIENCE, requests: vec![(0, Progress), (1, Progress)] }),
+        seed_of(&Relay { placement: 0, requests: vec![(0, read)] }),
+        seed_of(&Relay { placement: 0, requests: vec![(0, Progress), (1, Progress)] }),
     ];
     let routed = |(method, request): (&str, bytes::Bytes)| {
         let routes = (0..ROUTES.len()).filter(|route| ROUTES[*route].0 == method);

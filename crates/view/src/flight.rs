@@ -1,133 +1,167 @@
-//! Takes a batch of reads to the nodes that own its keys: directly if that is one node, and otherwise through a relay.
+//! Takes reads to the nodes that own their keys: directly if a request is for one node, and otherwise through a relay.
 //!
-//! A relay only saves packets. Whatever it does not bring back in time is asked of another copy, and then of the owner.
+//! A relay only saves packets. Whatever does not come in time is asked of another copy, and then of the owner itself.
 
 use crate::{
-    ChainKey,
-    pacing::{Batch, Part, Seat},
-    replicas::{Group, NodeId, Replicas},
+    FetchError, Urgency,
+    replicas::Replicas,
     shards::SMALL,
+    wanted::{Delivery, Part, Wanted},
 };
-use flotilla_protocol::{Slot, rpc::shard::Relay};
-use futures::future::{join, join_all};
-use std::{ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, sleep_until, timeout, timeout_at},
-};
+use flotilla_protocol::rpc::shard::{Relay, Values};
+use futures::{StreamExt, stream};
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, sleep_until};
 
-/// The most slow owners of one batch that are asked directly. With more, it is not the owners that are slow.
-const MOST_APART: usize = 2;
-/// A relay waits this much longer for each key, by weight.
+/// A request may take this much longer for each key.
 const WAIT_PER_KEY: Duration = Duration::from_micros(10);
 
-type Room<'a> = Option<SemaphorePermit<'a>>;
-
-/// Queues reads of nodes that are all in one group, so that they leave together.
-pub(crate) fn board(
+/// Queues each key for a copy that it has not been asked of. Says whether any had one.
+pub(crate) fn ask(
     replicas: &Arc<Replicas>,
-    window: &RangeInclusive<Slot>,
-    reads: &[(NodeId, Vec<ChainKey>)],
-) -> Vec<Seat> {
-    let Some(&(member, _)) = reads.first() else { return Vec::new() };
-    let mut queue = replicas.group_of(member).queue.lock();
-    let before = queue.batches.len();
-    let seats = reads.iter().map(|(node, keys)| queue.join(*node, window, keys)).collect();
-    (before..queue.batches.len()).for_each(|_| drop(tokio::spawn(fly(replicas.clone(), member))));
-    seats
+    keys: impl Iterator<Item = Arc<Wanted>>,
+    urgency: Urgency,
+) -> bool {
+    let (now, mut is_asked) = (Instant::now(), vec![false; replicas.groups.len()]);
+    for wanted in keys {
+        if let Some(node) = wanted.next_node(|tried| replicas.choose_for_read(wanted.shard, tried, now)) {
+            is_asked[node / replicas.group_size] = true;
+            replicas.groups[node / replicas.group_size].queue.lock().push(node, wanted, urgency);
+        }
+    }
+    (0..is_asked.len()).filter(|group| is_asked[*group]).for_each(|group| dispatch(replicas, group));
+    is_asked.contains(&true)
 }
 
-/// Waits for room, and sends the oldest batch of `member`'s group with whatever keys it has by then.
-async fn fly(replicas: Arc<Replicas>, member: NodeId) {
-    let (room, group) = (replicas.reads.acquire().await.ok(), replicas.group_of(member));
-    let Some(Batch { mut parts, weight, .. }) = group.queue.lock().batches.pop_front() else { return };
-    let slow = |part: &mut Part| replicas.nodes[part.node].is_lagging();
-    let apart: Vec<_> = parts.extract_if(.., slow).take(MOST_APART).collect();
-    let together = async {
-        match <[Part; 1]>::try_from(parts) {
-            Ok([only]) => ask_owner(&replicas, only, room).await,
-            Err(none) if none.is_empty() => drop(room),
-            Err(parts) => ask_relay(&replicas, group, parts, weight, room).await,
+/// Sends whatever a group's queue lets go.
+fn dispatch(replicas: &Arc<Replicas>, group: usize) {
+    let mut queue = replicas.groups[group].queue.lock();
+    if queue.start(Instant::now()) {
+        tokio::spawn(request(replicas.clone(), group));
+    }
+    if let Some(due) = queue.due().filter(|_| !queue.has_timer) {
+        queue.has_timer = true;
+        let replicas = replicas.clone();
+        tokio::spawn(async move {
+            sleep_until(due).await;
+            replicas.groups[group].queue.lock().has_timer = false;
+            dispatch(&replicas, group);
+        });
+    }
+}
+
+async fn request(replicas: Arc<Replicas>, number: usize) {
+    let (replicas, started) = (&replicas, Instant::now());
+    let (group, nodes) = (&replicas.groups[number], &replicas.nodes);
+    let end = || {
+        group.queue.lock().end();
+        dispatch(replicas, number);
+    };
+    let parts = group.queue.lock().take(started);
+    if parts.is_empty() {
+        return end();
+    }
+    dispatch(replicas, number);
+    let relay = (parts.len() > 1).then(|| &nodes[group.relay(nodes, 0)]);
+    let owners = Vec::from_iter(parts.iter().map(|part| &nodes[part.node]));
+    let requests = Vec::from_iter(parts.iter().map(|part| (part.node, part.request())));
+    let (patience, replies) = match relay {
+        None => {
+            metrics::counter!("flotilla_view_read_requests_total", "route" => "direct").increment(1);
+            let reply = async { vec![(0, owners[0].call(&requests[0].1, SMALL).await)] };
+            (owners[0].patience(), stream::once(reply).left_stream())
+        }
+        Some(relay) => {
+            metrics::counter!("flotilla_view_read_requests_total", "route" => "relayed").increment(1);
+            let judge = |(place, answer): (usize, Result<_, _>)| {
+                group.took(started.elapsed());
+                (place, answer.map_err(|error| owners[place].refused(error)))
+            };
+            let replies = relay.relay(Relay { placement: replicas.placement.version, requests });
+            (
+                group.patience(),
+                replies.map(move |reply| reply.into_iter().map(judge).collect()).right_stream(),
+            )
         }
     };
-    join(together, ask_owners(&replicas, apart)).await;
-}
+    let patience = patience + WAIT_PER_KEY * parts.iter().map(|part| part.keys.len() as u32).sum();
 
-async fn ask_owners(replicas: &Replicas, parts: Vec<Part>) {
-    let ask = async |part: Part| ask_owner(replicas, part, replicas.reads.acquire().await.ok()).await;
-    join_all(parts.into_iter().map(ask)).await;
-}
-
-/// A slow or dead node gives up its `room`, so that it holds nobody else back.
-async fn ask_owner(replicas: &Replicas, mut part: Part, room: Room<'_>) {
-    if part.readers.have_left() {
-        return;
-    }
-    metrics::counter!("flotilla_view_read_requests_total", "route" => "direct").increment(1);
-    let (owner, started) = (&replicas.nodes[part.node], Instant::now());
-    let answer = {
-        let mut call = pin!(owner.call(&part.request, SMALL));
-        let prompt = timeout(owner.patience(), &mut call).await;
-        drop(room);
-        if let Ok(answer) = prompt {
-            answer
+    let mut open = Vec::from_iter(parts.into_iter().map(|part| Some(Arc::new(part))));
+    let (mut replies, mut overdue) = (pin!(replies.fuse()), pin!(sleep(patience)));
+    let (mut is_counted, mut is_pursued) = (true, false);
+    loop {
+        let reply = tokio::select! {
+            biased;
+            reply = replies.next() => reply,
+            () = &mut overdue, if !is_pursued => None,
+        };
+        if let Some(answers) = reply {
+            settle(replicas, answers.into_iter().filter_map(|(at, answer)| Some((open[at].take()?, answer))));
+        } else if std::mem::replace(&mut is_pursued, true) {
+            return;
         } else {
-            part.readers.overdue();
-            owner.set_lagging(true);
-            call.await
+            let late = Vec::from_iter(open.iter().flatten().cloned());
+            // A few stragglers say nothing about the relay.
+            match relay.filter(|_| late.len() > 1 && 2 * late.len() >= open.len()) {
+                Some(relay) => relay.shun(),
+                None => late.iter().for_each(|part| nodes[part.node].shun()),
+            }
+            for part in late {
+                tokio::spawn(pursue(replicas.clone(), part, patience, relay.is_some(), replies.is_done()));
+            }
         }
+        if std::mem::take(&mut is_counted) {
+            end();
+        }
+    }
+}
+
+/// Gives readers their values, and asks other copies for those that were refused.
+fn settle(
+    replicas: &Arc<Replicas>,
+    answers: impl IntoIterator<Item = (Arc<Part>, Result<Values, FetchError>)>,
+) {
+    let (mut delivery, mut failed) = (Delivery::default(), Vec::new());
+    for (part, answer) in answers {
+        if let Err(error) = answer.and_then(|values| delivery.add(&part, &replicas.nodes[part.node], values))
+        {
+            part.note_failure(&error);
+            failed.extend_from_slice(&part.keys);
+        }
+    }
+    if !failed.is_empty() {
+        ask(replicas, failed.into_iter(), Urgency::Now);
+    }
+}
+
+/// Tries the other ways to a late part's values. Unless its request `has_ended`, that adds to the load, and has a budget.
+async fn pursue(
+    replicas: Arc<Replicas>,
+    part: Arc<Part>,
+    patience: Duration,
+    was_relayed: bool,
+    has_ended: bool,
+) {
+    let (owner, gives_up) = (&replicas.nodes[part.node], Instant::now() + SMALL.give_up);
+    let may_repeat = async || {
+        while part.is_needed() && Instant::now() < gives_up {
+            if has_ended || replicas.repeats.lock().spend(Instant::now()) {
+                metrics::counter!("flotilla_view_hedges_total").increment(1);
+                return true;
+            }
+            sleep(patience).await;
+        }
+        false
     };
-    owner.set_lagging(started.elapsed() > replicas.group_of(part.node).wait());
-    part.land(owner, answer);
-}
-
-async fn ask_relay(replicas: &Replicas, group: &Group, parts: Vec<Part>, weight: usize, room: Room<'_>) {
-    metrics::counter!("flotilla_view_read_requests_total", "route" => "relayed").increment(1);
-    let (requests, mut readers): (Vec<_>, Vec<_>) =
-        parts.into_iter().map(|part| ((part.node, part.request), part.readers)).unzip();
-    let wait = group.wait() + WAIT_PER_KEY * weight as u32;
-    let request = Relay { placement: replicas.placement.version, wait, requests };
-    let started = Instant::now();
-    let relay = group.rota.relay(started, |member| !replicas.nodes[member].is_shunned());
-
-    let (answers, hedged_by) = {
-        let mut call = pin!(replicas.nodes[relay].relay(&request));
-        let prompt = timeout(request.wait * 2, &mut call).await;
-        drop(room);
-        let hedged_by = Instant::now() + request.wait;
-        if let Ok(answers) = prompt {
-            (answers, hedged_by)
-        } else {
-            group.rota.relieve(relay, Instant::now());
-            readers.iter_mut().for_each(|readers| readers.overdue());
-            (timeout_at(hedged_by, call).await.unwrap_or_default(), hedged_by)
-        }
-    };
-
-    // A few stragglers say nothing about the relay, or about how long the others need.
-    let answered = answers.iter().flatten().count();
-    let mostly_late = answered * 2 <= readers.len() && readers.len() - answered > 1;
-    if mostly_late {
-        group.rota.relieve(relay, Instant::now());
+    if may_repeat().await && ask(&replicas, part.keys.iter().cloned(), Urgency::Now) && was_relayed {
+        sleep(patience).await;
     }
-    if mostly_late || answered == readers.len() {
-        group.took(started.elapsed());
-    }
-
-    let (mut answers, mut late) = (answers.into_iter(), Vec::new());
-    for ((node, request), readers) in request.requests.into_iter().zip(readers) {
-        let (owner, mut part) = (&replicas.nodes[node], Part { node, request, readers });
-        if let Some(answer) = answers.next().flatten() {
-            part.land(owner, answer.map_err(|error| owner.refused(error)));
-        } else {
-            part.readers.overdue();
-            late.push(part);
-        }
-    }
-    if !late.is_empty() {
-        metrics::counter!("flotilla_view_relay_misses_total").increment(late.len() as u64);
-        // By then most readers have their values from another copy, and have left.
-        sleep_until(hedged_by).await;
-        ask_owners(replicas, late).await;
+    if was_relayed && may_repeat().await {
+        let answer = owner.call(&part.request(), SMALL).await;
+        settle(&replicas, [(part, answer)]);
+    } else if was_relayed && part.is_needed() {
+        let silence =
+            FetchError::Unreachable { node: owner.name.clone(), cause: "no relay heard from it".into() };
+        settle(&replicas, [(part, Err(silence))]);
     }
 }

@@ -116,22 +116,28 @@ impl Census {
 
     /// The keys that the view seems to lack, once each.
     pub fn missing(&self, keys: &[ChainKey]) -> Vec<ChainKey> {
+        let mut seen = foldhash::HashSet::default();
+        self.lacking(keys).into_iter().map(|at| &keys[at]).filter(|key| seen.insert(*key)).copied().collect()
+    }
+
+    /// The places of all such keys, in ascending order.
+    pub fn lacking(&self, keys: &[ChainKey]) -> Vec<usize> {
         let segments = self.segments.lock().clone();
         let locate = |(chain, key): &ChainKey| {
             let hash = self.hash(*chain, key);
             (&segments[stripe_of(key)][segment_of(hash)], hash)
         };
         let places: Vec<_> = keys.iter().map(locate).collect();
-        let (mut missing, mut seen) = (Vec::new(), foldhash::HashSet::default());
-        for (keys, places) in keys.chunks(BATCH).zip(places.chunks(BATCH)) {
+        let mut lacking = Vec::new();
+        for (batch, places) in places.chunks(BATCH).enumerate() {
             prefetch(places.iter().copied());
-            for (key, &(words, hash)) in keys.iter().zip(places) {
-                if words.candidates(hash).next().is_none() && seen.insert(hash) {
-                    missing.push(*key);
-                }
-            }
+            let absent = places
+                .iter()
+                .enumerate()
+                .filter(|(_, (words, hash))| words.candidates(*hash).next().is_none());
+            lacking.extend(absent.map(|(at, _)| batch * BATCH + at));
         }
-        missing
+        lacking
     }
 
     #[inline]

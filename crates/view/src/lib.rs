@@ -15,6 +15,7 @@ mod layers;
 mod lookups;
 mod pacing;
 mod pieces;
+mod progress;
 mod relay;
 mod replicas;
 mod shards;
@@ -23,16 +24,19 @@ mod stripe;
 mod table;
 mod vetting;
 mod view;
+mod wanted;
 
 pub use cache::{SizedCache, sized_cache};
 pub use index::Census;
 pub use layers::{Gone, Point};
+pub use pacing::Urgency;
 pub use pieces::{join_pages, join_pieces};
 pub use relay::add_relay_routes;
 pub use shards::{FetchError, Fetched, Shards, Unfetched};
 pub use shared::{LoadError, SharedView, Snapshot};
 pub use vetting::{Distrust, Lineage, Trust, Vetter};
 pub use view::{At, View};
+pub use wanted::Answers;
 
 /// A key of one chain.
 pub type ChainKey = (flotilla_protocol::Chain, flotilla_protocol::Key);

@@ -1,134 +1,133 @@
-//! Keeps reads from flooding this machine's network when there are hundreds of chain nodes.
+//! When the reads that wait for one group of nodes go out. No I/O.
 //!
-//! A machine runs out of packets long before it runs out of bytes. So only so many requests are in flight, and the
-//! reads that wait for one group of nodes go out together. That makes requests larger under load, not more frequent.
+//! A request costs both ends far more than a key does. So an idle group is asked at once, and under load requests grow
+//! larger instead of more frequent.
 
 use crate::{
-    ChainKey,
-    replicas::{NodeId, Replica},
-    shards::FetchError,
+    replicas::NodeId,
+    wanted::{Part, Wanted},
 };
-use flotilla_protocol::{
-    Slot,
-    rpc::shard::{PIECE_BYTES, Read, ShardError, Values},
-};
-use futures::{FutureExt, TryFutureExt, future::pending};
-use std::{collections::VecDeque, ops::RangeInclusive};
-use tokio::sync::oneshot;
+use flotilla_protocol::rpc::shard::{PIECE_BYTES, Read};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
-/// The most [weight](Read::weight) in one request.
+/// The most [weight](Read::weight), and the most parts, in one request.
 const MAX_READ_WEIGHT: usize = PIECE_BYTES >> 10;
-/// Enough to fill a round trip of a few milliseconds, and few enough not to delay the log's traffic by more.
-pub(crate) const READS_IN_FLIGHT: usize = 64;
-/// Likewise for questions about history, which clients can ask without limit and which must not hold up reads.
-pub(crate) const LOOKUPS_IN_FLIGHT: usize = 32;
+pub(crate) const MAX_PARTS: usize = 256;
+/// For each group. A request counts until its first reply, or until it is overdue.
+const IN_FLIGHT: usize = 4;
+/// How many requests a second one reader's paced reads may make chain nodes answer, all together.
+const REQUESTS_A_SECOND: u32 = 12_000;
+/// However few nodes there are, a group's paced requests are this far apart.
+const LEAST_GAP: Duration = Duration::from_millis(1);
+/// One reader may repeat a request this often, after a burst of so many.
+const REPEAT_GAP: Duration = Duration::from_millis(1);
+const REPEAT_BURST: u32 = 128;
 
-/// The batches of one group that have not gone yet, and can take more keys.
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// For keys that work has stopped for.
+    Now,
+    /// For a steady stream of predicted keys.
+    Paced,
+}
+
+type Waiting = VecDeque<(NodeId, Arc<Wanted>)>;
+
 pub(crate) struct Queue {
-    pub batches: VecDeque<Batch>,
-}
-
-pub(crate) struct Batch {
-    window: RangeInclusive<Slot>,
-    pub weight: usize,
-    pub parts: Vec<Part>,
-}
-
-/// What a batch asks of one node.
-pub(crate) struct Part {
-    pub node: NodeId,
-    pub request: Read,
-    pub readers: Readers,
-}
-
-/// Those who wait for one part, in the order of their keys.
-#[derive(Default)]
-pub(crate) struct Readers {
-    /// Each with the place of its first key.
-    answers: Vec<(usize, oneshot::Sender<Result<Values, FetchError>>)>,
-    overdue: Vec<oneshot::Sender<()>>,
-}
-
-/// One read's share of a part.
-pub(crate) struct Seat {
-    answer: oneshot::Receiver<Result<Values, FetchError>>,
-    overdue: oneshot::Receiver<()>,
-}
-
-/// Cuts keys into lists that each fit in one request.
-pub(crate) fn requests(keys: &[ChainKey]) -> impl Iterator<Item = &[ChainKey]> {
-    let mut weight = keys.first().map_or(0, Read::weight);
-    keys.chunk_by(move |_, next| {
-        let fits = weight + Read::weight(next) <= MAX_READ_WEIGHT;
-        weight = Read::weight(next) + if fits { weight } else { 0 };
-        fits
-    })
+    urgent: Waiting,
+    paced: Waiting,
+    in_flight: usize,
+    /// The newest of those has yet to take its parts.
+    is_starting: bool,
+    paced_from: Instant,
+    /// How far each part of a paced request puts the next off.
+    gap_per_part: Duration,
+    /// A task will look at it again at `paced_from`.
+    pub has_timer: bool,
 }
 
 impl Queue {
-    /// Adds one of the lists from [`requests`] to a batch that waits, or starts one.
-    pub fn join(&mut self, node: NodeId, window: &RangeInclusive<Slot>, keys: &[ChainKey]) -> Seat {
-        let weight: usize = keys.iter().map(Read::weight).sum();
-        let fits = |batch: &Batch| batch.window == *window && batch.weight + weight <= MAX_READ_WEIGHT;
-        let place = self.batches.iter().position(fits).unwrap_or_else(|| {
-            self.batches.push_back(Batch { window: window.clone(), weight: 0, parts: Vec::new() });
-            self.batches.len() - 1
-        });
-        let Batch { weight: total, parts, .. } = &mut self.batches[place];
-        *total += weight;
-        let place = parts.iter().position(|part| part.node == node).unwrap_or_else(|| {
-            let request = Read { oldest: *window.start(), newest: *window.end(), keys: Vec::new() };
-            parts.push(Part { node, request, readers: Readers::default() });
-            parts.len() - 1
-        });
-        let Part { request, readers, .. } = &mut parts[place];
-        let ((answerer, answer), (alarm, overdue)) = (oneshot::channel(), oneshot::channel());
-        readers.answers.push((request.keys.len(), answerer));
-        readers.overdue.push(alarm);
-        request.keys.extend_from_slice(keys);
-        Seat { answer, overdue }
+    pub fn new(groups: usize, now: Instant) -> Self {
+        let gap_per_part = Duration::from_secs(groups as u64) / REQUESTS_A_SECOND;
+        let (urgent, paced) = Default::default();
+        Self {
+            urgent,
+            paced,
+            in_flight: 0,
+            is_starting: false,
+            paced_from: now,
+            gap_per_part,
+            has_timer: false,
+        }
     }
 
-    pub fn has(&self, node: NodeId) -> bool {
-        self.batches.back().is_some_and(|batch| batch.parts.iter().any(|part| part.node == node))
+    pub fn push(&mut self, node: NodeId, wanted: Arc<Wanted>, urgency: Urgency) {
+        match urgency {
+            Urgency::Now => self.urgent.push_back((node, wanted)),
+            Urgency::Paced => self.paced.push_back((node, wanted)),
+        }
+    }
+
+    /// When a request may go that only time holds back.
+    pub fn due(&self) -> Option<Instant> {
+        (!self.paced.is_empty() && !self.is_starting && self.in_flight < IN_FLIGHT).then_some(self.paced_from)
+    }
+
+    /// Whether a request may go. If so, the caller must [take](Self::take) its parts, and later [end](Self::end) it.
+    pub fn start(&mut self, now: Instant) -> bool {
+        let has_work = !self.urgent.is_empty() || self.due().is_some_and(|due| due <= now);
+        let starts = has_work && !self.is_starting && self.in_flight < IN_FLIGHT;
+        self.is_starting |= starts;
+        self.in_flight += usize::from(starts);
+        starts
+    }
+
+    /// There are none if all their readers have left.
+    pub fn take(&mut self, now: Instant) -> Vec<Part> {
+        self.is_starting = false;
+        let (mut parts, mut room) = (Vec::new(), MAX_READ_WEIGHT);
+        fill(&mut parts, &mut room, &mut self.urgent);
+        if now >= self.paced_from && !self.paced.is_empty() {
+            fill(&mut parts, &mut room, &mut self.paced);
+            if self.paced.is_empty() {
+                self.paced_from = now + LEAST_GAP.max(self.gap_per_part * parts.len() as u32);
+            }
+        }
+        parts
+    }
+
+    pub fn end(&mut self) {
+        self.in_flight -= 1;
     }
 }
 
-impl Part {
-    /// Hands each reader its own values, if the answer fits the request.
-    pub fn land(self, owner: &Replica, answer: Result<Values, FetchError>) {
-        let Read { oldest, newest, keys } = self.request;
-        let mut answer = answer.and_then(|all| {
-            let fits = all.values.len() == keys.len() && (oldest..=newest).contains(&all.slot);
-            let misfit = || owner.refused(ShardError::Failed("its answer does not fit the request".into()));
-            fits.then_some(all).ok_or_else(misfit)
-        });
-        for (first, reader) in self.readers.answers.into_iter().rev() {
-            let share = answer.as_mut().map_err(|error| error.clone()).map(|Values { slot, values }| {
-                let values = if first == 0 { std::mem::take(values) } else { values.split_off(first) };
-                Values { slot: *slot, values }
-            });
-            _ = reader.send(share);
+fn fill(parts: &mut Vec<Part>, room: &mut usize, waiting: &mut Waiting) {
+    while parts.len() < MAX_PARTS
+        && let Some((node, wanted)) = waiting.pop_front_if(|(_, next)| Read::weight(&next.key) <= *room)
+    {
+        if wanted.is_needed() {
+            *room -= Read::weight(&wanted.key);
+            match parts.iter_mut().find(|part| part.node == node && part.keys[0].window == wanted.window) {
+                Some(part) => part.keys.push(wanted),
+                None => parts.push(Part { node, keys: vec![wanted] }),
+            }
         }
     }
 }
 
-impl Readers {
-    /// Tells them to ask another copy too.
-    pub fn overdue(&mut self) {
-        self.overdue.drain(..).for_each(|reader| _ = reader.send(()));
-    }
-
-    pub fn have_left(&self) -> bool {
-        self.answers.iter().all(|(_, reader)| reader.is_closed())
-    }
+/// The budget for repeating requests that are only late, so that a slow network is not given much more work.
+pub(crate) struct Repeats {
+    /// When the budget will be whole again.
+    pub restored_at: Instant,
 }
 
-impl Seat {
-    /// The answer, and a future that ends only if the answer is overdue.
-    pub fn split(self) -> (impl Future<Output = Result<Values, FetchError>>, impl Future<Output = ()>) {
-        let overdue = self.overdue.or_else(|_| pending::<Result<(), ()>>()).map(drop);
-        (self.answer.map(|answer| answer.unwrap_or(Err(FetchError::Stopped))), overdue)
+impl Repeats {
+    pub fn spend(&mut self, now: Instant) -> bool {
+        let has_room = self.restored_at < now + REPEAT_GAP * REPEAT_BURST;
+        if has_room {
+            self.restored_at = self.restored_at.max(now) + REPEAT_GAP;
+        }
+        has_room
     }
 }

@@ -1,22 +1,40 @@
 //! A chain node's side of [`Relay`]: it asks other nodes, and returns the answers of those that it believes.
+//!
+//! No reply waits for the slowest. A request's stragglers are kept until their reader [collects](Collect) them.
 
-use crate::{Shards, Vetter};
+use crate::{Shards, Vetter, pacing::MAX_PARTS};
 use flotilla_net::{Network, Router};
 use flotilla_protocol::{
     Placement,
-    rpc::shard::{Progress, Read, Relay, Relayable, ShardError},
+    rpc::shard::{Collect, Progress, Read, Relay, Relayable, Relayed, ShardError},
 };
-use futures::future::join_all;
-use std::{sync::Arc, time::Duration};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
 
-/// The most requests in one [`Relay`].
-pub(crate) const MAX_RELAYED: usize = 256;
-/// The longest that a relay waits. It is also how long it tries to connect, so that a short wait ends no handshake.
+/// The longest that a relay waits. It is also how long it tries to connect.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// How long an answer waits for others to share its reply.
+const LINGER: Duration = Duration::from_millis(2);
+/// The most requests whose stragglers are kept.
+const MOST_KEPT: usize = 1024;
+
+type Calls<T> = FuturesUnordered<BoxFuture<'static, Option<(usize, T)>>>;
+
+struct Relayer<R: Relayable> {
+    shards: Shards,
+    /// Oldest first, each with its ticket.
+    kept: Mutex<VecDeque<(u64, Instant, Calls<R::Response>)>>,
+}
 
 /// Makes a chain node a relay.
 pub fn add_relay_routes(
@@ -25,27 +43,67 @@ pub fn add_relay_routes(
     placements: watch::Receiver<Arc<Placement>>,
     vetter: Vetter,
 ) -> Router {
-    let reads = Shards::following(network, placements, vetter);
-    let polls = reads.clone();
-    router
-        .route(move |request: Relay<Read>| relay(reads.newest(), request))
-        .route(move |request: Relay<Progress>| relay(polls.newest(), request))
+    let shards = Shards::following(network, placements, vetter);
+    Relayer::<Progress>::serve(Relayer::<Read>::serve(router, shards.clone()), shards)
 }
 
-async fn relay<R: Relayable>(
-    shards: Shards,
-    Relay { placement, wait, requests }: Relay<R>,
-) -> Result<Vec<Option<R::Response>>, ShardError> {
-    if requests.len() > MAX_RELAYED {
-        return Err(ShardError::TooLarge);
+impl<R: Relayable> Relayer<R> {
+    fn serve(router: Router, shards: Shards) -> Router {
+        let starter = Arc::new(Self { shards, kept: Mutex::default() });
+        let collector = starter.clone();
+        router
+            .route(move |request: Relay<R>| starter.clone().start(request))
+            .route(move |request: Collect<R>| collector.clone().collect(request.ticket))
     }
-    if placement != shards.replicas.placement.version {
-        return Ok(Vec::new());
+
+    async fn start(self: Arc<Self>, request: Relay<R>) -> Result<Relayed<R::Response>, ShardError> {
+        let (Relay { placement, requests }, replicas) = (request, self.shards.newest().replicas);
+        if requests.len() > MAX_PARTS {
+            return Err(ShardError::TooLarge);
+        }
+        metrics::counter!("flotilla_chain_relayed_requests_total").increment(requests.len() as u64);
+        let ask = |(place, (node, request)): (usize, (usize, R))| {
+            let replicas = replicas.clone();
+            async move { Some((place, replicas.nodes.get(node)?.answer(&request, LONGEST_WAIT).await?)) }
+                .boxed()
+        };
+        let calls = requests
+            .into_iter()
+            .filter(|_| placement == replicas.placement.version)
+            .enumerate()
+            .map(ask)
+            .collect();
+        Ok(self.reply(calls).await)
     }
-    metrics::counter!("flotilla_chain_relayed_requests_total").increment(requests.len() as u64);
-    let (peers, deadline) = (&shards.replicas.nodes, Instant::now() + wait.min(LONGEST_WAIT));
-    let ask = |(node, request): (usize, R)| async move {
-        timeout_at(deadline, peers.get(node)?.answer(&request, LONGEST_WAIT)).await.ok()?
-    };
-    Ok(join_all(requests.into_iter().map(ask)).await)
+
+    async fn collect(self: Arc<Self>, ticket: u64) -> Result<Relayed<R::Response>, ShardError> {
+        let calls = {
+            let mut kept = self.kept.lock();
+            kept.iter().rposition(|(other, ..)| *other == ticket).and_then(|at| kept.remove(at))
+        };
+        Ok(self.reply(calls.map(|(.., calls)| calls).unwrap_or_default()).await)
+    }
+
+    async fn reply(&self, mut calls: Calls<R::Response>) -> Relayed<R::Response> {
+        let (mut answers, mut deadline) = (Vec::new(), Instant::now() + LONGEST_WAIT);
+        while let Ok(Some(ended)) = timeout_at(deadline, calls.next()).await {
+            if let Some(answer) = ended {
+                deadline = deadline.min(Instant::now() + LINGER);
+                answers.push(answer);
+            }
+        }
+        let rest = (!calls.is_empty() && !answers.is_empty()).then(|| self.keep(calls));
+        Relayed { answers, rest }
+    }
+
+    /// A ticket is random, so that one from before a restart names no other reader's answers.
+    fn keep(&self, calls: Calls<R::Response>) -> u64 {
+        let (ticket, now, mut kept) = (RandomState::new().hash_one(0), Instant::now(), self.kept.lock());
+        while kept.len() >= MOST_KEPT || kept.front().is_some_and(|(_, since, _)| *since + LONGEST_WAIT < now)
+        {
+            kept.pop_front();
+        }
+        kept.push_back((ticket, now, calls));
+        ticket
+    }
 }

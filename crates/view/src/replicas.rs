@@ -2,23 +2,26 @@
 
 use crate::{
     Trust, Vetter,
-    groups::{Rota, group_size},
+    groups::{Group, group_size},
     lookups::Lookups,
-    pacing::{LOOKUPS_IN_FLIGHT, Queue, READS_IN_FLIGHT},
+    pacing::Repeats,
     shards::{FetchError, SMALL, Waits},
 };
 use flotilla_net::{Network, Peer};
 use flotilla_protocol::{
-    Chain, Placement, Shard,
+    Chain, Placement, Shard, Slot,
     rpc::{
         Request,
-        shard::{Relay, Relayable, ShardError},
+        shard::{Collect, Relay, Relayable, Relayed, ShardError},
     },
 };
+use foldhash::quality::RandomState;
+use futures::{Stream, stream};
 use parking_lot::Mutex;
 use std::{
-    hash::{BuildHasher, RandomState},
-    sync::Arc,
+    hash::BuildHasher,
+    marker::PhantomData,
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 use tokio::{sync::Semaphore, time::Instant};
@@ -28,6 +31,8 @@ const SHUN: Duration = Duration::from_secs(2);
 /// Limits on how long a node gets before another is asked too.
 const LEAST_PATIENCE: Duration = Duration::from_millis(10);
 const MOST_PATIENCE: Duration = Duration::from_millis(250);
+/// Of questions about history, which clients can ask without limit.
+const LOOKUPS_IN_FLIGHT: usize = 32;
 
 /// A chain node's place in [`Replicas::nodes`].
 pub(crate) type NodeId = usize;
@@ -42,40 +47,21 @@ pub(crate) struct Replica {
 struct Health {
     latency: Latency,
     shunned_until: Instant,
-    /// Its last direct read was too slow for a relay to wait for.
-    lagging: bool,
+    /// What it said at its last poll, if it has had one.
+    progress: Option<Option<Slot>>,
 }
 
 /// A moving average.
 #[derive(Default)]
-struct Latency(Duration);
+pub(crate) struct Latency(Duration);
 
 impl Latency {
-    fn add(&mut self, sample: Duration) {
+    pub fn add(&mut self, sample: Duration) {
         self.0 = (self.0 * 7 + sample) / 8;
     }
 
-    fn patience(&self, times: u32) -> Duration {
+    pub fn patience(&self, times: u32) -> Duration {
         (self.0 * times).clamp(LEAST_PATIENCE, MOST_PATIENCE)
-    }
-}
-
-/// Nodes whose reads travel together.
-pub(crate) struct Group {
-    pub rota: Rota,
-    pub queue: Mutex<Queue>,
-    /// Of relayed reads, which take two round trips.
-    latency: Mutex<Latency>,
-}
-
-impl Group {
-    /// How long a relay is to wait for the owners.
-    pub fn wait(&self) -> Duration {
-        self.latency.lock().patience(2)
-    }
-
-    pub fn took(&self, latency: Duration) {
-        self.latency.lock().add(latency);
     }
 }
 
@@ -115,13 +101,18 @@ impl Replica {
         self.vetter.vet(&self.peer, give_up).await.ok().map(|_| answer)
     }
 
-    /// The answers that this node gets from others. There are none if it fails, or may have vetted them by an earlier log.
-    pub async fn relay<R: Relayable>(&self, request: &Relay<R>) -> Vec<Option<R::Response>> {
-        let answers = self.vetted_call(request, Waits { hedge: Some(request.wait), ..SMALL }).await;
-        match answers {
-            Ok((answers, Trust::Lasting)) if answers.len() == request.requests.len() => answers,
-            _ => Vec::new(),
-        }
+    /// The answers that this node gets from others, reply by reply, each with its request's place. They end early if it
+    /// fails, or may have vetted them by an earlier log.
+    pub fn relay<R: Relayable>(&self, request: Relay<R>) -> impl Stream<Item = Vec<(usize, R::Response)>> {
+        let (count, waits) = (request.requests.len(), Waits { hedge: Some(MOST_PATIENCE), ..SMALL });
+        stream::unfold((Some(request), None), move |(request, ticket)| async move {
+            let reply = match request {
+                Some(request) => self.vetted_call(&request, waits).await,
+                None => self.vetted_call(&Collect::<R> { ticket: ticket?, of: PhantomData }, waits).await,
+            };
+            let Ok((Relayed { answers, rest }, Trust::Lasting)) = reply else { return None };
+            answers.iter().all(|(place, _)| *place < count).then_some((answers, (None, rest)))
+        })
     }
 
     pub fn refused(&self, error: ShardError) -> FetchError {
@@ -131,24 +122,29 @@ impl Replica {
         FetchError::Refused { node: self.name.clone(), error }
     }
 
-    pub fn is_lagging(&self) -> bool {
-        self.health.lock().lagging
+    pub fn progress(&self) -> Option<Slot> {
+        self.health.lock().progress.flatten()
     }
 
-    pub fn set_lagging(&self, lagging: bool) {
-        self.health.lock().lagging = lagging;
+    pub fn is_down(&self) -> bool {
+        self.health.lock().progress == Some(None)
     }
 
-    pub fn is_shunned(&self) -> bool {
-        self.health.lock().shunned_until > Instant::now()
+    /// Nodes are asked in ascending order of this.
+    pub fn reluctance(&self, now: Instant) -> (bool, Instant) {
+        let health = self.health.lock();
+        (health.progress == Some(None), health.shunned_until.max(now))
     }
 
     pub fn shun(&self) {
         self.health.lock().shunned_until = Instant::now() + SHUN;
     }
 
-    pub fn welcome(&self) {
-        self.health.lock().shunned_until = Instant::now();
+    pub fn note_progress(&self, progress: Option<Slot>) {
+        let mut health = self.health.lock();
+        if health.progress.replace(progress) == Some(None) && progress.is_some() {
+            health.shunned_until = Instant::now();
+        }
     }
 
     pub fn patience(&self) -> Duration {
@@ -162,8 +158,12 @@ pub(crate) struct Replicas {
     pub nodes: Vec<Replica>,
     pub groups: Vec<Group>,
     pub group_size: usize,
-    /// A permit for each request that may be in flight.
-    pub reads: Semaphore,
+    /// How many turns groups have had to be polled.
+    pub polled: AtomicUsize,
+    pub repeats: Mutex<Repeats>,
+    /// Decides which copies and relays this reader prefers.
+    seed: RandomState,
+    /// A permit for each that may be in flight.
     pub lookups: Semaphore,
     pub lines: Lookups,
     /// By chain index, then by shard index.
@@ -183,7 +183,7 @@ impl Replicas {
             let health = Mutex::new(Health {
                 latency: Latency::default(),
                 shunned_until: Instant::now(),
-                lagging: false,
+                progress: None,
             });
             nodes.push(Replica {
                 name: holder.name.clone(),
@@ -193,28 +193,22 @@ impl Replicas {
             });
         }
         let group_size = group_size(nodes.len());
-        let group = |first| Group {
-            rota: Rota::new(
-                first..nodes.len().min(first + group_size),
-                RandomState::new().hash_one(first) as usize,
-            ),
-            queue: Mutex::default(),
-            latency: Mutex::default(),
+        let (seed, groups) = (RandomState::default(), nodes.len().div_ceil(group_size));
+        let group = |first| {
+            Group::new(first..nodes.len().min(first + group_size), groups, seed.hash_one((first, 0)) as usize)
         };
         Self {
             groups: (0..nodes.len()).step_by(group_size).map(group).collect(),
             group_size,
             nodes,
-            reads: Semaphore::new(READS_IN_FLIGHT),
+            polled: 0.into(),
+            repeats: Repeats { restored_at: Instant::now() }.into(),
+            seed,
             lookups: Semaphore::new(LOOKUPS_IN_FLIGHT),
             lines: Lookups::default(),
             holders,
             placement,
         }
-    }
-
-    pub fn group_of(&self, node: NodeId) -> &Group {
-        &self.groups[node / self.group_size]
     }
 
     /// The chain has `2^bits` shards.
@@ -235,16 +229,15 @@ impl Replicas {
     }
 
     /// A holder of `shard` that is not in `tried`, and not shunned (or least recently). Callers that vary `turn`
-    /// spread their requests over the copies, but a request that is already waiting is joined. One turn picks the same
-    /// node for shards with the same holders.
-    pub fn choose(&self, shard: Shard, turn: usize, tried: &[NodeId]) -> Option<NodeId> {
+    /// spread their requests over the copies.
+    pub fn choose(&self, shard: Shard, turn: usize, tried: &[NodeId], now: Instant) -> Option<NodeId> {
         let holders = self.holders(shard);
         let in_turn = holders.iter().cycle().skip(turn.checked_rem(holders.len())?).take(holders.len());
-        let now = Instant::now();
-        let reluctance = |id: &NodeId| {
-            let welcome_from = self.nodes[*id].health.lock().shunned_until.max(now);
-            (welcome_from, !self.group_of(*id).queue.lock().has(*id))
-        };
-        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(reluctance)
+        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(|id| self.nodes[*id].reluctance(now))
+    }
+
+    /// One reader keeps to one copy of shards that have the same holders, which makes for fewer and fuller requests.
+    pub fn choose_for_read(&self, shard: Shard, tried: &[NodeId], now: Instant) -> Option<NodeId> {
+        self.choose(shard, self.seed.hash_one(self.holders(shard).first()?) as usize, tried, now)
     }
 }

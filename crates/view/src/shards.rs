@@ -4,11 +4,10 @@
 //! asked too and the first good answer wins. The loser is then asked last for a while.
 
 use crate::{
-    ChainKey, Distrust, Vetter, flight,
-    groups::Rota,
-    pacing::{Seat, requests},
+    Answers, ChainKey, Distrust, Urgency, Vetter, flight,
     pieces::{join_pages, join_pieces},
     replicas::{NodeId, Replicas},
+    wanted::Wanted,
 };
 use flotilla_net::{Alarm, Network};
 use flotilla_protocol::{
@@ -16,20 +15,17 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{
-            Locate, PIECE_BYTES, Parts, Progress, Prove, Relay, ShardError, Sighting, Sought, StoredPart,
-            Values, Witness,
-        },
+        shard::{Locate, PIECE_BYTES, Parts, Prove, ShardError, Sighting, Sought, StoredPart, Witness},
     },
 };
 use futures::{
-    FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
-    future::{BoxFuture, Either, join_all, ready, select},
-    stream::{self, BoxStream, FuturesUnordered},
+    Stream, TryFutureExt, TryStreamExt,
+    future::{BoxFuture, select},
+    stream,
 };
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::HashMap,
     ops::RangeInclusive,
     pin::pin,
     sync::{
@@ -39,11 +35,9 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
+    sync::{mpsc, watch},
+    time::{Instant, sleep},
 };
-
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long to wait for one copy.
 #[derive(Clone, Copy)]
@@ -102,7 +96,6 @@ struct Shared {
     placements: watch::Receiver<Arc<Placement>>,
     newest: Mutex<Arc<Replicas>>,
     turn: AtomicUsize,
-    polls: AtomicUsize,
     were_all_reached: AtomicBool,
 }
 
@@ -115,15 +108,8 @@ impl Shards {
     pub fn following(network: &Network, placements: watch::Receiver<Arc<Placement>>, vetter: Vetter) -> Self {
         let replicas = Arc::new(Replicas::new(network, placements.borrow().clone(), &vetter));
         let (network, newest) = (network.clone(), replicas.clone().into());
-        let shared = Shared {
-            network,
-            vetter,
-            placements,
-            newest,
-            turn: 0.into(),
-            polls: 0.into(),
-            were_all_reached: true.into(),
-        };
+        let shared =
+            Shared { network, vetter, placements, newest, turn: 0.into(), were_all_reached: true.into() };
         Self { replicas, shared: shared.into() }
     }
 
@@ -145,14 +131,29 @@ impl Shards {
         Self { replicas: replicas.clone(), shared: self.shared.clone() }
     }
 
-    /// Reads keys at final slots in `window`, with one request for each node or group of nodes. Answers come as they
-    /// arrive, so a slow shard holds up only the keys that went with it. Each key is in one answer.
+    /// Starts to read keys at final slots in `window`. Answers go to `reader` as they arrive, so a slow shard holds up only
+    /// its own keys. Each key is in one answer.
+    pub fn ask_for(
+        &self,
+        window: RangeInclusive<Slot>,
+        keys: Vec<ChainKey>,
+        urgency: Urgency,
+        reader: Answers,
+    ) {
+        let shards = self.newest();
+        let want = |key| Wanted::new(key, shards.shard_of(&key), window.clone(), reader.clone());
+        flight::ask(&shards.replicas, keys.into_iter().map(want), urgency);
+    }
+
+    /// The same at once, for a reader of only these keys.
     pub fn read(
         &self,
         window: RangeInclusive<Slot>,
         keys: Vec<ChainKey>,
     ) -> impl Stream<Item = Result<Fetched, Unfetched>> + Send + '_ {
-        self.newest().read_untried(window, keys, Vec::new()).flat_map(stream::iter)
+        let (reader, mut answers) = mpsc::unbounded_channel();
+        self.ask_for(window, keys, Urgency::Now, reader);
+        stream::poll_fn(move |context| answers.poll_recv(context))
     }
 
     /// Reads keys at exactly one final slot, and returns their values in the same order.
@@ -232,114 +233,19 @@ impl Shards {
         join_pages(Parts::of(chain, slot, frame), page).await
     }
 
-    /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
-    pub async fn progress(&self) -> Option<Slot> {
-        let (shards, poll) = (self.newest(), self.shared.polls.fetch_add(1, Relaxed));
-        let polls = shards.replicas.groups.iter().map(|group| shards.progress_of(&group.rota, poll));
-        let reached = join_all(polls).await.concat();
-        let by_shard =
-            shards.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max());
-        let progress = by_shard.min().flatten();
-        self.shared.were_all_reached.store(progress.is_some(), Relaxed);
-        progress
-    }
-
     /// Whether some copy of every shard answered the last poll of [`Self::progress`].
     pub fn were_all_reached(&self) -> bool {
         self.shared.were_all_reached.load(Relaxed)
     }
 
-    /// Polls [`Self::progress`] for ever. That also finds dead nodes, and those that are back, before a read has to.
-    pub fn watch_progress(&self) -> BoxStream<'_, Slot> {
-        stream::repeat(()).filter_map(|()| sleep(PROGRESS_INTERVAL).then(|()| self.progress())).boxed()
-    }
-
-    /// Each member's progress. They relay in turn, which keeps their connections open and in use when reads are few.
-    async fn progress_of(&self, rota: &Rota, poll: usize) -> Vec<Option<Slot>> {
-        let (nodes, mut relayed) = (&self.replicas.nodes, Vec::new());
-        if rota.members.len() > 1 {
-            let requests = rota.members.clone().map(|member| (member, Progress)).collect();
-            let request =
-                Relay { placement: self.replicas.placement.version, wait: PROGRESS_INTERVAL / 4, requests };
-            let answers = nodes[rota.after(rota.first, poll)].relay(&request);
-            relayed = timeout(PROGRESS_INTERVAL / 2, answers).await.unwrap_or_default();
-        }
-        let settle = async |(member, relayed): (NodeId, Option<Result<Slot, ShardError>>)| {
-            let answer = match relayed {
-                Some(answer) => answer.map_err(|error| nodes[member].refused(error)),
-                None => nodes[member].call(&Progress, Waits { give_up: PROGRESS_INTERVAL, ..SMALL }).await,
-            };
-            answer.inspect(|_| nodes[member].welcome()).ok()
-        };
-        relayed.resize(rota.members.len(), None);
-        join_all(rota.members.clone().zip(relayed).map(settle)).await
+    pub(crate) fn note_reach(&self, were_all_reached: bool) {
+        self.shared.were_all_reached.store(were_all_reached, Relaxed);
     }
 
     fn shard_of(&self, (chain, key): &ChainKey) -> Shard {
         match self.replicas.bits(*chain) {
             0 => Shard { chain: *chain, bits: 0, index: 0 },
             bits => Shard::of(*chain, bits, &key.path()),
-        }
-    }
-
-    fn read_untried(
-        &self,
-        window: RangeInclusive<Slot>,
-        keys: Vec<ChainKey>,
-        tried: Vec<NodeId>,
-    ) -> FuturesUnordered<BoxFuture<'static, Vec<Result<Fetched, Unfetched>>>> {
-        let turn = self.shared.turn.fetch_add(1, Relaxed);
-        let mut chosen = HashMap::<_, _, foldhash::fast::RandomState>::default();
-        let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        for key in keys {
-            let shard = self.shard_of(&key);
-            let node = chosen.entry(shard).or_insert_with(|| self.replicas.choose(shard, turn, &tried));
-            by_node.entry(node.ok_or(shard)).or_default().push(key);
-        }
-        let (answers, mut reads) = (FuturesUnordered::new(), Vec::new());
-        for (node, keys) in by_node {
-            match node {
-                Ok(node) => reads.extend(requests(&keys).map(|keys| (node, keys.to_vec()))),
-                Err(shard) => {
-                    answers
-                        .push(ready(vec![Err(Unfetched { keys, error: FetchError::NoCopy(shard) })]).boxed());
-                }
-            }
-        }
-        let size = self.replicas.group_size;
-        let by_group = reads.chunk_by(|(one, _), (next, _)| one / size == next / size);
-        let seats: Vec<_> =
-            by_group.flat_map(|reads| flight::board(&self.replicas, &window, reads)).collect();
-        for ((node, keys), seat) in reads.into_iter().zip(seats) {
-            let (shards, window, tried) = (self.clone(), window.clone(), tried.clone());
-            answers.push(async move { shards.read_from(node, seat, window, keys, tried).await }.boxed());
-        }
-        answers
-    }
-
-    /// Waits for `node` to answer, and reads from other copies if need be.
-    async fn read_from(
-        &self,
-        node: NodeId,
-        seat: Seat,
-        window: RangeInclusive<Slot>,
-        keys: Vec<ChainKey>,
-        mut tried: Vec<NodeId>,
-    ) -> Vec<Result<Fetched, Unfetched>> {
-        let (first, overdue) = seat.split();
-        let others = async {
-            tried.push(node);
-            let answers = self.read_untried(window, keys.clone(), tried).concat().await;
-            // Any values are worth having: they end the wait for all but the shards that are really down.
-            match answers.first() {
-                Some(Err(failed)) if answers.iter().all(Result::is_err) => Err(failed.error.clone()),
-                _ => Ok(Either::Right(answers)),
-            }
-        };
-        match self.race(node, overdue, first.map_ok(Either::Left), others).await {
-            Ok(Either::Left(Values { slot, values })) => vec![Ok(Fetched { slot, keys, values })],
-            Ok(Either::Right(answers)) => answers,
-            Err(error) => vec![Err(Unfetched { keys, error })],
         }
     }
 
@@ -353,7 +259,8 @@ impl Shards {
     ) -> BoxFuture<'a, Result<(T, NodeId), FetchError>> {
         Box::pin(async move {
             let turn = self.shared.turn.fetch_add(1, Relaxed);
-            let node = self.replicas.choose(shard, turn, &tried).ok_or(FetchError::NoCopy(shard))?;
+            let node =
+                self.replicas.choose(shard, turn, &tried, Instant::now()).ok_or(FetchError::NoCopy(shard))?;
             tried.push(node);
             let first = self.replicas.nodes[node].call(request, waits).map_ok(|answer| (answer, node));
             self.hedge(node, waits, first, self.ask(shard, request, waits, tried)).await
@@ -378,17 +285,6 @@ impl Shards {
                 sleep(longer.saturating_sub(patience)).await;
             }
         };
-        self.race(node, overdue, first, others).await
-    }
-
-    /// Runs `first`, which asks `node`, and then `others` too if that fails or is `overdue`.
-    async fn race<T>(
-        &self,
-        node: NodeId,
-        overdue: impl Future<Output = ()> + Send,
-        first: impl Future<Output = Result<T, FetchError>> + Send,
-        others: impl Future<Output = Result<T, FetchError>> + Send,
-    ) -> Result<T, FetchError> {
         let replica = &self.replicas.nodes[node];
         let mut first = pin!(first);
         let prompt = tokio::select! {
@@ -413,7 +309,7 @@ impl Shards {
 
 impl FetchError {
     /// Whichever of two failures says more.
-    fn or_later(self, later: Self) -> Self {
+    pub(crate) fn or_later(self, later: Self) -> Self {
         match (&self, &later) {
             (_, Self::NoCopy(_))
             | (Self::Refused { .. } | Self::Distrusted { .. }, Self::Unreachable { .. }) => self,

@@ -200,18 +200,8 @@ impl View {
     /// layer is still held. Otherwise a write could fall between the two, so the keys must be fetched again.
     /// Either way it gives the keys back.
     pub fn install(&mut self, fetched: Fetched) -> Result<Vec<ChainKey>, Vec<ChainKey>> {
-        self.install_while(fetched, || ())
-    }
-
-    /// The same, leaving this thread free for other work if the view has helpers. That work is done in any case.
-    pub fn install_while(
-        &mut self,
-        fetched: Fetched,
-        meanwhile: impl FnOnce(),
-    ) -> Result<Vec<ChainKey>, Vec<ChainKey>> {
         let Fetched { slot, keys, values } = fetched;
         let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else {
-            meanwhile();
             return Err(keys);
         };
         let updates = keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value));
@@ -219,7 +209,7 @@ impl View {
             updates,
             (keys.len(), PARALLEL_FILLS),
             |stripe, values| stripe.fill(values, end.stamp),
-            meanwhile,
+            || (),
         );
         Ok(keys)
     }

@@ -12,10 +12,10 @@ use flotilla_protocol::{
     cluster::{Cluster, NodeSpec, Role},
     rpc::{
         Request,
-        shard::{Page, Parts, Progress, Read, Relay, ShardError, Values},
+        shard::{Collect, Page, Parts, Progress, Read, Relay, ShardError, Values},
     },
 };
-use flotilla_view::{ChainKey, Distrust, FetchError, Lineage, Shards, Vetter, add_relay_routes};
+use flotilla_view::{ChainKey, Distrust, FetchError, Lineage, Shards, Urgency, Vetter, add_relay_routes};
 use futures::{
     StreamExt,
     future::{BoxFuture, join_all, pending},
@@ -311,7 +311,7 @@ impl Rig {
         join_all((0..count).map(round)).await
     }
 
-    /// The first group's relay, which has just begun its turn.
+    /// The first group's relay.
     async fn relay_on_duty(&self) -> usize {
         self.read(keys(0..200)).await;
         self.calls().iter().filter(|call| call.method == RELAYED).map(|call| call.to).min().unwrap()
@@ -344,34 +344,71 @@ async fn with_512_nodes_a_round_or_a_poll_is_16_requests_and_a_lone_key_goes_dir
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_node_relays_in_turn_and_only_within_its_group() {
+async fn a_reader_keeps_to_one_copy_and_to_one_relay_in_each_group() {
     let rig = Rig::new(64, 2);
-    rig.rounds(340, 100).await;
+    rig.rounds(100, 200).await;
     let (sent, passed_on): (Vec<_>, Vec<_>) = rig.calls().into_iter().partition(|call| call.from == READER);
     assert!(passed_on.iter().all(|call| call.method == Read::METHOD && call.from / 8 == call.to / 8));
-    for node in 0..64 {
-        let relayed = sent.iter().filter(|call| (call.to, call.method) == (node, RELAYED)).count();
-        assert!((35..=50).contains(&relayed), "node {node} relayed {relayed} of its group's 340 rounds");
+    let nodes = |calls: Vec<Call>| calls.iter().map(|call| call.to).collect::<HashSet<_>>().len();
+    assert_eq!([sent, passed_on].map(nodes), [8, 32]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_connect_three_relays_to_each_group_and_then_ask_few_nodes_at_a_time() {
+    let rig = Rig::new(512, 2);
+    let mut polls = rig.shards.watch_progress();
+    polls.by_ref().take(3).count().await;
+    let pairs: HashSet<_> = rig.calls().iter().map(|call| (call.from, call.to)).collect();
+    assert_eq!(pairs.len(), 3 * (16 + 512));
+    let mut asked = HashSet::new();
+    for _ in 0..8 {
+        assert_eq!(polls.next().await, Some(6));
+        let calls = rig.calls();
+        assert!(calls.len() == 2 + 64 && calls.iter().all(|call| pairs.contains(&(call.from, call.to))));
+        asked.extend(calls.iter().map(|call| call.to));
+    }
+    assert_eq!(asked.len(), 512);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paced_reads_go_at_once_when_few_and_keep_to_a_budget_when_many() {
+    for (keys_a_ms, longest, most_calls) in [(1, 6, 1_300), (46, 32, 13_500)] {
+        let rig = Rig::new(512, 2);
+        let read = async |ms: u64| {
+            sleep(millis(ms)).await;
+            let ((reader, mut answers), started) = (tokio::sync::mpsc::unbounded_channel(), Instant::now());
+            rig.shards.ask_for(0..=9, keys(ms * keys_a_ms..(ms + 1) * keys_a_ms), Urgency::Paced, reader);
+            while let Some(answer) = answers.recv().await {
+                answer.unwrap();
+            }
+            started.elapsed()
+        };
+        let (wait, calls) =
+            (join_all((0..1_000).map(read)).await.into_iter().max().unwrap(), rig.calls().len());
+        assert!(wait <= millis(longest) && calls <= most_calls, "{wait:?}, {calls} calls");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn polls_alone_keep_every_pair_of_a_group_in_use() {
-    let rig = Rig::new(64, 2);
-    rig.shards.watch_progress().take(8).count().await;
-    let pairs: HashSet<_> = rig.calls().iter().map(|call| (call.from, call.to)).collect();
-    assert_eq!(pairs.len(), 64 + 64 * 8);
+async fn a_stall_of_every_node_brings_few_repeats() {
+    let rig = Rig::new(512, 1);
+    (0..512).for_each(|node| rig.set(node, Fault::Paused));
+    assert!(timeout(millis(500), rig.rounds(80, 300)).await.is_err());
+    let direct = rig.calls().iter().filter(|call| call.method == Read::METHOD).count();
+    assert!((100..=128 + 500).contains(&direct), "{direct}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bad_owner_delays_its_group_by_one_wait_and_is_then_avoided() {
+async fn a_bad_owner_delays_its_group_by_two_milliseconds_and_is_then_avoided() {
     for fault in [Fault::Dead, Fault::Paused, Fault::Slow, Fault::Behind, Fault::Short] {
         let rig = Rig::new(64, 2);
-        let owner = (rig.relay_on_duty().await + 4) % 8;
+        let relay = rig.relay_on_duty().await;
+        rig.read(keys(0..200)).await;
+        let owner = rig.calls().iter().find(|call| call.from == relay && call.to != relay).unwrap().to;
         rig.set(owner, fault);
         let outcomes = rig.rounds(30, 100).await;
         for (key, wait) in outcomes.iter().flat_map(|outcome| &outcome.waits) {
-            assert!(*wait <= millis(if rig.holds(owner, key) { 16 } else { 13 }), "{fault:?}: {wait:?}");
+            assert!(*wait <= millis(if rig.holds(owner, key) { 16 } else { 6 }), "{fault:?}: {wait:?}");
         }
         assert!(outcomes[6..].iter().all(|outcome| outcome.longest() <= ONE_WAY * 4), "{fault:?}");
         assert!(outcomes.iter().all(|outcome| outcome.failed.is_empty()));
@@ -381,7 +418,7 @@ async fn a_bad_owner_delays_its_group_by_one_wait_and_is_then_avoided() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_owner_that_is_slow_and_has_no_other_copy_stops_delaying_its_group() {
+async fn an_owner_that_is_slow_and_has_no_other_copy_never_holds_its_group_for_long() {
     for fault in [Fault::Slow, Fault::Paused] {
         let rig = Rig::new(64, 1);
         let owner = (rig.relay_on_duty().await + 4) % 8;
@@ -389,8 +426,8 @@ async fn an_owner_that_is_slow_and_has_no_other_copy_stops_delaying_its_group() 
         let outcomes = rig.rounds(80, 200).await;
         let mut failed = outcomes.iter().flat_map(|outcome| &outcome.failed);
         assert!(failed.all(|(key, _)| fault == Fault::Paused && rig.holds(owner, key)));
-        let mut waits = outcomes[10..].iter().flat_map(|outcome| &outcome.waits);
-        assert!(waits.all(|(key, wait)| rig.holds(owner, key) || *wait <= ONE_WAY * 4), "{fault:?}");
+        let mut waits = outcomes.iter().flat_map(|outcome| &outcome.waits);
+        assert!(waits.all(|(key, wait)| rig.holds(owner, key) || *wait <= millis(6)), "{fault:?}");
     }
 }
 
@@ -411,7 +448,8 @@ async fn a_bad_relay_costs_only_a_hedge_even_with_one_copy() {
         rig.set(relay, fault);
         let others = || keys(0..300).into_iter().filter(|key| !rig.holds(relay, key)).collect();
         let longest = rig.read(others()).await.longest();
-        assert!(longest > ONE_WAY * 4 && longest <= millis(35), "{fault:?}, {copies} copies: {longest:?}");
+        let was_felt = longest > ONE_WAY * 4 || fault == Fault::Dead;
+        assert!(was_felt && longest <= millis(35), "{fault:?}, {copies} copies: {longest:?}");
         assert_eq!(rig.read(others()).await.longest(), ONE_WAY * 4, "{fault:?}, {copies} copies");
         for _ in 0..8 {
             assert_eq!(rig.shards.progress().await.is_some(), copies == 2 || fault == Fault::CutFromPeers);
@@ -458,17 +496,21 @@ async fn whatever_the_faults_a_key_with_a_good_copy_is_read() {
 async fn a_relay_refuses_too_much_and_answers_nothing_for_a_node_that_does_not_exist() {
     let rig = Rig::new(64, 2);
     let relay = rig.world.network(READER).peer(&rig.cluster.nodes[0]);
-    let ask = async |requests| {
-        relay.call(&Relay { placement: 0, wait: Duration::MAX, requests }, millis(9000)).await.unwrap()
-    };
+    let ask = async |requests| relay.call(&Relay { placement: 0, requests }, millis(9000)).await.unwrap();
     rig.set(2, Fault::Paused);
-    let answers = ask(vec![(1, Progress), (64, Progress), (2, Progress)]).await;
-    assert_eq!(answers, Ok(vec![Some(Ok(6)), None, None]));
+    let first = ask(vec![(1, Progress), (64, Progress), (2, Progress)]).await.unwrap();
+    assert_eq!(first.answers, [(0, Ok(6))]);
+    let rest = Collect::<Progress> { ticket: first.rest.unwrap(), of: Default::default() };
+    // The second time, the ticket has been used.
+    for _ in 0..2 {
+        let last = relay.call(&rest, millis(9000)).await.unwrap().unwrap();
+        assert_eq!((last.answers, last.rest), (vec![], None));
+    }
     assert_eq!(ask(vec![(1, Progress); 257]).await, Err(ShardError::TooLarge));
 }
 
 #[tokio::test(start_paused = true)]
-async fn when_every_node_is_slow_relays_learn_to_wait() {
+async fn when_every_node_is_slow_readers_learn_to_wait() {
     let rig = Rig::new(64, 2);
     (0..64).for_each(|node| rig.set(node, Fault::Slow));
     assert!(rig.rounds(50, 100).await.iter().all(|outcome| outcome.failed.is_empty()));
@@ -479,45 +521,19 @@ async fn when_every_node_is_slow_relays_learn_to_wait() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn relayed_requests_count_toward_the_limit() {
-    let rig = Rig::new(512, 2);
-    let reads = (10..20).map(|newest| rig.shards.read(0..=newest, keys(0..600)).count());
-    let count = async {
-        sleep(ONE_WAY * 3).await;
-        rig.reader_calls()
-    };
-    let (_, at_the_limit) = tokio::join!(join_all(reads), count);
-    assert_eq!((at_the_limit, rig.reader_calls()), (64, 160 - 64));
-}
-
-/// Fills the limit on requests in flight, with reads of node 0 that cannot join because their slots differ.
-fn fill(rig: &Rig) -> impl Future<Output = usize> {
-    let key = keys(0..1000).into_iter().find(|key| rig.holds(0, key)).unwrap();
-    let reads = (100..164).map(|newest| rig.shards.read(0..=newest, vec![key]));
-    futures::stream::select_all(reads.map(Box::pin)).count()
-}
-
-#[tokio::test(start_paused = true)]
 async fn at_the_limit_nothing_goes_and_later_reads_join_one_request_for_each_group() {
-    for (nodes, groups) in [(4, 4), (64, 8)] {
+    for (nodes, groups) in [(4, 4), (512, 16)] {
         let rig = Rig::new(nodes, 1);
-        rig.set(0, Fault::Slow);
-        let read = async |n: u64| {
-            sleep(millis(1 + n % 8)).await;
-            rig.read(keys(n * 3..n * 3 + 3)).await.longest()
-        };
-        let count = async {
-            sleep(millis(9)).await;
-            let at_the_limit = rig.reader_calls();
-            rig.set(0, Fault::None);
-            // The slow node gives up its room after 10 ms, long before it answers.
-            sleep(millis(9)).await;
-            (at_the_limit, rig.reader_calls())
-        };
-        let (_, waits, (at_the_limit, later)) = tokio::join!(fill(&rig), join_all((0..100).map(read)), count);
-        // In a group, the node that was slow is now asked apart.
-        assert_eq!((at_the_limit, later), (64, groups + usize::from(groups < nodes)));
-        assert!(waits.iter().all(|wait| (millis(4)..=millis(13)).contains(wait)), "{waits:?}");
+        let mut reads = Vec::new();
+        for newest in 10..20 {
+            reads.push(rig.shards.read(0..=newest, keys(0..600)).count());
+            for _ in 0..40 {
+                tokio::task::yield_now().await;
+            }
+        }
+        assert_eq!(rig.reader_calls(), 4 * groups);
+        join_all(reads).await;
+        assert_eq!(rig.reader_calls(), groups);
     }
 }
 

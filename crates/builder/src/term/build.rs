@@ -18,11 +18,10 @@ use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
 const FRAME_TIME: Duration = Duration::from_millis(10);
-/// A frame costs every node much however small it is. The prefetcher's rounds set the pace, and each starts a frame.
-/// Other work waits this long for a round to share one with, unless it fills a frame by itself.
-const FRAME_GAP: Duration = Duration::from_millis(8);
-/// Rounds that come closer together than this share a frame.
-const SHORTEST_GAP: Duration = Duration::from_millis(3);
+/// A frame costs every node much however small it is. So one that is not full waits until the log has confirmed the
+/// others, but only this long after the last began. A slow log stretches that, to keep about so many frames on their way.
+const OVERLAP_AFTER: Duration = Duration::from_millis(5);
+const OVERLAPPING: u32 = 4;
 /// The pause after an attempt that made no frame.
 pub const RETRY_GAP: Duration = Duration::from_millis(1);
 /// How far the builder runs ahead of the log: so many steps at most, and only a few once the oldest is overdue. A slow
@@ -41,7 +40,11 @@ impl Term {
     /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let frames = self.redo_due(head, now).into_iter().chain(self.new_due(head, now));
-        frames.chain(self.seal_due(head, now)).chain(self.chase.has_work().then_some(now)).min()
+        frames
+            .chain(self.seal_due(head, now))
+            .chain(self.chase.has_work().then_some(now))
+            .chain(self.log_holds_until(now))
+            .min()
     }
 
     fn redo_due(&self, head: &Head, now: Instant) -> Option<Instant> {
@@ -56,17 +59,14 @@ impl Term {
         (self.pool.has_work()
             && (may_be_stale || self.is_recent(head, env, now))
             && !self.is_blocked_by_redo())
-        .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
+        .then(|| self.run.retry_at.max(self.log_holds_until(now)).unwrap_or(now))
     }
 
-    pub fn resting_until(&self) -> Option<Instant> {
-        let until = self.run.frame_at.min(self.run.rested_at).min(self.run.seal_at);
-        (self.run.redo.is_none() && !self.has_full_frame() && !self.chase.has_work()).then_some(until)
-    }
-
-    /// Notes that a round of transactions has come, so that the next frame has nothing more to wait for.
-    pub(super) fn hasten(&mut self) {
-        self.run.frame_at = self.run.frame_at.min(self.run.rested_at);
+    /// Until when a frame of new transactions would wait for the log, if it would.
+    pub fn log_holds_until(&self, now: Instant) -> Option<Instant> {
+        let on_their_way = self.run.frame_began.saturating_duration_since(self.outbox.waiting_since()?);
+        let until = self.run.frame_began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
+        (now < until && !self.has_full_frame()).then_some(until)
     }
 
     fn has_full_frame(&self) -> bool {
@@ -189,11 +189,9 @@ impl Term {
         {
             self.build_redo(head, executor, &env, now, effects);
         } else {
-            let unconfirmed = self.outbox.steps();
-            self.run.stalled =
+            let is_stalled =
                 self.build_new(head, executor, &env, now, effects) == 0 || head.pace.room(now) == 0;
-            self.run.frame_at = now + if self.outbox.steps() > unconfirmed { FRAME_GAP } else { RETRY_GAP };
-            self.run.rested_at = now + SHORTEST_GAP;
+            self.run.retry_at = is_stalled.then_some(now + RETRY_GAP);
             self.run.redo.iter_mut().for_each(Redoing::end_turn);
         }
         head.cold.hurry();
@@ -297,6 +295,7 @@ impl Term {
         self.run.budget.spend(&batch, load, &head.view);
         self.pool.note_nonces(&included, &batch, now);
         let submitters = Submitters::of(&included);
+        self.run.frame_began = now;
         let id = self.outbox.issue(included, now);
         effects.push(Effect::Publish(Job::Frame {
             id,

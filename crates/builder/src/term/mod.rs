@@ -22,7 +22,6 @@ use crate::{
 };
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv};
-use flotilla_view::Fetched;
 use pressure::Gauge;
 use redo::Redoing;
 use std::time::{Duration, Instant};
@@ -58,12 +57,10 @@ struct Run {
     redo: Option<Redoing>,
     redo_cursor: u64,
     seal_at: Instant,
-    /// When the next frame is due, unless a full one is ready sooner.
-    frame_at: Instant,
-    /// How far new transactions may bring that forward.
-    rested_at: Instant,
-    /// The last attempt at a frame got nowhere, so even a full pool waits for `frame_at`.
-    stalled: bool,
+    /// When its newest frame began to execute.
+    frame_began: Instant,
+    /// When to try again, after an attempt that made no frame, unless new transactions come.
+    retry_at: Option<Instant>,
     /// See [`flotilla_engine::Engine::needs_slot`].
     is_slot_needed: bool,
 }
@@ -90,9 +87,8 @@ impl Run {
             } else {
                 now
             },
-            frame_at: now,
-            rested_at: now,
-            stalled: false,
+            frame_began: now,
+            retry_at: None,
             is_slot_needed: false,
         };
         let start = RunStart { epoch, tip: head.tip.clone(), redo };
@@ -138,24 +134,12 @@ impl Term {
         self.outbox.refusals() < MAX_HELD_REFUSALS
     }
 
-    /// The view takes in `keys` meanwhile.
-    pub fn submit(
-        &mut self,
-        head: &mut Head,
-        mut transactions: Vec<Pending>,
-        keys: Option<Fetched>,
-        now: Instant,
-    ) {
+    pub fn submit(&mut self, head: &mut Head, mut transactions: Vec<Pending>, now: Instant) {
         self.gauge.submitted(&transactions, now);
         transactions.iter_mut().for_each(|pending| self.excuse(pending, now));
         let (closed, gas_limit) = (self.is_closed(head), head.params.slot_gas_limit);
-        let consider =
-            || transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));
-        match keys {
-            Some(keys) => _ = head.view.install_while(keys, consider),
-            None => consider(),
-        }
-        self.hasten();
+        transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));
+        self.run.retry_at = None;
     }
 
     fn consider(&mut self, pending: Pending, closed: bool, slot_gas_limit: u64) {

@@ -73,11 +73,28 @@ impl Scout {
         most: usize,
         keys: &mut Vec<(Chain, Key)>,
     ) -> usize {
-        let transactions = Vec::from_iter(transactions);
-        transactions.chunks(GROUP).map(|group| self.keys_of_group(group, most, keys)).sum()
+        self.keys_of_each(transactions, most, keys, &mut Vec::new())
     }
 
-    fn keys_of_group(&mut self, group: &[&Transaction], most: usize, keys: &mut Vec<(Chain, Key)>) -> usize {
+    /// The same, and appends to `ends` where in `keys` each transaction's end.
+    pub fn keys_of_each<'t>(
+        &mut self,
+        transactions: impl IntoIterator<Item = &'t Transaction>,
+        most: usize,
+        keys: &mut Vec<(Chain, Key)>,
+        ends: &mut Vec<usize>,
+    ) -> usize {
+        let transactions = Vec::from_iter(transactions);
+        transactions.chunks(GROUP).map(|group| self.keys_of_group(group, most, keys, ends)).sum()
+    }
+
+    fn keys_of_group(
+        &mut self,
+        group: &[&Transaction],
+        most: usize,
+        keys: &mut Vec<(Chain, Key)>,
+        ends: &mut Vec<usize>,
+    ) -> usize {
         let Self { atlas, wanted, machine, regs, openings } = self;
         let atlas = atlas.read();
         let map = Map { atlas: &atlas, wanted };
@@ -101,6 +118,7 @@ impl Scout {
                 keys.extend(named_keys(transaction).map(|key| (transaction.home, key)));
             }
             keys.truncate(known.saturating_add(most));
+            ends.push(keys.len());
             covered += usize::from(followed.is_some());
         }
         covered

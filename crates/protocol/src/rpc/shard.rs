@@ -8,7 +8,7 @@
 use crate::{Chain, EncodedPart, Key, RecordHash, Shard, Slot, Totals, Value, codec, request, rpc::Request};
 use alloy_primitives::TxHash;
 use serde::{Deserialize, Serialize};
-use std::{ops::RangeInclusive, time::Duration};
+use std::{marker::PhantomData, ops::RangeInclusive};
 
 /// About how much one answer holds.
 pub const PIECE_BYTES: usize = 4 << 20;
@@ -58,31 +58,53 @@ pub struct Values {
 }
 
 /// Has a chain node put requests to others. Each is given with its node's place in a [`Placement`](crate::Placement).
-/// The response has an item for each: that node's own answer, or `None` if it gave none within `wait`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relay<R> {
     /// That placement's version. A relay that has another answers nothing.
     pub placement: u64,
-    pub wait: Duration,
     pub requests: Vec<(usize, R)>,
+}
+
+/// The answers that have come, each with its request's place. A node that gives none is left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relayed<T> {
+    pub answers: Vec<(usize, T)>,
+    /// A ticket to [`Collect`] with, if more may come.
+    pub rest: Option<u64>,
+}
+
+/// Waits for more of a [`Relay`]'s answers. A ticket can be used once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Collect<R> {
+    pub ticket: u64,
+    #[serde(skip)]
+    pub of: PhantomData<R>,
 }
 
 /// A request that is safe to repeat, and that a node answers by itself. [`Relay`] is not one, so none can loop.
 pub trait Relayable: Request {
     const RELAY_METHOD: &'static str;
+    const COLLECT_METHOD: &'static str;
 }
 
 impl<R: Relayable> Request for Relay<R> {
     const METHOD: &'static str = R::RELAY_METHOD;
-    type Response = Result<Vec<Option<R::Response>>, ShardError>;
+    type Response = Result<Relayed<R::Response>, ShardError>;
+}
+
+impl<R: Relayable> Request for Collect<R> {
+    const METHOD: &'static str = R::COLLECT_METHOD;
+    type Response = Result<Relayed<R::Response>, ShardError>;
 }
 
 impl Relayable for Read {
     const RELAY_METHOD: &'static str = "shard.relay_read";
+    const COLLECT_METHOD: &'static str = "shard.collect_read";
 }
 
 impl Relayable for Progress {
     const RELAY_METHOD: &'static str = "shard.relay_progress";
+    const COLLECT_METHOD: &'static str = "shard.collect_progress";
 }
 
 /// Names one shard's witness for a sealed record, which `flotilla-trie` decodes.
