@@ -29,11 +29,13 @@ const LINGER: Duration = Duration::from_millis(2);
 const MOST_KEPT: usize = 1024;
 
 type Calls<T> = FuturesUnordered<BoxFuture<'static, Option<(usize, T)>>>;
+/// With their ticket, and when that was given.
+type Kept<T> = (u64, Instant, Calls<T>);
 
 struct Relayer<R: Relayable> {
     shards: Shards,
-    /// Oldest first, each with its ticket.
-    kept: Mutex<VecDeque<(u64, Instant, Calls<R::Response>)>>,
+    /// Oldest first.
+    kept: Mutex<VecDeque<Kept<R::Response>>>,
 }
 
 /// Makes a chain node a relay.
