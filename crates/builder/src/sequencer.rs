@@ -29,6 +29,7 @@ use tokio::sync::oneshot;
 
 /// Enough for a few seconds of Tidewater's peak, which is what a reorg queues up.
 const MIN_POOL_MIB: usize = 256;
+const MAX_POOL_MIB: usize = 1024;
 /// A request costs far more than a key, so keys gather for this long unless a frame has just missed some.
 const FETCH_PAUSE: Duration = Duration::from_millis(10);
 const STANDBY_FETCH_PAUSE: Duration = Duration::from_millis(400);
@@ -108,7 +109,7 @@ pub struct Sequencer {
 impl Sequencer {
     /// The view's cache gets `cache_mib`, and the pool may take up to half as much again.
     pub fn new(name: String, params: Params, cache_mib: u64, executor: Executor, now: Instant) -> Self {
-        let pool_bytes = (cache_mib as usize / 2).max(MIN_POOL_MIB) << 20;
+        let pool_bytes = (cache_mib as usize / 2).clamp(MIN_POOL_MIB, MAX_POOL_MIB) << 20;
         let head = Head::new(params, cache_mib, now);
         Self {
             name,

@@ -24,8 +24,8 @@ const MAX_NODES_PER_MACHINE: u16 = FIRST_METRICS_PORT - FIRST_NODE_PORT;
 const CACHE_SHARE: u64 = 4;
 /// A gateway's caches fill with the whole network's traffic, read or not, and every send looks in each held slot.
 const GATEWAY_CACHE_MIB: u64 = 768;
-/// So does a builder's. Nearly every round has some key to fetch at any size, so more would not shorten waits.
-const BUILDER_CACHE_MIB: u64 = 2048;
+/// So does a builder's. This holds 60 million keys, and each one that it lacks costs a cold read.
+const BUILDER_CACHE_MIB: u64 = 8192;
 
 /// Two keep reads served while one is down. Each further one would follow every frame too, to no gain for sends.
 pub const FULL_GATEWAYS: u8 = 2;
