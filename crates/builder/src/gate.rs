@@ -19,6 +19,8 @@ const MAX_KEYS: usize = crate::cold::MAX_KEYS / 2;
 /// One wait in this many is recorded.
 const SAMPLE_EVERY: usize = 61;
 
+/// Those predicted for one transaction that the view lacks.
+pub type Keys = Box<[ChainKey]>;
 /// A held transaction's place in the order of arrival.
 type Number = usize;
 
@@ -38,7 +40,7 @@ pub struct Gate {
 struct Held {
     pending: Pending,
     since: Instant,
-    keys: Box<[ChainKey]>,
+    keys: Keys,
     /// Its keys that have not come, and its signer's previous transaction.
     obstacles: usize,
     signers_next: Option<Number>,
@@ -51,10 +53,9 @@ struct Reading {
 }
 
 impl Gate {
-    pub fn admit(&mut self, mut pending: Pending, now: Instant) {
+    pub fn admit(&mut self, pending: Pending, keys: Keys, now: Instant) {
         let (number, signer) = (self.first + self.held.len(), pending.sender().1);
-        let (keys, previous) =
-            (std::mem::take(&mut pending.cold_keys), self.newest_by_signer.get(&signer).copied());
+        let previous = self.newest_by_signer.get(&signer).copied();
         let mut obstacles = usize::from(previous.is_some());
         for &key in &keys {
             let has_room = self.reading.len() < MAX_KEYS;
@@ -153,17 +154,12 @@ mod tests {
         (home(0), Key::Account(Address::repeat_byte(number)))
     }
 
-    fn lacking(mut pending: Pending, keys: &[u8]) -> Pending {
-        pending.cold_keys = keys.iter().copied().map(key).collect();
-        pending
-    }
-
     fn holding(now: Instant) -> Gate {
         let mut gate = Gate::default();
         let arrivals: [(_, _, &[u8]); _] =
             [(1, 0, &[1, 2, 2]), (2, 0, &[]), (1, 1, &[]), (3, 0, &[2]), (1, 2, &[3])];
         for (user, nonce, keys) in arrivals {
-            gate.admit(lacking(pending(user, nonce, 0, now), keys), now);
+            gate.admit(pending(user, nonce, 0, now), keys.iter().copied().map(key).collect(), now);
         }
         gate
     }
@@ -194,7 +190,7 @@ mod tests {
         gate.answered(&key(2), now);
         gate.expire(later);
         assert_eq!(gate.late, [1, 3].map(key));
-        gate.admit(lacking(pending(4, 0, 0, later), &[1]), later);
+        gate.admit(pending(4, 0, 0, later), [key(1)].into(), later);
         expect(gate, &[(2, 0), (3, 0), (1, 0), (1, 1), (1, 2), (4, 0)]);
         assert!(gate.to_read.len() == 3 && gate.answered(&key(1), later) && gate.due().is_none());
     }

@@ -131,11 +131,11 @@ impl Intake {
             let (mut transactions, malformed) = decode(transactions, session, arrived, ids);
             // Predicting a suspect's keys may be what stopped the last builder.
             let suspects = docket.map(|docket| docket.lock().separate(&mut transactions));
-            predictor.find_cold_keys(&mut transactions);
+            let missing = predictor.missing(&transactions);
             transactions.extend(suspects.into_iter().flatten());
-            (transactions, malformed)
+            (missing, transactions, malformed)
         };
-        let (mut transactions, malformed) =
+        let (missing, mut transactions, malformed) =
             if is_small { prepare() } else { spawn_blocking(prepare).await.map_err(|_| NotBuilding)? };
 
         let in_turn = async {
@@ -154,7 +154,7 @@ impl Intake {
                         trials.summons.notify_one();
                     }
                 }
-                place.send(Arrival { epoch, transactions });
+                place.send(Arrival { epoch, transactions, missing });
                 // No builder would execute these, so they need not wait for the log.
                 line.post(0, malformed);
             }

@@ -32,8 +32,6 @@ pub struct Pending {
     pub arrived: Instant,
     /// What its deadline counts from: when it reached the gateway, or when its sender's earlier ones did.
     pub since: Instant,
-    /// The predicted keys that the view lacked, until the [gate](crate::gate) takes them.
-    pub cold_keys: Box<[ChainKey]>,
     /// The engine has run it off to the side.
     pub is_long: bool,
     /// Its number in the pool's order of arrival.
@@ -60,7 +58,6 @@ impl Pending {
             sessions: smallvec::smallvec![session],
             arrived,
             since: arrived,
-            cold_keys: Box::default(),
             is_long: false,
             place: 0,
             fetch_rounds: 0,

@@ -6,13 +6,14 @@
 
 use crate::{
     fetch::{ANSWERS_AT_ONCE, Fetcher},
-    gate::Gate,
-    pending::Pending,
+    gate::{Gate, Keys},
+    pending::{Pending, Sender},
     sequencer::Input,
 };
 use flotilla_engine::Scout;
 use flotilla_protocol::{Epoch, Slot};
 use flotilla_view::{Census, Fetched, Unfetched, Urgency};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::{
     mem::take,
@@ -32,10 +33,14 @@ const PREDICTIONS_AT_ONCE: usize = 16;
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
 
+/// By sender and nonce.
+type Missing = HashMap<(Sender, u64), Keys>;
+
 /// One gateway's batch.
 pub struct Arrival {
     pub epoch: Epoch,
     pub transactions: Vec<Pending>,
+    pub missing: Missing,
 }
 
 pub struct Predictor {
@@ -55,7 +60,7 @@ impl Predictor {
         Self { scouts: vec![scout].into(), census }
     }
 
-    pub fn find_cold_keys(&self, transactions: &mut [Pending]) {
+    pub fn missing(&self, transactions: &[Pending]) -> Missing {
         let mut scout = match &mut *self.scouts.lock() {
             scouts if scouts.len() == 1 => scouts[0].clone(),
             scouts => scouts.pop().expect("one is always left"),
@@ -75,12 +80,14 @@ impl Predictor {
         }
         self.scouts.lock().push(scout);
         let lacking = self.census.lacking(&keys);
-        let mut rest = &lacking[..];
-        for (pending, end) in transactions.iter_mut().zip(ends) {
-            let own;
-            (own, rest) = rest.split_at(rest.iter().take_while(|at| **at < end).count());
-            pending.cold_keys = own.iter().map(|at| keys[*at]).collect();
+        let (mut rest, mut missing) = (&lacking[..], Missing::default());
+        missing.reserve(lacking.len().min(ends.len()));
+        for (pending, end) in transactions.iter().zip(ends) {
+            if let Some(own @ [_, ..]) = rest.split_off(..rest.iter().take_while(|at| **at < end).count()) {
+                missing.insert((pending.sender(), pending.nonce), own.iter().map(|at| keys[*at]).collect());
+            }
         }
+        missing
     }
 }
 
@@ -101,12 +108,15 @@ impl Prefetcher {
                 () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => None,
             };
             let now = Instant::now();
-            if let Some(arrival) = arrival {
+            if let Some(mut arrival) = arrival {
                 if arrival.epoch != epoch {
                     gate.release_all(now);
                     self.pass_on(&mut gate, std::mem::replace(&mut epoch, arrival.epoch), &sequencer).await?;
                 }
-                arrival.transactions.into_iter().for_each(|pending| gate.admit(pending, now));
+                for pending in arrival.transactions {
+                    let keys = arrival.missing.remove(&(pending.sender(), pending.nonce));
+                    gate.admit(pending, keys.unwrap_or_default(), now);
+                }
                 let window = self.window.borrow().clone();
                 self.fetcher.ask(window, take(&mut gate.to_read), Urgency::Paced, reader.clone());
             }
