@@ -2,7 +2,7 @@
 
 use crate::{Target, choose, choosing, cluster, fixture::Fixture};
 use flotilla_protocol::{EncodedPart, PART_VERSION, Part, Record, Shard, codec};
-use flotilla_verifier::{Block, Export, Segment, Signers, Trusted, Witnessed};
+use flotilla_verifier::{Block, Export, Segment, Trusted, Witnessed};
 use std::sync::LazyLock;
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::new(cluster::workload(), None, 3, 10));
@@ -100,14 +100,15 @@ pub const SEGMENT: Target = Target {
                 flotilla_trie::verify(*shard, witness, &block.accesses).unwrap()
             });
             let witnessed = Witnessed::new(Block::decode(&EXPORT.record, chain).unwrap(), shards.collect());
-            Some(codec::encode(&Segment::cut(&EXPORT.record, &witnessed, 0..witnessed.block.parts.len())?))
+            Some(codec::encode(&Segment::cut(
+                &EXPORT.record.header,
+                &witnessed,
+                0..witnessed.block.parts.len(),
+            )?))
         };
         EXPORT.witnesses.keys().filter_map(whole_block).collect()
     },
-    run: |input| {
-        codec::decode(input)
-            .is_ok_and(|segment: Segment| segment.replays(&FIXTURE.params, &Signers::new(1 << 16)))
-    },
+    run: |input| codec::decode(input).is_ok_and(|segment: Segment| segment.replays(&FIXTURE.params)),
 };
 
 /// An export's `roots.json`.

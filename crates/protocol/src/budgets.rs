@@ -53,9 +53,9 @@ pub const MAX_BLOCK_BYTES: u64 = 224 << 20;
 /// All of a slot's parts, as stored.
 pub const MAX_SLOT_BYTES: u64 = 512 << 20;
 /// A slot's weight on all chains together.
-pub const MAX_SLOT_WEIGHT: u64 = 2 << 30;
+pub const MAX_SLOT_WEIGHT: u64 = 4 << 30;
 /// A slot's [footprint](weight::footprint) on all chains together, since a dispute is settled on all at once.
-/// Of the 8 GiB that the manual gives a verifier, the rest is for stored records, signers' keys and threads.
+/// Of the 8 GiB that the manual gives a verifier, the rest is for stored records, and the parts that its threads have unpacked.
 pub const MAX_SLOT_FOOTPRINT: u64 = 5 << 30;
 /// The code that a slot reads or writes, all of which is in its witnesses. Counted once for each chain.
 pub const MAX_SLOT_CODE_BYTES: u64 = 512 << 20;

@@ -179,8 +179,13 @@ impl EncodedPart {
 
     /// Only what a follower of the state needs. The rest of the part is not checked.
     pub fn decode_changes(&self) -> Result<(Chain, Changes), DecodeError> {
+        self.decode_up_to_entries().map(|part| (part.chain, part.changes))
+    }
+
+    /// The same with its frame, as a part that has no entries and no drops.
+    pub fn decode_up_to_entries(&self) -> Result<Part, DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
-        Ok((table.chain, table.reader(rest).changes()?))
+        Ok(Part { changes: table.reader(rest).changes()?, ..Part::new(table.chain, table.frame) })
     }
 }

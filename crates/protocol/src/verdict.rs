@@ -5,6 +5,9 @@ use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// Of one part's calls with one chain.
+const USUAL_BYTES: usize = 1024;
+
 /// One chain's block is right, provided that the other chains saw the same calls as it did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
@@ -28,9 +31,9 @@ pub struct ChainRoots {
 pub struct Links(pub BTreeMap<Chain, B256>);
 
 impl Links {
-    /// Commits to every call in one chain's block, with its transaction and that one's place in the order.
+    /// Commits to every call in some of one chain's parts, with its transaction and that one's place in the order.
     pub fn of<'a>(block: impl IntoIterator<Item = &'a Part>) -> Self {
-        let mut hashers = BTreeMap::<Chain, blake3::Hasher>::new();
+        let mut messages = BTreeMap::<Chain, Vec<u8>>::new();
         for part in block {
             for entry in &part.entries {
                 for call in &entry.calls {
@@ -38,11 +41,23 @@ impl Links {
                     let place = (part.frame, entry.rank, &entry.context);
                     let ends = (call.from_chain, call.to_chain, &call.request, &call.response);
                     let ticks = (call.entered, call.exited, call.undone);
-                    hashers.entry(peer).or_default().update(&codec::encode(&(place, ends, ticks)));
+                    let message = messages.entry(peer).or_insert_with(|| Vec::with_capacity(USUAL_BYTES));
+                    codec::encode_into(&(place, ends, ticks), message);
                 }
             }
         }
-        Self(hashers.into_iter().map(|(peer, hasher)| (peer, B256::new(hasher.finalize().into()))).collect())
+        Self::finish(messages)
+    }
+
+    /// A block's, from those of each of its parts in order. So its parts can be read in parallel.
+    pub fn joined(of_parts: impl Iterator<Item = (Chain, B256)>) -> Self {
+        let mut messages = BTreeMap::<Chain, Vec<u8>>::new();
+        of_parts.for_each(|(peer, digest)| messages.entry(peer).or_default().extend(digest.0));
+        Self::finish(messages)
+    }
+
+    fn finish(messages: BTreeMap<Chain, Vec<u8>>) -> Self {
+        Self(messages.into_iter().map(|(peer, message)| (peer, codec::hash_bytes(&message))).collect())
     }
 }
 

@@ -26,10 +26,12 @@ pub const fn within(bytes: u64) -> u64 {
     bytes / 3 * 2
 }
 
-/// The most memory that verifying takes, for parts of this weight that list so many keys and touch so much code.
-/// Each key has a proof and places in several indexes. Code is held in its witness, and again as a value.
-pub const fn footprint(weight: u64, keys: u64, code_bytes: u64) -> u64 {
-    2 * weight + 1_024 * keys + 2 * code_bytes
+/// The most memory that verifying takes, for so many parts, listings of a key in a part, distinct keys, and bytes of code.
+///
+/// A part leaves a digest for each chain that it calls. A key has a proof and places in several indexes. Code is held in its
+/// witness, and again as a value. Entries count for nothing, since each thread unpacks only a few parts at a time.
+pub const fn footprint(parts: u64, listings: u64, keys: u64, code_bytes: u64) -> u64 {
+    2_400 * parts + 224 * listings + 800 * keys + 2 * code_bytes
 }
 
 /// A frame that lists this many dropped transactions, and has nothing else.

@@ -25,7 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let alone = |(signature, hash): &Signed| recover_key(signature, *hash);
     let valid = Vec::from_iter(repeat_with(random).filter(|signed| alone(signed).is_some()).take(2_048));
     if propose_keys(&valid).iter().all(Option::is_none) {
-        return Err("the lanes gave no key: this processor must have AVX-512 IFMA".into());
+        return Err("the lanes gave no key: this processor must have AVX2 and FMA".into());
     }
     time("libsecp256k1", valid.len(), || valid.iter().for_each(|signed| _ = black_box(alone(signed))));
     for size in [2, 8, 16, 32, 128] {

@@ -1,16 +1,16 @@
 //! Recovery of many secp256k1 signatures at once.
 //!
-//! On a processor with AVX-512 IFMA, eight signatures share the lanes of each instruction, and one costs about an
-//! eighth of what it does in libsecp256k1. The lanes can only propose a key. libsecp256k1 takes every signature
-//! that they give none for, and all of them on other processors, so the result is always that of [`recover_key`].
+//! With AVX-512 IFMA eight signatures share the lanes of each instruction, and with AVX2 four. The lanes can only propose a
+//! key. libsecp256k1 takes every signature that they give none for, and all of them on other processors, so the result is
+//! always that of [`recover_key`].
 //!
-//! Whoever must catch a mistake of the lanes has their keys checked as a [`batch`], in which arkworks decides.
+//! Each process blinds its lanes with its own random numbers, and arkworks checks every step that is not blinded. So a
+//! mistake of the lanes in one process would not repeat in another, and a verifier can check a gateway with this same code.
 //!
-//! Everything here is public data, and nothing runs in constant time. It must never sign.
+//! Signatures are public data, and nothing here runs in constant time. It must never sign.
 
-pub mod batch;
 #[cfg(target_arch = "x86_64")]
-mod ifma;
+mod lanes;
 pub mod scalar;
 
 use alloy_consensus::{SignableTransaction, TxEnvelope};
@@ -24,20 +24,6 @@ pub type Signed = (Signature, B256);
 /// Who signed each transaction, whatever its `signer` says.
 pub fn recover_signers<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> Vec<Option<Address>> {
     addresses(&recover_keys(&signatures(transactions)))
-}
-
-/// The same, without taking the lanes' word for any key. A large batch costs half as much again.
-pub fn recover_signers_checked<'a>(
-    transactions: impl IntoIterator<Item = &'a Transaction>,
-) -> Vec<Option<Address>> {
-    let signed = signatures(transactions);
-    let mut keys = Vec::from_iter(propose_keys(&signed).into_iter().map(|key| key.map(scalar::to_bytes)));
-    let claim = |(&signed, key): (_, &Option<_>)| Some(batch::Claim { signed, key: (*key)? });
-    let proposals_hold = batch::all_hold(Vec::from_iter(signed.iter().zip(&keys).filter_map(claim)).iter());
-    for (key, (signature, hash)) in keys.iter_mut().zip(&signed) {
-        *key = key.filter(|_| proposals_hold).or_else(|| recover_key(signature, *hash));
-    }
-    addresses(&keys)
 }
 
 /// What [`recover_key`] gives for each. Batches of 32 are near the best speed.
@@ -75,18 +61,10 @@ pub fn addresses(keys: &[Option<PublicKey>]) -> Vec<Option<Address>> {
 /// The keys that the lanes find. Each is on the curve, by arkworks' arithmetic. `None` says nothing of a signature.
 pub fn propose_keys(batch: &[Signed]) -> Vec<Option<Affine>> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(lanes) = ifma::Lanes::detect().filter(|_| batch.len() > 1) {
-        return lanes.keys(batch);
-    }
-    vec![None; batch.len()]
-}
-
-/// The points `R` that signatures name: x is `r`, and y has the parity `v`. The lanes only find y, and scalar code
-/// checks it, so each point is right whatever they do. `None` says nothing of a signature.
-pub fn propose_nonce_points(batch: &[Signed]) -> Vec<Option<Affine>> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(lanes) = ifma::Lanes::detect() {
-        return lanes.nonce_points(batch);
+    if batch.len() > 1
+        && let Some(keys) = lanes::keys(batch)
+    {
+        return keys;
     }
     vec![None; batch.len()]
 }

@@ -37,10 +37,6 @@ pub(crate) fn is_finite_point(point: &Affine) -> bool {
     !ark_ec::AffineRepr::is_zero(point) && point.is_on_curve()
 }
 
-pub fn from_bytes(key: &PublicKey) -> Option<Affine> {
-    point(U256::from_be_slice(&key[..32]), U256::from_be_slice(&key[32..]))
-}
-
 pub fn to_bytes(point: Affine) -> PublicKey {
     B256::from(word(point.x)).concat_const(B256::from(word(point.y))).0
 }

@@ -8,7 +8,7 @@ use ark_ff::PrimeField;
 use ark_secp256k1::{Affine, Fq};
 use flotilla_protocol::{Chain, ChainIds, Transaction, recover_key};
 use flotilla_signatures::{
-    Signed, propose_keys, propose_nonce_points, recover_keys, recover_signers, recover_signers_checked,
+    Signed, propose_keys, recover_keys, recover_signers,
     scalar::{ORDER, to_bytes, word},
 };
 use rayon::prelude::*;
@@ -17,17 +17,13 @@ use rayon::prelude::*;
 fn compare(batch: &[Signed]) -> usize {
     let expected = Vec::from_iter(batch.iter().map(|(signature, hash)| recover_key(signature, *hash)));
     assert_eq!(recover_keys(batch), expected, "{batch:?}");
-    for ((signature, _), point) in batch.iter().zip(propose_nonce_points(batch)) {
-        let named = |point: Affine| (word(point.x), word(point.y).bit(0)) == (signature.r(), signature.v());
-        assert!(point.is_none_or(|point| point.is_on_curve() && named(point)));
-    }
     let proposed = propose_keys(batch).into_iter().map(|key| key.map(to_bytes));
     proposed.zip(expected).filter(|(proposed, expected)| proposed != expected).count()
 }
 
 fn has_lanes() -> bool {
     #[cfg(target_arch = "x86_64")]
-    return is_x86_feature_detected!("avx512ifma");
+    return is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
     #[cfg(not(target_arch = "x86_64"))]
     false
 }
@@ -63,21 +59,22 @@ fn the_edges_of_every_range_agree() {
     });
 }
 
-/// With `R = ±G` and small scalars, a sum meets the term that is added to it, or its negative.
+/// With `R = ±G` and small scalars, a sum can meet the negative of its last term, and so give no key.
 #[test]
 fn exceptional_additions_fall_back_and_spare_the_other_lanes() {
     let x = word(Affine::generator().x);
     let times_x = |factor: u64| x.mul_mod(U256::from(factor), ORDER);
-    let mut left = 0;
+    let mut keyless = 0;
     for of_point in (1..8).chain(250..260) {
         let crafted = (0..8).flat_map(|of_generator| {
             let s = times_x(of_point).min(ORDER - times_x(of_point));
             [false, true].map(|v| (Signature::new(x, s, v), B256::from(times_x(of_generator))))
         });
         let batch = Vec::from_iter(crafted.flat_map(|crafted| [crafted, random()]));
-        left += compare(&batch);
+        assert!(compare(&batch) == 0 || !has_lanes());
+        keyless += recover_keys(&batch).iter().step_by(2).filter(|key| key.is_none()).count();
     }
-    assert!(left > 0, "no addition was exceptional");
+    assert!(keyless > 0, "no addition was exceptional");
 }
 
 #[test]
@@ -104,5 +101,4 @@ fn every_type_of_transaction_has_its_signer() {
     let expected = Vec::from_iter(transactions.iter().map(alone));
     assert!(expected.contains(&None) && expected.iter().any(Option::is_some));
     assert_eq!(recover_signers(&transactions), expected);
-    assert_eq!(recover_signers_checked(&transactions), expected);
 }

@@ -6,8 +6,8 @@
 mod fixture;
 
 use flotilla_load::{Workload, population::Uniswap};
-use flotilla_protocol::{Chain, ChainIds, Links, Shard, codec};
-use flotilla_verifier::{Block, Export, Segment, Signers, Witnessed, check_claims, replay_chain, segments};
+use flotilla_protocol::{Chain, Shard, codec};
+use flotilla_verifier::{Block, Export, Recovery, Segment, Witnessed, replay_chain, segments};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::{
@@ -20,7 +20,7 @@ use std::{
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const USERS: u32 = 200_000;
-const FRAME_TRANSACTIONS: usize = 1_000;
+const FRAME_TRANSACTIONS: usize = 200;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
@@ -54,18 +54,9 @@ fn verify(export: &Export, chains: &[Chain]) {
         println!("{stage:>12}: {wall:8.0?}, {:5.1} us of CPU each", cpu * 1e6 / transactions as f64);
         began = (Instant::now(), cpu_time());
     };
-    let mut blocks: Vec<_> =
+    let blocks: Vec<_> =
         chains.par_iter().map(|&chain| Block::decode(record, chain).expect("a block")).collect();
     lap("decode");
-    let signers = Signers::new(64 << 20);
-    let check =
-        |block: &mut Block| block.check_signers(Some(&signers), ChainIds::TEST).expect("true signers");
-    let claims: Vec<_> = blocks.par_iter_mut().flat_map_iter(check).collect();
-    lap("signers");
-    check_claims(&claims).expect("true claims");
-    lap("claims");
-    blocks.par_iter().for_each(|block| drop(std::hint::black_box(Links::of(&block.parts))));
-    lap("links");
     let open = |block: Block| {
         let witnesses = &witnesses[&block.chain];
         let shards: Vec<_> = Shard::all(block.chain, witnesses.len().ilog2() as u8).collect();
@@ -77,20 +68,19 @@ fn verify(export: &Export, chains: &[Chain]) {
     let witnessed: Vec<_> = blocks.into_par_iter().map(open).collect();
     lap("witnesses");
     witnessed.par_iter().for_each(|chain| {
-        replay_chain(&trusted.params, &record.header, chain).expect("a true block");
+        replay_chain(&trusted.params, &record.header, chain, Recovery::Lanes).expect("a true block");
         assert_eq!(chain.roots.after, trusted.roots[&chain.block.chain].after);
     });
     lap("replay");
 
-    // What the owner of a block and its helpers would do in place of signers, claims and replay.
+    // What the owner of a block and its helpers would do in place of that.
     let [busiest] = &witnessed[..] else { return };
-    let cut = |places| Segment::cut(record, busiest, places).map(|segment| codec::encode(&segment));
+    let cut = |places| Segment::cut(&record.header, busiest, places).map(|segment| codec::encode(&segment));
     let lent: Vec<_> =
-        segments(&busiest.block.parts, Duration::from_millis(500)).into_par_iter().filter_map(cut).collect();
+        segments(&busiest.block, Duration::from_millis(500)).into_par_iter().filter_map(cut).collect();
     lap("lending");
-    let replays = |bytes: &Vec<u8>| {
-        codec::decode(bytes).is_ok_and(|segment: Segment| segment.replays(&trusted.params, &signers))
-    };
+    let replays =
+        |bytes: &Vec<u8>| codec::decode(bytes).is_ok_and(|segment: Segment| segment.replays(&trusted.params));
     assert!(lent.par_iter().all(replays));
     lap("helping");
     println!("{:.1} MB of segments", lent.iter().map(Vec::len).sum::<usize>() as f64 / 1e6);

@@ -1,103 +1,139 @@
-//! One chain's block, decoded and checked against its record's header.
+//! One chain's block, checked against its record's header.
+//!
+//! Only its keys and writes stay in memory. A part's entries take several times as much, so they are unpacked as the part
+//! is replayed, and leave only a [`Summary`].
 
 use crate::{
-    Claim, Fault, Invalid, Signers,
+    Fault, Invalid,
     room::{Held, Needs, Room},
-    signers::{check_signers, decode_trusting},
 };
-use flotilla_protocol::{Chain, ChainIds, EncodedPart, Entry, EntryKind, Part, Record, Totals, Transaction};
+use alloy_primitives::B256;
+use flotilla_protocol::{
+    Chain, Changes, EncodedPart, EntryKind, Links, Part, Record, Totals, codec::DecodeError,
+};
 use flotilla_trie::Accesses;
 use rayon::prelude::*;
 
 pub struct Block {
     pub chain: Chain,
     /// In strictly ascending order of frame.
-    pub parts: Vec<Part>,
+    pub parts: Vec<Packed>,
     pub accesses: Accesses,
-    /// Whether a replay may take each entry's word for its signer and hash.
-    pub(crate) signers_checked: bool,
+    /// What the header says.
+    pub totals: Totals,
+}
+
+/// A part whose entries are still packed, and not checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Packed {
+    pub frame: u32,
+    pub changes: Changes,
+    pub encoded: EncodedPart,
+}
+
+/// What some consecutive parts' entries add up to.
+#[derive(Default)]
+pub(crate) struct Summary {
+    totals: Totals,
+    /// Each part's own [`Links`].
+    links: Vec<(Chain, B256)>,
+}
+
+impl Packed {
+    pub fn new(encoded: &EncodedPart) -> Result<Self, DecodeError> {
+        let Part { frame, changes, .. } = encoded.decode_up_to_entries()?;
+        Ok(Self { frame, changes, encoded: encoded.clone() })
+    }
+
+    /// The whole part, if it is a well-formed one of this chain.
+    pub(crate) fn unpack(&self, chain: Chain, summary: &mut Summary) -> Result<Part, Fault> {
+        let part = self.encoded.decode()?;
+        let rules = [
+            (part.chain == chain, "it holds another chain's part"),
+            (part.entries.is_sorted_by(|a, b| a.order() < b.order()), "its transactions are out of order"),
+            (
+                part.entries
+                    .iter()
+                    .all(|entry| (entry.kind == EntryKind::Guest) == (entry.context.home != chain)),
+                "a transaction's home is misstated",
+            ),
+        ];
+        rules.into_iter().try_for_each(require)?;
+        summary.totals += part.totals();
+        summary.links.extend(Links::of([&part]).0);
+        Ok(part)
+    }
+}
+
+fn require((holds, otherwise): (bool, &'static str)) -> Result<(), Fault> {
+    if holds { Ok(()) } else { Err(Fault::Malformed(otherwise)) }
 }
 
 impl Block {
     pub fn decode(record: &Record, chain: Chain) -> Result<Self, Invalid> {
-        let decode = |parts: &[EncodedPart]| {
-            Ok(parts.par_iter().map(EncodedPart::decode).collect::<Result<_, _>>()?)
-        };
+        let decode =
+            |parts: &[EncodedPart]| Ok(parts.par_iter().map(Packed::new).collect::<Result<_, _>>()?);
         let parts = committed_parts(record, chain).and_then(decode).map_err(|fault| fault.on(chain))?;
         Self::of_parts(record, chain, parts)
     }
 
-    /// The same, if there is room for it now.
+    /// The same, if there is room for it now, of a record that the log's client has checked.
     pub(crate) fn decode_in(
         room: &Room,
         record: &Record,
         chain: Chain,
     ) -> Result<Result<(Self, Held), Needs>, Invalid> {
-        let unpacked = committed_parts(record, chain).and_then(|parts| Ok(room.unpack(parts)?));
-        Ok(match unpacked.map_err(|fault| fault.on(chain))? {
+        Ok(match room.unpack(&record.blocks[&chain]).map_err(|error| Fault::from(error).on(chain))? {
             Ok((parts, held)) => Ok((Self::of_parts(record, chain, parts)?, held)),
             Err(needs) => Err(needs),
         })
     }
 
-    fn of_parts(record: &Record, chain: Chain, parts: Vec<Part>) -> Result<Self, Invalid> {
-        check_parts(record, chain, &parts).map_err(|fault| fault.on(chain))?;
+    fn of_parts(record: &Record, chain: Chain, parts: Vec<Packed>) -> Result<Self, Invalid> {
+        let rules = [
+            (parts.iter().all(|part| part.frame < record.header.frames), "a part is past the last frame"),
+            (parts.is_sorted_by(|a, b| a.frame < b.frame), "its parts are out of order"),
+        ];
+        rules.into_iter().try_for_each(require).map_err(|fault| fault.on(chain))?;
         let accesses = Accesses::new(parts.iter().map(|part| &part.changes));
-        Ok(Self { chain, accesses, parts, signers_checked: false })
+        Ok(Self { chain, accesses, parts, totals: record.header.blocks[chain.index()].totals })
     }
 
-    /// Checks who signed each transaction now, so that a replay need not. That is a quarter of the work, and needs
-    /// no witness. With `known` signers, a replay proves nothing unless the returned claims hold too.
-    pub fn check_signers(&mut self, known: Option<&Signers>, ids: ChainIds) -> Result<Vec<Claim>, Invalid> {
-        let claims = check_signers(&self.parts, known, ids).map_err(|fault| fault.on(self.chain))?;
-        self.signers_checked = true;
-        Ok(claims)
+    /// Checks all that needs no replay, and gives its links.
+    pub fn links(&self) -> Result<Links, Invalid> {
+        let summarize = |part: &Packed| {
+            let mut summary = Summary::default();
+            part.unpack(self.chain, &mut summary).map(|_| summary)
+        };
+        self.conclude(in_order(self.parts.par_iter().map(summarize)).map_err(|fault| fault.on(self.chain))?)
+    }
+
+    /// Its links, given the summaries of all its parts in order.
+    pub(crate) fn conclude(&self, summaries: Vec<Summary>) -> Result<Links, Invalid> {
+        let mut totals = Totals::default();
+        summaries.iter().for_each(|summary| totals += summary.totals);
+        require((totals == self.totals, "its totals differ from the header's"))
+            .map_err(|fault| fault.on(self.chain))?;
+        Ok(Links::joined(summaries.into_iter().flat_map(|summary| summary.links)))
     }
 }
 
-/// An entry's transaction, if that is at home.
-pub(crate) fn transaction(
-    Entry { kind, context, .. }: &Entry,
-    signers_checked: bool,
-    ids: ChainIds,
-) -> Result<Option<Transaction>, Fault> {
-    let EntryKind::Home { raw, .. } = kind else { return Ok(None) };
-    match signers_checked {
-        true => decode_trusting((raw, context), ids),
-        false => {
-            Transaction::recover(raw.clone(), ids).map_err(|refusal| Fault::Refused(context.hash, refusal))
-        }
+impl Summary {
+    pub fn shrunk(mut self) -> Self {
+        self.links.shrink_to_fit();
+        self
     }
-    .map(Some)
+}
+
+/// Fails with the first failure, so that a record's fault is always the same.
+pub(crate) fn in_order<T: Send, E: Send>(
+    results: impl ParallelIterator<Item = Result<T, E>>,
+) -> Result<Vec<T>, E> {
+    results.collect::<Vec<_>>().into_iter().collect()
 }
 
 fn committed_parts(record: &Record, chain: Chain) -> Result<&[EncodedPart], Fault> {
     let summary = record.header.blocks.get(chain.index()).ok_or(Fault::MissingBlock)?;
     let encoded = record.blocks.get(&chain).ok_or(Fault::MissingBlock)?;
     if summary.commits_to(encoded) { Ok(encoded) } else { Err(Fault::Uncommitted) }
-}
-
-fn check_parts(record: &Record, chain: Chain, parts: &[Part]) -> Result<(), Fault> {
-    let summary = &record.header.blocks[chain.index()];
-    let mut totals = Totals::default();
-    parts.iter().for_each(|part| totals += part.totals());
-    let entries = || parts.iter().flat_map(|part| &part.entries);
-    let rules = [
-        (totals == summary.totals, "its totals differ from the header's"),
-        (parts.iter().all(|part| part.chain == chain), "it holds another chain's part"),
-        (parts.iter().all(|part| part.frame < record.header.frames), "a part is past the last frame"),
-        (parts.is_sorted_by(|a, b| a.frame < b.frame), "its parts are out of order"),
-        (
-            parts.iter().all(|part| part.entries.is_sorted_by(|a, b| a.order() < b.order())),
-            "its transactions are out of order",
-        ),
-        (
-            entries().all(|entry| (entry.kind == EntryKind::Guest) == (entry.context.home != chain)),
-            "a transaction's home is misstated",
-        ),
-    ];
-    match rules.into_iter().find(|(holds, _)| !holds) {
-        Some((_, broken)) => Err(Fault::Malformed(broken)),
-        None => Ok(()),
-    }
 }

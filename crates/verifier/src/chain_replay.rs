@@ -1,10 +1,23 @@
 //! Replaying one chain alone. Calls to other chains are answered from the journal.
 
-use crate::{Fault, Invalid, Witnessed, block::transaction, versions::Versions};
+use crate::{
+    Fault, Invalid, Packed, Recovery, Witnessed,
+    block::{Summary, in_order},
+    signers::transactions,
+    versions::Versions,
+};
 use flotilla_machine::{Env, Machine, Overlay};
-use flotilla_protocol::{Chain, Key, Params, Part, RecordHeader, StateReader, Value};
+use flotilla_protocol::{
+    Chain, Key, Links, Params, Part, RecordHeader, StateReader, Transaction, Value, weight,
+};
 use rayon::prelude::*;
 use std::{cell::RefCell, ops::Range};
+
+/// One thread replays consecutive parts of about this many bytes, or fewer if that would leave other threads idle.
+const JOB_BYTES: usize = 128 << 10;
+const JOBS_PER_THREAD: usize = 4;
+/// It unpacks about this much weight at a time, which has enough signatures to fill the lanes.
+const UNPACKED_WEIGHT: u64 = 256 << 10;
 
 thread_local! {
     /// It caches analysed bytecode, and nothing that can change a result.
@@ -12,17 +25,26 @@ thread_local! {
 }
 
 /// Checks everything that the block claims, except that other chains saw the same calls.
-/// [`Links`](flotilla_protocol::Links) settle that. Its frames are replayed in parallel.
-pub fn replay_chain(params: &Params, header: &RecordHeader, witnessed: &Witnessed) -> Result<(), Invalid> {
+/// The links that it returns settle that. Its frames are replayed in parallel.
+pub fn replay_chain(
+    params: &Params,
+    header: &RecordHeader,
+    witnessed: &Witnessed,
+    recovery: Recovery,
+) -> Result<Links, Invalid> {
     let block = &witnessed.block;
-    witnessed.frames().replay(&Env::new(params, &header.env), 0..block.parts.len(), block.signers_checked)
+    block.conclude(witnessed.frames().replay(
+        &Env::new(params, &header.env),
+        0..block.parts.len(),
+        recovery,
+    )?)
 }
 
 /// Consecutive parts of one chain, with the state at the start of each.
 #[derive(Clone, Copy)]
 pub(crate) struct Frames<'a> {
     pub chain: Chain,
-    pub parts: &'a [Part],
+    pub parts: &'a [Packed],
     pub versions: &'a Versions,
 }
 
@@ -35,31 +57,60 @@ impl<'a> Frames<'a> {
         self.versions.check_writes(self.parts, frame, replayed)
     }
 
-    pub fn replay(self, env: &Env, places: Range<usize>, signers_checked: bool) -> Result<(), Invalid> {
-        let replay = |part| {
-            MACHINE.with_borrow_mut(|machine| self.replay_part(machine, env, part, signers_checked)).err()
-        };
-        self.parts[places].par_iter().find_map_first(replay).map_or(Ok(()), |fault| Err(fault.on(self.chain)))
+    pub fn replay(
+        self,
+        env: &Env,
+        places: Range<usize>,
+        recovery: Recovery,
+    ) -> Result<Vec<Summary>, Invalid> {
+        let (parts, mut bytes) = (&self.parts[places], 0);
+        let total: usize = parts.iter().map(|part| part.encoded.0.len()).sum();
+        let enough = JOB_BYTES.min(total / (JOBS_PER_THREAD * rayon::current_num_threads()));
+        let jobs = Vec::from_iter(parts.split_inclusive(|part| {
+            bytes = part.encoded.0.len() + if bytes >= enough { 0 } else { bytes };
+            bytes >= enough
+        }));
+        let replay =
+            |parts| MACHINE.with_borrow_mut(|machine| self.replay_job(machine, env, parts, recovery));
+        in_order(jobs.into_par_iter().map(replay)).map_err(|fault| fault.on(self.chain))
     }
 
-    fn replay_part(
+    fn replay_job(
+        self,
+        machine: &mut Machine,
+        env: &Env,
+        mut packed: &[Packed],
+        recovery: Recovery,
+    ) -> Result<Summary, Fault> {
+        let mut summary = Summary::default();
+        while !packed.is_empty() {
+            let (mut parts, mut weight) = (Vec::new(), 0);
+            while weight < UNPACKED_WEIGHT
+                && let Some(part) = packed.split_off_first()
+            {
+                weight += weight::part(parts.push_mut(part.unpack(self.chain, &mut summary)?));
+            }
+            let signed = transactions(parts.iter().flat_map(|part| &part.entries), recovery, env.chain_ids)?;
+            let mut signed = signed.iter();
+            parts.iter().try_for_each(|part| self.replay_part(machine, env, part, &mut signed))?;
+        }
+        Ok(summary.shrunk())
+    }
+
+    /// `signed` gives the transactions at home.
+    fn replay_part<'t>(
         self,
         machine: &mut Machine,
         env: &Env,
         part: &Part,
-        signers_checked: bool,
+        mut signed: impl Iterator<Item = &'t Transaction>,
     ) -> Result<(), Fault> {
         let start = FrameStart { chains: &[self], frame: part.frame };
         let mut state = Overlay::new(&start);
         for entry in &part.entries {
+            let transaction = if entry.context.home == part.chain { signed.next() } else { None };
             let access = machine
-                .replay(
-                    env,
-                    &state,
-                    part.chain,
-                    entry,
-                    transaction(entry, signers_checked, env.chain_ids)?.as_ref(),
-                )
+                .replay(env, &state, part.chain, entry, transaction)
                 .map_err(|error| Fault::Diverged(entry.context.hash, error.to_string()))?;
             state.commit(&access);
         }

@@ -5,8 +5,7 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::LogError;
 use flotilla_protocol::{
-    Chain, Links, MAX_CHAINS, MAX_SHARD_BITS, Params, Record, RecordHash, Shard, Slot, UnknownRules,
-    broken_link,
+    Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, Record, RecordHash, Shard, Slot, UnknownRules, broken_link,
 };
 use flotilla_trie::WitnessError;
 use futures::future::try_join_all;
@@ -124,14 +123,16 @@ impl Export {
     /// Replays one chain alone, and checks that the other blocks tell the same story of their calls to it.
     pub fn verify_chain(&self, chain: Chain) -> Result<(), ExportError> {
         let blocks = self.blocks()?;
-        let links: Vec<_> = blocks.par_iter().map(|block| (block.chain, Links::of(&block.parts))).collect();
+        let links = crate::block::in_order(
+            blocks.par_iter().map(|block| block.links().map(|links| (block.chain, links))),
+        )?;
         if let Some((one, other)) = broken_link(&links.iter().map(|(chain, links)| (*chain, links)).collect())
         {
             return Err(Fault::BrokenLink(other).on(one).into());
         }
         let block = blocks.into_iter().nth(chain.index()).ok_or(ExportError::NoSuchChain(chain))?;
         let witnessed = self.witnessed(block)?;
-        replay_chain(&self.trusted.params, &self.record.header, &witnessed)?;
+        replay_chain(&self.trusted.params, &self.record.header, &witnessed, crate::Recovery::Reference)?;
         self.check_root_after(&witnessed)
     }
 

@@ -10,8 +10,9 @@ use flotilla_protocol::{
     rpc::shard::{ShardError, Witness},
 };
 use flotilla_view::{Shards, Vetter};
+use flotilla_workers::{Priority, Workers};
 use futures::future::try_join_all;
-use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use rayon::prelude::*;
 use std::{sync::Arc, time::Duration};
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -22,7 +23,7 @@ pub struct Sources {
     pub log: LogClient,
     pub shards: Shards,
     pub cluster: Arc<Cluster>,
-    threads: Arc<ThreadPool>,
+    pub(crate) workers: Arc<Workers>,
 }
 
 /// Says nothing about the record, and is worth another try.
@@ -66,30 +67,23 @@ impl Sources {
     pub fn new(net: &Network, cluster: Arc<Cluster>) -> Self {
         // An operator, who is no node, gets one for each core.
         let count = cluster.node(net.name()).map_or(0, |spec| spec.threads);
-        let threads = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "verify".into());
-        let threads = threads.build().expect("threads can be started").into();
+        let workers = Workers::new("verify", count, Priority::Nice(10)).into();
         let log = LogClient::new(net, cluster.clone());
         Self {
             shards: Shards::following(net, log.placements(), Vetter::new(log.clone())),
             log,
             cluster,
-            threads,
+            workers,
         }
     }
 
     /// Runs `work` on the thread pool, in turn with other such work.
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (done, result) = tokio::sync::oneshot::channel();
-        self.threads.spawn_fifo(move || {
-            if !done.is_closed() {
-                _ = done.send(work());
-            }
-        });
-        result.await.expect("a panic in the pool aborts the process")
+        self.workers.run(work).await
     }
 
     pub(crate) fn threads(&self) -> usize {
-        self.threads.current_num_threads()
+        self.workers.threads()
     }
 
     /// Asks for a block's witnesses, which chain nodes take a while to make. They are not checked yet.

@@ -5,8 +5,8 @@
 //! chain alone, answering calls to others from the journal, and [`replay_record`] replays all chains in
 //! the combined machine. Both use plain serial execution and recover every signature. None of this does I/O.
 //!
-//! [`run`] is the verifier node, and [`Export`] is a record that can be verified offline. The node checks
-//! signatures in batches, and lends [`Segment`]s of a large block to other verifiers.
+//! [`run`] is the verifier node, and [`Export`] is a record that can be verified offline. The node lends
+//! [`Segment`]s of a large block to other verifiers.
 
 mod assignment;
 mod block;
@@ -25,7 +25,7 @@ mod task;
 mod versions;
 mod witnessed;
 
-pub use block::Block;
+pub use block::{Block, Packed};
 pub use chain_replay::replay_chain;
 pub use export::{Export, ExportError, RootPair, Trusted};
 pub use fetch::{FetchError, Sources};
@@ -35,5 +35,5 @@ pub use record_replay::replay_record;
 pub use report::{GetReport, Obstacle, Report};
 pub use room::footprint;
 pub use segment::{Segment, segments};
-pub use signers::{Claim, Signers, check_claims};
+pub use signers::Recovery;
 pub use witnessed::Witnessed;

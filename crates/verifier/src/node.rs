@@ -1,7 +1,7 @@
 //! The verifier node: asks the log for leases on unverified chains, and posts what it finds.
 
 use crate::{
-    FetchError, GetReport, Report, Segment, Signers, Sources, assignment,
+    FetchError, GetReport, Report, Segment, Sources, assignment,
     fetch::RETRY_DELAY,
     report::Obstacles,
     room::Room,
@@ -35,13 +35,8 @@ pub enum Error {
 pub async fn run(node: Node) -> Result<(), Error> {
     let (reporter, report) = watch::channel(None);
     let sources = Sources::new(&node.net, node.cluster.clone());
-    let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
-    let shared = Arc::new(Shared {
-        sources,
-        signers,
-        stored: Room::new(MAX_SLOT_BYTES),
-        room: Room::new(MAX_SLOT_FOOTPRINT),
-    });
+    let shared =
+        Arc::new(Shared { sources, stored: Room::new(MAX_SLOT_BYTES), room: Room::new(MAX_SLOT_FOOTPRINT) });
     let (helping, log) = (shared.clone(), shared.sources.log.clone());
     let router = Router::new()
         .route_operator(move |GetReport| std::future::ready(report.borrow().clone()))
@@ -55,9 +50,8 @@ pub async fn run(node: Node) -> Result<(), Error> {
 }
 
 async fn help(shared: Arc<Shared>, segment: Segment) -> bool {
-    let (cluster, signers, room) =
-        (shared.sources.cluster.clone(), shared.signers.clone(), shared.room.clone());
-    let replays = shared.sources.compute(move || segment.replays_in(&room, &cluster.params, &signers)).await;
+    let (cluster, room) = (shared.sources.cluster.clone(), shared.room.clone());
+    let replays = shared.sources.compute(move || segment.replays_in(&room, &cluster.params)).await;
     metrics::counter!("flotilla_verifier_helped_segments_total").increment(replays.into());
     replays
 }

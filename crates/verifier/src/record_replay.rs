@@ -1,41 +1,46 @@
 //! Replaying a whole record in the combined machine, which takes nothing from the journal.
 
 use crate::{
-    Fault, Invalid, Witnessed,
-    block::transaction,
+    Fault, Invalid, Packed, Recovery, Witnessed,
+    block::{Summary, in_order},
     chain_replay::{FrameStart, MACHINE},
+    signers::transactions,
 };
 use flotilla_machine::{Env, Machine, Overlay};
-use flotilla_protocol::{Chain, Entry, EntryKind, Included, Params, Part, RecordHeader};
+use flotilla_protocol::{Chain, Entry, EntryKind, Included, Links, Params, Part, RecordHeader};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, slice};
 
-/// Checks everything that the record claims. `chains` holds every chain of the network, in order.
-pub fn replay_record(params: &Params, header: &RecordHeader, chains: &[Witnessed]) -> Result<(), Invalid> {
+/// Checks everything that the record claims, and gives each chain's links. `chains` holds every chain of the network, in order.
+pub fn replay_record(
+    params: &Params,
+    header: &RecordHeader,
+    chains: &[Witnessed],
+) -> Result<Vec<Links>, Invalid> {
     let env = Env::new(params, &header.env);
-    let mut frames = BTreeMap::<u32, Vec<&Part>>::new();
-    for part in chains.iter().flat_map(|witnessed| &witnessed.block.parts) {
-        frames.entry(part.frame).or_default().push(part);
+    let mut frames = BTreeMap::<u32, Vec<(Chain, &Packed)>>::new();
+    for Witnessed { block, .. } in chains {
+        block.parts.iter().for_each(|part| frames.entry(part.frame).or_default().push((block.chain, part)));
     }
-    let signers_checked = chains.iter().all(|witnessed| witnessed.block.signers_checked);
-    let chains = &Vec::from_iter(chains.iter().map(Witnessed::frames));
-    let replay = |(&frame, parts): (_, &Vec<_>)| {
-        MACHINE
-            .with_borrow_mut(|machine| {
-                replay_frame(machine, &env, &FrameStart { chains, frame }, parts, signers_checked)
-            })
-            .err()
+    let states = &Vec::from_iter(chains.iter().map(Witnessed::frames));
+    let replay = |(&frame, packed): (_, &Vec<(Chain, &Packed)>)| {
+        let (mut parts, mut summaries) = (Vec::new(), Vec::with_capacity(packed.len()));
+        for &(chain, part) in packed {
+            let mut summary = Summary::default();
+            parts.push(part.unpack(chain, &mut summary).map_err(|fault| fault.on(chain))?);
+            summaries.push((chain, summary.shrunk()));
+        }
+        let start = FrameStart { chains: states, frame };
+        MACHINE.with_borrow_mut(|machine| replay_frame(machine, &env, &start, &parts)).map(|()| summaries)
     };
-    frames.par_iter().find_map_first(replay).map_or(Ok(()), Err)
+    let mut by_chain = Vec::from_iter(chains.iter().map(|_| Vec::new()));
+    for (chain, summary) in in_order(frames.par_iter().map(replay))?.into_iter().flatten() {
+        by_chain[chain.index()].push(summary);
+    }
+    chains.iter().zip(by_chain).map(|(witnessed, summaries)| witnessed.block.conclude(summaries)).collect()
 }
 
-fn replay_frame(
-    machine: &mut Machine,
-    env: &Env,
-    start: &FrameStart,
-    parts: &[&Part],
-    signers_checked: bool,
-) -> Result<(), Invalid> {
+fn replay_frame(machine: &mut Machine, env: &Env, start: &FrameStart, parts: &[Part]) -> Result<(), Invalid> {
     let mut unmatched: BTreeMap<Chain, slice::Iter<Entry>> =
         parts.iter().map(|part| (part.chain, part.entries.iter())).collect();
     let mut order: Vec<_> = parts.iter().flat_map(|part| &part.entries).collect();
@@ -45,11 +50,8 @@ fn replay_frame(
     for entry in order {
         let (home, hash) = (entry.context.home, entry.context.hash);
         let EntryKind::Home { revisions, .. } = entry.kind else { continue };
-        let Some(transaction) =
-            transaction(entry, signers_checked, env.chain_ids).map_err(|fault| fault.on(home))?
-        else {
-            continue;
-        };
+        let signed = transactions([entry].into_iter(), Recovery::Reference, env.chain_ids);
+        let transaction = signed.map_err(|fault| fault.on(home))?.remove(0);
         let outcome = match entry.is_failed_entry() {
             true => machine.fail(env, &state, &transaction),
             false => machine.execute(env, &state, &transaction),

@@ -3,7 +3,8 @@
 //! A block's size shows only as it is unpacked. So it takes room part by part, and if it must wait for more, it first
 //! gives up all that it has.
 
-use flotilla_protocol::{EncodedPart, Key, Part, codec::DecodeError, weight};
+use crate::Packed;
+use flotilla_protocol::{Changes, EncodedPart, Key, codec::DecodeError, weight};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -12,11 +13,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// A part does not say how long the code is that it reads.
 const MOST_CODE_BYTES: u64 = 24 << 10;
 
-/// The most memory that a part, its keys and their witnesses take while its block is verified.
-pub fn footprint(part: &Part) -> u64 {
-    let keys = || part.changes.keys();
+/// The most memory that a part takes while its block is verified, if no other part lists its keys.
+pub fn footprint(changes: &Changes) -> u64 {
+    let keys = || changes.keys();
     let code = keys().filter(|key| matches!(key, Key::Code(_))).count() as u64;
-    weight::footprint(weight::part(part), keys().count() as u64, code * MOST_CODE_BYTES)
+    weight::footprint(1, keys().count() as u64, keys().count() as u64, code * MOST_CODE_BYTES)
 }
 
 /// It is given out in the order asked for.
@@ -49,11 +50,11 @@ impl Room {
     }
 
     /// Keeps the parts only if all find room at once. Beyond that, each thread holds one.
-    pub fn unpack(&self, encoded: &[EncodedPart]) -> Result<Result<(Vec<Part>, Held), Needs>, DecodeError> {
+    pub fn unpack(&self, encoded: &[EncodedPart]) -> Result<Result<(Vec<Packed>, Held), Needs>, DecodeError> {
         let held = Mutex::new(self.try_take(0).expect("it is never closed"));
         let unpack = |part: &EncodedPart| {
-            let part = part.decode()?;
-            let bytes = footprint(&part);
+            let part = Packed::new(part)?;
+            let bytes = footprint(&part.changes);
             let has_room = self.try_take(bytes).map(|more| held.lock().merge(more)).is_some();
             Ok((has_room.then_some(part), bytes))
         };
@@ -85,13 +86,13 @@ mod tests {
 
     #[test]
     fn parts_that_find_no_room_wait_packed_and_hold_none() {
-        let mut part = Part::new(flotilla_protocol::Chain::new(1).unwrap(), 0);
-        part.dropped = vec![Default::default(); 1 << 14];
+        let mut part = flotilla_protocol::Part::new(flotilla_protocol::Chain::new(1).unwrap(), 0);
+        part.changes.reads = vec![Key::Account(Default::default()); 1 << 10];
         let (room, block) = (Room::new(5 << 20), vec![part.encode().1; 3]);
         let first = room.unpack(&block).unwrap().ok().unwrap();
-        assert!(matches!(room.unpack(&block), Ok(Err(Needs(0x30_0000)))));
-        assert!(room.try_take(2 << 20).is_some() && room.try_take(3 << 20).is_none());
+        assert!(matches!(room.unpack(&block), Ok(Err(Needs(0x30_0000..0x31_0000)))));
+        assert!(room.try_take(2_000 << 10).is_some() && room.try_take(2 << 20).is_none());
         drop(first);
-        assert_eq!(room.unpack(&block).unwrap().ok().unwrap().0, vec![part; 3]);
+        assert_eq!(room.unpack(&block).unwrap().ok().unwrap().0, vec![Packed::new(&block[0]).unwrap(); 3]);
     }
 }

@@ -3,14 +3,11 @@
 //! The verifier that owns the block has checked the parts against the header, and the starting state against the
 //! witnesses. What is left is most of the work: signatures and execution.
 
-use crate::{
-    Fault, Invalid, Signers, Witnessed, assignment, chain_replay::Frames, check_claims, room::Room,
-    signers::check_signers, versions::Versions,
-};
+use crate::{Block, Recovery, Witnessed, assignment, chain_replay::Frames, room::Room, versions::Versions};
 use alloy_primitives::map::HashSet;
 use flotilla_machine::Env;
 use flotilla_protocol::{
-    Chain, EncodedPart, Key, MAX_SLOT_FOOTPRINT, Params, Part, Record, SlotEnv, Value, request,
+    Chain, EncodedPart, Key, MAX_SLOT_FOOTPRINT, Params, RecordHeader, SlotEnv, Value, request,
 };
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, time::Duration};
@@ -31,11 +28,12 @@ pub struct Segment {
 request!(Segment, "verifier.segment", bool, bulk);
 
 /// Cuts a block into consecutive runs of parts. Each but the last takes one core about `work` or more.
-pub fn segments(parts: &[Part], work: Duration) -> Vec<Range<usize>> {
+pub fn segments(Block { parts, totals, .. }: &Block, work: Duration) -> Vec<Range<usize>> {
+    let bytes: u128 = parts.iter().map(|part| part.encoded.0.len() as u128).sum();
     let (mut runs, mut start, mut held) = (Vec::new(), 0, 0);
     for (end, part) in (1..).zip(parts) {
-        held += u128::from(assignment::execution_cost(&part.totals()));
-        if held >= work.as_micros() || end == parts.len() {
+        held += part.encoded.0.len() as u128 * u128::from(assignment::execution_cost(totals));
+        if held >= work.as_micros() * bytes || end == parts.len() {
             runs.push(start..end);
             (start, held) = (end, 0);
         }
@@ -45,43 +43,30 @@ pub fn segments(parts: &[Part], work: Duration) -> Vec<Range<usize>> {
 
 impl Segment {
     /// `None` if it is too large to send.
-    pub fn cut(record: &Record, witnessed: &Witnessed, places: Range<usize>) -> Option<Self> {
+    pub fn cut(header: &RecordHeader, witnessed: &Witnessed, places: Range<usize>) -> Option<Self> {
         let frames = witnessed.frames();
-        let parts = &frames.parts[places.clone()];
+        let parts = &frames.parts[places];
         let (first_frame, listed) =
             (parts.first()?.frame, || parts.iter().flat_map(|part| part.changes.keys()));
         let keys: HashSet<_> = (listed().count() <= MOST_KEYS).then(|| listed().collect())?;
         let value = |key: &Key| Some((*key, frames.before_frame(first_frame, key)?.clone()));
         let start: Vec<_> = keys.into_iter().map(value).collect::<Option<_>>()?;
         let code = start.iter().map(|(_, value)| if let Value::Code(code) = value { code.len() } else { 0 });
-        let (env, parts) = (record.header.env.clone(), record.blocks.get(&frames.chain)?[places].to_vec());
+        let (env, parts) = (header.env.clone(), parts.iter().map(|part| part.encoded.clone()).collect());
         (code.sum::<usize>() <= MOST_CODE_BYTES).then_some(Self { env, chain: frames.chain, parts, start })
     }
 
-    pub fn replays(self, params: &Params, signers: &Signers) -> bool {
-        self.replays_in(&Room::new(MAX_SLOT_FOOTPRINT), params, signers)
+    pub fn replays(self, params: &Params) -> bool {
+        self.replays_in(&Room::new(MAX_SLOT_FOOTPRINT), params)
     }
 
     /// It does not wait for room, since the blocks that hold that may be waiting for their own helpers.
-    pub(crate) fn replays_in(self, room: &Room, params: &Params, signers: &Signers) -> bool {
+    pub(crate) fn replays_in(self, room: &Room, params: &Params) -> bool {
         let (Ok(Ok((parts, _held))), Ok(())) = (room.unpack(&self.parts), self.env.rules.check()) else {
             return false;
         };
         let versions = Versions::new(&parts, self.start.len(), self.start.into_iter());
         let frames = Frames { chain: self.chain, parts: &parts, versions: &versions };
-        verify(frames, 0..parts.len(), &Env::new(params, &self.env), signers).is_ok()
+        frames.replay(&Env::new(params, &self.env), 0..parts.len(), Recovery::Lanes).is_ok()
     }
-}
-
-/// Checks the signatures of some parts, and replays them.
-pub(crate) fn verify(
-    frames: Frames,
-    places: Range<usize>,
-    env: &Env,
-    signers: &Signers,
-) -> Result<(), Invalid> {
-    let claims = check_signers(&frames.parts[places.clone()], Some(signers), env.chain_ids);
-    let claims = claims.map_err(|fault: Fault| fault.on(frames.chain))?;
-    let (signed, replayed) = rayon::join(|| check_claims(&claims), || frames.replay(env, places, true));
-    signed.and(replayed)
 }

@@ -3,19 +3,17 @@
 //! No step has a time limit but single requests, so a slow replay ends in the same finding as a quick one.
 
 use crate::{
-    Block, Claim, FetchError, Invalid, Segment, Signers, Sources, Witnessed, check_claims, replay_chain,
-    replay_record,
+    Block, FetchError, Invalid, Recovery, Segment, Sources, Witnessed, replay_chain, replay_record,
     report::Obstacles,
     room::{Held, Needs, Room},
-    segment::{self, segments},
-    signers::MOST_IN_BATCH,
+    segment::segments,
     spread::spread,
 };
-use flotilla_log::Unverified;
+use flotilla_log::{LogError, RecordReader, Unverified};
 use flotilla_machine::Env;
 use flotilla_net::Peer;
 use flotilla_protocol::{Chain, ChainSet, Links, Record, Verdict};
-use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join, stream};
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
@@ -27,6 +25,8 @@ use std::{
 
 /// How many blocks of one record are fetched or replayed at once.
 const BLOCKS_AT_ONCE: usize = 32;
+/// Blocks whose turns fall in the same such fraction of a slot are read together.
+const READS_IN_SLOT: u128 = 10;
 /// A segment is this fraction of a slot on one core: enough for a batch of signatures, and little to wait for.
 const SEGMENTS_IN_SLOT: u32 = 5;
 /// Verdicts are posted together, but wait no longer than this for the next. Its shard may be out of reach.
@@ -49,7 +49,6 @@ type Finding<T> = Result<T, Invalid>;
 /// What all of a verifier's tasks use.
 pub(crate) struct Shared {
     pub sources: Sources,
-    pub signers: Arc<Signers>,
     /// For records as they are stored. It is always taken first.
     pub stored: Room,
     /// For unpacked blocks and their witnesses.
@@ -57,7 +56,7 @@ pub(crate) struct Shared {
 }
 
 pub(crate) async fn judge(
-    Shared { sources, signers, stored, room }: &Shared,
+    Shared { sources, stored, room }: &Shared,
     unverified: &Unverified,
     task: Task,
     helpers: &Helpers,
@@ -68,13 +67,12 @@ pub(crate) async fn judge(
         Task::Chains(chains) => chains,
         Task::Whole => sources.cluster.params.all_chains(),
     };
-    let blocks = chains.iter().filter_map(|chain| unverified.header.blocks.get(chain.index()));
-    let _stored = stored.take(blocks.map(|block| block.bytes).sum()).await;
-    let record = sources.log.read_record(slot, unverified.hash, chains).await?.into();
-    obstacles.clear(None);
-    let case = Case { sources, room, unverified, record, helpers, obstacles };
+    let (header, is_late) = (&unverified.header, unverified.before.is_none());
+    sources.workers.begin(slot, header.bytes(sources.cluster.params.all_chains()), is_late);
+    let _stored = stored.take(header.bytes(chains)).await;
+    let case = Case { sources, room, unverified, helpers, obstacles };
     let finding = match task {
-        Task::Chains(chains) => case.verify_chains(chains, signers).await?,
+        Task::Chains(chains) => case.verify_chains(chains, is_late).await?,
         Task::Whole => case.verify_whole(chains).await?,
     };
     metrics::histogram!("flotilla_verifier_task_seconds").record(started.elapsed());
@@ -84,120 +82,111 @@ pub(crate) async fn judge(
     Ok(sources.log.reject(slot, unverified.hash, matches!(task, Task::Whole), invalid).await?)
 }
 
-/// A verdict that may be given once its block has replayed and these claims are found to hold.
-struct Pending {
-    verdict: Verdict,
-    claims: Vec<Claim>,
-}
-
 struct Case<'a> {
     sources: &'a Sources,
     room: &'a Room,
     unverified: &'a Unverified,
-    record: Arc<Record>,
     helpers: &'a Helpers,
     obstacles: &'a Obstacles,
 }
 
 impl Case<'_> {
     /// Posts the verdicts that it can reach, even if other chains have no witness yet.
-    async fn verify_chains(
-        &self,
-        chains: ChainSet,
-        signers: &Arc<Signers>,
-    ) -> Result<Finding<()>, FetchError> {
-        let mut busiest_first: Vec<_> = chains.iter().collect();
-        busiest_first.sort_by_key(|chain| Reverse(self.record.header.blocks[chain.index()].bytes));
-        let results = stream::iter(busiest_first).map(|chain| self.verify_chain(chain, signers.clone()));
-        let mut results = results.buffer_unordered(BLOCKS_AT_ONCE);
-        let (mut verdicts, mut claims, mut failure) = (Vec::new(), Vec::new(), None);
+    async fn verify_chains(&self, chains: ChainSet, is_late: bool) -> Result<Finding<()>, FetchError> {
+        let (header, started) = (&self.unverified.header, tokio::time::Instant::now());
+        let turn = |chain| if is_late { Duration::ZERO } else { self.sources.log.turn(header, chain) };
+        let mut busiest_first = Vec::from_iter(chains.iter().map(|chain| (chain, turn(chain))));
+        busiest_first.sort_by_key(|(chain, _)| Reverse(header.blocks[chain.index()].bytes));
+        let round = |turn: Duration| {
+            turn.as_millis() * READS_IN_SLOT / u128::from(self.sources.cluster.params.slot_ms)
+        };
+        let mut results = Vec::new();
+        for together in busiest_first.chunk_by(|a, b| round(a.1) == round(b.1)) {
+            let (chains, turn) = (together.iter().map(|(chain, _)| *chain).collect(), together[0].1);
+            let read = async move {
+                if !turn.is_zero() {
+                    tokio::time::sleep_until(started + turn).await;
+                }
+                self.read(chains).await
+            };
+            let record = read.boxed().shared();
+            results
+                .extend(together.iter().map(|(chain, _)| self.verify_chain(*chain, record.clone()).boxed()));
+        }
+        let mut results = stream::iter(results).buffer_unordered(BLOCKS_AT_ONCE);
+        let (mut verdicts, mut failure) = (Vec::new(), None);
         let mut posts = stream::FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
-                Some(posted) = posts.next() => if let Err(invalid) = posted? {
-                    return Ok(Err(invalid));
-                },
+                Some(posted) = posts.next() => posted?,
                 result = results.next() => match result {
-                    Some(Ok(Ok(Pending { verdict, claims: unchecked }))) => {
-                        verdicts.push(verdict);
-                        claims.extend(unchecked);
-                    }
+                    Some(Ok(Ok(verdict))) => verdicts.push(verdict),
                     Some(Ok(Err(invalid))) => return Ok(Err(invalid)),
                     Some(Err(error)) => failure = Some(error),
                     None => break,
                 },
                 () = tokio::time::sleep(VERDICT_WAIT), if !verdicts.is_empty() => {
-                    posts.push(self.post(take(&mut verdicts), take(&mut claims)));
+                    posts.push(self.sources.log.post_share(take(&mut verdicts)));
                 }
             }
         }
-        posts.extend((!verdicts.is_empty()).then(|| self.post(verdicts, claims)));
-        while let Some(finding) = posts.try_next().await? {
-            if finding.is_err() {
-                return Ok(finding);
-            }
-        }
+        posts.extend((!verdicts.is_empty()).then(|| self.sources.log.post_share(verdicts)));
+        posts.try_collect::<()>().await?;
         failure.map_or(Ok(Ok(())), Err)
     }
 
-    /// Gives the verdicts if their claims hold.
-    async fn post(&self, verdicts: Vec<Verdict>, claims: Vec<Claim>) -> Result<Finding<()>, FetchError> {
-        if let Err(invalid) = self.sources.compute(move || check_claims(&claims)).await {
-            return Ok(Err(invalid));
-        }
-        Ok(Ok(self.sources.log.post_share(verdicts).await?))
+    async fn read(&self, chains: ChainSet) -> Result<Arc<Record>, LogError> {
+        let record =
+            RecordReader::new(self.sources.log.clone()).read(&self.unverified.header, chains).await?;
+        self.obstacles.clear(None);
+        Ok(record.into())
     }
 
     async fn verify_chain(
         &self,
         chain: Chain,
-        signers: Arc<Signers>,
-    ) -> Result<Finding<Pending>, FetchError> {
-        let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
-        let (block, room) = match self.decode_in_turn(chain).await {
+        record: impl Future<Output = Result<Arc<Record>, LogError>>,
+    ) -> Result<Finding<Verdict>, FetchError> {
+        let (params, record) = (self.sources.cluster.params.clone(), record.await?);
+        let (block, room) = match self.decode_in_turn(&record, chain).await {
             Ok(decoded) => decoded,
             Err(invalid) => return Ok(Err(invalid)),
         };
-        if let Some(helpers) = self.helpers.get(&chain) {
-            return Ok(match self.prepare(block, |_| Ok(Vec::new())).await? {
-                Ok((witnessed, pending)) => {
-                    self.verify_segments(witnessed, signers, helpers).await.map(|()| pending)
-                }
-                Err(invalid) => Err(invalid),
-            });
-        }
-        let prepared =
-            self.prepare(block, move |block| block.check_signers(Some(&signers), params.chain_ids)).await?;
-        let replay = move || {
-            let (witnessed, pending) = prepared?;
-            let replayed = replay_chain(&params, &header, &witnessed);
-            // Freeing a large block takes a while, and its verdict need not wait.
-            rayon::spawn_fifo(move || drop((witnessed, room)));
-            replayed.map(|()| pending)
+        let witnessed = match self.witness(&record, block).await? {
+            Ok(witnessed) => Arc::new(witnessed),
+            Err(invalid) => return Ok(Err(invalid)),
         };
-        Ok(self.sources.compute(replay).await)
+        let (header, shared) = (record.header.clone(), witnessed.clone());
+        let links = match self.helpers.get(&chain) {
+            Some(helpers) => {
+                let links = self.sources.compute(move || shared.block.links());
+                let (replayed, links) = join(self.verify_segments(&witnessed, helpers), links).await;
+                replayed.and(links)
+            }
+            None => {
+                self.sources.compute(move || replay_chain(&params, &header, &shared, Recovery::Lanes)).await
+            }
+        };
+        let verdict = links.map(|links| verdict(self.unverified, &witnessed, links));
+        // Freeing a large block takes a while, and its verdict need not wait.
+        self.sources.workers.pool().spawn_fifo(move || drop((witnessed, room)));
+        Ok(verdict)
     }
 
     /// Checks the signatures and replays the block, with help.
-    async fn verify_segments(
-        &self,
-        witnessed: Witnessed,
-        signers: Arc<Signers>,
-        helpers: &[(Peer, usize)],
-    ) -> Finding<()> {
-        let (witnessed, params) = (Arc::new(witnessed), &self.sources.cluster.params);
+    async fn verify_segments(&self, witnessed: &Arc<Witnessed>, helpers: &[(Peer, usize)]) -> Finding<()> {
+        let (header, params) = (&self.unverified.header, &self.sources.cluster.params);
         let verify = |places| {
-            let (witnessed, signers, env) =
-                (witnessed.clone(), signers.clone(), Env::new(params, &self.record.header.env));
-            self.sources.compute(move || segment::verify(witnessed.frames(), places, &env, &signers))
+            let (witnessed, env) = (witnessed.clone(), Env::new(params, &header.env));
+            self.sources.compute(move || witnessed.frames().replay(&env, places, Recovery::Lanes).map(drop))
         };
         let slot = Duration::from_millis(params.slot_ms);
         let patience = (2 * slot).max(LEAST_PATIENCE);
         let lend = |helper: &Peer, places: Range<usize>| {
-            let (helper, record, witnessed) = (helper.clone(), self.record.clone(), witnessed.clone());
+            let (helper, header, witnessed) = (helper.clone(), header.clone(), witnessed.clone());
             async move {
-                let cut = self.sources.compute(move || Segment::cut(&record, &witnessed, places));
+                let cut = self.sources.compute(move || Segment::cut(&header, &witnessed, places));
                 let Some(segment) = cut.await else { return false };
                 let answer = helper.call(&segment, patience).await;
                 if answer != Ok(true) {
@@ -209,28 +198,26 @@ impl Case<'_> {
         // One segment keeps about three threads busy, and another covers the time between two.
         let at_once = |threads: usize| threads / 3 + 2;
         let helpers = helpers.iter().flat_map(|(peer, threads)| vec![peer.clone(); at_once(*threads)]);
-        let segments = segments(&witnessed.block.parts, slot / SEGMENTS_IN_SLOT);
+        let segments = segments(&witnessed.block, slot / SEGMENTS_IN_SLOT);
         spread(segments, (at_once(self.sources.threads()), verify), (helpers.collect(), lend)).await
     }
 
-    /// Recovers every signature, and so leaves no claims.
     async fn verify_whole(&self, chains: ChainSet) -> Result<Finding<()>, FetchError> {
-        let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
+        let (params, unverified) = (self.sources.cluster.params.clone(), self.unverified.clone());
+        let record = &self.read(chains).await?;
         // It holds every block at once.
         let _room = self.room.take(u64::MAX).await;
         let preparing = stream::iter(chains.iter()).map(|chain| async move {
-            match self.decode(chain).await {
-                Ok(block) => {
-                    self.prepare(block, move |block| block.check_signers(None, params.chain_ids)).await
-                }
+            match self.decode(record, chain).await {
+                Ok(block) => self.witness(record, block).await,
                 Err(invalid) => Ok(Err(invalid)),
             }
         });
         let prepared: Vec<_> = preparing.buffered(BLOCKS_AT_ONCE).try_collect().await?;
         let replay = move || {
-            let (chains, pending): (Vec<_>, Vec<_>) = prepared.into_iter().collect::<Finding<_>>()?;
-            replay_record(&params, &header, &chains)?;
-            Ok(pending.into_iter().map(|pending| pending.verdict).collect())
+            let chains: Vec<_> = prepared.into_iter().collect::<Finding<_>>()?;
+            let links = replay_record(&params, &unverified.header, &chains)?;
+            Ok(chains.iter().zip(links).map(|(chain, links)| verdict(&unverified, chain, links)).collect())
         };
         Ok(match self.sources.compute(replay).await {
             Ok(verdicts) => Ok(self.sources.log.post_verdicts(verdicts).await?),
@@ -238,58 +225,56 @@ impl Case<'_> {
         })
     }
 
-    async fn decode_in_turn(&self, chain: Chain) -> Finding<(Block, Held)> {
-        let (room, record) = (self.room.clone(), self.record.clone());
-        match self.sources.compute(move || Block::decode_in(&room, &record, chain)).await? {
+    async fn decode_in_turn(&self, record: &Arc<Record>, chain: Chain) -> Finding<(Block, Held)> {
+        let (room, shared) = (self.room.clone(), record.clone());
+        match self.sources.compute(move || Block::decode_in(&room, &shared, chain)).await? {
             Ok(decoded) => Ok(decoded),
             Err(Needs(bytes)) => {
                 let held = self.room.take(bytes).await;
-                Ok((self.decode(chain).await?, held))
+                Ok((self.decode(record, chain).await?, held))
             }
         }
     }
 
-    async fn decode(&self, chain: Chain) -> Finding<Block> {
-        let record = self.record.clone();
+    async fn decode(&self, record: &Arc<Record>, chain: Chain) -> Finding<Block> {
+        let record = record.clone();
         self.sources.compute(move || Block::decode(&record, chain)).await
     }
 
-    /// Gets a block ready to replay. All that needs no witness is done
-    /// while the chain nodes are making those.
-    async fn prepare(
-        &self,
-        mut block: Block,
-        check_signers: impl FnOnce(&mut Block) -> Finding<Vec<Claim>> + Send + 'static,
-    ) -> Result<Finding<(Witnessed, Pending)>, FetchError> {
-        let (slot, hash, chain) = (self.record.header.slot(), self.unverified.hash, block.chain);
-        let read = self.sources.compute(move || {
-            let mut claims = check_signers(&mut block)?;
-            // Fewer are cheaper to check together with other chains'.
-            if claims.len() >= MOST_IN_BATCH {
-                check_claims(&take(&mut claims))?;
-            }
-            Ok((Links::of(&block.parts), claims, block))
-        });
+    /// Gets a block ready to replay.
+    async fn witness(&self, record: &Arc<Record>, block: Block) -> Result<Finding<Witnessed>, FetchError> {
+        let (slot, hash, chain) = (record.header.slot(), self.unverified.hash, block.chain);
         // However long a chain node takes, the work done so far is kept.
         let retry = |error: &FetchError| {
             self.obstacles.note(error);
             error.is_early()
         };
-        // A finding stands even if no witness comes.
-        let offers = async { Ok(self.sources.offers(slot, hash, chain, retry).await) };
-        let ((links, claims, block), offers) = match try_join(read, offers).await {
-            Ok(both) => both,
-            Err(invalid) => return Ok(Err(invalid)),
-        };
+        let offers = self.sources.offers(slot, hash, chain, retry).await?;
         let previous = self.unverified.before.as_ref().map(|roots| roots[chain.index()].clone());
-        let (witnessed, witnesses) = self.sources.witnessed(block, offers?, previous).await?;
+        let (witnessed, witnesses) = match self.sources.witnessed(block, offers, previous).await {
+            Ok(opened) => opened,
+            // Chain nodes leave out the keys of a part that does not decode.
+            Err(error) => {
+                let record = record.clone();
+                let checked = self.sources.compute(move || Block::decode(&record, chain)?.links()).await;
+                return checked.map_or_else(|invalid| Ok(Err(invalid)), |_| Err(error));
+            }
+        };
         self.obstacles.clear(Some(chain));
 
         let bytes = witnesses.iter().map(|witness| witness.len() as u64).sum();
-        let transactions = self.record.header.blocks[chain.index()].totals.home;
         metrics::counter!("flotilla_verifier_witness_bytes_total").increment(bytes);
-        metrics::counter!("flotilla_verifier_transactions_total").increment(transactions);
-        let verdict = Verdict { slot, record: hash, chain, roots: witnessed.roots.clone(), links };
-        Ok(Ok((witnessed, Pending { verdict, claims })))
+        metrics::counter!("flotilla_verifier_transactions_total").increment(witnessed.block.totals.home);
+        Ok(Ok(witnessed))
+    }
+}
+
+fn verdict(Unverified { header, hash, .. }: &Unverified, witnessed: &Witnessed, links: Links) -> Verdict {
+    Verdict {
+        slot: header.slot(),
+        record: *hash,
+        chain: witnessed.block.chain,
+        roots: witnessed.roots.clone(),
+        links,
     }
 }

@@ -3,9 +3,9 @@
 //! That state is the one before the run, plus the writes published by earlier frames. So frames can be replayed in
 //! parallel: if each reproduces its own writes from there, then by induction the whole run is right.
 
-use crate::Fault;
+use crate::{Fault, Packed};
 use alloy_primitives::map::HashMap;
-use flotilla_protocol::{Key, Part, Value};
+use flotilla_protocol::{Key, Value};
 use std::ops::Range;
 
 /// An index of some parts. Every method must be given those same parts.
@@ -30,7 +30,7 @@ struct Write {
 
 impl Versions {
     /// `start` has the value of each of `count` keys before the parts.
-    pub fn new(parts: &[Part], count: usize, start: impl Iterator<Item = (Key, Value)>) -> Self {
+    pub fn new(parts: &[Packed], count: usize, start: impl Iterator<Item = (Key, Value)>) -> Self {
         let mut keys = HashMap::with_capacity_and_hasher(count, Default::default());
         keys.extend(start.map(|(key, first)| (key, OfKey { first, writes: 0..0 })));
         let writes = index_writes(parts, &mut keys);
@@ -38,7 +38,7 @@ impl Versions {
     }
 
     /// `None` for a key that has no starting value.
-    pub fn before_frame<'a>(&'a self, parts: &'a [Part], frame: u32, key: &Key) -> Option<&'a Value> {
+    pub fn before_frame<'a>(&'a self, parts: &'a [Packed], frame: u32, key: &Key) -> Option<&'a Value> {
         let OfKey { first, writes } = self.keys.get(key)?;
         let writes = &self.writes[writes.start as usize..writes.end as usize];
         let earlier = &writes[..writes.partition_point(|write| write.frame < frame)];
@@ -47,7 +47,7 @@ impl Versions {
     }
 
     /// Checks that the writes published in `frame` leave the state as `replayed` does.
-    pub fn check_writes(&self, parts: &[Part], frame: u32, replayed: &[(Key, Value)]) -> Result<(), Fault> {
+    pub fn check_writes(&self, parts: &[Packed], frame: u32, replayed: &[(Key, Value)]) -> Result<(), Fault> {
         let part = parts.binary_search_by_key(&frame, |part| part.frame).ok();
         let published = part.map_or(&[][..], |part| &parts[part].changes.writes);
         // The usual case. A replay gives no key twice.
@@ -74,9 +74,9 @@ impl Versions {
 }
 
 /// A counting sort of the parts' writes by key.
-fn index_writes(parts: &[Part], keys: &mut HashMap<Key, OfKey>) -> Vec<Write> {
+fn index_writes(parts: &[Packed], keys: &mut HashMap<Key, OfKey>) -> Vec<Write> {
     let all = || {
-        (0..).zip(parts).flat_map(|(part, Part { frame, changes, .. })| {
+        (0..).zip(parts).flat_map(|(part, Packed { frame, changes, .. })| {
             (0..)
                 .zip(&changes.writes)
                 .map(move |(place, (key, _))| (key, Write { frame: *frame, part, place }))

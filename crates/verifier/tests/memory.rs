@@ -3,10 +3,10 @@
 use alloy_primitives::{Address, Bytes, U256};
 use flotilla_protocol::{
     Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, ChainSet, Entry, EntryKind,
-    Key, Log, Params, Part, Record, RecordHeader, Shard, Tip, TxContext, Value,
+    Key, Log, Params, Part, Record, RecordHeader, Shard, Tip, TxContext, Value, weight::footprint,
 };
 use flotilla_trie::{Accesses, MemoryState};
-use flotilla_verifier::{Block, Export, RootPair, Trusted, footprint};
+use flotilla_verifier::{Block, Export, RootPair, Trusted};
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]
@@ -14,17 +14,31 @@ static HEAP: PeakAlloc = PeakAlloc;
 
 const CHAIN: Chain = Chain::new(1).unwrap();
 
-/// A record that reads or rewrites these keys, in frames of a thousand.
-fn record(state: &MemoryState, keys: &[Key], writing: bool) -> Export {
-    let params = Params { chains: 1, ..Params::default() };
-    let mut header = Tip::open(RecordHeader::genesis(&params).child(0, 1), 1).record().clone();
-    let (mut changes, mut encoded) = (Vec::new(), Vec::new());
-    for keys in keys.chunks(1000) {
-        let mut part = Part::new(CHAIN, header.frames);
+/// Parts that read or rewrite these keys, a thousand each.
+fn listing(state: &MemoryState, keys: &[Key], writing: bool) -> impl Iterator<Item = Part> {
+    keys.chunks(1000).map(move |keys| {
+        let mut part = Part::new(CHAIN, 0);
         match writing {
             true => part.changes.writes.extend(keys.iter().map(|key| (*key, state.get(key)))),
             false => part.changes.reads.extend(keys),
         }
+        part
+    })
+}
+
+fn peak_of(work: impl FnOnce()) -> usize {
+    let before = HEAP.current_usage();
+    HEAP.reset_peak_usage();
+    work();
+    HEAP.peak_usage() - before
+}
+
+fn record(state: &MemoryState, parts: impl Iterator<Item = Part>) -> Export {
+    let params = Params { chains: 1, ..Params::default() };
+    let mut header = Tip::open(RecordHeader::genesis(&params).child(0, 1), 1).record().clone();
+    let (mut changes, mut encoded) = (Vec::new(), Vec::new());
+    for part in parts {
+        let part = Part { frame: header.frames, ..part };
         let (info, bytes) = part.encode();
         header.blocks[0].add(&info);
         header.frames += 1;
@@ -48,6 +62,7 @@ fn blocks_stay_within_their_footprints() {
     of_many_small_entries_logs_or_calls();
 }
 
+/// Those count for nothing, so a thread must hold only one large part's at a time.
 fn of_many_small_entries_logs_or_calls() {
     let (input, output, effects) = (Bytes::from([1]), Bytes::from([2]), CallEffects::default());
     let (caller, to, value) = Default::default();
@@ -66,17 +81,23 @@ fn of_many_small_entries_logs_or_calls() {
     };
     let log = Log { address: to, topics: Vec::new(), data: [1].into() };
     let (hash, declared) = (Default::default(), ChainSet::only(CHAIN));
-    let context = TxContext { hash, signer: to, home: CHAIN, declared, gas_price: 0, success: true };
+    let context =
+        TxContext { hash, signer: to, home: Chain::new(2).unwrap(), declared, gas_price: 0, success: true };
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     // A list that grows by doubling has just done so at this many.
     const MANY: usize = 4_097;
-    for (entries, logs, calls) in [(MANY, 0, 1), (100, MANY, 0), (100, 0, MANY)] {
+    for (entries, logs, calls) in [(MANY, 0, 1), (10, MANY, 0), (10, 0, MANY)] {
         let (logs, calls) = (vec![log.clone(); logs], vec![call.clone(); calls]);
         let entry = Entry { rank: 0, context, kind: EntryKind::Guest, logs, calls };
-        let part = Part { entries: vec![entry; entries], ..Part::new(CHAIN, 0) };
-        let (encoded, before) = (part.encode().1, HEAP.current_usage());
-        let _unpacked = encoded.decode().unwrap();
-        let (used, allowed) = (HEAP.current_usage().saturating_sub(before) as u64, footprint(&part));
-        assert!(used <= allowed, "{entries} entries take {used} bytes, of {allowed}");
+        let part = Part {
+            entries: (0..entries as u32).map(|rank| Entry { rank, ..entry.clone() }).collect(),
+            ..Part::new(CHAIN, 0)
+        };
+        let weight = flotilla_protocol::weight::part(&part) as usize;
+        let export = record(&MemoryState::default(), vec![part; 8].into_iter());
+        let check = || drop(Block::decode(&export.record, CHAIN).unwrap().links().unwrap());
+        let used = peak_of(|| one_thread.install(check));
+        assert!(used <= 5 * weight, "eight parts that each weigh {weight} take {used} bytes");
     }
 }
 
@@ -88,15 +109,16 @@ fn of_many_keys_or_much_code() {
         state.chain(code.iter().map(|key| (*key, Value::Code(vec![1; 24 << 10].into())))).collect();
     // Hash tables have just doubled at this many, and few keys of a large state have long proofs.
     let (many, few) = (&words[..(1 << 18) / 8 * 7 + 1], &words[..(1 << 14) / 8 * 7 + 1]);
-    for (keys, writing) in [(many, false), (many, true), (few, true), (&code[..], false)] {
-        let export = record(&state, keys, writing);
+    let repeated = words[..1000].repeat(263);
+    for (keys, writing) in [(many, false), (many, true), (few, true), (&repeated, true), (&code[..], false)] {
+        let export = record(&state, listing(&state, keys, writing));
+        let Block { parts, accesses, .. } = Block::decode(&export.record, CHAIN).unwrap();
+        let code_bytes = keys.iter().map(|key| state.get(key).as_code().len() as u64).sum();
         let allowed =
-            Block::decode(&export.record, CHAIN).unwrap().parts.iter().map(footprint).sum::<u64>() as usize;
-        let before = HEAP.current_usage() - export.witnesses[&CHAIN][0].len();
-        HEAP.reset_peak_usage();
-        export.verify_chain(CHAIN).unwrap();
-        export.verify().unwrap();
-        let used = HEAP.peak_usage() - before;
+            footprint(parts.len() as u64, keys.len() as u64, accesses.all().len() as u64, code_bytes)
+                as usize;
+        let verify = || export.verify_chain(CHAIN).and_then(|()| export.verify()).unwrap();
+        let used = peak_of(verify) + export.witnesses[&CHAIN][0].len();
         println!(
             "{} keys, writing {writing}: {} bytes each, of {}",
             keys.len(),

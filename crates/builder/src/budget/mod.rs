@@ -3,6 +3,8 @@
 //! Half of each budget is open from the start of a slot, and the rest opens evenly until its seal. So traffic that
 //! could fill a slot at once is slowed, and the pool's other lines keep their turns.
 
+mod seen;
+
 use flotilla_engine::{Limits, Load, Order};
 use flotilla_protocol::{
     Batch, Chain, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, LEAST_GAS_PER_KEY, MAX_BLOCK_BYTES,
@@ -11,11 +13,16 @@ use flotilla_protocol::{
     MAX_WEIGHT_PER_GAS, Params, RecordHeader, Slot, StateReader, weight,
 };
 use foldhash::HashSet;
+use seen::Seen;
 use std::time::Duration;
 
 /// Everyone waits while a budget is overdrawn. So when the heaviest transaction would overdraw one, those that ask
 /// for more gas than this wait instead.
 const LIGHT_GAS: u64 = 1_000_000;
+/// The most in a frame.
+const PARTS: u64 = flotilla_protocol::MAX_CHAINS as u64;
+/// These take a fiftieth of a slot's footprint even if all count as distinct, so a quiet network does not tell them apart.
+const FEW_LISTINGS: u64 = 1 << 17;
 
 /// What the slot's frames have used, committed or not.
 #[derive(Default)]
@@ -24,7 +31,10 @@ pub struct Budget {
     gas: u64,
     load: Load,
     /// Counts a key once for each frame that lists it.
+    listings: u64,
+    /// At least as many as the distinct ones.
     keys: u64,
+    seen: Seen,
     /// The slot's weight before each frame.
     weights: Vec<u64>,
     codes: HashSet<(Chain, Key)>,
@@ -37,7 +47,8 @@ impl Budget {
         let frames = u64::from(committed.frames) * MAX_FRAME_OVERHEAD;
         let weight = gas.saturating_mul(MAX_WEIGHT_PER_GAS).saturating_add(frames);
         let load = Load { weight, code_bytes: gas.saturating_mul(MAX_CODE_BYTES_PER_GAS) };
-        Self { load, keys: gas / LEAST_GAS_PER_KEY, ..Self::in_redo(committed) }
+        let keys = gas / LEAST_GAS_PER_KEY;
+        Self { load, listings: keys, keys, ..Self::in_redo(committed) }
     }
 
     /// The rest of a redone slot has fitted beside its first frames before, and must not be crowded out by a guess at
@@ -49,7 +60,8 @@ impl Budget {
     }
 
     pub fn next_slot(&mut self) {
-        *self = Self { slot: self.slot + 1, ..Self::default() };
+        *self =
+            Self { slot: self.slot + 1, seen: std::mem::take(&mut self.seen).emptied(), ..Self::default() };
     }
 
     /// Whether any transaction could start a frame, however early in the slot.
@@ -66,7 +78,7 @@ impl Budget {
             (usable - held_back as u64).saturating_sub(used)
         };
         let last_weight = MAX_TX_WEIGHT + MAX_FRAME_OVERHEAD;
-        let last_footprint = weight::footprint(last_weight, MAX_TX_KEYS, MAX_TX_CODE_BYTES);
+        let last_footprint = weight::footprint(PARTS, MAX_TX_KEYS, MAX_TX_KEYS, MAX_TX_CODE_BYTES);
         let memory = open(MAX_SLOT_FOOTPRINT, last_footprint, self.footprint());
         let code = open(MAX_SLOT_CODE_BYTES, MAX_TX_CODE_BYTES, self.load.code_bytes);
         let (in_block, in_slot) = self.stored(committed);
@@ -75,12 +87,12 @@ impl Budget {
         let slot = weight::within(open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot));
         let slot = slot.min(open(MAX_SLOT_WEIGHT, last_weight, self.load.weight));
 
-        let fits_any = memory >= weight::footprint(MAX_TX_WEIGHT, MAX_TX_KEYS, 0)
+        let fits_any = memory >= weight::footprint(0, MAX_TX_KEYS, MAX_TX_KEYS, 0)
             && slot >= MAX_TX_WEIGHT
             && block >= MAX_TX_CHAIN_WEIGHT
             && code >= MAX_TX_CODE_BYTES;
         // The frame may have this much of both, even if all its weight is keys.
-        let each = memory / weight::footprint(weight::KEY, 1, weight::KEY) * weight::KEY;
+        let each = memory / weight::footprint(0, 1, 1, weight::KEY) * weight::KEY;
         let load = Load {
             weight: FRAME_WEIGHT.min(each).min(slot).min(block),
             code_bytes: FRAME_CODE_BYTES.min(each).min(code),
@@ -95,7 +107,7 @@ impl Budget {
     }
 
     fn footprint(&self) -> u64 {
-        weight::footprint(self.load.weight, self.keys, self.load.code_bytes)
+        weight::footprint(self.weights.len() as u64 * PARTS, self.listings, self.keys, self.load.code_bytes)
     }
 
     /// The most bytes that any chain's block can hold, and all together. A frame's weight stands for its bytes until
@@ -120,7 +132,13 @@ impl Budget {
         // Nearly every frame runs the same few contracts, and a witness holds each once.
         let mut added = Some(0);
         for (chain, changes) in &batch.changes {
-            self.keys += (changes.reads.len() + changes.writes.len()) as u64;
+            let listed = (changes.reads.len() + changes.writes.len()) as u64;
+            self.listings += listed;
+            self.keys += if self.listings < FEW_LISTINGS {
+                listed
+            } else {
+                self.seen.count_new(*chain, changes.keys())
+            };
             // Code sorts last.
             let is_code = |key: &&Key| matches!(key, Key::Code(_));
             let written = changes.writes.iter().rev().map(|(key, _)| key).take_while(is_code);

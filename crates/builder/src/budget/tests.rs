@@ -1,7 +1,7 @@
 //! A slot whose every frame ends in the heaviest transaction that it may.
 
 use super::*;
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U256};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{Changes, TX_GAS_CAP, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -69,17 +69,38 @@ fn fill(mut frame: impl FnMut(u64, &mut RecordHeader) -> Batch) -> u64 {
     total
 }
 
+fn listing(numbers: impl Iterator<Item = u64>) -> Batch {
+    let reads = numbers.map(|number| Key::Storage(Default::default(), U256::from(number))).collect();
+    Batch { changes: [(CHAIN, Changes { reads, writes: Vec::new() })].into(), ..Batch::default() }
+}
+
 #[test]
 fn a_slot_that_is_full_of_keys_fits_a_verifier() {
-    let mut keys = 0;
-    let weight = fill(|weight, _| {
-        let count = weight / weight::KEY + MAX_TX_KEYS;
-        keys += count;
-        let reads = vec![Key::Account(Default::default()); count as usize];
-        Batch { changes: [(CHAIN, Changes { reads, writes: Vec::new() })].into(), ..Batch::default() }
-    });
-    let footprint = weight::footprint(weight, keys, 0);
-    assert!((4 << 30..=5 << 30).contains(&footprint), "{keys} keys take {} MiB", footprint >> 20);
+    for distinct in [u64::MAX, 1_000_000] {
+        let (mut frames, mut listings) = (0, 0);
+        fill(|weight, _| {
+            let numbers = listings..listings + weight / weight::KEY + MAX_TX_KEYS;
+            (frames, listings) = (frames + 1, numbers.end);
+            listing(numbers.map(|number| number % distinct))
+        });
+        let footprint = weight::footprint(frames * PARTS, listings, listings.min(distinct), 0);
+        let least = if listings < distinct { 4 << 30 } else { 3 << 30 };
+        assert!((least..=5 << 30).contains(&footprint), "{listings} listings take {} MiB", footprint >> 20);
+    }
+}
+
+/// Like those of `tidewater.toml`, each weighs 3,100, is stored in 400 bytes, and lists three new keys and three busy ones.
+#[test]
+fn a_slot_holds_a_million_ordinary_transactions() {
+    let (params, mut budget, mut committed) = empty_slot();
+    for frame in 1..=1_000 {
+        let room = budget.limits(&params, &committed, SLOT - SLOT * frame / 1_000).unwrap().load;
+        let (new, load) = (u64::from(frame) * 3_000.., Load { weight: 3_100_000, code_bytes: 0 });
+        assert!(room.weight >= load.weight, "frame {frame} does not fit");
+        budget.spend(&listing((0..3_000).chain(new.take(3_000))), load, &MemoryState::default());
+        committed.frames += 1;
+        committed.blocks[frame as usize % 3].bytes += 400_000;
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{
     Chain, ChainIds, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction,
 };
-use flotilla_signatures::recover_signers_checked;
+use flotilla_signatures::recover_signers;
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
 
@@ -143,10 +143,9 @@ impl Chunk {
     }
 
     /// Recovers each signer, and takes out the transactions that have none. A gateway's mistake may be why the record was
-    /// rejected, so its way of recovering is not enough here. The more there are, the less each costs.
+    /// rejected, and this process's lanes would not repeat it.
     pub fn correct_signers(&mut self) {
-        let signers =
-            recover_signers_checked(self.items.iter().filter_map(|item| item.transaction.as_deref()));
+        let signers = recover_signers(self.items.iter().filter_map(|item| item.transaction.as_deref()));
         for (item, signer) in self.items.iter_mut().filter(|item| item.transaction.is_some()).zip(signers) {
             item.transaction = item.transaction.take().zip(signer).map(|(mut transaction, signer)| {
                 item.keeps_nonce &= transaction.signer == signer;

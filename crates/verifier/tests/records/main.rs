@@ -5,10 +5,9 @@ mod mutation;
 
 use fixture::Fixture;
 use flotilla_load::Workload;
-use flotilla_protocol::{Chain, ChainIds, Part, Record, Shard, codec};
+use flotilla_protocol::{Chain, Entry, Part, Record, Refusal, Shard, codec};
 use flotilla_verifier::{
-    Block, Export, ExportError, Fault, Invalid, Segment, Signers, Witnessed, check_claims, replay_chain,
-    segments,
+    Block, Export, ExportError, Fault, Invalid, Recovery, Segment, Witnessed, replay_chain, segments,
 };
 use proptest::{prelude::*, sample::Index};
 use std::{
@@ -103,16 +102,17 @@ fn witnessed(export: &Export, block: Block) -> Witnessed {
 /// A segment is another machine's word, so it must say yes to no more than the block's owner would.
 #[test]
 fn segments_all_replay_just_when_their_block_does() {
-    let (signers, mut outcomes) = (Signers::new(1 << 20), [0; 2]);
+    let mut outcomes = [0; 2];
     let mut compare = |export: &Export, chain| {
         let Ok(block) = Block::decode(&export.record, chain) else { return };
         let witnessed = witnessed(export, block);
-        let whole = replay_chain(&FIXTURE.params, &export.record.header, &witnessed).is_ok();
+        let whole =
+            replay_chain(&FIXTURE.params, &export.record.header, &witnessed, Recovery::Reference).is_ok();
         for work in [Duration::ZERO, Duration::from_millis(1)] {
-            let runs = segments(&witnessed.block.parts, work);
+            let runs = segments(&witnessed.block, work);
             assert!(runs.iter().cloned().flatten().eq(0..witnessed.block.parts.len()));
             let replays = |places| {
-                Segment::cut(&export.record, &witnessed, places).unwrap().replays(&FIXTURE.params, &signers)
+                Segment::cut(&export.record.header, &witnessed, places).unwrap().replays(&FIXTURE.params)
             };
             let lent = runs.into_iter().all(replays);
             // A key that only another frame lists is missing from a segment. Its owner then decides.
@@ -132,33 +132,46 @@ fn segments_all_replay_just_when_their_block_does() {
 }
 
 #[test]
-fn signers_can_be_checked_before_there_is_a_witness() {
-    let check = |export: &Export| {
-        Block::decode(&export.record, POOL_CHAIN).unwrap().check_signers(None, ChainIds::TEST)
-    };
-    check(&TRUE).unwrap();
-    let mut parts = FIXTURE.parts.clone();
-    let entries = parts.iter_mut().filter(|part| part.chain == POOL_CHAIN).flat_map(|part| &mut part.entries);
-    entries.filter(|entry| entry.context.home == POOL_CHAIN).last().unwrap().context.signer[0] ^= 1;
-    assert!(matches!(check(&FIXTURE.publish(&parts)), Err(Invalid { fault: Fault::Diverged(..), .. })));
+fn a_false_signer_or_hash_is_named_by_either_recovery() {
+    let is_home = |entry: &&mut Entry| entry.context.home == POOL_CHAIN;
+    for (recovery, lies_of_signer) in
+        [Recovery::Lanes, Recovery::Reference].map(|it| [(it, true), (it, false)]).concat()
+    {
+        let replay = |export: &Export| {
+            let witnessed = witnessed(export, Block::decode(&export.record, POOL_CHAIN).unwrap());
+            replay_chain(&FIXTURE.params, &export.record.header, &witnessed, recovery)
+        };
+        replay(&TRUE).unwrap();
+        let mut parts = FIXTURE.parts.clone();
+        let entries =
+            parts.iter_mut().filter(|part| part.chain == POOL_CHAIN).flat_map(|part| &mut part.entries);
+        let context = &mut entries.filter(is_home).last().unwrap().context;
+        let fault = if lies_of_signer {
+            context.signer[0] ^= 1;
+            Fault::Refused(context.hash, Refusal::InvalidSender)
+        } else {
+            context.hash[0] ^= 1;
+            Fault::Diverged(context.hash, "its hash is misstated".into())
+        };
+        assert_eq!(replay(&FIXTURE.publish(&parts)).unwrap_err().fault, fault);
+    }
 }
 
+/// Two verifiers' verdicts on one block must be equal, however each came by its own.
 #[test]
-fn a_false_signer_whose_key_is_known_leaves_a_false_claim() {
-    let signers = Signers::new(1 << 20);
-    let claims = |export: &Export| {
-        Block::decode(&export.record, POOL_CHAIN)
-            .unwrap()
-            .check_signers(Some(&signers), ChainIds::TEST)
-            .unwrap()
-    };
-    check_claims(&claims(&TRUE)).unwrap();
-    let mut parts = FIXTURE.parts.clone();
-    let entries = parts.iter_mut().filter(|part| part.chain == POOL_CHAIN).flat_map(|part| &mut part.entries);
-    let mut contexts = entries.map(|entry| &mut entry.context).filter(|context| context.home == POOL_CHAIN);
-    let known = contexts.next().unwrap().signer;
-    contexts.find(|context| context.signer != known).unwrap().signer = known;
-    assert!(check_claims(&claims(&FIXTURE.publish(&parts))).is_err());
+fn a_block_has_the_same_links_however_it_is_verified() {
+    let (params, header) = (&FIXTURE.params, &TRUE.record.header);
+    let open = |chain| witnessed(&TRUE, Block::decode(&TRUE.record, chain).unwrap());
+    let chains = Vec::from_iter(params.all_chains().iter().map(open));
+    for (chain, links) in
+        chains.iter().zip(flotilla_verifier::replay_record(params, header, &chains).unwrap())
+    {
+        assert!(!links.0.is_empty());
+        assert_eq!(
+            [chain.block.links(), replay_chain(params, header, chain, Recovery::Lanes)],
+            [Ok(links.clone()), Ok(links)]
+        );
+    }
 }
 
 #[test]
@@ -229,13 +242,13 @@ fn known_n95_segments_replay_though_a_builder_lists_each_read_once_a_slot() {
     for Part { chain, changes, .. } in &mut parts {
         changes.reads.retain(|key| listed.insert((*chain, *key)));
     }
-    let (export, signers) = (FIXTURE.publish(&parts), Signers::new(1 << 20));
+    let export = FIXTURE.publish(&parts);
     export.verify().unwrap();
     for chain in FIXTURE.params.all_chains().iter() {
         let witnessed = witnessed(&export, Block::decode(&export.record, chain).unwrap());
-        for places in segments(&witnessed.block.parts, Duration::ZERO) {
-            let segment = Segment::cut(&export.record, &witnessed, places).unwrap();
-            assert!(segment.replays(&FIXTURE.params, &signers), "N95: a true segment is refused");
+        for places in segments(&witnessed.block, Duration::ZERO) {
+            let segment = Segment::cut(&export.record.header, &witnessed, places).unwrap();
+            assert!(segment.replays(&FIXTURE.params), "N95: a true segment is refused");
         }
     }
 }

@@ -4,9 +4,12 @@
 //! could wrap or lose a bit, then so does any sequence of them, on any input.
 
 use super::{
-    field::{Element, MODULUS, TOP_BITS, limbs, number},
+    field::{Element, MODULUS, TOP_BITS, limbs},
+    fma::Fma,
+    ifma::Ifma,
+    multiply::store,
     point::{Affine, Jacobian, y_at},
-    word::{LIMB_BITS, Word},
+    word::{LIMB_BITS, Vector, Word},
 };
 use crate::scalar::{element, word};
 use alloy_primitives::{U256, U512};
@@ -17,20 +20,18 @@ use proptest::prelude::*;
 const LIMB_MAX: u64 = (1 << LIMB_BITS) - 1;
 /// The largest limbs of an [`Element`].
 const LARGEST: [u64; 5] = [LIMB_MAX, LIMB_MAX, LIMB_MAX, LIMB_MAX, (1 << TOP_BITS) + (1 << 8)];
-const ANY: Element<Interval> = {
-    const fn up_to(limb: usize) -> Interval {
-        Interval { least: 0, most: LARGEST[limb] }
-    }
-    Element([up_to(0), up_to(1), up_to(2), up_to(3), up_to(4)])
-};
+
+fn any<const ROUNDS: bool>() -> Element<Interval<ROUNDS>> {
+    Element(LARGEST.map(|most| Interval { least: 0, most }))
+}
 
 #[derive(Clone, Copy, Debug)]
-struct Interval {
+struct Interval<const ROUNDS: bool> {
     least: u64,
     most: u64,
 }
 
-impl Interval {
+impl<const ROUNDS: bool> Interval<ROUNDS> {
     fn new(least: u128, most: u128) -> Self {
         Self { least: least as u64, most: most.try_into().expect("a word may overflow") }
     }
@@ -50,7 +51,9 @@ impl Interval {
     }
 }
 
-impl Word for Interval {
+impl<const ROUNDS: bool> Word for Interval<ROUNDS> {
+    const ROUNDS: bool = ROUNDS;
+
     fn constant(self, value: u64) -> Self {
         Self { least: value, most: value }
     }
@@ -77,27 +80,34 @@ impl Word for Interval {
     }
 
     fn plus_low(self, a: Self, b: Self) -> Self {
-        self.plus(Self::low_bits_of(a.product(b), LIMB_BITS))
+        let exact = Self::low_bits_of(a.product(b), LIMB_BITS);
+        self.plus(if ROUNDS { Self::new(0, 1 << LIMB_BITS) } else { exact })
     }
 
     fn plus_high(self, a: Self, b: Self) -> Self {
         let (least, most) = a.product(b);
-        self.plus(Self::new(least >> LIMB_BITS, most >> LIMB_BITS))
+        self.plus(Self::new(least >> LIMB_BITS, (most >> LIMB_BITS) + u128::from(ROUNDS)))
     }
 
-    fn plus_product(self, a: Self, b: Self) -> Self {
-        assert!(a.product(b).1 <= LIMB_MAX.into(), "a product may have a high half");
-        self.plus_low(a, b)
+    fn plus_product(self, a: Self, b: u64) -> Self {
+        let (least, most) = a.product(self.constant(b));
+        assert!(most <= LIMB_MAX.into() && a.most <= u32::MAX.into(), "a product may be too large");
+        self.plus(Self::new(least, most))
     }
 }
 
 #[test]
 fn every_formula_takes_any_elements_to_elements() {
-    let (point, mut doubled) = (Affine { x: ANY, y: ANY }, Jacobian { x: ANY, y: ANY, z: ANY });
-    let (mut sum, rescaled) = (doubled, point.rescaled(ANY));
+    formulas_keep_their_bounds(any::<false>());
+    formulas_keep_their_bounds(any::<true>());
+}
+
+fn formulas_keep_their_bounds<const ROUNDS: bool>(any: Element<Interval<ROUNDS>>) {
+    let (point, mut doubled) = (Affine { x: any, y: any }, Jacobian { x: any, y: any, z: any });
+    let (mut sum, rescaled) = (doubled, point.rescaled(any));
     doubled.double();
     let ratio = sum.add(&point);
-    let of_field = [ANY * ANY, ANY.squared(), -ANY, y_at(ANY), ANY.constant(U256::MAX)];
+    let of_field = [any * any, any.squared(), -any, y_at(any), any.constant(U256::MAX)];
     let of_points = [doubled.x, doubled.y, doubled.z, sum.x, sum.y, sum.z, ratio, rescaled.x, rescaled.y];
     for Element(limbs) in of_field.into_iter().chain(of_points) {
         assert!(limbs.iter().zip(LARGEST).all(|(limb, largest)| limb.most <= largest), "{limbs:x?}");
@@ -107,20 +117,27 @@ fn every_formula_takes_any_elements_to_elements() {
 #[test]
 #[should_panic = "a difference may be negative"]
 fn too_few_moduli_are_found() {
-    ANY.loose().minus(ANY.loose(), 1);
+    any::<false>().loose().minus(any().loose(), 1);
 }
 
 #[test]
 #[should_panic = "a factor may be cut short"]
 fn a_factor_without_its_carries_is_found() {
-    Element(ANY.0.map(|limb| limb.plus(limb))).squared();
+    Element(any::<false>().0.map(|limb| limb.plus(limb))).squared();
 }
 
 /// Limbs near their ends, which random signatures never reach.
 fn extreme_limbs() -> impl Strategy<Value = [u64; 5]> {
     std::array::from_fn::<_, 5, _>(|limb| {
         let (largest, of_modulus) = (LARGEST[limb], limbs(MODULUS)[limb]);
-        prop_oneof![0..=2u64, largest - 2..=largest, of_modulus - 1..=of_modulus, 0..=largest]
+        // A product of an odd limb and half the range is a tie, for a word that rounds.
+        prop_oneof![
+            0..=2u64,
+            Just(largest / 2 + 1),
+            largest - 2..=largest,
+            of_modulus - 1..=of_modulus,
+            0..=largest
+        ]
     })
 }
 
@@ -129,17 +146,22 @@ fn value(limbs: [u64; 5]) -> Fq {
     element(U256::from(whole % U512::from(MODULUS))).unwrap()
 }
 
+fn agrees_with_arkworks<V: Vector<N>, const N: usize>(any: V, a: [u64; 5], b: [u64; 5]) {
+    let [x, y] = [a, b].map(|limbs| Element(limbs.map(|limb| any.constant(limb))));
+    let (a, b) = (value(a), value(b));
+    let difference = x.loose().minus(y.loose().shift_left(3), 9).tight();
+    let cases =
+        [(x, a), (x * y, a * b), (x.squared(), a.square()), (-x, -a), (difference, a - b * Fq::from(8))];
+    for (got, expected) in cases {
+        assert_eq!(store(got), [word(expected); N]);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5_000))]
-    /// An interval of one number computes just as a lane does.
     #[test]
     fn the_field_agrees_with_arkworks_at_the_ends_of_limbs(a in extreme_limbs(), b in extreme_limbs()) {
-        let [x, y] = [a, b].map(|limbs| Element(limbs.map(|limb| ANY.0[0].constant(limb))));
-        let (a, b) = (value(a), value(b));
-        let difference = x.loose().minus(y.loose().shift_left(3), 9).tight();
-        let cases = [(x, a), (x * y, a * b), (x.squared(), a.square()), (-x, -a), (difference, a - b * Fq::from(8))];
-        for (got, expected) in cases {
-            prop_assert_eq!(number(got.0.map(|limb| limb.most)), word(expected));
-        }
+        Ifma::detect().inspect(|&any| agrees_with_arkworks(any, a, b));
+        Fma::detect().inspect(|&any| agrees_with_arkworks(any, a, b));
     }
 }

@@ -1,9 +1,9 @@
 //! Numbers modulo `p = 2²⁵⁶ − 2³² − 977`, in five limbs of 52 bits, the least significant first.
 //!
-//! Everything is inlined, and uses loops rather than closures, so that it is compiled with its caller's instructions.
+//! Everything is inlined, and uses loops rather than plain closures, so that it is compiled with its caller's instructions.
 
 use super::word::{LIMB_BITS, Word};
-use alloy_primitives::U256;
+use alloy_primitives::{U256, uint};
 use ark_ff::PrimeField;
 use ark_secp256k1::Fq;
 use std::ops::{Add, Mul, Neg};
@@ -14,6 +14,9 @@ pub const MODULUS: U256 = U256::from_limbs(Fq::MODULUS.0);
 const MODULUS_LIMBS: [u64; 5] = limbs(MODULUS);
 /// 2²⁵⁶ modulo `p`.
 const WRAP: u64 = (1 << 32) + 977;
+/// Makes up, modulo `p`, for the 2⁵¹ that a word which [rounds](Word::ROUNDS) adds in each step of a multiplication.
+const UNROUND: [u64; 5] =
+    limbs(uint!(0xfff7ffffe1757ffefffffc2edfffe7ffffa4667ffdfffff85de7ffceffff44ff_U256));
 
 pub const fn limbs(number: U256) -> [u64; 5] {
     const LIMB: u64 = (1 << LIMB_BITS) - 1;
@@ -49,6 +52,14 @@ impl<W: Word> Element<W> {
 
     #[inline(always)]
     pub fn squared(self) -> Self {
+        self.0[0].multiplication(
+            #[inline(always)]
+            || Self::reduce(self.square_columns()),
+        )
+    }
+
+    #[inline(always)]
+    fn square_columns(&self) -> [W; 10] {
         let (a, mut columns) = (self.0, [self.0[0].constant(0); 10]);
         for i in 0..5 {
             for j in i + 1..5 {
@@ -60,7 +71,33 @@ impl<W: Word> Element<W> {
             columns[2 * i] = columns[2 * i].shift_left(1).plus_low(a[i], a[i]);
             columns[2 * i + 1] = columns[2 * i + 1].shift_left(1).plus_high(a[i], a[i]);
         }
-        Self::reduce(columns)
+        columns
+    }
+
+    #[inline(always)]
+    fn product_columns(&self, other: &Self) -> [W; 10] {
+        // The halves are summed apart, which halves the longest chain of dependent instructions.
+        let zero = self.0[0].constant(0);
+        let mut halves = [[zero; 10]; 2];
+        // The compiler would not unroll a loop this large.
+        self.add_row(4, other, &mut halves);
+        self.add_row(3, other, &mut halves);
+        self.add_row(2, other, &mut halves);
+        self.add_row(1, other, &mut halves);
+        self.add_row(0, other, &mut halves);
+        let [mut low, high] = halves;
+        for i in 0..10 {
+            low[i] = low[i].plus(high[i]);
+        }
+        low
+    }
+
+    #[inline(always)]
+    fn add_row(&self, i: usize, other: &Self, [low, high]: &mut [[W; 10]; 2]) {
+        for j in (0..5).rev() {
+            low[i + j] = low[i + j].plus_low(self.0[i], other.0[j]);
+            high[i + j + 1] = high[i + j + 1].plus_high(self.0[i], other.0[j]);
+        }
     }
 
     /// A square root, if there is one: the power `(p + 1) / 4`.
@@ -104,6 +141,11 @@ impl<W: Word> Element<W> {
         // The sixth column counts 2²⁶⁰.
         let (word, spare_bits) = (columns[0], LIMB_BITS - TOP_BITS);
         let (wrap, column_wrap) = (word.constant(WRAP), word.constant(WRAP << spare_bits));
+        if W::ROUNDS {
+            for i in 0..5 {
+                columns[i] = columns[i].plus(word.constant(UNROUND[i]));
+            }
+        }
         for i in 0..4 {
             columns[i] = columns[i].plus_low(columns[i + 5], column_wrap);
             columns[i + 1] = columns[i + 1].plus_high(columns[i + 5], column_wrap);
@@ -129,19 +171,10 @@ impl<W: Word> Mul for Element<W> {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        // The halves are summed apart, which halves the longest chain of dependent instructions.
-        let zero = self.0[0].constant(0);
-        let (mut low, mut high) = ([zero; 10], [zero; 10]);
-        for i in (0..5).rev() {
-            for j in (0..5).rev() {
-                low[i + j] = low[i + j].plus_low(self.0[i], other.0[j]);
-                high[i + j + 1] = high[i + j + 1].plus_high(self.0[i], other.0[j]);
-            }
-        }
-        for i in 0..10 {
-            low[i] = low[i].plus(high[i]);
-        }
-        Self::reduce(low)
+        self.0[0].multiplication(
+            #[inline(always)]
+            || Self::reduce(self.product_columns(&other)),
+        )
     }
 }
 
@@ -176,13 +209,7 @@ impl<W: Word> Loose<W> {
     #[inline(always)]
     pub fn tight(self) -> Element<W> {
         let [a, b, c, d, e] = self.0;
-        Element::carry([
-            a.plus_product(e.shift_right(TOP_BITS), e.constant(WRAP)),
-            b,
-            c,
-            d,
-            e.low_bits(TOP_BITS),
-        ])
+        Element::carry([a.plus_product(e.shift_right(TOP_BITS), WRAP), b, c, d, e.low_bits(TOP_BITS)])
     }
 }
 
