@@ -125,3 +125,84 @@ impl Vector<4> for Fma {
         vector!(run(formula))
     }
 }
+
+/// Two vectors side by side, so that one works while the other waits for its last result.
+#[derive(Clone, Copy)]
+pub struct Pair(pub Fma, pub Fma);
+
+impl Word for Pair {
+    const ROUNDS: bool = true;
+
+    #[inline(always)]
+    fn constant(self, value: u64) -> Self {
+        Self(self.0.constant(value), self.1.constant(value))
+    }
+
+    #[inline(always)]
+    fn plus(self, other: Self) -> Self {
+        Self(self.0.plus(other.0), self.1.plus(other.1))
+    }
+
+    #[inline(always)]
+    fn minus(self, other: Self) -> Self {
+        Self(self.0.minus(other.0), self.1.minus(other.1))
+    }
+
+    #[inline(always)]
+    fn low_bits(self, bits: u32) -> Self {
+        Self(self.0.low_bits(bits), self.1.low_bits(bits))
+    }
+
+    #[inline(always)]
+    fn shift_left(self, bits: u32) -> Self {
+        Self(self.0.shift_left(bits), self.1.shift_left(bits))
+    }
+
+    #[inline(always)]
+    fn shift_right(self, bits: u32) -> Self {
+        Self(self.0.shift_right(bits), self.1.shift_right(bits))
+    }
+
+    #[inline(always)]
+    fn plus_low(self, a: Self, b: Self) -> Self {
+        Self(self.0.plus_low(a.0, b.0), self.1.plus_low(a.1, b.1))
+    }
+
+    #[inline(always)]
+    fn plus_high(self, a: Self, b: Self) -> Self {
+        Self(self.0.plus_high(a.0, b.0), self.1.plus_high(a.1, b.1))
+    }
+
+    #[inline(always)]
+    fn plus_product(self, a: Self, b: u64) -> Self {
+        Self(self.0.plus_product(a.0, b), self.1.plus_product(a.1, b))
+    }
+
+    #[inline(always)]
+    fn multiplication<T>(self, formula: impl FnOnce() -> T) -> T {
+        self.compiled(formula)
+    }
+}
+
+impl Vector<8> for Pair {
+    #[inline(always)]
+    fn with_lanes(self, [a, b, c, d, rest @ ..]: [u64; 8]) -> Self {
+        Self(self.0.with_lanes([a, b, c, d]), self.0.with_lanes(rest))
+    }
+
+    #[inline(always)]
+    fn lanes(self) -> [u64; 8] {
+        let halves = [self.0.lanes(), self.1.lanes()];
+        std::array::from_fn(|lane| halves[lane / 4][lane % 4])
+    }
+
+    #[inline(always)]
+    fn blend(self, mask: u8, other: Self) -> Self {
+        Self(self.0.blend(mask, other.0), self.1.blend(mask >> 4, other.1))
+    }
+
+    #[inline(always)]
+    fn compiled<T>(self, formula: impl FnOnce() -> T) -> T {
+        self.0.compiled(formula)
+    }
+}
