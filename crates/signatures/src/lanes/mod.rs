@@ -47,7 +47,7 @@ static BLINDS: LazyLock<Blinds> = LazyLock::new(|| {
 
 /// By the widest lanes that the processor has, if it has any.
 pub fn keys(batch: &[Signed]) -> Option<Vec<Option<Affine>>> {
-    let narrow = || fma::Fma::detect().map(|any| keys_in(fma::Pair(any, any), batch));
+    let narrow = || fma::Fma::detect().map(|any| keys_in(any, batch));
     ifma::Ifma::detect().map(|any| keys_in(any, batch)).or_else(narrow)
 }
 
