@@ -135,7 +135,7 @@ impl Sources {
                 Ok(witnessed) => {
                     return Ok((witnessed, offers.into_iter().map(|offer| offer.witness).collect()));
                 }
-                Err(rejected) => rejected,
+                Err(rejected) => *rejected,
             };
             let replace = async |(at, offer): (usize, Offer)| {
                 if !faulty.contains(&at) {
@@ -155,7 +155,7 @@ fn open(
     block: Block,
     witnesses: &[(Shard, Bytes)],
     previous: Option<&ChainRoots>,
-) -> Result<Witnessed, (Block, Vec<usize>)> {
+) -> Result<Witnessed, Box<(Block, Vec<usize>)>> {
     // The first record after a split has more shards than its parent, so only the whole can be compared.
     let by_shard = previous.filter(|roots| roots.shards.len() == witnesses.len());
     let transitions: Vec<_> = (witnesses.par_iter())
@@ -167,12 +167,12 @@ fn open(
         .collect();
     let faulty: Vec<_> = (0..witnesses.len()).filter(|at| transitions[*at].is_none()).collect();
     if !faulty.is_empty() {
-        return Err((block, faulty));
+        return Err((block, faulty).into());
     }
     let transitions = Vec::from_iter(transitions.into_iter().flatten());
     let before = flotilla_trie::combine(&Vec::from_iter(transitions.iter().map(|shard| shard.before)));
     if by_shard.is_none() && previous.is_some_and(|roots| roots.after != before) {
-        return Err((block, (0..witnesses.len()).collect()));
+        return Err((block, (0..witnesses.len()).collect()).into());
     }
     Ok(Witnessed::new(block, transitions))
 }
