@@ -51,6 +51,7 @@ pub(super) struct Voter {
     pub peers: Vec<Peer>,
     pub feed: Arc<Feed>,
     pub wal: Wal,
+    pub appends: raft::Appends,
     pub rejoin: Rejoin,
     /// Set once it is safe to take part.
     pub raft: OnceLock<Raft>,
@@ -105,6 +106,7 @@ impl Voter {
             feed: machine.feed.clone(),
             rejoin: Rejoin::new(id, &peers, wal.clone(), trust.clone()),
             wal: wal.clone(),
+            appends: Default::default(),
             peers,
             raft: OnceLock::new(),
             mandate: Mutex::default(),

@@ -1,6 +1,7 @@
 //! openraft, fitted to the ledger, the journal and the transport.
 
 mod addresses;
+mod appends;
 mod backoff;
 mod ballot;
 mod handover;
@@ -12,6 +13,7 @@ mod rejoin;
 mod rejoin_tests;
 mod wal;
 
+pub(super) use appends::Appends;
 pub(super) use backoff::{Succession, allow_elections};
 pub(super) use handover::{HANDOVER_PATIENCE, hand_over_when_beaten};
 pub(super) use machine::Machine;

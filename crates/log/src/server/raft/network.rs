@@ -1,8 +1,9 @@
 //! Raft's messages, both ways.
 
 use super::{
-    LogId, Raft, Snapshot, SnapshotMeta, Types, Vote,
+    Raft, Snapshot, SnapshotMeta, Types, Vote,
     addresses::Addresses,
+    appends,
     backoff::GetLag,
     ballot::Ballots,
     handover::{GetFitness, fitness},
@@ -11,43 +12,30 @@ use super::{
 use crate::{
     LogClient,
     disk::Hangs,
-    ledger::Clearings,
     server::{Voter, trust::Trust},
 };
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
 use flotilla_protocol::{request, rpc::Request};
-use futures::{
-    Stream, StreamExt,
-    future::BoxFuture,
-    stream::{self, BoxStream, FusedStream},
-};
+use futures::{Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
-    network::{RPCOption, stream_append_sequential},
+    network::RPCOption,
     raft::{
-        AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
-        TransferLeaderResponse, VoteRequest, VoteResponse,
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+        VoteRequest, VoteResponse,
     },
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
 /// A vote's sync may wait behind others.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
-/// How much later than the leader another voter may hear of a commit.
-const COMMIT_DELAY: Duration = Duration::from_millis(15);
 
 // An answer of `None` means that the voter is not taking part yet, is in doubt, or has barred the sender.
-
-/// The answer has the voter's cleared doubts that its ledger lacks. A quorum had each of those, so the first leader that
-/// a quorum follows afterwards knows them all, even if it was away, and no later one has any left to settle.
-#[derive(Serialize, Deserialize)]
-struct Append(AppendEntriesRequest<Types>);
-request!(Append, "raft.append", Option<(Result<Option<LogId>, StreamAppendError<Types>>, Clearings)>);
 
 #[derive(Serialize, Deserialize)]
 struct Canvass {
@@ -67,13 +55,7 @@ request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
 
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
-    let router = route(router, voter, |voter, raft, Append(request)| async move {
-        let result = match voter.rejoin.admit(request.vote, raft.append_entries(request)).await {
-            Ok(result) => result.ok()?.map_err(Into::into),
-            Err(later) => Err(StreamAppendError::HigherVote(later)),
-        };
-        Some((result, voter.unsettled()))
-    });
+    let router = route(router, voter, appends::receive);
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
         let response = match binding {
             _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
@@ -156,6 +138,10 @@ pub(in crate::server) struct Link {
 }
 
 impl Link {
+    pub(super) fn trust(&self) -> &Trust {
+        &self.voters.trust
+    }
+
     pub(super) async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Response = Option<T>>,
@@ -170,22 +156,6 @@ impl Link {
     }
 }
 
-/// Raft follows each entry with a request that only says that it is committed. That would double the calls, and
-/// hold up the next entry, which says the same. So it waits a little to be replaced. A heartbeat or a probe is the
-/// last of its stream, and does not wait.
-async fn next_worth_sending<S>(mut requests: S) -> Option<(AppendEntriesRequest<Types>, S)>
-where
-    S: FusedStream<Item = AppendEntriesRequest<Types>> + Unpin,
-{
-    let (mut request, deadline) = (requests.next().await?, Instant::now() + COMMIT_DELAY);
-    while request.entries.is_empty()
-        && let Ok(Some(next)) = timeout_at(deadline, requests.next()).await
-    {
-        request = next;
-    }
-    Some((request, requests))
-}
-
 impl RaftNetworkV2<Types> for Link {
     type SnapshotData = Bytes;
 
@@ -194,20 +164,18 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let (result, unsettled) = self.call(Append(request), TIMEOUT).await?;
-        self.voters.trust.clear(&unsettled);
-        Ok(result.map_err(Into::into))
+        appends::send(self, request, 0).await
     }
 
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
-        option: RPCOption,
+        _: RPCOption,
     ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        stream_append_sequential(self, Box::pin(stream::unfold(requests.fuse(), next_worth_sending)), option)
+        Box::pin(std::future::ready(Ok(appends::send_all(self, requests).boxed())))
     }
 
     async fn vote(
