@@ -33,7 +33,7 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("log.propose", "verifier-0", LOG),
     ("log.work", "verifier-0", LOG),
     ("log.subscribe", "gateway-0", LOG),
-    ("log.poll", "gateway-0", LOG),
+    ("log.await_lead", "gateway-0", LOG),
     ("log.unfinal", "gateway-0", LOG),
     ("log.lookup", "gateway-0", LOG),
     ("log.body", "gateway-0", LOG),

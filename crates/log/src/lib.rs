@@ -17,7 +17,9 @@ mod messages;
 mod time;
 
 pub use body::MAX_FRAME_BYTES;
-pub use client::{AppendError, Appender, Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
+pub use client::{
+    AppendError, Appender, Confirmed, Follower, LogClient, LogError, OtherHistory, RecordReader, Select,
+};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{

@@ -1,14 +1,14 @@
 //! The log's events, in order.
 //!
-//! One loop polls the leader for notices. Another gets the bodies of many frames at once, unless they
+//! One loop takes the [notices](super::notices) that are pushed. Another gets the bodies of many frames at once, unless they
 //! came [early](super::early), and hands the events over in order. Both are bounded, so a slow reader only falls behind, and if it falls too far it
-//! starts again. It never passes from one history to another: the leader compares each poll with its own past, and a
+//! starts again. It never passes from one history to another: a voter compares each stream with its own past, and a
 //! new start is compared with the last final record.
 
-use super::{LogClient, LogError, OtherHistory, early::Early};
+use super::{LogClient, LogError, OtherHistory, early::Early, notices::Notices};
 use crate::{
     ledger::{FrameRef, Notice, RESTORE_STRIDE},
-    messages::{Cursor, Poll, Polled, Subscribe},
+    messages::{Cursor, Gap, Lead, Subscribe},
 };
 use flotilla_protocol::{Epoch, Event, Frame, LogIndex, RecordHeader, Slot, SlotEnv};
 use futures::{FutureExt, Stream, StreamExt, stream};
@@ -26,8 +26,8 @@ const QUEUED_NOTICES: usize = 4096;
 const FETCH_PLACES: u32 = 256;
 const PLACE_BYTES: u64 = 128 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// How long past its due time the leader's last answer still shows that there is a leader.
-const LEADER_GRACE: Duration = Duration::from_millis(200);
+/// How long the leader's last push still shows that there is a leader.
+const PULSE_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Select {
@@ -68,6 +68,7 @@ impl Follower {
             tokio::select! {
                 biased;
                 () = feed.events.closed() => {}
+                never = feed.log.read_leaders_clock(), if feed.with_frames => match never {},
                 other = feed.run(select) => drop(feed.log.0.other_history.set(other)),
                 () = feed.early.clone().run(feed.log.clone()), if feed.with_frames => {}
             }
@@ -146,8 +147,8 @@ impl Feed {
         loop {
             let (notices, queued) = mpsc::channel(QUEUED_NOTICES);
             let given = progress.clone();
-            let poll = async move {
-                if let Err(other) = self.poll(&given, &notices).await {
+            let receive = async move {
+                if let Err(other) = self.receive(&given, &notices).await {
                     return other;
                 }
                 // The other loop ends once it has handed over what is queued.
@@ -157,7 +158,7 @@ impl Feed {
             tokio::select! {
                 biased;
                 () = self.deliver(queued, &mut progress) => {}
-                other = poll => return other,
+                other = receive => return other,
             }
             tracing::warn!("this follower fell too far behind the log, and starts again");
             metrics::counter!("flotilla_log_follower_restarts_total").increment(1);
@@ -165,25 +166,22 @@ impl Feed {
     }
 
     /// Returns when the leader no longer has the next notice.
-    async fn poll(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<(), OtherHistory> {
-        let (with_frames, leader) = (self.with_frames, &self.log.0.leader);
-        let mut after = self.introduce(given, out).await?;
+    async fn receive(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<(), OtherHistory> {
+        let mut pushes = Notices::new(&self.log, self.with_frames, self.introduce(given, out).await?);
         loop {
-            *leader.seen.lock() = Some(after);
-            let request = Poll { with_frames, after };
-            let hold = request.hold();
-            let (notices, through, (epoch, silence)) = match persist(|| leader.call(&request, hold)).await {
-                Polled::News { notices, through, silence } => (notices, through, silence),
-                Polled::TooFarBehind => return Ok(()),
-                Polled::OtherHistory => return Err(OtherHistory::Events),
+            let (notices, lead) = match pushes.next().await {
+                Ok(news) => news,
+                Err(Gap::TooFarBehind) => return Ok(()),
+                Err(Gap::OtherHistory) => return Err(OtherHistory::Events),
             };
-            *self.pulse.lock() =
-                Some(Pulse { valid_until: Instant::now() + hold + LEADER_GRACE, epoch, silence });
+            if let Some(Lead { epoch, silence, confirmed }) = lead {
+                *self.pulse.lock() = Some(Pulse { valid_until: Instant::now() + PULSE_LIFE, epoch, silence });
+                self.log.0.confirmations.lock().pushed = confirmed;
+            }
             let heard = Some(Instant::now());
             for (index, notice) in notices {
                 _ = out.send((index, notice, heard)).await;
             }
-            after = through;
         }
     }
 

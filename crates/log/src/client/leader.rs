@@ -81,7 +81,8 @@ impl Leader {
         timeout(GIVE_UP_AFTER, attempts).await.unwrap_or(Err(LogError::Unavailable))
     }
 
-    async fn replaced(&self, target: usize, patience: Duration) {
+    /// Returns once another voter is known to lead. After `patience` it searches.
+    pub(super) async fn replaced(&self, target: usize, patience: Duration) {
         let mut known = self.known.subscribe();
         let search = async {
             sleep(patience).await;
@@ -98,7 +99,7 @@ impl Leader {
 
     /// Waits for a voter to say that it leads. Concurrent callers share one search, which any of them drives. So one
     /// that is no longer being polled holds up no other.
-    fn search(&self) -> Shared<Search> {
+    pub(super) fn search(&self) -> Shared<Search> {
         let mut newest = self.search.lock();
         running(&newest).unwrap_or_else(|| {
             let search = find(self.voters.clone(), self.known.clone(), self.seen.clone()).boxed().shared();

@@ -2,6 +2,7 @@
 
 mod appender;
 mod choice;
+mod confirmed;
 mod early;
 mod follower;
 mod health;
@@ -9,6 +10,7 @@ mod hedging;
 mod lag;
 mod leader;
 mod lineage;
+mod notices;
 pub(crate) mod objects;
 mod placement;
 mod read;
@@ -19,6 +21,7 @@ mod time;
 mod upload;
 
 pub use appender::{AppendError, Appender};
+pub use confirmed::Confirmed;
 pub use follower::{Follower, Select};
 pub use lineage::OtherHistory;
 pub(crate) use read::ask_for_body;
@@ -84,6 +87,8 @@ pub(crate) struct Inner {
     next_read: parking_lot::Mutex<Option<SharedRead>>,
     /// Turns for such reads.
     reading: Semaphore,
+    confirmations: parking_lot::Mutex<confirmed::Confirmations>,
+    pushed_status: tokio::sync::watch::Sender<Option<Status>>,
     other_history: SetOnce<OtherHistory>,
     alarm: Alarm,
     /// How many nodes have this one's role. `None` for the operator.
@@ -113,6 +118,8 @@ impl LogClient {
             cores: own.map_or(1, |node| node.threads as u16),
             next_read: None.into(),
             reading: Semaphore::new(READS_AT_ONCE),
+            confirmations: Default::default(),
+            pushed_status: Default::default(),
             other_history: SetOnce::new(),
             alarm: network.alarm.clone(),
             cluster,
@@ -157,6 +164,11 @@ impl LogClient {
     /// Linearizable.
     pub async fn status(&self) -> Result<Status, LogError> {
         self.0.leader.call(&GetStatus, Duration::ZERO).await
+    }
+
+    /// Sent on at each push to a follower of records. It may be a second or two old, and does not name the leader.
+    pub fn pushed_status(&self) -> tokio::sync::watch::Receiver<Option<Status>> {
+        self.0.pushed_status.subscribe()
     }
 
     /// A [`Select::Frames`] follower that has reached this index has seen everything, bar heartbeats, that was

@@ -2,9 +2,9 @@
 
 use crate::{
     ledger::{Effects, Ledger, Listing, Mark, Notice, Outcome, Proposal},
-    messages::{Cursor, Polled},
+    messages::{Cursor, Gap},
 };
-use flotilla_protocol::{Epoch, Event, LogIndex, Slot};
+use flotilla_protocol::{Event, LogIndex, Slot};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, time::Duration};
 use tokio::{sync::watch, time::timeout};
@@ -131,20 +131,20 @@ impl Feed {
     }
 
     /// The next wanted notices. A follower that is ahead of the ledger is refused, so the ledger must be up to date.
-    pub fn news(&self, after: Cursor, with_frames: bool, silence: (Epoch, Duration)) -> Polled {
+    pub fn news(&self, after: Cursor, with_frames: bool) -> Result<(Vec<(LogIndex, Notice)>, Cursor), Gap> {
         let state @ State { ledger, notices, marks } = &*self.state.lock();
-        let Some(seen) = state.place(after) else { return Polled::TooFarBehind };
+        let Some(seen) = state.place(after) else { return Err(Gap::TooFarBehind) };
         if marks[seen] != after.mark {
-            return Polled::OtherHistory;
+            return Err(Gap::OtherHistory);
         }
         if after.index > ledger.index() {
             // Only heartbeats were lost.
-            return Polled::TooFarBehind;
+            return Err(Gap::TooFarBehind);
         }
         let wanted = notices.range(seen..).filter(|(_, notice)| with_frames || is_of_records(notice));
         let wanted: Vec<_> = wanted.take(MAX_NOTICES_SENT).cloned().collect();
         let index = wanted.get(MAX_NOTICES_SENT - 1).map_or(ledger.index(), |(index, _)| *index);
         let through = Cursor { index, mark: marks[seen + (index - after.index) as usize] };
-        Polled::News { notices: wanted, through, silence }
+        Ok((wanted, through))
     }
 }

@@ -82,6 +82,41 @@ fn a_committed_frame_outlasts_the_builder_and_any_two_of_five_voters() {
     });
 }
 
+#[test]
+fn a_builder_sends_little_more_than_its_frames_however_many_are_late() {
+    for_seeds(seeds(0..2), async |dice| {
+        const BYTES: usize = 100 << 10;
+        let mut world = World::new(dice, 5, 0);
+        let mut builder = Builder::replace_clients(&mut world).await;
+        let before = world.net.sent_bytes("builder-0");
+        for frame in 0..400 {
+            let delay =
+                |name: &Name| (("builder-0".into(), name.clone()), world.dice.millis(1 + frame % 50 * 4));
+            world.net.weather.lock().slow = world.disks.keys().map(delay).collect();
+            builder.append(BYTES).await;
+            sleep(Duration::from_millis(5)).await;
+        }
+        builder.appender.flush().await.unwrap();
+        let times = (world.net.sent_bytes("builder-0") - before) as f64 / (400 * BYTES) as f64;
+        assert!((1.05..1.4).contains(&times), "{times}");
+    });
+}
+
+#[test]
+fn a_holder_that_only_the_builder_reaches_delays_frames_only_briefly() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        let mut builder = Builder::replace_clients(&mut world).await;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let apart = world.disks.keys().find(|name| ***name != *leader).unwrap();
+        crate::cut(&world, |name| name == apart, |name| name.starts_with("log"));
+        for bytes in [SMALL, SMALL, SMALL, LARGE].repeat(20) {
+            let took = builder.commit(bytes).await;
+            assert!(took < Duration::from_millis(200), "a frame took {took:?}");
+        }
+    });
+}
+
 struct Builder {
     appender: Appender,
     epoch: Epoch,
@@ -108,10 +143,15 @@ impl Builder {
         Self { appender: log.appender(epoch), epoch, tip: replica.tip.unwrap() }
     }
 
+    async fn append(&mut self, bytes: usize) {
+        let part = ALL.iter().zip([Bytes::from(vec![0; bytes])]);
+        self.appender.frame(made_up_frame(&mut self.tip, self.epoch, 0, part)).await.unwrap();
+    }
+
     /// Says how long a frame of this size took.
     async fn commit(&mut self, bytes: usize) -> Duration {
-        let (part, sent) = (ALL.iter().zip([Bytes::from(vec![0; bytes])]), Instant::now());
-        self.appender.frame(made_up_frame(&mut self.tip, self.epoch, 0, part)).await.unwrap();
+        let sent = Instant::now();
+        self.append(bytes).await;
         self.appender.flush().await.unwrap();
         sent.elapsed()
     }

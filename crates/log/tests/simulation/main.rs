@@ -13,6 +13,7 @@ mod doubt;
 mod handover;
 mod network;
 mod oracle;
+mod pushes;
 mod rejoin;
 mod repair;
 mod replica;

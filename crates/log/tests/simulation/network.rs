@@ -2,9 +2,13 @@
 
 use crate::dice::Dice;
 use bytes::Bytes;
-use flotilla_net::{CallError, Caller, Channel, Network, Router, Transport};
+use flotilla_net::{CallError, Caller, Channel, Network, Pushes, Router, Transport};
 use flotilla_protocol::cluster::NodeSpec;
-use futures::future::{BoxFuture, pending};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, pending},
+    stream,
+};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,6 +49,8 @@ struct Hosts {
     trace: DefaultHasher,
     /// By receiver and method.
     calls: BTreeMap<(Name, &'static str), u64>,
+    /// Of each node's requests.
+    sent_bytes: BTreeMap<Name, usize>,
 }
 
 pub struct SimNet {
@@ -86,6 +92,10 @@ impl SimNet {
         self.hosts.lock().calls.get(&(to.clone(), method)).copied().unwrap_or(0)
     }
 
+    pub fn sent_bytes(&self, from: &str) -> usize {
+        self.hosts.lock().sent_bytes.get(from).copied().unwrap_or(0)
+    }
+
     fn life(&self, name: &Name) -> u64 {
         self.hosts.lock().lives.get(name).copied().unwrap_or(0)
     }
@@ -121,11 +131,28 @@ impl Transport for Link {
 }
 
 impl Link {
-    async fn round_trip(&self, method: &'static str, request: Bytes) -> Option<Result<Bytes, CallError>> {
+    /// `None` if a request is lost.
+    async fn reach(&self, method: &'static str) -> Option<()> {
         let (net, from, to) = (&self.net, &self.from.name, &self.to);
         let is_muted = net.weather.lock().muted == Some((from.clone(), method));
         let is_undialled = net.weather.lock().undialled.contains(&(from.clone(), to.clone()));
-        (!is_muted && !is_undialled && net.cross(from, to).await).then_some(())?;
+        (!is_muted && !is_undialled && net.cross(from, to).await).then_some(())
+    }
+
+    /// Counts a request, or waits for ever if its sender has crashed.
+    async fn begin(&self, method: &'static str, request: &Bytes) {
+        if self.net.life(&self.from.name) != self.life {
+            return pending().await;
+        }
+        let hosts = &mut *self.net.hosts.lock();
+        (self.net.started.elapsed(), &self.from.name, &self.to, method).hash(&mut hosts.trace);
+        *hosts.calls.entry((self.to.clone(), method)).or_default() += 1;
+        *hosts.sent_bytes.entry(self.from.name.clone()).or_default() += request.len();
+    }
+
+    async fn round_trip(&self, method: &'static str, request: Bytes) -> Option<Result<Bytes, CallError>> {
+        let (net, from, to) = (&self.net, &self.from.name, &self.to);
+        self.reach(method).await?;
         let life = net.life(to);
         let router = net.hosts.lock().routers.get(to).cloned();
         let answer = match router {
@@ -137,6 +164,35 @@ impl Link {
 }
 
 impl Channel for Link {
+    /// As on TCP, a push that is lost is sent again, and holds up those behind it. A crash ends them without a word.
+    fn subscribe(&self, method: &'static str, request: Bytes) -> BoxFuture<'_, Result<Pushes, CallError>> {
+        Box::pin(async move {
+            self.begin(method, &request).await;
+            let Some(()) = self.reach(method).await else { return pending().await };
+            let router = self.net.hosts.lock().routers.get(&self.to).cloned();
+            let router = router.ok_or(CallError::NotSent("connection refused".into()))?;
+            let pushes = router.open(&self.from, method.as_bytes(), &request)?;
+            let (Self { net, from, to, .. }, life) = (self.clone(), self.net.life(&self.to));
+            let (deliver, mut delivered) = mpsc::channel(1);
+            tokio::spawn(async move {
+                let carry = |push| async {
+                    while net.life(&to) != life || !net.cross(&to, &from.name).await {
+                        sleep(Duration::from_millis(200)).await;
+                    }
+                    Ok::<Bytes, _>(push)
+                };
+                let carried =
+                    pushes.map(carry).buffered(32).for_each(|push| async { _ = deliver.send(push).await });
+                tokio::select! {
+                    biased;
+                    () = deliver.closed() => {}
+                    () = carried => {}
+                }
+            });
+            Ok(stream::poll_fn(move |context| delivered.poll_recv(context)).boxed())
+        })
+    }
+
     fn exchange(
         &self,
         method: &'static str,
@@ -144,12 +200,7 @@ impl Channel for Link {
         limit: Duration,
     ) -> BoxFuture<'_, Result<Bytes, CallError>> {
         Box::pin(async move {
-            if self.net.life(&self.from.name) != self.life {
-                return pending().await;
-            }
-            (self.net.started.elapsed(), &self.from.name, &self.to, method)
-                .hash(&mut self.net.hosts.lock().trace);
-            *self.net.hosts.lock().calls.entry((self.to.clone(), method)).or_default() += 1;
+            self.begin(method, &request).await;
             let (answers, mut answer) = mpsc::channel(2);
             for _ in 0..=u8::from(self.net.dice.chance(self.net.weather.lock().repeat)) {
                 let (link, request, answers) = (self.clone(), request.clone(), answers.clone());

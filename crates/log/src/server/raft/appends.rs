@@ -50,7 +50,7 @@ fn last_of(request: &Request) -> Option<LogId> {
 /// What a voter has been sent.
 #[derive(Default)]
 pub(in crate::server) struct Appends {
-    /// The newest term and entry of those that Raft has been given.
+    /// The newest term and entry of those that Raft has been given, since it last refused one.
     given: watch::Sender<(u64, Option<LogId>)>,
     /// When it last had all that a leader had committed.
     current_at: Mutex<Option<Instant>>,
@@ -78,7 +78,9 @@ pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Op
         Ok(result) => result.ok()?.map_err(Into::into),
         Err(later) => Err(StreamAppendError::HigherVote(later)),
     };
-    if result.is_ok() && last >= committed {
+    if result.is_err() {
+        given.send_replace(Default::default());
+    } else if last >= committed {
         *current_at.lock() = Some(Instant::now());
     }
     Some((result, voter.unsettled()))
