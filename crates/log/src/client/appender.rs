@@ -1,8 +1,8 @@
 //! A builder's ordered, pipelined stream of frames and seals.
 //!
-//! Bodies are uploaded in parallel. As each item's turn comes it is proposed together with all earlier items
-//! that are not yet acknowledged. So proposals may overlap, pass each other or be repeated, and the log still
-//! takes each item once and in order.
+//! Bodies are uploaded in parallel. As each item's turn comes it is proposed, without waiting for earlier answers. If a
+//! proposal falls short, later ones repeat all items that are not yet acknowledged, until one is taken whole. So
+//! proposals may be lost, pass each other or be repeated, and the log still takes each item once and in order.
 
 use super::{
     LogClient, LogError, Safety,
@@ -13,8 +13,9 @@ use super::{
 use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
+    messages::ItemPlace,
 };
-use flotilla_protocol::{Branch, Epoch, Frame, Lease, Origins, Seal};
+use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, Lease, Origins, Seal};
 use futures::{
     StreamExt, TryStreamExt,
     future::join_all,
@@ -37,7 +38,7 @@ use tokio::{
 const QUEUE: usize = 16;
 /// The most items that are being uploaded or proposed at once.
 const WINDOW: usize = 64;
-const MAX_PROPOSALS: usize = 3;
+const MAX_PROPOSALS: usize = 8;
 /// How often a frame that met a full log is offered again.
 const FULL_PAUSE: Duration = Duration::from_millis(25);
 /// Any proposal shows that the builder is alive, so a heartbeat this soon after one is left out.
@@ -200,22 +201,31 @@ impl Pipeline {
         let (mut uploads, mut proposals) = (FuturesOrdered::new(), FuturesUnordered::new());
         // Items are numbered from 0. `stored` holds those from number `committed` on that are ready to propose.
         let (mut stored, mut flushes) = (VecDeque::new(), VecDeque::new());
-        let (mut taken, mut committed, mut proposed) = (0, 0, 0);
+        let (mut taken, mut committed, mut proposed) = (0, 0, 0usize);
+        let mut fell_short = false;
         loop {
             while let Some((_, done)) = flushes.pop_front_if(|(needed, _)| *needed <= committed) {
                 _ = oneshot::Sender::send(done, ());
             }
             let news = proposed < committed + stored.len();
             if news && proposals.len() < MAX_PROPOSALS || !stored.is_empty() && proposals.is_empty() {
+                let skipped = if fell_short || proposals.is_empty() { 0 } else { proposed - committed };
+                let after = skipped.checked_sub(1).map(|last| ItemPlace::of(self.epoch, &stored[last]));
+                let (first, items) = (committed + skipped, stored.range(skipped..).cloned().collect());
                 proposed = committed + stored.len();
                 *self.last_proposal.lock() = Some(Instant::now());
-                let (first, items) = (committed, stored.iter().cloned().collect());
-                proposals.push(async move { self.propose(items).await.map(|accepted| first + accepted) });
+                proposals.push(async move {
+                    self.propose(after, items).await.map(|accepted| (first..proposed, accepted))
+                });
             }
             tokio::select! {
                 biased;
-                Some(reached) = proposals.next() => {
-                    committed += stored.drain(..reached?.saturating_sub(committed)).count();
+                Some(answer) = proposals.next() => {
+                    let (items, accepted) = answer?;
+                    fell_short = accepted < items.len();
+                    // Each item names the one before, so the log has all that come before one that it has.
+                    let reached = if accepted > 0 { items.start + accepted } else { 0 };
+                    committed += stored.drain(..reached.saturating_sub(committed)).count();
                 }
                 Some(item) = uploads.next() => {
                     stored.push_back(item?);
@@ -257,10 +267,10 @@ impl Pipeline {
     }
 
     /// How many of the items are now known to be in the log.
-    async fn propose(&self, items: Vec<Item>) -> Result<usize, AppendError> {
+    async fn propose(&self, after: Option<ItemPlace>, items: Vec<Item>) -> Result<usize, AppendError> {
         let started = (!items.is_empty()).then(Instant::now);
         let (accepted, stopped, has_room) =
-            match self.log.propose(Command::Append { epoch: self.epoch, items }).await {
+            match self.log.propose_after(after, Command::Append { epoch: self.epoch, items }).await {
                 Ok(Applied::Appended { accepted, stopped, has_room }) => (accepted, stopped, has_room),
                 Ok(_) | Err(LogError::Unavailable) => return Ok(0),
                 Err(error) => return Err(error.into()),
@@ -271,6 +281,7 @@ impl Pipeline {
         self.signals.window_has_room.store(has_room, Relaxed);
         match stopped {
             None => {}
+            Some(Rejection::Extend(ExtendError::NotAtTip)) if after.is_some() => {}
             Some(Rejection::WindowFull) => sleep(FULL_PAUSE).await,
             Some(rejection) => return Err(LogError::Refused(rejection).into()),
         }
@@ -283,7 +294,7 @@ impl Pipeline {
             let needless = self.last_proposal.lock().is_some_and(|sent| sent.elapsed() < JUST_HEARD);
             let is_stuck = self.is_stalled() || self.is_cut_off();
             if !needless && (!is_stuck || !self.signals.disks_have_room.load(Relaxed)) {
-                self.propose(Vec::new()).await?;
+                self.propose(None, Vec::new()).await?;
             }
             Ok(())
         };

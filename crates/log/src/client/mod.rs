@@ -31,7 +31,7 @@ pub(crate) use safety::Safety;
 use crate::{
     cache::BodyCache,
     ledger::{Applied, Command, Rejection, Status},
-    messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work, Workload},
+    messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ItemPlace, ListStores, Propose, Work, Workload},
 };
 use alloy_primitives::Bytes;
 use flotilla_net::{Alarm, Network, OPERATOR, Refusal, Router};
@@ -229,7 +229,11 @@ impl LogClient {
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<Applied, LogError> {
-        self.0.leader.call(&Propose(command), Duration::ZERO).await?.map_err(LogError::Refused)
+        self.propose_after(None, command).await
+    }
+
+    async fn propose_after(&self, after: Option<ItemPlace>, command: Command) -> Result<Applied, LogError> {
+        self.0.leader.call(&Propose { command, after }, Duration::ZERO).await?.map_err(LogError::Refused)
     }
 
     /// The log nodes whose disks are too full for new frames.

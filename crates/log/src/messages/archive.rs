@@ -18,7 +18,7 @@ pub struct ReadArchive {
     pub offset: u64,
     pub source: Source,
 }
-request!(ReadArchive, "log.archive_page", Result<Vec<Bytes>, StoreError>);
+request!(ReadArchive, "log.archive_page", Result<Vec<Bytes>, StoreError>, bulk);
 
 /// Which archive a read goes to. The reader checks the bytes, so only it can ask for another's.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub struct PutObject {
     pub name: String,
     pub bytes: Bytes,
 }
-request!(PutObject, "log.put_object", Result<(), StoreError>);
+request!(PutObject, "log.put_object", Result<(), StoreError>, bulk);
 
 #[derive(Serialize, Deserialize)]
 pub struct GetObject {
@@ -67,7 +67,7 @@ pub struct GetObject {
     pub range: Option<Range<u64>>,
     pub source: Source,
 }
-request!(GetObject, "log.object", Result<Option<Bytes>, StoreError>);
+request!(GetObject, "log.object", Result<Option<Bytes>, StoreError>, bulk);
 
 #[derive(Serialize, Deserialize)]
 pub struct ListObjects(pub String);

@@ -1,8 +1,8 @@
 //! Finding the leader, and proposing to it.
 
 use super::{Cursor, NotLeader};
-use crate::ledger::{Command, Outcome, Status};
-use flotilla_protocol::request;
+use crate::ledger::{Command, Item, Outcome, Status};
+use flotilla_protocol::{Branch, Epoch, Position, Slot, request};
 use serde::{Deserialize, Serialize};
 
 /// Answered as soon as the voter leads, or after [`super::IDLE_POLL`]. It says how far the caller has followed the log.
@@ -11,8 +11,23 @@ pub struct AwaitLead(pub Option<Cursor>);
 request!(AwaitLead, "log.await_lead", Result<(), NotLeader>);
 
 #[derive(Serialize, Deserialize)]
-pub struct Propose(pub Command);
+pub struct Propose {
+    pub command: Command,
+    /// The item that the command's own come after, if that is in a proposal that has no answer yet.
+    pub after: Option<ItemPlace>,
+}
 request!(Propose, "log.propose", Result<Outcome, NotLeader>);
+
+/// Rises with each item that any builder appends.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ItemPlace(Epoch, Branch, Slot, u32);
+
+impl ItemPlace {
+    pub fn of(epoch: Epoch, item: &Item) -> Self {
+        let Position { branch, slot, index, .. } = item.position();
+        Self(epoch, branch, slot, index)
+    }
+}
 
 /// Linearizable.
 #[derive(Serialize, Deserialize)]

@@ -23,6 +23,7 @@ mod roster;
 mod routes;
 mod scrub;
 mod seals;
+mod sequence;
 mod store;
 mod time;
 mod trimmer;

@@ -52,6 +52,8 @@ pub(super) struct Voter {
     pub feed: Arc<Feed>,
     pub wal: Wal,
     pub appends: raft::Appends,
+    /// Builders' items, as they go to Raft.
+    pub items: super::sequence::Sequence<crate::messages::ItemPlace>,
     pub rejoin: Rejoin,
     /// Set once it is safe to take part.
     pub raft: OnceLock<Raft>,
@@ -107,6 +109,7 @@ impl Voter {
             rejoin: Rejoin::new(id, &peers, wal.clone(), trust.clone()),
             wal: wal.clone(),
             appends: Default::default(),
+            items: Default::default(),
             peers,
             raft: OnceLock::new(),
             mandate: Mutex::default(),

@@ -89,9 +89,10 @@ fn a_builder_sends_little_more_than_its_frames_however_many_are_late() {
         let mut world = World::new(dice, 5, 0);
         let mut builder = Builder::replace_clients(&mut world).await;
         let before = world.net.sent_bytes("builder-0");
-        for frame in 0..400 {
-            let delay =
-                |name: &Name| (("builder-0".into(), name.clone()), world.dice.millis(1 + frame % 50 * 4));
+        for _ in 0..400 {
+            let delay = |name: &Name| {
+                (("builder-0".into(), name.clone()), world.dice.millis(world.dice.pick(&[1, 600])))
+            };
             world.net.weather.lock().slow = world.disks.keys().map(delay).collect();
             builder.append(BYTES).await;
             sleep(Duration::from_millis(5)).await;

@@ -176,7 +176,7 @@ fn a_standby_that_cannot_call_the_leader_takes_over_in_two_seconds() {
         sleep(Duration::from_secs(5)).await;
         let died = Instant::now();
         world.cut_power(&builder);
-        world.wait_for("a successor", |status| status.lease.epoch >= next).await;
+        world.wait_for("a successor's frame", |_| world.oracle.lock().first_frames.contains_key(&next)).await;
         died.elapsed()
     });
     assert!(took.iter().all(|took| *took <= Duration::from_secs(2)), "{took:?}");

@@ -6,11 +6,13 @@ use super::{
     LogId, Raft, Types,
     network::{Link, TIMEOUT},
 };
-use crate::{ledger::Clearings, server::Voter};
+use crate::{
+    ledger::Clearings,
+    server::{Voter, sequence::Sequence},
+};
 use flotilla_protocol::request;
 use futures::{
     FutureExt, Stream, StreamExt,
-    future::maybe_done,
     stream::{self, FusedStream},
 };
 use openraft::{
@@ -19,11 +21,8 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{pin::pin, sync::Arc, time::Duration};
-use tokio::{
-    sync::watch,
-    time::{Instant, timeout, timeout_at},
-};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
 
 const APPENDS_AT_ONCE: usize = 8;
 /// How much later than the leader another voter may hear of a commit.
@@ -50,8 +49,8 @@ fn last_of(request: &Request) -> Option<LogId> {
 /// What a voter has been sent.
 #[derive(Default)]
 pub(in crate::server) struct Appends {
-    /// The newest term and entry of those that Raft has been given, since it last refused one.
-    given: watch::Sender<(u64, Option<LogId>)>,
+    /// By term and last entry.
+    given: Sequence<(u64, Option<LogId>)>,
     /// When it last had all that a leader had committed.
     current_at: Mutex<Option<Instant>>,
 }
@@ -65,21 +64,16 @@ impl Appends {
 pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Option<Answer> {
     let (Append { request, is_behind_another }, Appends { given, current_at }) = (append, &voter.appends);
     let (term, last, committed) = (request.vote.leader_id.term, last_of(&request), request.leader_commit);
-    if is_behind_another {
-        let mut given = given.subscribe();
-        timeout(TIMEOUT, given.wait_for(|given| *given >= (term, request.prev_log_id))).await.ok()?.ok()?;
+    if is_behind_another && !given.reaches((term, request.prev_log_id), TIMEOUT).await {
+        return None;
     }
-    let mut handling = pin!(maybe_done(voter.rejoin.admit(request.vote, raft.append_entries(request))));
-    // The first poll puts it in Raft's queue. If that is full the next may pass it, and is then sent again.
-    tokio::task::unconstrained(handling.as_mut()).now_or_never();
-    given.send_modify(|given| *given = (term, last).max(*given));
-    handling.as_mut().await;
-    let result = match handling.take_output()? {
-        Ok(result) => result.ok()?.map_err(Into::into),
-        Err(later) => Err(StreamAppendError::HigherVote(later)),
-    };
+    let result =
+        match given.run((term, last), voter.rejoin.admit(request.vote, raft.append_entries(request))).await {
+            Ok(result) => result.ok()?.map_err(Into::into),
+            Err(later) => Err(StreamAppendError::HigherVote(later)),
+        };
     if result.is_err() {
-        given.send_replace(Default::default());
+        given.reset();
     } else if last >= committed {
         *current_at.lock() = Some(Instant::now());
     }

@@ -11,8 +11,11 @@ use crate::{
 };
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
+
+/// How long a proposal waits for one that it has passed.
+const OVERTAKEN_WAIT: Duration = Duration::from_millis(25);
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter)
@@ -21,9 +24,13 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
             voter.lead(|_, _| ())
         })
-        .add(None, |voter, caller, Propose(command)| async move {
+        .add(None, |voter, caller, Propose { command, after }| async move {
             if !may_propose(&voter, &caller, &command) {
                 return Ok(Err(Rejection::Forbidden));
+            }
+            if let Some(after) = after {
+                voter.lead(|_, _| ())?;
+                voter.items.reaches(after, OVERTAKEN_WAIT).await;
             }
             propose(&voter, &caller, command).await
         })
@@ -78,7 +85,11 @@ pub(super) async fn propose(voter: &Voter, caller: &Caller, command: Command) ->
             return Ok(Err(Rejection::Invalid("another key has just been revoked".into())));
         }
     }
-    write(voter, &caller.name, command).await
+    let last = match &command {
+        Command::Append { epoch, items } => items.last().map(|item| ItemPlace::of(*epoch, item)),
+        _ => None,
+    };
+    voter.items.run(last.unwrap_or_default(), write(voter, &caller.name, command)).await
 }
 
 /// After a doubt the log begins a history, and leaves a restored or vouched branch, before anyone sees its open slot.
