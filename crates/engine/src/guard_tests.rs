@@ -159,7 +159,7 @@ fn a_redo_that_lacks_its_guards_or_does_not_check_its_keys_is_noticed() {
 #[test]
 fn the_tracer_gives_up_before_it_keeps_much() {
     use crate::{
-        calls::{Entry, Split},
+        calls::{Entry, Grain, Split},
         facts::Facts,
         trace,
     };
@@ -179,7 +179,7 @@ fn the_tracer_gives_up_before_it_keeps_much() {
         let env = duel.env();
         let facts = Facts::new(&flotilla_machine::Machine::new(), &env, &transaction).unwrap();
         let mut split = Split::default();
-        split.insert(&Entry::call(alloy_primitives::keccak256([STOP]), &[1; 4], 1, true));
+        split.refine(&Entry::call(alloy_primitives::keccak256([STOP]), &[1; 4], 1, true), Grain::Apart);
         trace::trace_calls(&facts, &duel.state, &mut split, true).map(drop)
     };
     assert_eq!([32, 32 << 10].map(trace_with), [Ok(()), Err(trace::Unsupported::TooLong)]);

@@ -3,14 +3,13 @@
 //! The arrangement is only a guide. Each program checks everything that it relies on.
 
 use crate::{
-    calls::{Calls, Fragment, Route},
+    calls::{Calls, Growth, Route},
     facts::{Facts, Listing},
     program::{Exit, Opening, Program, Recipe, Reg, Slice},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Key, StateReader};
 use foldhash::HashMap;
-use std::sync::Arc;
 
 /// A library that passes this size starts again from empty, which hot contracts refill within a few calls.
 const CAPACITY_BYTES: usize = 256 << 20;
@@ -170,15 +169,9 @@ impl Library {
     }
 
     /// Takes in what a trace at `fork` has added to the programs for single calls.
-    pub fn add_fragments(&mut self, fork: Fork, fragments: Vec<Arc<Fragment>>) {
+    pub fn add_fragments(&mut self, fork: Fork, growth: &Growth) {
         self.gaps.remove(&fork);
-        for fragment in fragments {
-            self.bytes += fragment.bytes();
-            self.calls.add(fragment);
-        }
-        if self.bytes > CAPACITY_BYTES {
-            self.clear();
-        }
+        self.calls.update(growth);
     }
 
     /// Extends paths' slices to values that have turned out to be contended, the smallest first and only as far as one

@@ -67,8 +67,12 @@ pub struct Stats {
     pub recompiled: u64,
     /// Pieces of programs for single calls.
     pub fragments: u64,
-    /// The memory that those have taken. The library starts again from empty when it is full.
+    /// The memory that those have taken.
     pub fragment_bytes: u64,
+    /// The fragments that start where paths meet again.
+    pub joins: u64,
+    /// Entries whose programs have had to make room for others.
+    pub evicted: u64,
     /// Traces that did not reproduce the machine's result. Each is a bug, though a harmless one.
     pub rejected_traces: u64,
 }

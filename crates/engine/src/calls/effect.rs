@@ -1,5 +1,6 @@
 //! What a call program does to its transaction's state.
 
+use super::memory::{Load, Store};
 use crate::program::{EndingShape, LogShape, Reg, RequestShape, Template};
 use alloy_primitives::{Address, B256};
 use flotilla_protocol::CallOutcome;
@@ -62,6 +63,8 @@ pub enum Effect {
         slot: Reg,
         value: Reg,
     },
+    Load(Load),
+    Store(Box<Store>),
     Log(Box<LogShape>),
     Checkpoint,
     Revert {
@@ -88,7 +91,12 @@ impl Effect {
 
     pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
         match self {
-            Self::Checkpoint => {}
+            Self::Load(Load::Memory { offset, .. } | Load::Input { offset, .. }) => visit(offset),
+            Self::Checkpoint | Self::Load(_) => {}
+            Self::Store(store) => {
+                store.0.iter_mut().for_each(&mut *visit);
+                store.1.visit(visit);
+            }
             Self::Warm { account: a }
             | Self::Balance { account: a }
             | Self::Nonce { account: a }
@@ -119,6 +127,7 @@ impl Effect {
     /// How many bytes it copies.
     pub fn bytes(&self) -> usize {
         match self {
+            Self::Store(store) => store.1.len(),
             Self::Log(log) => log.data.len(),
             Self::Enter(crossing) => crossing.1.len(),
             Self::Exit(ending) => ending.output.len(),

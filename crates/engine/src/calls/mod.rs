@@ -5,17 +5,23 @@
 //! makes, unless that has so few paths that it is [taken in](Split). It acts on a [state](state) of the transaction's own, so its keys may coincide and its loops may go round
 //! any number of times.
 //!
-//! A frame's paths form a tree of [`Fragment`]s. One whose guard fails hands its registers to the next, so nothing is
-//! done twice. If there is no next, the transaction is left to the machine.
+//! A frame's paths form a [`Tree`] of [`Fragment`]s. One whose guard fails hands its registers to the next, so nothing is
+//! done twice. If there is no next, the transaction is left to the machine. Where paths multiply, they [join](joins) again.
 
+mod compile;
 mod effect;
-mod grow;
+mod forest;
+mod joins;
+mod memory;
 mod places;
 mod run;
 mod state;
 
+pub use compile::{Node, Trace};
 pub use effect::{Callee, Effect, Params};
-pub use grow::{Forest, Node, Split, Trace};
+pub use forest::{Forest, Growth};
+pub use joins::{Grain, JoinId, Site, Split, Stack};
+pub use memory::{Load, Memory};
 pub use run::{Buffers, precompile};
 pub use state::State;
 
@@ -24,19 +30,23 @@ use crate::{
     routine::Routine,
 };
 use alloy_primitives::{Address, B256, Bytes, U256};
-use foldhash::HashMap;
+use foldhash::{HashMap, quality::FixedState};
 use quick_cache::{OptionsBuilder, UnitWeighter, sync::Cache};
 use std::{
-    hash::{Hash, Hasher},
-    sync::Arc,
+    hash::{BuildHasher, Hash, Hasher},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 const REMEMBERED_PRECOMPILE_CALLS: usize = 8192;
 
-pub type FragmentId = u32;
+/// Within its tree.
+type FragmentId = u32;
 
 /// All that a frame's programs take to be constant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry {
     /// Zero for the transaction itself, whose program calls its target.
     pub code_hash: B256,
@@ -56,34 +66,71 @@ impl Entry {
         let selector = input.first_chunk().copied().unwrap_or_default();
         Self { code_hash, selector, len: input.len() as u16, depth, is_static }
     }
-}
 
-/// A place where a fragment is looked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
-    Entry(Entry),
-    Exit(FragmentId, Exit),
-}
-
-/// Whole integers hash several times faster than the fields would.
-impl Hash for Route {
-    #[inline(always)]
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let (low, high) = match *self {
-            Self::Entry(Entry { code_hash, selector, len, depth, .. }) => {
-                let call =
-                    u64::from(u32::from_le_bytes(selector)) << 32 | u64::from(len) << 16 | u64::from(depth);
-                (U256::from_le_bytes(code_hash.0).as_limbs()[0], call)
-            }
-            Self::Exit(id, Exit { guard, found }) => (found, u64::from(id) << 16 | u64::from(guard)),
-        };
-        hasher.write_u128(u128::from(high) << 64 | u128::from(low));
+    fn function(&self) -> joins::Function {
+        (self.code_hash, self.selector)
     }
 }
 
-/// One path from a route to the end of the frame.
-pub struct Fragment {
-    route: Route,
+/// Whole integers hash several times faster than the fields would.
+impl Hash for Entry {
+    #[inline(always)]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { code_hash, selector, len, depth, .. } = *self;
+        let call = u64::from(u32::from_le_bytes(selector)) << 32 | u64::from(len) << 16 | u64::from(depth);
+        hasher
+            .write_u128(u128::from(call) << 64 | u128::from(U256::from_le_bytes(code_hash.0).as_limbs()[0]));
+    }
+}
+
+/// Where a fragment starts in its tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    Start,
+    Exit(FragmentId, Exit),
+    Join(JoinId),
+}
+
+impl Hash for Place {
+    #[inline(always)]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(match *self {
+            Self::Start => 0,
+            Self::Exit(id, Exit { guard, found }) => found ^ (u64::from(id) << 16 | u64::from(guard)),
+            Self::Join(id) => !id,
+        });
+    }
+}
+
+/// A digest of an entry and a place at which a fragment is lacking. It only tells the learner what to trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Route(u64);
+
+impl Route {
+    #[cold]
+    fn new(entry: &Entry, place: Place) -> Self {
+        Self(FixedState::default().hash_one((entry, entry.is_static, place)))
+    }
+}
+
+#[derive(Clone)]
+pub enum End {
+    Return(EndingShape),
+    /// The frame goes on there, once each first register has been copied to the second, all at once.
+    Join(JoinId, Vec<(Reg, Reg)>),
+}
+
+impl End {
+    fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
+        match self {
+            Self::Return(ending) => ending.visit(visit),
+            Self::Join(_, moves) => moves.iter_mut().for_each(|(from, _)| visit(from)),
+        }
+    }
+}
+
+/// One path from a place to the end of the frame, or to a join.
+struct Fragment {
     /// Those that machine code does not have within it.
     constants: Vec<(Reg, U256)>,
     #[cfg(test)]
@@ -93,26 +140,37 @@ pub struct Fragment {
     routine: Routine,
     hashed: Vec<Template>,
     effects: Vec<Effect>,
-    ending: EndingShape,
+    end: End,
     /// Roughly its time, in operations.
     cost: usize,
     /// The same if all took equally long.
     size: usize,
-    /// The memory that the learner keeps for it.
-    branch_bytes: usize,
+    outline: Arc<compile::Outline>,
 }
 
 impl Fragment {
     /// Roughly how much memory it takes, with what the learner keeps.
     pub fn bytes(&self) -> usize {
-        self.routine.bytes() + self.branch_bytes + 16 * self.size
+        self.routine.bytes() + self.outline.bytes() + 16 * self.size
     }
 }
 
-/// The fragments learned so far. Unlike the routes between whole programs, theirs are relied on.
+/// One entry's fragments. Unlike the routes between whole programs, their places are relied on.
+#[derive(Clone, Default)]
+struct Tree {
+    fragments: HashMap<Place, (FragmentId, Arc<Fragment>)>,
+    has_joins: bool,
+    bytes: usize,
+    /// Traces for which it had no room.
+    turned_away: usize,
+    /// When it last ran, in [`Calls::updates`].
+    used: Arc<AtomicU64>,
+}
+
+/// The trees learned so far.
 pub struct Calls {
-    routes: HashMap<Route, (FragmentId, Arc<Fragment>)>,
-    added: FragmentId,
+    trees: HashMap<Entry, Arc<Tree>>,
+    updates: u64,
     /// The gas and the output for each input's hash. What a worker has computed, the committer need not.
     precompiled: Cache<(Address, B256), (u64, Bytes)>,
 }
@@ -127,20 +185,38 @@ impl Default for Calls {
             .build()
             .expect("the options are valid");
         let precompiled = Cache::with_options(options, UnitWeighter, Default::default(), Default::default());
-        Self { routes: HashMap::default(), added: 0, precompiled }
+        Self { trees: HashMap::default(), updates: 0, precompiled }
     }
 }
 
 impl Calls {
-    /// Fragments must come in the order in which their [`Forest`] made them.
-    pub fn add(&mut self, fragment: Arc<Fragment>) {
-        self.routes.insert(fragment.route, (self.added, fragment));
-        self.added += 1;
+    pub fn update(&mut self, growth: &Growth) {
+        growth.trees.iter().for_each(|(entry, tree)| self.set(*entry, tree.clone()));
+        self.updates += 1;
+    }
+
+    fn set(&mut self, entry: Entry, tree: Option<Arc<Tree>>) {
+        match tree {
+            Some(tree) => self.trees.insert(entry, tree),
+            None => self.trees.remove(&entry),
+        };
+    }
+
+    #[inline(always)]
+    fn enter(&self, entry: &Entry) -> Option<&Tree> {
+        let tree = self.trees.get(entry)?;
+        // All workers read it, so it is seldom written.
+        if tree.used.load(Relaxed) < self.updates {
+            tree.used.store(self.updates, Relaxed);
+        }
+        Some(tree)
     }
 
     #[cfg(test)]
     pub fn tamper(&mut self, change: impl Fn(&mut Vec<crate::program::Op>, &mut Vec<Effect>)) {
-        for (_, fragment) in self.routes.values_mut() {
+        for (_, fragment) in
+            self.trees.values_mut().flat_map(|tree| Arc::make_mut(tree).fragments.values_mut())
+        {
             let (mut ops, mut effects) = (fragment.routine.ops().to_vec(), fragment.effects.clone());
             change(&mut ops, &mut effects);
             *fragment = Arc::new(Fragment {
@@ -149,7 +225,8 @@ impl Calls {
                 known: fragment.known.clone(),
                 hashed: fragment.hashed.clone(),
                 effects,
-                ending: fragment.ending.clone(),
+                end: fragment.end.clone(),
+                outline: fragment.outline.clone(),
                 ..**fragment
             });
         }

@@ -1,6 +1,6 @@
 //! Runs a transaction on call programs.
 
-use super::{Callee, Calls, Effect, Entry, Fragment, Params, Route, State};
+use super::{Callee, Calls, Effect, End, Entry, Fragment, Memory, Params, Place, Route, State};
 use crate::{
     facts::Facts,
     program::{Arena, Code, Exit, Op, Reg, Registers, SPEC, Template, word_at},
@@ -30,6 +30,11 @@ pub struct Buffers {
     /// Every call's output so far, end to end.
     returned: Vec<u8>,
     spare_inputs: Vec<Vec<u8>>,
+    /// That of the innermost frame that has any.
+    memory: Memory,
+    spare_memories: Vec<Memory>,
+    /// Words on their way through a join.
+    moved: Vec<U256>,
     crossings: Vec<Entered>,
     arena: Arena,
 }
@@ -37,7 +42,7 @@ pub struct Buffers {
 enum Stop {
     Exit(Exit),
     /// The transaction is left to the machine, perhaps for want of a fragment.
-    Machine(Option<Box<Route>>),
+    Machine(Option<Route>),
 }
 
 const UNFIT: Stop = Stop::Machine(None);
@@ -92,7 +97,7 @@ impl Calls {
         let Ended { outcome, output, spent, refund } =
             match run.frame(Entry::transaction(facts.calldata), regs, facts.calldata) {
                 Ok(ended) => ended,
-                Err(Stop::Machine(route)) => return Err(route.map(|route| *route)),
+                Err(Stop::Machine(route)) => return Err(route),
                 Err(Stop::Exit(_)) => unreachable!("a frame follows its own exits"),
             };
         let Buffers { state, returned, arena, .. } = buffers;
@@ -132,29 +137,39 @@ pub fn precompile(address: &Address, input: &[u8], gas: u64) -> Option<(u64, Byt
 impl<S: StateReader> Run<'_, S> {
     /// Its parameters must be in the first registers.
     fn frame(&mut self, entry: Entry, regs: &mut Registers, input: &[u8]) -> Result<Ended, Stop> {
-        let mut route = Route::Entry(entry);
-        loop {
-            let (id, fragment) =
-                self.calls.routes.get(&route).ok_or_else(|| Stop::Machine(Some(route.into())))?;
+        let lacking = |place| Stop::Machine(Some(Route::new(&entry, place)));
+        let mut place = Place::Start;
+        let tree = self.calls.enter(&entry).ok_or_else(|| lacking(place))?;
+        let callers_memory = tree.has_joins.then(|| {
+            let mut memory = self.buffers.spare_memories.pop().unwrap_or_default();
+            memory.clear();
+            std::mem::replace(&mut self.buffers.memory, memory)
+        });
+        let ending = loop {
+            let (id, fragment) = tree.fragments.get(&place).ok_or_else(|| lacking(place))?;
             self.cost += fragment.cost;
             let frame =
                 regs.frame().get_mut(..fragment.registers).filter(|_| self.cost <= MAX_COST).ok_or(UNFIT)?;
             fragment.constants.iter().for_each(|(reg, constant)| frame[usize::from(*reg)] = *constant);
-            match fragment.routine.run(regs, input, |op, regs| self.step(fragment, op, regs, input)) {
-                Err(Stop::Exit(exit)) => route = Route::Exit(*id, exit),
-                Err(stop) => return Err(stop),
-                Ok(()) => {
-                    let (ending, output) = (&fragment.ending, self.buffers.returned.len());
-                    ending.output.append(&mut self.buffers.returned, regs, input);
-                    return Ok(Ended {
-                        outcome: ending.outcome,
-                        output,
-                        spent: ending.spent(regs),
-                        refund: ending.refund(regs),
-                    });
+            let ran = fragment.routine.run(regs, input, |op, regs| self.step(fragment, op, regs, input));
+            place = match (ran, &fragment.end) {
+                (Err(Stop::Exit(exit)), _) => Place::Exit(*id, exit),
+                (Err(stop), _) => return Err(stop),
+                (Ok(()), End::Return(ending)) => break ending,
+                (Ok(()), End::Join(join, moves)) => {
+                    let moved = &mut self.buffers.moved;
+                    moved.clear();
+                    moved.extend(moves.iter().map(|(from, _)| regs[*from]));
+                    moves.iter().zip(moved).for_each(|((_, to), word)| regs[*to] = *word);
+                    Place::Join(*join)
                 }
-            }
-        }
+            };
+        };
+        let Buffers { memory, spare_memories, returned, .. } = &mut *self.buffers;
+        spare_memories.extend(callers_memory.map(|callers| std::mem::replace(memory, callers)));
+        let output = returned.len();
+        ending.output.append(returned, regs, input);
+        Ok(Ended { outcome: ending.outcome, output, spent: ending.spent(regs), refund: ending.refund(regs) })
     }
 
     #[inline(always)]
@@ -174,7 +189,7 @@ impl<S: StateReader> Run<'_, S> {
     #[inline(always)]
     fn effect(&mut self, effect: &Effect, out: Reg, regs: &mut Registers, input: &[u8]) -> Result<(), Stop> {
         let (facts, source) = (self.facts, self.source);
-        let Buffers { state, crossings, arena, .. } = &mut *self.buffers;
+        let Buffers { state, crossings, arena, memory, .. } = &mut *self.buffers;
         match *effect {
             Effect::Log(_) | Effect::Enter(_) | Effect::Exit(_) if !self.records => {}
             Effect::Account { chain, address } => {
@@ -203,6 +218,11 @@ impl<S: StateReader> Run<'_, S> {
             Effect::Tload { account, slot } => regs[out] = state.tload(regs.small(account), &regs[slot]),
             Effect::Tstore { account, slot, value } => {
                 state.tstore(regs.small(account), &regs[slot], regs[value])
+            }
+            Effect::Load(load) => regs[out] = memory.load(load, input, |reg| regs[reg]).ok_or(UNFIT)?,
+            Effect::Store(ref store) => {
+                let target = memory.target(store.0.map(|offset| regs[offset]), store.1.len());
+                store.1.fill(target.ok_or(UNFIT)?, regs, input);
             }
             Effect::Log(ref log) => state.log(
                 regs.chain(log.chain).ok_or(UNFIT)?,

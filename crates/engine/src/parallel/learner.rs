@@ -1,7 +1,7 @@
 //! A thread that traces transactions which the machine has run, off the path of any receipt.
 
 use crate::{
-    calls::{Buffers, Forest, Fragment},
+    calls::{Buffers, Forest, Growth},
     cells::Cells,
     draft::Drafts,
     facts::Facts,
@@ -42,7 +42,7 @@ pub struct Learned {
 
 pub enum Programs {
     Whole(Box<(Program, Slice, Option<Opening>, Sketch)>),
-    Calls(Vec<Arc<Fragment>>),
+    Calls(Growth),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +66,7 @@ pub struct Learner {
     buffers: Buffers,
     /// With the edition of the library that has its fragments.
     forest: (u64, Forest),
-    /// What the current lesson has added to the forest.
-    grown: Vec<Arc<Fragment>>,
+
     /// How much of the allowance that edition has used.
     outsize_bytes: u64,
 }
@@ -91,7 +90,8 @@ impl Learner {
         if matches!(result, Err(Failure::Rejected)) {
             tracing::warn!(hash = %lesson.transaction.hash, fork = ?lesson.fork, "a trace disagrees with the machine, and is not used");
         }
-        self.forest.1.prune(self.grown.drain(..).count());
+        self.forest.1.roll_back();
+        self.forest.1.trim_split(16 << 20);
         Learned { edition: lesson.edition, fork: lesson.fork, result }
     }
 
@@ -130,11 +130,11 @@ impl Learner {
         facts: &Facts,
         lesson: &Lesson,
         mut expected: Outcome,
-    ) -> Result<Vec<Arc<Fragment>>, Failure> {
+    ) -> Result<Growth, Failure> {
         for trace in trace_calls(facts, lesson, &mut self.forest.1.split, lesson.merge_branches)? {
-            self.grown.extend(self.forest.1.grow(trace).or(Err(Failure::Rejected))?);
+            self.forest.1.grow(trace).ok_or(Failure::Rejected)?;
         }
-        self.afford(self.grown.iter().map(|fragment| fragment.bytes()).sum(), &expected)?;
+        self.afford(self.forest.1.new_bytes(), &expected)?;
         // It may pass a limit that only running it applies.
         let mut ours = self
             .forest
@@ -150,8 +150,9 @@ impl Learner {
         {
             return Err(Failure::Rejected);
         }
-        tracing::debug!(fragments = self.grown.len(), fork = ?lesson.fork, "learned");
-        Ok(std::mem::take(&mut self.grown))
+        let growth = self.forest.1.keep(128 << 20);
+        tracing::debug!(fragments = growth.fragments, fork = ?lesson.fork, "learned");
+        Ok(growth)
     }
 
     fn reproduces(

@@ -110,10 +110,12 @@ impl Parallel {
             self.learners.iter_mut().find_map(|learner| learner.collect(wait))
         {
             match result {
-                Ok(Programs::Calls(fragments)) if edition == self.library.edition => {
-                    self.stats.fragments += fragments.len() as u64;
-                    self.stats.fragment_bytes += fragments.iter().map(|it| it.bytes() as u64).sum::<u64>();
-                    self.library.add_fragments(fork, fragments);
+                Ok(Programs::Calls(growth)) if edition == self.library.edition => {
+                    self.stats.fragments += growth.fragments as u64;
+                    self.stats.joins += growth.joins as u64;
+                    self.stats.evicted += growth.evicted as u64;
+                    self.stats.fragment_bytes += growth.bytes as u64;
+                    self.library.add_fragments(fork, &growth);
                 }
                 Ok(Programs::Whole(whole)) if edition == self.library.edition => {
                     let (program, slice, opening, mut sketch) = *whole;

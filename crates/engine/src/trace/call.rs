@@ -4,6 +4,7 @@ use super::{
     Tracer, Unsupported,
     frame::Frame,
     graph::ZERO,
+    memory::Returned,
     meter::Meter,
     world::{AccountId, World, is_precompile},
 };
@@ -99,8 +100,11 @@ impl<W: World> Tracer<'_, W> {
         if parent.is_static && self.graph.truth(value) {
             return Err(Unsupported::Halt);
         }
-        let input = frame.range(&mut self.graph, input_at, input_len)?;
-        let window = frame.range(&mut self.graph, output_at, output_len)?;
+        let input = frame.span(&mut self.graph, input_at, input_len)?;
+        let input = frame.read(&mut self.graph, input)?;
+        let window = frame.span(&mut self.graph, output_at, output_len)?;
+        frame.reserve(&mut self.graph, window)?;
+        frame.pay_for_memory(&mut self.graph)?;
         let address = self.graph.address(address);
         let asked = Some(gas).filter(|_| frame.last_gas != Some(gas));
         let callee = self.prepare(&mut frame.meter, parent.chain, address, value, asked)?;
@@ -114,7 +118,7 @@ impl<W: World> Tracer<'_, W> {
             caller,
             target,
             value,
-            input: frame.memory[input].to_vec(),
+            input,
             gas: callee.gas,
             depth: parent.depth + 1,
             is_static: parent.is_static || opcode == STATICCALL,
@@ -124,8 +128,8 @@ impl<W: World> Tracer<'_, W> {
         let ending = self.call(&message, &callee)?;
         frame.meter.absorb(&mut self.graph, &ending.meter);
         frame.meter.discount(callee.stipend);
-        frame.memory[window].iter_mut().zip(&ending.output).for_each(|(byte, returned)| *byte = *returned);
-        frame.returned = ending.output;
+        frame.write(&mut self.graph, window, &ending.output)?;
+        frame.returned = Returned::Traced(ending.output);
         Ok(ending.outcome)
     }
 

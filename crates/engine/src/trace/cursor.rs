@@ -16,6 +16,8 @@ use revm::{
 pub const BASE_COST: [u16; 256] = gas_table_spec(SPEC);
 /// How many instructions each arm of a branch is followed for in search of the place where they meet.
 const ARM_STEPS: usize = 48;
+/// And in search of a revert.
+const REVERT_STEPS: usize = 256;
 
 /// A place in a frame's code, with its stack.
 #[derive(Clone, Default)]
@@ -121,6 +123,13 @@ impl Cursor {
         Some(graph.apply(Pure::Select, [condition, taken, not]))
     }
 
+    /// Whether both ways from this JUMPI go on. Most branches are checks, of which one arm only reverts.
+    pub fn is_fork(&self, graph: &mut Graph, code: &Bytecode) -> bool {
+        graph.budget.spend(REVERT_STEPS);
+        let target = self.peek(0).and_then(|target| destination(code, graph.value(target)));
+        target.is_ok_and(|target| [target, self.pc + 1].iter().all(|pc| surely_reverts(code, *pc).is_none()))
+    }
+
     /// The cursor at each jump destination that it reaches without a guard.
     fn landings(mut self, graph: &mut Graph, code: &Bytecode) -> Vec<Self> {
         let mut landings = Vec::new();
@@ -147,10 +156,34 @@ impl Cursor {
     }
 }
 
-fn destination(code: &Bytecode, target: U256) -> Result<usize, Unsupported> {
+pub fn destination(code: &Bytecode, target: U256) -> Result<usize, Unsupported> {
     let target = target.saturating_to();
     let valid = code.legacy_jump_table().is_some_and(|table| table.is_valid(target));
     valid.then_some(target).ok_or(Unsupported::Halt)
+}
+
+/// Follows the jumps to addresses that are pushed on the way, as far as the next branch.
+fn surely_reverts(code: &Bytecode, mut pc: usize) -> Option<()> {
+    let (bytes, mut stack) = (code.original_byte_slice(), vec![None; REVERT_STEPS]);
+    for _ in 0..REVERT_STEPS {
+        let opcode = *bytes.get(pc)?;
+        let (info, top) = (OpCode::info_by_op(opcode)?, stack.len().checked_sub(1)?);
+        let immediate = bytes.get(pc + 1..pc + 1 + usize::from(info.immediate_size()))?;
+        pc += 1 + immediate.len();
+        match opcode {
+            REVERT | INVALID => return Some(()),
+            JUMPI | STOP | RETURN | SELFDESTRUCT => return None,
+            JUMP => pc = stack.pop()??,
+            PUSH0..=PUSH32 => stack.push(Some(U256::from_be_slice(immediate).saturating_to())),
+            DUP1..=DUP16 => stack.push(stack[top.checked_sub(usize::from(opcode - DUP1))?]),
+            SWAP1..=SWAP16 => stack.swap(top, top.checked_sub(usize::from(opcode - SWAP1) + 1)?),
+            _ => {
+                stack.truncate(stack.len().checked_sub(info.inputs().into())?);
+                stack.extend((0..info.outputs()).map(|_| None));
+            }
+        }
+    }
+    None
 }
 
 fn pure(opcode: u8) -> Option<Pure> {

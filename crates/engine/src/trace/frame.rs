@@ -6,108 +6,130 @@ use super::{
     call::{Ending, Message},
     cursor::{BASE_COST, Cursor},
     graph::{Graph, ONE, ZERO},
+    memory::{Memory, Returned, Span, padded},
     meter::Meter,
     world::World,
 };
-use crate::program::{Byte, COSTS, Input, LogShape, Reg};
-use alloy_primitives::{Bytes, U256};
+use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg};
+use alloy_primitives::Bytes;
 use flotilla_protocol::CallOutcome;
 use revm::bytecode::{Bytecode, opcode::*};
-use std::{array, ops::Range};
+use std::array;
 
-const MAX_MEMORY: usize = 64 << 10;
+/// In a frame with joins, a trace passes this many forks. It ends at the next, or at any branch after this many steps.
+const FORKS: usize = 2;
+const STEPS_BETWEEN_JOINS: usize = 4000;
 
 pub struct Frame<'a> {
     pub message: &'a Message,
     pub cursor: Cursor,
     pub meter: Meter,
-    pub memory: Vec<Byte>,
-    pub returned: Vec<Byte>,
+    pub memory: Memory,
+    pub returned: Returned,
+    /// How many this trace has passed.
+    forks: usize,
     /// What GAS last pushed. A call that asks for it asks for at least all that is left.
     pub last_gas: Option<Reg>,
 }
 
-impl Frame<'_> {
-    /// Pins a range of memory, and grows the memory to hold it.
-    pub fn range(&mut self, graph: &mut Graph, offset: Reg, len: Reg) -> Result<Range<usize>, Unsupported> {
-        let len: usize = graph.pin(len).saturating_to();
-        if len == 0 {
-            return Ok(0..0);
-        }
-        let start: usize = graph.pin(offset).saturating_to();
-        let end = start.checked_add(len).filter(|end| *end <= MAX_MEMORY).ok_or(Unsupported::TooLong)?;
-        graph.budget.spend(len + end.saturating_sub(self.memory.len()));
-        if end > self.memory.len() {
-            let words = end.div_ceil(32);
-            self.meter.charge(COSTS.memory_cost(words) - COSTS.memory_cost(self.memory.len() / 32));
-            self.memory.resize(32 * words, Byte::ZERO);
-        }
-        Ok(start..end)
+impl<'a> Frame<'a> {
+    pub fn new(message: &'a Message, memory: Memory) -> Self {
+        let (cursor, meter, returned) =
+            (Cursor::default(), Meter::new(message.gas), Returned::Traced(Vec::new()));
+        Self { message, cursor, meter, memory, returned, forks: 0, last_gas: None }
     }
 
-    fn sized(&mut self, graph: &mut Graph, offset: Reg, len: u64) -> Result<Range<usize>, Unsupported> {
+    fn sized(&mut self, graph: &mut Graph, offset: Reg, len: u64) -> Result<Span, Unsupported> {
         let len = graph.number(len);
-        self.range(graph, offset, len)
+        self.span(graph, offset, len)
     }
 
-    fn pop_range(&mut self, graph: &mut Graph) -> Result<Range<usize>, Unsupported> {
+    fn pop_bytes(&mut self, graph: &mut Graph) -> Result<Vec<Byte>, Unsupported> {
         let [offset, len] = self.cursor.pop()?;
-        self.range(graph, offset, len)
+        let span = self.span(graph, offset, len)?;
+        self.read(graph, span)
     }
 
-    /// Does an instruction that copies to memory from `source`, which gives the byte at any offset.
-    fn copy(&mut self, graph: &mut Graph, source: impl Fn(usize) -> Option<Byte>) -> Result<(), Unsupported> {
+    /// Does an instruction that copies to memory from the input, the code, the last output or memory.
+    fn copy(&mut self, graph: &mut Graph, code: &Bytecode, opcode: u8) -> Result<(), Unsupported> {
         let [to, from, len] = self.cursor.pop()?;
-        let range = self.range(graph, to, len)?;
-        self.meter.charge(COSTS.copy_cost(range.len()));
-        let from: usize = graph.pin(from).saturating_to();
-        for (at, byte) in self.memory[range].iter_mut().enumerate() {
-            *byte = source(from.saturating_add(at)).unwrap_or(Byte::ZERO);
-        }
-        Ok(())
+        let to = self.span(graph, to, len)?;
+        self.meter.charge(if opcode == MCOPY { COSTS.mcopy_cost(to.len) } else { COSTS.copy_cost(to.len) });
+        let bytes = match opcode {
+            CALLDATACOPY => self.input(graph, from, to.len)?,
+            RETURNDATACOPY => self.returned(graph, from, to.len)?,
+            CODECOPY => {
+                let code = code.original_byte_slice().iter().skip(graph.pin(from).saturating_to());
+                padded(code.copied().map(Byte::Const), to.len)
+            }
+            _ => self.span(graph, from, len).and_then(|from| self.read(graph, from))?,
+        };
+        self.write(graph, to, &bytes)
     }
 }
 
 impl<W: World> Tracer<'_, W> {
-    pub(super) fn run_code(&mut self, message: &Message, code: &Bytes) -> Result<Ending, Unsupported> {
+    pub(super) fn analyse(&mut self, code: &Bytes) -> Bytecode {
         self.graph.budget.spend(code.len() / STEP);
-        let code = &Bytecode::new_legacy(code.clone());
+        Bytecode::new_legacy(code.clone())
+    }
+
+    pub(super) fn run_code(&mut self, message: &Message, code: &Bytes) -> Result<Ending, Unsupported> {
+        let code = self.analyse(code);
         // A selector chooses the path, so it is better checked once than compared with every function's.
         let selector = message.input.iter().take(4);
         self.graph.structural.extend(selector.filter_map(|byte| byte.as_calldata()));
-        let mut frame = Frame {
-            message,
-            cursor: Cursor::default(),
-            meter: Meter::new(message.gas),
-            memory: Vec::new(),
-            returned: Vec::new(),
-            last_gas: None,
-        };
+        let ending = self.run_frame(&mut Frame::new(message, Memory::Traced(Vec::new())), &code)?;
+        Ok(ending.expect("the frame has no joins"))
+    }
+
+    /// `None` if it has stopped before a JUMPI, which is to be a join.
+    pub(super) fn run_frame(
+        &mut self,
+        frame: &mut Frame,
+        code: &Bytecode,
+    ) -> Result<Option<Ending>, Unsupported> {
         loop {
             self.count_step()?;
+            if self.steps > STEPS_BETWEEN_JOINS && frame.has_joins() && frame.cursor.opcode(code) == JUMPI {
+                return Ok(None);
+            }
             if frame.cursor.step(&mut self.graph, code)? {
                 continue;
             }
             frame.meter.charge(std::mem::take(&mut frame.cursor.gas));
-            match frame.cursor.opcode(code) {
+            let opcode = frame.cursor.opcode(code);
+            if matches!(opcode, GAS | SSTORE | STOP | INVALID) {
+                frame.pay_for_memory(&mut self.graph)?;
+            }
+            match opcode {
                 // These only settle what stopped the cursor, which then executes the instruction.
-                JUMP | JUMPI => self.settle_jump(&mut frame, code)?,
-                EXP => drop(self.graph.pin(frame.cursor.peek(1)?)),
-                opcode @ (STOP | RETURN | REVERT) => {
-                    let range = if opcode == STOP { 0..0 } else { frame.pop_range(&mut self.graph)? };
+                JUMP | JUMPI => {
+                    if !self.settle_jump(frame, code)? {
+                        return Ok(None);
+                    }
+                }
+                EXP if !frame.has_joins() => drop(self.graph.pin(frame.cursor.peek(1)?)),
+                STOP | RETURN | REVERT => {
+                    let output =
+                        if opcode == STOP { Vec::new() } else { frame.pop_bytes(&mut self.graph)? };
+                    frame.pay_for_memory(&mut self.graph)?;
                     let outcome = if opcode == REVERT { CallOutcome::Failure } else { CallOutcome::Success };
-                    return self.end(outcome, frame.memory[range].to_vec(), frame.meter);
+                    return self.end(outcome, output, frame.meter).map(Some);
                 }
                 INVALID if W::HAS_HALTS => {
                     frame.meter.require(&mut self.graph, 0)?;
-                    let meter = Meter::having_spent(message.gas, message.gas, ZERO);
-                    return Ok(Ending { outcome: CallOutcome::Failure, output: Vec::new(), meter });
+                    let meter = Meter::having_spent(frame.message.gas, frame.message.gas, ZERO);
+                    return Ok(Some(Ending { outcome: CallOutcome::Failure, output: Vec::new(), meter }));
                 }
-                opcode @ (CALL | DELEGATECALL | STATICCALL) => {
+                CALL | DELEGATECALL | STATICCALL => {
                     frame.meter.charge(BASE_COST[usize::from(opcode)].into());
-                    match self.call_instruction(&mut frame, opcode)? {
+                    match self.call_instruction(frame, opcode)? {
                         outcome @ CallOutcome::Undeclared => {
-                            return self.end(outcome, frame.returned, frame.meter);
+                            let Returned::Traced(output) = &frame.returned else {
+                                unreachable!("it has just returned")
+                            };
+                            return self.end(outcome, output.clone(), frame.meter).map(Some);
                         }
                         outcome => {
                             frame.cursor.push(if outcome == CallOutcome::Success { ONE } else { ZERO })?
@@ -115,9 +137,9 @@ impl<W: World> Tracer<'_, W> {
                     }
                     frame.cursor.pc += 1;
                 }
-                opcode => {
+                _ => {
                     frame.meter.charge(BASE_COST[usize::from(opcode)].into());
-                    if let Some(result) = self.instruction(&mut frame, code, opcode)? {
+                    if let Some(result) = self.instruction(frame, code, opcode)? {
                         frame.cursor.push(result)?;
                     }
                     frame.cursor.pc += 1;
@@ -126,17 +148,22 @@ impl<W: World> Tracer<'_, W> {
         }
     }
 
-    fn settle_jump(&mut self, frame: &mut Frame, code: &Bytecode) -> Result<(), Unsupported> {
+    /// Says whether the trace goes on past it.
+    fn settle_jump(&mut self, frame: &mut Frame, code: &Bytecode) -> Result<bool, Unsupported> {
         let graph = &mut self.graph;
         graph.pin(frame.cursor.peek(0)?);
         if frame.cursor.opcode(code) == JUMP || graph.known_truth(frame.cursor.peek(1)?).is_some() {
-            return Ok(());
+            return Ok(true);
         }
-        match self.merge_branches.then(|| frame.cursor.merge(graph, code)).flatten() {
-            Some(gas) => frame.meter.charge_node(graph, gas),
-            None => drop(graph.truth(frame.cursor.peek(1)?)),
+        if let Some(gas) = self.merge_branches.then(|| frame.cursor.merge(graph, code)).flatten() {
+            frame.meter.charge_node(graph, gas);
+            return Ok(true);
         }
-        Ok(())
+        frame.forks += usize::from(frame.has_joins() && frame.cursor.is_fork(graph, code));
+        if frame.forks <= FORKS {
+            graph.truth(frame.cursor.peek(1)?);
+        }
+        Ok(frame.forks <= FORKS)
     }
 
     /// Executes an instruction that neither jumps nor ends the frame. Returns what it pushes.
@@ -158,8 +185,8 @@ impl<W: World> Tracer<'_, W> {
             CHAINID => message.chain,
             CALLDATASIZE => graph.number(message.input.len() as u64),
             CODESIZE => graph.number(code.len() as u64),
-            RETURNDATASIZE => graph.number(frame.returned.len() as u64),
-            MSIZE => graph.number(frame.memory.len() as u64),
+            RETURNDATASIZE => frame.returned_size(graph)?,
+            MSIZE => frame.memory_size(graph)?,
             COINBASE => graph.constant(self.facts.env.coinbase.into_word().into()),
             BASEFEE => graph.number(self.facts.env.base_fee),
             GASLIMIT => graph.number(self.facts.env.gas_limit),
@@ -171,20 +198,30 @@ impl<W: World> Tracer<'_, W> {
             GAS => *frame.last_gas.insert(frame.meter.remaining(graph)),
             CALLDATALOAD => {
                 let [offset] = frame.cursor.pop()?;
-                let offset: usize = graph.pin(offset).saturating_to();
-                let byte =
-                    |at: usize| message.input.get(offset.saturating_add(at)).copied().unwrap_or(Byte::ZERO);
-                graph.assemble(array::from_fn(byte))
+                let bytes = frame.input(graph, offset, 32)?;
+                graph.assemble(array::from_fn(|at| bytes[at]))
             }
             MLOAD => {
                 let [offset] = frame.cursor.pop()?;
-                let range = frame.sized(graph, offset, 32)?;
-                graph.assemble(array::from_fn(|at| frame.memory[range.start + at]))
+                let bytes = frame.sized(graph, offset, 32).and_then(|span| frame.read(graph, span))?;
+                graph.assemble(array::from_fn(|at| bytes[at]))
             }
             KECCAK256 => {
-                let range = frame.pop_range(graph)?;
-                frame.meter.charge(COSTS.keccak256_cost(range.len()));
-                graph.keccak(&frame.memory[range])
+                let bytes = frame.pop_bytes(graph)?;
+                frame.meter.charge(COSTS.keccak256_cost(bytes.len()));
+                graph.keccak(&bytes)
+            }
+            // Each byte of the exponent is paid for.
+            EXP => {
+                let [base, exponent] = frame.cursor.pop()?;
+                let [rounded, three, price] =
+                    [256 + 7, 3, COSTS.exp_cost(graph.value(ONE))].map(|it| graph.number(it));
+                let zeros = graph.unary(Pure::Clz, exponent);
+                let bits = graph.binary(Pure::SubGas, rounded, zeros);
+                let bytes = graph.binary(Pure::Shr, three, bits);
+                let gas = graph.binary(Pure::Mul, bytes, price);
+                frame.meter.charge_node(graph, gas);
+                graph.binary(Pure::Exp, base, exponent)
             }
             SLOAD => {
                 let [slot] = frame.cursor.pop()?;
@@ -214,28 +251,11 @@ impl<W: World> Tracer<'_, W> {
         match opcode {
             MSTORE | MSTORE8 => {
                 let [offset, value] = frame.cursor.pop()?;
-                let range = frame.sized(graph, offset, if opcode == MSTORE { 32 } else { 1 })?;
-                frame.memory[range.clone()].copy_from_slice(&graph.node(value).bytes[32 - range.len()..]);
+                let span = frame.sized(graph, offset, if opcode == MSTORE { 32 } else { 1 })?;
+                let bytes = graph.node(value).bytes;
+                frame.write(graph, span, &bytes[32 - span.len..])?;
             }
-            MCOPY => {
-                let [to, from, len] = frame.cursor.pop()?;
-                let (to, from) = (frame.range(graph, to, len)?, frame.range(graph, from, len)?);
-                frame.meter.charge(COSTS.mcopy_cost(from.len()));
-                frame.memory.copy_within(from, to.start);
-            }
-            CALLDATACOPY => frame.copy(graph, |at| message.input.get(at).copied())?,
-            CODECOPY => {
-                frame.copy(graph, |at| code.original_byte_slice().get(at).copied().map(Byte::Const))?
-            }
-            RETURNDATACOPY => {
-                let end = graph.pin(frame.cursor.peek(1)?).saturating_add(graph.pin(frame.cursor.peek(2)?));
-                if end > U256::from(frame.returned.len()) {
-                    return Err(Unsupported::Halt);
-                }
-                let returned = std::mem::take(&mut frame.returned);
-                frame.copy(graph, |at| returned.get(at).copied())?;
-                frame.returned = returned;
-            }
+            MCOPY | CALLDATACOPY | CODECOPY | RETURNDATACOPY => frame.copy(graph, code, opcode)?,
             SSTORE => {
                 let [slot, value] = frame.cursor.pop()?;
                 self.sstore(&mut frame.meter, [message.chain, message.target, slot], value)?;
@@ -245,11 +265,11 @@ impl<W: World> Tracer<'_, W> {
                 self.world.tstore(graph, [message.chain, message.target, slot], value)?;
             }
             LOG0..=LOG4 => {
-                let range = frame.pop_range(graph)?;
-                frame.meter.charge(COSTS.log_cost(opcode - LOG0, range.len() as u64));
+                let data = frame.pop_bytes(graph)?;
+                frame.meter.charge(COSTS.log_cost(opcode - LOG0, data.len() as u64));
                 let topics = (LOG0..opcode).map(|_| frame.cursor.pop().map(|[topic]| topic));
                 let topics = topics.collect::<Result<_, _>>()?;
-                let data = graph.template(&frame.memory[range]);
+                let data = graph.template(&data);
                 self.world
                     .log(graph, LogShape { chain: message.chain, address: message.target, topics, data });
             }

@@ -6,6 +6,7 @@
 
 use super::budget::{Budget, STEP};
 use crate::{
+    calls::Effect,
     program::{Byte, Code, Field, Input, OP_NANOS, Op, Pure, Reg, Template, runs},
     routine::Known,
 };
@@ -44,6 +45,8 @@ pub struct Graph {
     pub nodes: Vec<Node>,
     /// What each [`Code::Keccak`] hashes.
     pub hashed: Vec<Template>,
+    /// What each [`Code::Effect`] does.
+    pub effects: Vec<Effect>,
     /// Offsets in the transaction's data that decided a pinned value.
     pub structural: HashSet<u16>,
     pub calldata: Bytes,
@@ -65,6 +68,7 @@ impl Graph {
         let mut graph = Self {
             nodes: Vec::new(),
             hashed: Vec::new(),
+            effects: Vec::new(),
             structural: HashSet::default(),
             calldata,
             budget,
@@ -128,8 +132,16 @@ impl Graph {
         self.intern(Code::Observe(field), [ZERO; 3], access, value, 256)
     }
 
-    pub fn effect(&mut self, index: u16, value: U256, bits: usize) -> Reg {
-        self.intern(Code::Effect, [ZERO; 3], index, value, bits)
+    /// Each result comes with its length in bits.
+    pub fn emit<const N: usize>(&mut self, effect: Effect, results: [(U256, usize); N]) -> [Reg; N] {
+        let (first, bits) = results.first().copied().unwrap_or_default();
+        let first = self.intern(Code::Effect, [ZERO; 3], self.effects.len() as u16, first, bits);
+        self.effects.push(effect);
+        array::from_fn(|at| if at == 0 { first } else { self.given(results[at].0, results[at].1) })
+    }
+
+    pub fn emit_one(&mut self, effect: Effect, result: U256, bits: usize) -> Reg {
+        self.emit(effect, [(result, bits)])[0]
     }
 
     pub fn given(&mut self, value: U256, bits: usize) -> Reg {

@@ -9,12 +9,14 @@
 
 mod budget;
 mod call;
+mod callee;
 mod compile;
 mod crossing;
 mod cursor;
 mod frame;
 mod graph;
 mod journal;
+mod memory;
 mod meter;
 mod simplify;
 mod single;
@@ -82,11 +84,11 @@ impl<'a, W> Tracer<'a, W> {
         self.check_size()
     }
 
+    fn has_run_too_far(&self) -> bool {
+        self.steps > MAX_STEPS || self.graph.nodes.len() > MAX_NODES
+    }
+
     fn check_size(&self) -> Result<(), Unsupported> {
-        if self.steps > MAX_STEPS || self.graph.nodes.len() > MAX_NODES || !self.graph.budget.holds() {
-            Err(Unsupported::TooLong)
-        } else {
-            Ok(())
-        }
+        if self.has_run_too_far() || !self.graph.budget.holds() { Err(Unsupported::TooLong) } else { Ok(()) }
     }
 }

@@ -10,7 +10,7 @@ use super::{
     world::{AccountId, SlotKey, World},
 };
 use crate::{
-    calls::{self, Effect, Entry, Node, Split, State, Trace},
+    calls::{self, Effect, End, Entry, Grain, Node, Place, Split, State, Trace},
     facts::{Facts, MAX_CALLDATA},
     program::{Byte, EndingShape, LogShape, Reg, RequestShape, Template, word_at},
 };
@@ -19,26 +19,24 @@ use flotilla_protocol::{CallOutcome, Chain, Key, StateReader};
 
 /// In all of one transaction's frames.
 const MAX_NODES: usize = 400_000;
-/// Of a frame's [parameters](calls::Params).
-const PARAM_BITS: [usize; 6] = [256, 256, 160, 160, 256, 64];
 
 /// What the frames of one transaction share.
-struct Shared<'a> {
+pub struct Shared<'a> {
     facts: &'a Facts<'a>,
     source: &'a dyn StateReader,
-    split: &'a Split,
-    /// The innermost frame that grew too long with the calls that it took in.
-    too_long: Option<Entry>,
+    pub split: &'a mut Split,
+    /// The innermost frame that grew too long, and how to cut it instead.
+    pub too_long: Option<(Entry, Grain)>,
     state: State,
     traces: Vec<Trace>,
     nodes: usize,
 }
 
 pub struct Single<'s, 'a> {
-    shared: &'s mut Shared<'a>,
+    pub shared: &'s mut Shared<'a>,
     /// Whether the calls that it makes become part of its own program.
     inlines: bool,
-    effects: Vec<Effect>,
+
     /// The nodes of chains, of addresses and of their accounts.
     accounts: Vec<[Reg; 3]>,
     /// Accounts that are known to be warm.
@@ -48,7 +46,7 @@ pub struct Single<'s, 'a> {
 }
 
 /// How a call ended in this run: its outcome and output, the gas spent and the refund.
-type Returned = (CallOutcome, Vec<u8>, [U256; 2]);
+pub type CallResult = (CallOutcome, Vec<u8>, [U256; 2]);
 
 /// Gives a trace for the transaction itself, and one for each frame of bytecode that is not part of its caller's.
 pub fn trace_calls(
@@ -65,16 +63,18 @@ pub fn trace_calls(
         let mut tracer = Single::tracer(&mut shared, facts.calldata, false, merge_branches, budget);
         let ending = tracer.transaction((0..facts.calldata.len() as u16).map(Byte::Calldata).collect());
         budget.take_back(tracer.graph.budget);
-        let result = ending.and_then(|ending| tracer.finish(Entry::transaction(facts.calldata), ending));
+        let result = ending.and_then(|ending| {
+            tracer.finish(Entry::transaction(facts.calldata), (Place::Start, Vec::new()), End::Return(ending))
+        });
         match shared.too_long.filter(|_| budget.has_work_left()) {
-            Some(entry) => split.insert(&entry),
+            Some((entry, grain)) => shared.split.refine(&entry, grain),
             None => return result.map(|()| shared.traces),
         }
     }
 }
 
 impl<'s, 'a> Single<'s, 'a> {
-    fn tracer(
+    pub(super) fn tracer(
         shared: &'s mut Shared<'a>,
         input: &[u8],
         inlines: bool,
@@ -87,33 +87,8 @@ impl<'s, 'a> Single<'s, 'a> {
             input,
             merge_branches,
             budget,
-            Self {
-                shared,
-                inlines,
-                warm: Vec::new(),
-                effects: Vec::new(),
-                accounts: Vec::new(),
-                codes: Vec::new(),
-            },
+            Self { shared, inlines, warm: Vec::new(), accounts: Vec::new(), codes: Vec::new() },
         )
-    }
-
-    /// Each result comes with its length in bits.
-    fn emit<const N: usize>(
-        &mut self,
-        graph: &mut Graph,
-        effect: Effect,
-        results: [(U256, usize); N],
-    ) -> [Reg; N] {
-        let index = self.effects.len() as u16;
-        self.effects.push(effect);
-        let (first, bits) = results.first().copied().unwrap_or_default();
-        let first = graph.effect(index, first, bits);
-        std::array::from_fn(|at| if at == 0 { first } else { graph.given(results[at].0, results[at].1) })
-    }
-
-    fn emit_one(&mut self, graph: &mut Graph, effect: Effect, result: U256, bits: usize) -> Reg {
-        self.emit(graph, effect, [(result, bits)])[0]
     }
 
     /// A slot's account, as a node and as a place in the state, and the slot's node and value.
@@ -128,57 +103,33 @@ impl<'s, 'a> Single<'s, 'a> {
 }
 
 impl Tracer<'_, Single<'_, '_>> {
-    fn finish(self, entry: Entry, ending: EndingShape) -> Result<(), Unsupported> {
-        let Single { shared, effects, .. } = self.world;
+    pub(super) fn finish(
+        self,
+        entry: Entry,
+        (start, given): (Place, Vec<Option<Reg>>),
+        end: End,
+    ) -> Result<(), Unsupported> {
+        let shared = self.world.shared;
         let nodes =
             self.graph.nodes.iter().map(|node| Node { op: node.op, value: node.value, known: node.known() });
         shared.nodes += nodes.len();
         shared.traces.push(Trace {
             entry,
+            start,
+            has_joins: !given.is_empty() && shared.split.grain(&entry) == Grain::Joined,
+            given,
             generation: shared.split.generation(),
             nodes: nodes.collect(),
             hashed: self.graph.hashed,
-            effects,
-            ending,
+            effects: self.graph.effects,
+            end,
         });
         if shared.nodes > MAX_NODES { Err(Unsupported::TooLong) } else { Ok(()) }
     }
 
-    fn concrete(&self, bytes: &[Byte]) -> Result<Vec<u8>, Unsupported> {
+    pub(super) fn concrete(&self, bytes: &[Byte]) -> Result<Vec<u8>, Unsupported> {
         let values = bytes.iter().map(|byte| self.graph.byte_value(*byte));
         if bytes.len() > MAX_CALLDATA { Err(Unsupported::TooLong) } else { Ok(values.collect()) }
-    }
-
-    /// Traces a callee's frame by itself, with parameters that have the values of `message`'s.
-    fn trace_callee(
-        &mut self,
-        entry: Entry,
-        input: &[u8],
-        message: &Message,
-        callee: &Callee,
-    ) -> Result<Returned, Unsupported> {
-        let inlines = !self.world.shared.split.contains(&entry);
-        let mut tracer =
-            Single::tracer(self.world.shared, input, inlines, self.merge_branches, self.graph.budget);
-        let mut values = params(message).into_iter().map(|param| self.graph.value(param));
-        let [chain, origin_chain, caller, target, value, gas] =
-            PARAM_BITS.map(|bits| tracer.graph.given(values.next().expect("each has a length"), bits));
-        let selector = if input.len() < 4 { 0 } else { 4 };
-        let byte =
-            |(at, byte): (u16, &u8)| if at < selector { Byte::Const(*byte) } else { Byte::Calldata(at) };
-        let input = (0..).zip(input).map(byte).collect();
-        let message = Message { chain, origin_chain, caller, target, value, gas, input, ..*message };
-        let ending = tracer.run_code(&message, &callee.code).map(|ending| (tracer.shape_of(&ending), ending));
-        self.graph.budget.take_back(tracer.graph.budget);
-        let (shape, ending) =
-            ending.and_then(|ending| tracer.check_size().map(|()| ending)).inspect_err(|why| {
-                if inlines && *why == Unsupported::TooLong {
-                    tracer.world.shared.too_long.get_or_insert(entry);
-                }
-            })?;
-        let output = tracer.concrete(&ending.output)?;
-        let gas = [shape.spent, shape.refund].map(|reg| tracer.graph.value(reg));
-        tracer.finish(entry, shape).map(|()| (ending.outcome, output, gas))
     }
 
     /// Makes a call whose results are unknown but for its outcome and the length of its output.
@@ -186,12 +137,11 @@ impl Tracer<'_, Single<'_, '_>> {
         &mut self,
         callee: calls::Callee,
         message: &Message,
-        (outcome, output, [spent, refund]): Returned,
+        (outcome, output, [spent, refund]): CallResult,
     ) -> Ending {
         let effect = Effect::Invoke(Box::new((callee, params(message), self.graph.template(&message.input))));
         let results = [U256::ZERO, U256::from(Effect::shape(outcome, output.len())), spent, refund];
-        let [place, shape, spent, refund] =
-            self.world.emit(&mut self.graph, effect, results.map(|value| (value, 64)));
+        let [place, shape, spent, refund] = self.graph.emit(effect, results.map(|value| (value, 64)));
         self.graph.pin(shape);
         let mut bytes = Vec::new();
         for offset in (0..output.len()).step_by(32) {
@@ -202,7 +152,7 @@ impl Tracer<'_, Single<'_, '_>> {
     }
 }
 
-fn params(message: &Message) -> calls::Params {
+pub fn params(message: &Message) -> calls::Params {
     [message.chain, message.origin_chain, message.caller, message.target, message.value, message.gas]
 }
 
@@ -224,7 +174,7 @@ impl World for Single<'_, '_> {
             .state
             .account(self.shared.source, on, &graph.value(address))
             .ok_or(Unsupported::Unread)?;
-        let account = self.emit_one(graph, Effect::Account { chain, address }, U256::from(place), 64);
+        let account = graph.emit_one(Effect::Account { chain, address }, U256::from(place), 64);
         self.accounts.push([chain, address, account]);
         Ok(account)
     }
@@ -239,22 +189,22 @@ impl World for Single<'_, '_> {
         }
         self.warm.push(account);
         let is_free = self.shared.state.warm(self.shared.facts, graph.value(account).to());
-        self.emit_one(graph, Effect::Warm { account }, U256::from(is_free), 1)
+        graph.emit_one(Effect::Warm { account }, U256::from(is_free), 1)
     }
 
     fn balance(&mut self, graph: &mut Graph, account: AccountId) -> Reg {
         let balance = self.shared.state.balance(graph.value(account).to());
-        self.emit_one(graph, Effect::Balance { account }, balance, 256)
+        graph.emit_one(Effect::Balance { account }, balance, 256)
     }
 
     fn set_balance(&mut self, graph: &mut Graph, account: AccountId, value: Reg) {
         self.shared.state.set_balance(graph.value(account).to(), graph.value(value));
-        self.emit(graph, Effect::SetBalance { account, value }, []);
+        graph.emit(Effect::SetBalance { account, value }, []);
     }
 
     fn nonce(&mut self, graph: &mut Graph, account: AccountId) -> Reg {
         let nonce = self.shared.state.nonce(graph.value(account).to());
-        self.emit_one(graph, Effect::Nonce { account }, nonce, 256)
+        graph.emit_one(Effect::Nonce { account }, nonce, 256)
     }
 
     fn code(&mut self, graph: &mut Graph, account: AccountId) -> Result<(B256, Bytes), Unsupported> {
@@ -263,7 +213,7 @@ impl World for Single<'_, '_> {
         }
         let place = graph.value(account).to();
         let hash = self.shared.state.code_hash(place).ok_or(Unsupported::Native)?;
-        let hash = self.emit_one(graph, Effect::Code { account }, hash, 256);
+        let hash = graph.emit_one(Effect::Code { account }, hash, 256);
         let hash = B256::from(graph.pin(hash));
         if hash.is_zero() {
             return Ok((hash, Bytes::new()));
@@ -278,21 +228,21 @@ impl World for Single<'_, '_> {
 
     fn open_proxy(&mut self, graph: &mut Graph, account: AccountId, code: Reg) -> Reg {
         let was_open = self.shared.state.open_proxy(graph.value(account).to(), graph.value(code));
-        self.emit_one(graph, Effect::OpenProxy { account, code }, U256::from(was_open), 1)
+        graph.emit_one(Effect::OpenProxy { account, code }, U256::from(was_open), 1)
     }
 
     fn standing(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported> {
         let (account, place, slot, number) = self.slot(graph, key)?;
         let word =
             self.shared.state.read_standing(self.shared.source, place, &number).ok_or(Unsupported::Unread)?;
-        Ok(self.emit_one(graph, Effect::Standing { account, slot }, word, 256))
+        Ok(graph.emit_one(Effect::Standing { account, slot }, word, 256))
     }
 
     fn sload(&mut self, graph: &mut Graph, meter: &mut Meter, key: SlotKey) -> Result<Reg, Unsupported> {
         let (account, place, slot, number) = self.slot(graph, key)?;
         let Shared { facts, source, state, .. } = self.shared;
         let [word, gas] = state.sload(facts, *source, place, &number).ok_or(Unsupported::Unread)?;
-        let [word, gas] = self.emit(graph, Effect::Sload { account, slot }, [(word, 256), (gas, 64)]);
+        let [word, gas] = graph.emit(Effect::Sload { account, slot }, [(word, 256), (gas, 64)]);
         meter.charge_node(graph, gas);
         Ok(word)
     }
@@ -309,7 +259,7 @@ impl World for Single<'_, '_> {
         let results =
             state.sstore(facts, *source, place, &number, graph.value(value)).ok_or(Unsupported::Unread)?;
         let [gas, refund] =
-            self.emit(graph, Effect::Sstore { account, slot, value }, results.map(|result| (result, 64)));
+            graph.emit(Effect::Sstore { account, slot, value }, results.map(|result| (result, 64)));
         meter.charge_node(graph, gas);
         meter.add_refund(graph, refund);
         Ok(())
@@ -318,37 +268,37 @@ impl World for Single<'_, '_> {
     fn tload(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported> {
         let (account, place, slot, number) = self.slot(graph, key)?;
         let word = self.shared.state.tload(place, &number);
-        Ok(self.emit_one(graph, Effect::Tload { account, slot }, word, 256))
+        Ok(graph.emit_one(Effect::Tload { account, slot }, word, 256))
     }
 
     fn tstore(&mut self, graph: &mut Graph, key: SlotKey, value: Reg) -> Result<(), Unsupported> {
         let (account, place, slot, number) = self.slot(graph, key)?;
         self.shared.state.tstore(place, &number, graph.value(value));
-        self.emit(graph, Effect::Tstore { account, slot, value }, []);
+        graph.emit(Effect::Tstore { account, slot, value }, []);
         Ok(())
     }
 
     fn log(&mut self, graph: &mut Graph, log: LogShape) {
-        self.emit(graph, Effect::Log(log.into()), []);
+        graph.emit(Effect::Log(log.into()), []);
     }
 
     fn checkpoint(&mut self, graph: &mut Graph) -> Self::Checkpoint {
         let checkpoint = self.shared.state.checkpoint();
-        (self.emit_one(graph, Effect::Checkpoint, U256::from(checkpoint), 64), self.warm.len())
+        (graph.emit_one(Effect::Checkpoint, U256::from(checkpoint), 64), self.warm.len())
     }
 
     fn revert(&mut self, graph: &mut Graph, (checkpoint, warm): Self::Checkpoint) {
         self.warm.truncate(warm);
         self.shared.state.revert(graph.value(checkpoint).to());
-        self.emit(graph, Effect::Revert { checkpoint }, []);
+        graph.emit(Effect::Revert { checkpoint }, []);
     }
 
     fn enter(&mut self, graph: &mut Graph, request: RequestShape, input: Template) {
-        self.emit(graph, Effect::Enter((request, input).into()), []);
+        graph.emit(Effect::Enter((request, input).into()), []);
     }
 
     fn exit(&mut self, graph: &mut Graph, (): (), ending: EndingShape) {
-        self.emit(graph, Effect::Exit(ending.into()), []);
+        graph.emit(Effect::Exit(ending.into()), []);
     }
 
     fn run_code(
@@ -358,7 +308,7 @@ impl World for Single<'_, '_> {
     ) -> Result<Ending, Unsupported> {
         let input = tracer.concrete(&message.input)?;
         let entry = Entry::call(callee.code_hash, &input, message.depth, message.is_static);
-        if tracer.world.inlines && !tracer.world.shared.split.contains(&entry) {
+        if tracer.world.inlines && tracer.world.shared.split.grain(&entry) == Grain::Inlined {
             return tracer.run_code(message, &callee.code);
         }
         let returned = tracer.trace_callee(entry, &input, message, callee)?;
