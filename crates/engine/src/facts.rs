@@ -34,7 +34,7 @@ pub struct Terms {
     gas_price: u128,
     /// The coinbase's part of that.
     tip: u128,
-    max_cost: U256,
+    pub max_cost: U256,
 }
 
 /// How much of the access list a program has to consult.

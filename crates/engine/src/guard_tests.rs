@@ -16,7 +16,7 @@ mod themes;
 
 use crate::{
     Engine, Kind, Stats,
-    calls::Effect,
+    calls::{Effect, Load, Sum},
     library::Library,
     program::{Code, Op, Program, Pure, Slice},
 };
@@ -112,7 +112,7 @@ fn each_kind_of_missing_guard_in_a_program_for_a_single_call_is_noticed() {
     use Code::*;
     for code in [ExpectZero, ExpectNonZero, ExpectLess, ExpectAtLeast, ExpectEqual] {
         assert_noticed_in_library(|library| {
-            library.calls.tamper(|ops, _| disarm_ops(ops, |op| op.code == code))
+            library.calls.tamper(|ops, _, _| disarm_ops(ops, |op| op.code == code))
         });
     }
 }
@@ -129,10 +129,43 @@ fn a_missing_effect_in_a_program_for_a_single_call_is_noticed() {
     ];
     for is_chosen in kinds {
         assert_noticed_in_library(|library| {
-            library.calls.tamper(|ops, effects| {
+            library.calls.tamper(|ops, effects, _| {
                 disarm_ops(ops, |op| op.code == Code::Effect && is_chosen(&effects[usize::from(op.imm)]))
             })
         });
+    }
+}
+
+#[test]
+fn a_sum_with_too_much_room_is_noticed() {
+    let sabotages: [fn(&mut Sum); 2] = [|sum| sum.terms.clear(), |sum| sum.bounds.clear()];
+    for sabotage in sabotages {
+        assert_noticed_by(
+            |seed, tamper| themes::play_sums(seed, tamper),
+            |library| library.calls.tamper(|_, _, sums| sums.iter_mut().for_each(sabotage)),
+        );
+    }
+}
+
+#[test]
+fn a_join_that_loses_gas_or_a_callees_output_is_noticed() {
+    let sabotages: [fn(&mut Effect); 2] = [
+        |effect| {
+            if *effect == Effect::Load(Load::Owed) {
+                *effect = Effect::Load(Load::Size)
+            }
+        },
+        |effect| {
+            if matches!(effect, Effect::Store(store) if store.0.is_none()) {
+                *effect = Effect::Load(Load::Size)
+            }
+        },
+    ];
+    for sabotage in sabotages {
+        assert_noticed_by(
+            |seed, tamper| random::play((6 * seed + 1, Some(themes::Theme::Scans)), tamper, |_| {}),
+            |library| library.calls.tamper(|_, effects, _| effects.iter_mut().for_each(sabotage)),
+        );
     }
 }
 

@@ -13,6 +13,7 @@ mod clock;
 mod draft;
 mod facts;
 mod found;
+mod hopeful;
 mod library;
 mod load;
 mod mark;

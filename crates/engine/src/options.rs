@@ -13,9 +13,13 @@ pub struct Options {
     pub use_whole_programs: bool,
     /// Whether a program takes both arms of a short branch instead of guarding one.
     pub merge_branches: bool,
+    /// Whether every function has joins, and not only those whose paths multiply. Tests use that to exercise them.
+    pub join_at_once: bool,
     pub scheduling: Scheduling,
     /// How many transactions may find no program at one place before the next is traced.
     pub patience: u32,
+    /// The memory for whole programs. Those for single calls have as much again.
+    pub library_bytes: usize,
 }
 
 /// Which calls are guessed in the order of their conflicts. Tests and benchmarks fix it, so that time plays no part.
@@ -35,8 +39,10 @@ impl Options {
             use_programs: true,
             use_whole_programs: true,
             merge_branches: true,
+            join_at_once: false,
             scheduling: Scheduling::IfFaster,
             patience: 1,
+            library_bytes: 128 << 20,
         }
     }
 }
@@ -48,7 +54,7 @@ pub struct Stats {
     pub redone: u64,
     /// The committer ran programs for single calls.
     pub composed: u64,
-    /// A worker ran those or the machine, and nothing that it read had changed.
+    /// A worker ran those or the machine, and nothing that it read had changed, apart from sums.
     pub speculated: u64,
     /// The machine ran off to the side.
     pub aside: u64,
@@ -58,12 +64,14 @@ pub struct Stats {
     pub scheduled: u64,
     /// Of those redone, how many by a second draft, made as if another transaction had been first in the slot.
     pub second_drafts: u64,
+    /// Of those speculated, how many had sums that had moved.
+    pub shifted: u64,
     /// How long the committer has been at its own work, by the wall clock.
     pub committing: Duration,
     pub programs: u64,
     /// The memory that those took when they were learned.
     pub program_bytes: u64,
-    /// The size of the programs whose slices the calling thread has compiled again, in operations.
+    /// The size of the programs whose slices have been compiled again, in operations.
     pub recompiled: u64,
     /// Pieces of programs for single calls.
     pub fragments: u64,

@@ -106,14 +106,21 @@ impl<S: StateReader> StateReader for Watched<'_, S> {
 /// A state in which a transaction's nonce is its sender's next, for running it ahead of its turn.
 pub struct AsIfNext<'a, S>(pub &'a S, pub &'a Transaction);
 
+impl<S> AsIfNext<'_, S> {
+    /// What it gives for a key that really has this value, if that is something else.
+    #[inline]
+    pub fn advanced(&self, (chain, key): (Chain, &Key), value: &Value) -> Option<Value> {
+        let Self(_, transaction) = self;
+        let is_sender = (chain, *key) == (transaction.home, Key::Account(transaction.signer));
+        let account =
+            is_sender.then(|| value.as_account()).filter(|account| account.nonce < transaction.nonce())?;
+        Some(Value::account(Account { nonce: transaction.nonce(), ..account }))
+    }
+}
+
 impl<S: StateReader> StateReader for AsIfNext<'_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let Self(state, transaction) = self;
-        let value = state.get(chain, key)?;
-        if (chain, *key) != (transaction.home, Key::Account(transaction.signer)) {
-            return Some(value);
-        }
-        let account = value.as_account();
-        Some(Value::account(Account { nonce: account.nonce.max(transaction.nonce()), ..account }))
+        let value = self.0.get(chain, key)?;
+        Some(self.advanced((chain, key), &value).unwrap_or(value))
     }
 }

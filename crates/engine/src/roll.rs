@@ -37,7 +37,7 @@ pub struct Roll {
     pub deadlines: Deadlines,
     /// Senders that have a transaction waiting.
     waiting: HashSet<(Option<Chain>, Address)>,
-    left_out: Vec<(usize, LeftOut)>,
+    pub left_out: Vec<(usize, LeftOut)>,
     /// Of the included transactions' entries.
     weight: u64,
     /// Of their keys.

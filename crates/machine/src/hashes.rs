@@ -8,8 +8,9 @@ const ENTRIES: usize = 512;
 /// Enough for a mapping's slot and a CREATE2 address.
 const MAX_PREIMAGE: usize = 95;
 
+/// A short preimage and its true hash.
 #[derive(Clone)]
-struct Entry {
+pub struct Hashed {
     len: u8,
     preimage: [u8; MAX_PREIMAGE],
     hash: U256,
@@ -17,13 +18,13 @@ struct Entry {
 
 /// Compares whole preimages, so it always gives the true hash.
 pub struct Hashes {
-    entries: Vec<Entry>,
+    entries: Vec<Hashed>,
     places: RandomState,
 }
 
 impl Default for Hashes {
     fn default() -> Self {
-        let empty = Entry { len: 0, preimage: [0; MAX_PREIMAGE], hash: keccak256([]).into() };
+        let empty = Hashed { len: 0, preimage: [0; MAX_PREIMAGE], hash: keccak256([]).into() };
         Self { entries: vec![empty; ENTRIES], places: RandomState::default() }
     }
 }
@@ -34,6 +35,18 @@ impl Hashes {
     }
 
     pub fn keccak(&mut self, preimage: &[u8]) -> U256 {
+        self.keccak_noting(preimage, |_| {})
+    }
+
+    /// Takes in what another has had to compute.
+    pub fn learn(&mut self, hashed: &Hashed) {
+        self.entries[self.places.hash_one(&hashed.preimage[..hashed.len.into()]) as usize % ENTRIES]
+            .clone_from(hashed);
+    }
+
+    /// `note` sees the hash if it is newly remembered.
+    #[inline]
+    pub fn keccak_noting(&mut self, preimage: &[u8], note: impl FnOnce(&Hashed)) -> U256 {
         if preimage.len() > MAX_PREIMAGE {
             return keccak256(preimage).into();
         }
@@ -41,6 +54,7 @@ impl Hashes {
         if entry.preimage[..entry.len.into()] != *preimage {
             (entry.len, entry.hash) = (preimage.len() as u8, keccak256(preimage).into());
             entry.preimage[..preimage.len()].copy_from_slice(preimage);
+            note(entry);
         }
         entry.hash
     }

@@ -40,7 +40,7 @@ pub use budget::Budget;
 pub use crossing::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC};
 pub use env::Env;
 pub use frame::{Scheme, Status};
-pub use hashes::Hashes;
+pub use hashes::{Hashed, Hashes};
 pub use machine::{Error, Machine, Outcome};
 pub use misses::{MappingEntry, Miss};
 pub use overlay::{MemoryState, Overlay};

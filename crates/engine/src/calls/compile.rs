@@ -113,6 +113,8 @@ impl Trace {
             &mut |reg: &mut Reg| *reg = registers[usize::from(*reg)].expect("it was found to be needed");
         let (mut hashed, mut effects, mut end) = (Vec::new(), Vec::new(), self.end.clone());
         end.visit(rename);
+        let mut sums = self.sums(&self.needed(0, &vec![None; self.nodes.len()]));
+        sums.iter_mut().for_each(|sum| sum.visit(rename));
         let end_bytes = match &mut end {
             End::Return(ending) => ending.output.len(),
             End::Join(_, moves) => {
@@ -147,6 +149,7 @@ impl Trace {
         let mut read = BTreeSet::from_iter(routine.interpreted().flat_map(Op::operands).copied());
         let note = &mut |reg: &mut Reg| _ = read.insert(*reg);
         end.visit(note);
+        sums.iter_mut().for_each(|sum| sum.visit(note));
         hashed.iter_mut().for_each(|template| template.visit(note));
         effects.iter_mut().for_each(|effect| effect.visit(note));
         Fragment {
@@ -163,6 +166,7 @@ impl Trace {
             hashed,
             effects,
             end,
+            sums,
             outline: Outline::new(self, registers).into(),
         }
     }
@@ -178,15 +182,19 @@ impl Trace {
                 continue;
             }
             needed.push(at);
-            let Some(mut op) = node.op else { continue };
-            let read = &mut |reg: &mut Reg| is_read[usize::from(*reg)] = true;
-            match op.code {
-                Code::Keccak => self.hashed[usize::from(op.imm)].clone().visit(read),
-                Code::Effect => self.effects[usize::from(op.imm)].clone().visit(read),
-                code => op.args[..code.arity()].iter_mut().for_each(read),
-            }
+            node.op
+                .into_iter()
+                .for_each(|op| self.visit_inputs(op, &mut |reg| is_read[usize::from(*reg)] = true));
         }
         needed.reverse();
         needed
+    }
+
+    pub(super) fn visit_inputs(&self, mut op: Op, visit: &mut impl FnMut(&mut Reg)) {
+        match op.code {
+            Code::Keccak => self.hashed[usize::from(op.imm)].clone().visit(visit),
+            Code::Effect => self.effects[usize::from(op.imm)].clone().visit(visit),
+            code => op.args[..code.arity()].iter_mut().for_each(visit),
+        }
     }
 }

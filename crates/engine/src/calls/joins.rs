@@ -45,6 +45,8 @@ struct Cuts {
 
 #[derive(Default)]
 pub struct Split {
+    /// That of a function which is new.
+    pub first: Grain,
     functions: HashMap<Function, Cuts>,
     generation: usize,
     joins: JoinId,
@@ -53,7 +55,7 @@ pub struct Split {
 
 impl Split {
     pub fn grain(&self, entry: &Entry) -> Grain {
-        self.functions.get(&entry.function()).map(|cuts| cuts.grain).unwrap_or_default()
+        self.functions.get(&entry.function()).map_or(self.first, |cuts| cuts.grain.max(self.first))
     }
 
     /// Cuts a function at least this finely from now on.
@@ -72,7 +74,7 @@ impl Split {
     /// The oldest join that serves this stack, so that a path which is traced again ends at the same one. Every word that
     /// the join fixes has that value in `stack`. `None` if the function has no room for more.
     pub fn join(&mut self, entry: &Entry, site: Site, mut stack: Stack) -> Option<(JoinId, Stack)> {
-        let cuts = self.functions.get_mut(&entry.function())?;
+        let cuts = self.functions.entry(entry.function()).or_default();
         let serves =
             |known: &Stack| known.iter().zip(&stack).all(|(fixed, word)| fixed.is_none() || fixed == word);
         let versions = cuts.joins.get(&site).map_or(&[][..], Vec::as_slice);

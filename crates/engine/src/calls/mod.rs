@@ -16,14 +16,16 @@ mod memory;
 mod places;
 mod run;
 mod state;
+mod sums;
 
 pub use compile::{Node, Trace};
 pub use effect::{Callee, Effect, Params};
 pub use forest::{Forest, Growth};
 pub use joins::{Grain, JoinId, Site, Split, Stack};
 pub use memory::{Load, Memory};
-pub use run::{Buffers, precompile};
+pub use run::{Buffers, Purpose, precompile};
 pub use state::State;
+pub use sums::{Room, Sum};
 
 use crate::{
     program::{EndingShape, Exit, Reg, Template},
@@ -141,6 +143,8 @@ struct Fragment {
     hashed: Vec<Template>,
     effects: Vec<Effect>,
     end: End,
+    /// Of its whole path, from the start of the frame or from a join.
+    sums: Vec<Sum>,
     /// Roughly its time, in operations.
     cost: usize,
     /// The same if all took equally long.
@@ -213,18 +217,20 @@ impl Calls {
     }
 
     #[cfg(test)]
-    pub fn tamper(&mut self, change: impl Fn(&mut Vec<crate::program::Op>, &mut Vec<Effect>)) {
+    pub fn tamper(&mut self, change: impl Fn(&mut Vec<crate::program::Op>, &mut Vec<Effect>, &mut Vec<Sum>)) {
         for (_, fragment) in
             self.trees.values_mut().flat_map(|tree| Arc::make_mut(tree).fragments.values_mut())
         {
             let (mut ops, mut effects) = (fragment.routine.ops().to_vec(), fragment.effects.clone());
-            change(&mut ops, &mut effects);
+            let mut sums = fragment.sums.clone();
+            change(&mut ops, &mut effects, &mut sums);
             *fragment = Arc::new(Fragment {
                 constants: fragment.constants.clone(),
                 routine: Routine::new(ops, &fragment.known, 0),
                 known: fragment.known.clone(),
                 hashed: fragment.hashed.clone(),
                 effects,
+                sums,
                 end: fragment.end.clone(),
                 outline: fragment.outline.clone(),
                 ..**fragment

@@ -6,7 +6,7 @@ use crate::{
     program::{Arena, Code, Exit, Op, Reg, Registers, SPEC, Template, word_at},
 };
 use alloy_primitives::{Address, Bytes, U256, keccak256};
-use flotilla_machine::{Access, Entered, Outcome, Status, Tip};
+use flotilla_machine::{Access, Entered, Hashed, Outcome, Status, Tip};
 use flotilla_protocol::{CallOutcome, Executed, StateReader, kept_output};
 use revm::precompile::{PrecompileSpecId, PrecompileStatus, Precompiles};
 
@@ -20,6 +20,15 @@ const ECRECOVER: Address = Address::with_last_byte(1);
 /// An [`Effect::Invoke`] has this many results. The callee's registers come next.
 const INVOKE_RESULTS: Reg = 4;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// The result has no logs and no journal.
+    Rehearsal,
+    /// The run notes its sums and its hashes, in case what it read turns out stale.
+    Guess,
+    Result,
+}
+
 /// One thread's.
 #[derive(Default)]
 pub struct Buffers {
@@ -27,6 +36,8 @@ pub struct Buffers {
     pub state: State,
     /// What it paid to precompiles.
     pub precompile_gas: u64,
+    /// Those that a guess had to compute.
+    pub hashes: Vec<Hashed>,
     /// Every call's output so far, end to end.
     returned: Vec<u8>,
     spare_inputs: Vec<Vec<u8>>,
@@ -60,7 +71,7 @@ struct Run<'a, S> {
     facts: &'a Facts<'a>,
     source: &'a S,
     buffers: &'a mut Buffers,
-    records: bool,
+    purpose: Purpose,
     cost: usize,
 }
 
@@ -73,27 +84,27 @@ impl Calls {
         regs: &mut Registers,
         buffers: &mut Buffers,
     ) -> Result<Outcome, Option<Route>> {
-        let mut outcome = self.run_in_place(facts, source, regs, buffers, true)?;
+        let mut outcome = self.run_in_place(facts, source, regs, buffers, Purpose::Result)?;
         outcome.access.touches =
             buffers.state.touches(facts, source, outcome.executed.gas_used).ok_or(None)?;
         Ok(outcome)
     }
 
-    /// The same, but leaves the reads and writes in [`Buffers::state`]. Unless it `records`, the result has no logs
-    /// and no journal.
+    /// The same, but leaves the reads and writes in [`Buffers::state`].
     pub fn run_in_place(
         &self,
         facts: &Facts,
         source: &impl StateReader,
         regs: &mut Registers,
         buffers: &mut Buffers,
-        records: bool,
+        purpose: Purpose,
     ) -> Result<Outcome, Option<Route>> {
         buffers.state.start(facts, source).ok_or(None)?;
         buffers.returned.clear();
         buffers.crossings.clear();
+        buffers.hashes.clear();
         (regs.base, regs.chain_ids, buffers.precompile_gas) = (0, Some(facts.env.chain_ids), 0);
-        let mut run = Run { calls: self, facts, source, buffers, records, cost: 0 };
+        let mut run = Run { calls: self, facts, source, buffers, purpose, cost: 0 };
         let Ended { outcome, output, spent, refund } =
             match run.frame(Entry::transaction(facts.calldata), regs, facts.calldata) {
                 Ok(ended) => ended,
@@ -152,6 +163,9 @@ impl<S: StateReader> Run<'_, S> {
                 regs.frame().get_mut(..fragment.registers).filter(|_| self.cost <= MAX_COST).ok_or(UNFIT)?;
             fragment.constants.iter().for_each(|(reg, constant)| frame[usize::from(*reg)] = *constant);
             let ran = fragment.routine.run(regs, input, |op, regs| self.step(fragment, op, regs, input));
+            if ran.is_ok() && self.purpose == Purpose::Guess {
+                fragment.sums.iter().for_each(|sum| self.buffers.state.note_sum(sum, regs));
+            }
             place = match (ran, &fragment.end) {
                 (Err(Stop::Exit(exit)), _) => Place::Exit(*id, exit),
                 (Err(stop), _) => return Err(stop),
@@ -180,7 +194,9 @@ impl<S: StateReader> Run<'_, S> {
             Code::Input(which) => self.facts.input(which),
             Code::Calldata => word_at(input, index),
             Code::Returned => word_at(&self.buffers.returned, regs.small(op.args[0]) + index),
-            Code::Keccak => regs.keccak(&fragment.hashed[index], input),
+            Code::Keccak => regs.keccak(&fragment.hashed[index], input, |hashed| {
+                self.buffers.hashes.extend((self.purpose == Purpose::Guess).then(|| hashed.clone()))
+            }),
             _ => return op.compute(regs).map_err(Stop::Exit),
         };
         Ok(())
@@ -191,7 +207,7 @@ impl<S: StateReader> Run<'_, S> {
         let (facts, source) = (self.facts, self.source);
         let Buffers { state, crossings, arena, memory, .. } = &mut *self.buffers;
         match *effect {
-            Effect::Log(_) | Effect::Enter(_) | Effect::Exit(_) if !self.records => {}
+            Effect::Log(_) | Effect::Enter(_) | Effect::Exit(_) if self.purpose == Purpose::Rehearsal => {}
             Effect::Account { chain, address } => {
                 let account = state.account(source, regs.chain(chain).ok_or(UNFIT)?, &regs[address]);
                 regs[out] = U256::from(account.ok_or(UNFIT)?);

@@ -1,10 +1,10 @@
 //! What one transaction has seen and done so far, with one undo log. A method that gives `None` has met something that
 //! only the machine handles, such as a key that is not in memory, and only `start` may follow.
 
-use super::places::Places;
+use super::{Room, Sum, places::Places};
 use crate::{
     facts::Facts,
-    program::{Arena, COSTS, Input},
+    program::{Arena, COSTS, Input, Registers},
 };
 use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_machine::{Journal, JournalMark, Touch};
@@ -16,6 +16,21 @@ use std::ops::Range;
 /// The signer's account at home is the first.
 const SIGNER: usize = 0;
 
+/// How a word or a balance has been used.
+struct Usage {
+    /// The loads and stores that are not known to belong to a [`Sum`].
+    others: u32,
+    room: Room,
+}
+
+impl Usage {
+    const NONE: Self = Self { others: 0, room: Room::ALL };
+
+    fn room(&self) -> Room {
+        if self.others == 0 { self.room } else { Room::default() }
+    }
+}
+
 struct AccountCell {
     /// How many keys were read before it.
     read: usize,
@@ -26,6 +41,7 @@ struct AccountCell {
     /// The code of a proxy that this transaction has opened, at the end of a word.
     proxy: Option<U256>,
     is_warm: bool,
+    usage: Usage,
     is_code_read: bool,
 }
 
@@ -36,6 +52,7 @@ struct SlotCell {
     original: U256,
     present: U256,
     is_warm: bool,
+    usage: Usage,
 }
 
 /// Its topics and then its data are in [`State::logged`]. Many logs are undone, so they are built only at the end.
@@ -123,6 +140,7 @@ impl State {
                 balance: before.balance,
                 proxy: None,
                 is_warm: false,
+                usage: Usage::NONE,
                 is_code_read: false,
             });
         }
@@ -139,11 +157,13 @@ impl State {
         }
     }
 
-    pub fn balance(&self, account: usize) -> U256 {
+    pub fn balance(&mut self, account: usize) -> U256 {
+        self.accounts[account].usage.others += 1;
         self.accounts[account].balance
     }
 
     pub fn set_balance(&mut self, account: usize, balance: U256) {
+        self.accounts[account].usage.others += 1;
         self.undo
             .push(Undo::Balance(account, std::mem::replace(&mut self.accounts[account].balance, balance)));
     }
@@ -189,8 +209,10 @@ impl State {
                 original: word,
                 present: word,
                 is_warm: false,
+                usage: Usage::NONE,
             });
         }
+        self.slots[place].usage.others += 1;
         Some(place)
     }
 
@@ -307,6 +329,28 @@ impl State {
     pub fn finish(&mut self, facts: &Facts) -> Option<()> {
         let signer = &mut self.accounts[SIGNER];
         signer.balance.checked_add(facts.input(Input::Prepaid)).map(|balance| signer.balance = balance)
+    }
+
+    /// Notes a sum of a path that has just ended.
+    #[inline]
+    pub fn note_sum(&mut self, sum: &Sum, regs: &Registers) {
+        let account = regs.small(sum.account);
+        let usage = match sum.slot {
+            Some(slot) => &mut self.slots[self.slot_places.place(account, &regs[slot])].usage,
+            None => &mut self.accounts[account].usage,
+        };
+        usage.others -= sum.uses;
+        sum.narrow(&mut usage.room, |reg| regs[reg]);
+    }
+
+    /// Gives each key's room, in the order read.
+    pub fn rooms(&self, facts: &Facts, rooms: &mut Vec<Room>) {
+        rooms.resize(self.reads(), Room::default());
+        self.accounts.iter().for_each(|cell| rooms[cell.read] = cell.usage.room());
+        self.slots.iter().for_each(|cell| rooms[cell.read] = cell.usage.room());
+        // The signer must be able to pay, and to take back its fee.
+        let AccountCell { before, balance, .. } = self.accounts[SIGNER];
+        rooms[SIGNER].limit(before.balance - facts.terms.max_cost, !balance.max(before.balance));
     }
 
     /// How many keys it has read.

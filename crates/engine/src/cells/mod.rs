@@ -8,7 +8,7 @@ mod table;
 mod trail;
 
 pub use table::{CellId, Table};
-pub use trail::{Seen, Trail};
+pub use trail::{Shift, Trail};
 
 use crate::{
     Load,
@@ -21,7 +21,7 @@ use flotilla_machine::{Access, Tip};
 use flotilla_protocol::{Chain, Key, MAX_CHAINS, StateReader, Value, weight};
 use foldhash::HashMap;
 use revm::primitives::eip170::MAX_CODE_SIZE;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 /// An origin with this bit is a place in [`Cells::own`]. Any other is a loan's number, and then a place in that loan.
 const OWN: u32 = 1 << 31;
@@ -59,20 +59,51 @@ pub enum Read {
     State(Mark, Found),
 }
 
+/// What a worker's run of a transaction has looked up. That is far quicker to read again than the state.
+#[derive(Clone, Copy, Default)]
+pub struct Hints<'a> {
+    pub marks: &'a [Mark],
+    pub found: &'a [Found],
+    /// Those that are not from the state before the call. It may be empty.
+    pub is_guessed: &'a [bool],
+}
+
+impl<'a> Hints<'a> {
+    /// How far apart two keys may be that a rerun reads one after the other.
+    const REACH: usize = 64;
+
+    /// Keys mostly come in the same order again, so the search starts after the last that was found.
+    #[inline]
+    pub fn recall(&self, mark: Mark, next: &Cell<usize>) -> Option<&'a Found> {
+        let (ahead, behind) = (next.get()..self.marks.len(), (0..next.get()).rev());
+        let at =
+            ahead.take(Self::REACH).chain(behind.take(Self::REACH)).find(|at| self.marks[*at] == mark)?;
+        next.set(at + 1);
+        (self.is_guessed.get(at) != Some(&true)).then(|| &self.found[at])
+    }
+}
+
 /// Like [`Current`], but notes each read, so that its key need not be looked up again. It does not read code.
-pub struct Noting<'a, 'c, S>(pub &'a Cells<'c>, pub &'a S, pub RefCell<&'a mut Vec<Read>>);
+pub struct Noting<'a, 'c, S> {
+    pub current: Current<'a, 'c, S>,
+    pub hints: (Hints<'a>, Cell<usize>),
+    pub reads: RefCell<&'a mut Vec<Read>>,
+}
 
 impl<S: StateReader> StateReader for Noting<'_, '_, S> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let mark = Mark::new(chain, key);
-        if let Some(cell) = self.0.table.find(mark) {
-            self.2.borrow_mut().push(Read::Cell(cell));
-            return self.0.now(cell);
+        let (Current(cells, state), mark) = (&self.current, Mark::new(chain, key));
+        if let Some(cell) = cells.table.find(mark) {
+            self.reads.borrow_mut().push(Read::Cell(cell));
+            return cells.now(cell);
         }
-        let value = self.1.get(chain, key)?;
-        self.2.borrow_mut().push(Read::State(mark, Found::new(chain, key, &value)));
-        Some(value)
+        let found = match self.hints.0.recall(mark, &self.hints.1) {
+            Some(found) => *found,
+            None => Found::new(chain, key, &state.get(chain, key)?),
+        };
+        self.reads.borrow_mut().push(Read::State(mark, found));
+        Some(found.value(|_| None))
     }
 }
 

@@ -1,73 +1,124 @@
 //! What a run of programs for single calls read and wrote, flat, so that the committer can check it by marks alone.
 
-use super::{Cells, Read};
+use super::{Cells, Hints, Read};
 use crate::{
+    calls::Room,
     found::{Found, Kind},
     mark::Mark,
     program::Field,
 };
-use alloy_primitives::B256;
-use flotilla_protocol::{Chain, Key, StateReader, Value};
+use alloy_primitives::{B256, U256};
+use flotilla_machine::{Hashed, Touch};
+use flotilla_protocol::{Account, Call, Chain, Key, StateReader, Value};
+use std::hint::black_box;
 
 #[derive(Clone, Default)]
 pub struct Trail {
-    pub reads: Vec<Seen>,
-    /// One for each read.
+    /// These four have an item for each read.
+    pub marks: Vec<Mark>,
     pub found: Vec<Found>,
+    /// Whether its value was only guessed. Any other is from the state before the call.
+    pub is_guessed: Vec<bool>,
+    pub rooms: Vec<Room>,
     /// New values, and the accounts whose code ran, each by its place among the reads.
     pub writes: Vec<(usize, Value)>,
     pub codes: Vec<(usize, B256)>,
+    /// Those that the run's thread had not seen lately.
+    pub hashes: Vec<Hashed>,
 }
 
-#[derive(Clone, Copy)]
-pub struct Seen {
-    pub mark: Mark,
-    /// Its value was only guessed. Any other is from the state before the call.
-    pub is_guessed: bool,
-}
+/// A read, and how much higher its true word or balance is. It wraps.
+pub type Shift = (usize, U256);
 
 impl Trail {
     pub fn clear(&mut self) {
-        self.reads.clear();
-        self.found.clear();
-        self.writes.clear();
-        self.codes.clear();
+        let Self { marks, found, is_guessed, rooms, writes, codes, hashes } = self;
+        _ = (marks.clear(), found.clear(), is_guessed.clear(), rooms.clear());
+        _ = (writes.clear(), codes.clear(), hashes.clear());
     }
 
     pub fn guessed(&self) -> Vec<Mark> {
-        self.reads.iter().filter(|seen| seen.is_guessed).map(|seen| seen.mark).collect()
+        self.marks.iter().zip(&self.is_guessed).filter(|(_, is)| **is).map(|(mark, _)| *mark).collect()
     }
 
     pub fn written_keys(&self) -> impl Iterator<Item = (Chain, Key)> {
         self.writes.iter().map(|(read, _)| (self.found[*read].chain, self.found[*read].key()))
     }
+
+    pub fn hints(&self) -> Hints<'_> {
+        Hints { marks: &self.marks, found: &self.found, is_guessed: &self.is_guessed }
+    }
+
+    /// Its reads as the machine lists them. `None` if `state` lacks code that it ran.
+    pub fn reads(&self, state: &impl StateReader) -> Option<Vec<Touch>> {
+        let read = |chain, key, before| Some(Touch { chain, key, before, after: None });
+        let codes = self.codes.iter().map(|(account, hash)| {
+            let (chain, key) = (self.found[*account].chain, Key::Code(*hash));
+            read(chain, key, state.get(chain, &key).filter(|code| *code != Value::Absent)?)
+        });
+        self.found
+            .iter()
+            .map(|found| read(found.chain, found.key(), found.value(|_| None)))
+            .chain(codes)
+            .collect()
+    }
+
+    /// Makes it and its journal what a run on the shifted values would have given.
+    pub fn shift(&mut self, shifts: &[Shift], journal: &mut [Call]) {
+        for &(read, by) in shifts {
+            let (chain, key) = (self.found[read].chain, self.found[read].key());
+            let written = self.writes.iter_mut().find(|(own, _)| *own == read).map(|(_, value)| value);
+            if let Key::Storage(address, slot) = key {
+                written.into_iter().for_each(|value| *value = Value::word(value.as_word().wrapping_add(by)));
+                let calls = journal.iter_mut().filter(|call| call.to_chain == chain);
+                let accesses =
+                    calls.flat_map(|call| call.effects.reads.iter_mut().chain(&mut call.effects.writes));
+                for access in accesses.filter(|access| (access.slot, access.address) == (slot, address)) {
+                    access.value = access.value.wrapping_add(by);
+                }
+            } else if let Some(value) = written {
+                let account = value.as_account();
+                *value = Value::account(Account { balance: account.balance.wrapping_add(by), ..account });
+            }
+        }
+    }
 }
 
 impl Cells<'_> {
-    /// Puts in `reads` where each of the trail's keys is, or else gives the first whose value is not as it was found.
-    pub fn check<'t>(&self, trail: &'t Trail, reads: &mut Vec<Read>) -> Result<(), &'t Found> {
+    /// Puts in `reads` where each of the trail's keys is, and in `shifts` the sums that have moved within their room.
+    /// Or else it gives the first key whose value makes the trail useless.
+    pub fn check<'t>(
+        &self,
+        trail: &'t Trail,
+        reads: &mut Vec<Read>,
+        shifts: &mut Vec<Shift>,
+    ) -> Result<(), &'t Found> {
         reads.clear();
-        for (seen, found) in trail.reads.iter().zip(&trail.found) {
-            let cell = self.table.find(seen.mark);
+        shifts.clear();
+        // Another core wrote them, and this way they arrive together.
+        black_box(trail.found.iter().map(Found::touch).fold(0, u64::wrapping_add));
+        for (read, (mark, found)) in trail.marks.iter().zip(&trail.found).enumerate() {
+            let cell = self.table.find(*mark);
             let holds = match cell.filter(|cell| self.table.is_written(*cell)) {
-                None => !seen.is_guessed,
+                None => !trail.is_guessed[read],
                 Some(cell) => {
+                    let shift = self.field(cell, Field::Word).wrapping_sub(found.field(Field::Word));
+                    shifts.extend((!shift.is_zero()).then_some((read, shift)));
                     let is_same = |field| self.field(cell, field) == found.field(field);
-                    match found.kind {
-                        Kind::Storage => is_same(Field::Word),
-                        _ => [Field::Balance, Field::Nonce, Field::CodeHash].into_iter().all(is_same),
-                    }
+                    (shift.is_zero() || trail.rooms[read].admits(shift))
+                        && (found.kind == Kind::Storage
+                            || (is_same(Field::Nonce) && is_same(Field::CodeHash)))
                 }
             };
             if !holds {
                 return Err(found);
             }
-            reads.push(cell.map_or_else(|| Read::State(seen.mark, *found), Read::Cell));
+            reads.push(cell.map_or_else(|| Read::State(*mark, *found), Read::Cell));
         }
         Ok(())
     }
 
-    /// Applies a trail that has just been checked, apart from its tip.
+    /// Applies a trail that has just been checked and shifted, apart from its tip.
     pub fn commit_trail(&mut self, reads: &mut [Read], trail: &Trail, state: &impl StateReader) {
         self.commit_calls(reads, trail.writes.iter().cloned(), trail.codes.iter().copied(), state);
     }

@@ -21,7 +21,7 @@ use std::hint::black_box;
 pub struct Drafts {
     pub heads: Vec<Head>,
     /// For each draft, one for each access.
-    marks: Vec<Mark>,
+    pub marks: Vec<Mark>,
     /// For each draft: the signer's balance, the watched values as found, the values written, and the slice's inputs.
     words: Vec<U256>,
 }

@@ -9,10 +9,11 @@ use super::{
     commit::{Committer, Drafted, Notes, Verdicts},
     drafting::Findings,
     guess::{Guess, Scratch, Setting},
+    lookahead::{self, Line},
     schedule::{Schedule, Steps},
 };
 use crate::{
-    cells::{CellId, Cells},
+    cells::{CellId, Cells, Current},
     program::Openings,
     roll::Roll,
 };
@@ -78,10 +79,12 @@ impl<'a> Chunk<'a> {
     }
 }
 
-/// What is left to do once every chunk is committed: sorting each chain's cells, the largest first.
+/// What is left to do once every chunk is committed: looking ahead, and sorting each chain's cells, the largest first.
 #[derive(Default)]
 struct Ending<'c> {
     cells: Option<Cells<'c>>,
+    lines: Vec<Line<'c>>,
+    deadline: Duration,
     chains: Vec<(Chain, Vec<CellId>, OnceLock<Changes>)>,
     next: AtomicUsize,
 }
@@ -137,7 +140,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         scratch: &[Mutex<Scratch>],
         mut committer: Committer<'c, 'a, S>,
     ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
-        let (roll, notes) = self.pool.in_place_scope(|scope| {
+        let (mut roll, notes) = self.pool.in_place_scope(|scope| {
             let _release = Release(&self.ending);
             let mut threads = 1;
             let mut recruit = |wanted: usize| {
@@ -167,12 +170,29 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             let Committer { cells, roll, notes, .. } = committer;
             let chains =
                 cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
-            self.ending.get_or_init(|| Ending { cells: Some(cells), chains, next: AtomicUsize::new(0) });
+            let offered = |index: usize| &*self.chunks[index / CHUNK].transactions[index % CHUNK];
+            let Setting { time, isolate, plain, .. } = *self.setting;
+            let (mut lines, mut deadline) = (Vec::new(), Duration::ZERO);
+            if time != Duration::MAX && !roll.left_out.is_empty() {
+                lines = Line::among(&roll.left_out, offered, !isolate);
+                deadline = plain.clock.now().saturating_add(time / lookahead::SHARE);
+            }
+            self.ending.get_or_init(|| Ending {
+                cells: Some(cells),
+                lines,
+                deadline,
+                chains,
+                next: AtomicUsize::new(0),
+            });
             self.finish(own, scratch);
             (roll, notes)
         });
-        let chains = self.ending.into_inner().unwrap_or_default().chains.into_iter();
-        let changes = chains.filter_map(|(chain, _, changes)| Some((chain, changes.into_inner()?))).collect();
+        let Ending { lines, chains, .. } = self.ending.into_inner().unwrap_or_default();
+        lines.into_iter().for_each(|line| line.report(&mut roll.left_out));
+        let changes = chains
+            .into_iter()
+            .filter_map(|(chain, _, changes)| Some((chain, changes.into_inner()?)))
+            .collect();
         (changes, roll, notes)
     }
 
@@ -181,9 +201,10 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let chunk = &self.chunks[number];
         let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
         let started = Instant::now();
-        let (_, Findings { drafts, ends, found, .. }) =
+        let (_, Findings { drafts, ends, found, dead_ends, .. }) =
             chunk.findings.get().expect("the chunk's guesser has not panicked");
         drafts.prefetch();
+        committer.count_dead_ends(dead_ends);
         let mut drafted =
             Drafted { drafts, own: 0..0, found, origin: committer.cells.borrow(found), verdicts };
         for ((turn, guess), end) in (number * CHUNK..).zip(chunk.transactions).zip(guesses).zip(ends) {
@@ -290,20 +311,27 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
-        let Ending { cells: Some(cells), chains, next } = self.ending.wait() else { return };
-        let sort_next = || {
-            let (chain, own, changes) = chains.get(next.fetch_add(1, Ordering::Relaxed))?;
-            Some(changes.get_or_init(|| cells.changes_of(*chain, own, Some(self.pool))))
+        let Ending { cells: Some(cells), lines, deadline, chains, next } = self.ending.wait() else { return };
+        let do_next = |scratch: &mut Scratch| {
+            let task = next.fetch_add(1, Ordering::Relaxed);
+            if let Some(line) = lines.get(task) {
+                line.run(self.setting, &Current(cells, self.setting.state), *deadline, scratch);
+            } else {
+                let (chain, own, changes) = chains.get(task - lines.len())?;
+                changes.get_or_init(|| cells.changes_of(*chain, own, Some(self.pool)));
+            }
+            Some(())
         };
-        // The largest chains take longest, so they cannot wait for the receipts.
-        sort_next();
+        // The first tasks take longest, so they cannot wait for the receipts.
+        do_next(scratch);
         own.into_iter().for_each(|number| self.build_receipts(&self.chunks[number], scratch));
-        while sort_next().is_some() {}
+        while do_next(scratch).is_some() {}
     }
 
     fn build_receipts(&self, chunk: &Chunk<'a>, scratch: &mut Scratch) {
         let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
         let (_, findings) = chunk.findings.get().expect("this thread made them");
+        verdicts.stale.clear();
         let receipts =
             self.setting.receipts(std::mem::take(guesses).into_iter(), (findings, verdicts), scratch);
         let mut included = Vec::with_capacity(CHUNK);

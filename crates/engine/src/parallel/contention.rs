@@ -1,5 +1,4 @@
-//! Which targets' guesses and programs have lately been in vain. Those are then skipped, so the committer does little more
-//! than serial execution would. Marks lapse, so each is tried again from time to time.
+//! Which targets' guesses and programs have lately been in vain. Marks lapse, so each way is tried again from time to time.
 
 use super::shares::{Contract, Marked, target};
 use flotilla_protocol::Included;
@@ -9,8 +8,9 @@ use foldhash::HashMap;
 const MANY: usize = 8;
 /// In percent of a target's transactions, and for how many calls running. One call may be only the first of a slot.
 const USELESS: (usize, u32) = (80, 5);
-/// After this many of those calls, the next has forecasts. They go on unless that one is in vain too.
-const BEFORE_FORECASTS: u32 = 2;
+/// After this many of those calls, the next has forecasts. They go on unless that one is in vain too, and are then tried
+/// again after the second figure.
+const BEFORE_FORECASTS: (u32, u32) = (2, 64);
 
 #[derive(Default)]
 pub struct Contention {
@@ -18,28 +18,24 @@ pub struct Contention {
     pub forecast: Marked,
     /// Their forecasts have just lapsed, and resume if one call's plain guesses are in vain.
     lapsed: Vec<Contract>,
-    /// Not worth either.
-    pub unguessable: Useless,
     /// Their programs give up on the way, and no more can be learned.
-    pub uncovered: Useless,
+    pub uncovered: Marked,
+    guesses: Streaks,
+    programs: Streaks,
 }
 
+/// For how many calls running each target's attempts have been useless.
 #[derive(Default)]
-pub struct Useless {
-    pub targets: Marked,
-    /// For how many calls running each has reached that share.
-    streaks: HashMap<Contract, u32>,
-}
+struct Streaks(HashMap<Contract, u32>);
 
 impl Contention {
     /// `in_vain` counts each target's guesses that were of no use. Says whether the next call has new forecasts.
     pub fn judge_guesses(&mut self, in_vain: HashMap<Contract, usize>, included: &[Included]) -> bool {
-        self.unguessable.next_call(in_vain, included);
         let mut fresh = Vec::new();
-        for (target, streak) in &self.unguessable.streaks {
-            if *streak > BEFORE_FORECASTS {
+        for (target, streak) in self.guesses.next_call(in_vain, included) {
+            if streak % BEFORE_FORECASTS.1 > BEFORE_FORECASTS.0 {
                 self.forecast.remove(target);
-            } else if *streak == BEFORE_FORECASTS || self.lapsed.contains(target) {
+            } else if streak % BEFORE_FORECASTS.1 == BEFORE_FORECASTS.0 || self.lapsed.contains(target) {
                 fresh.push(*target);
             }
         }
@@ -48,20 +44,29 @@ impl Contention {
         self.lapsed.retain(|target| !self.forecast.contains(target));
         !fresh.is_empty()
     }
+
+    /// The same for programs for single calls.
+    pub fn judge_programs(&mut self, in_vain: HashMap<Contract, usize>, included: &[Included]) {
+        let lasting =
+            self.programs.next_call(in_vain, included).iter().filter(|(_, streak)| **streak >= USELESS.1);
+        self.uncovered.next_call(lasting.map(|(contract, _)| *contract));
+    }
 }
 
-impl Useless {
-    /// `in_vain` counts the attempts for each target.
-    pub fn next_call(&mut self, mut in_vain: HashMap<Contract, usize>, included: &[Included]) {
+impl Streaks {
+    fn next_call(
+        &mut self,
+        mut in_vain: HashMap<Contract, usize>,
+        included: &[Included],
+    ) -> &HashMap<Contract, u32> {
         in_vain.retain(|_, count| *count >= MANY);
         let mut all = HashMap::from_iter(in_vain.keys().map(|contract| (*contract, 0)));
         for included in included.iter().take_while(|_| !in_vain.is_empty()) {
             all.entry(target(&included.transaction)).and_modify(|count| *count += 1);
         }
         in_vain.retain(|contract, count| 100 * *count >= USELESS.0 * all[contract]);
-        let longer = |contract| (contract, self.streaks.get(&contract).map_or(1, |streak| streak + 1));
-        self.streaks = in_vain.into_keys().map(longer).collect();
-        let lasting = self.streaks.iter().filter(|(_, streak)| **streak >= USELESS.1);
-        self.targets.next_call(lasting.map(|(contract, _)| *contract));
+        let longer = |contract| (contract, self.0.get(&contract).map_or(1, |streak| streak.wrapping_add(1)));
+        self.0 = in_vain.into_keys().map(longer).collect();
+        &self.0
     }
 }

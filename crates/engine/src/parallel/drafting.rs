@@ -28,6 +28,8 @@ pub struct Findings {
     pub ends: Vec<u8>,
     /// One for each of the drafts' marks.
     pub found: Vec<Found>,
+    /// The roots of the walks that found no program, and where one could be added.
+    pub dead_ends: Vec<(PathId, Option<Fork>)>,
     /// The registers that receipts need, and for each draft where its own start.
     kept: Vec<U256>,
     kept_at: Vec<usize>,
@@ -38,6 +40,7 @@ impl Findings {
         self.drafts.clear();
         self.ends.clear();
         self.found.clear();
+        self.dead_ends.clear();
         self.kept.clear();
         self.kept_at.clear();
     }
@@ -109,7 +112,10 @@ impl<'a, S: StateReader> Setting<'a, S> {
         let path = match guarded(walker, |walker| walker.walk(start.path, shortcuts)) {
             Walk::Arrived(path) => path,
             Walk::Missing(keys) => return Ok(Guess::Missing(keys)),
-            Walk::DeadEnd(fork) => return Err(fork),
+            Walk::DeadEnd(fork) => {
+                findings.dead_ends.push((library.path(start.path).root, fork));
+                return Err(fork);
+            }
         };
         let signed = weight::signed(transaction.raw.len());
         self.draft((path, facts, signed), regs, (findings, first), true);
@@ -202,7 +208,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
                 path.slice.restore(&path.program, kept, own, &mut scratch.regs);
                 Some(path.program.effects.executed(&facts, &scratch.regs, &mut scratch.arena))
             }
-            Guess::Plain(outcome, _) | Guess::Trailed(outcome, _) => Some(outcome.executed),
+            Guess::Plain(outcome, _) | Guess::Trailed(outcome, ..) => Some(outcome.executed),
             _ => None,
         })
     }

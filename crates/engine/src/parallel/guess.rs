@@ -4,7 +4,8 @@ use super::{
     commit::Verdicts,
     drafting::{Findings, NoStart, Start},
     schedule::{Scheduled, Sums},
-    shares::{Contract, Marked, target},
+    shares::{Marked, target},
+    trailing::Mode,
 };
 use crate::{
     LeftOut, Options, Scheduling,
@@ -12,7 +13,7 @@ use crate::{
     cells::Trail,
     facts::Facts,
     library::{Fork, Library},
-    plain::{AsIfNext, Plain, Stopped},
+    plain::{Plain, Stopped},
     program::{Arena, Openings, Registers},
     roll::Deadlines,
     walk::Shortcuts,
@@ -82,14 +83,14 @@ pub enum Guess<'a> {
     Drafted(Facts<'a>),
     /// No whole program covers it, and the worker did not try anything else.
     Skipped(Option<Fork>),
-    /// Its target is so contended that the worker did not try at all.
+    /// The worker did not try at all.
     Unguessed,
     /// Its target has run out of time in a schedule.
     Excess,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
-    /// The former in a schedule or a forecast, with a trail in place of its touches.
-    Trailed(Box<Outcome>, Trail),
+    /// The former, with a trail in place of its touches, and where a whole program is lacking.
+    Trailed(Box<Outcome>, Trail, Option<Fork>),
     /// A plain one from a forecast, which the committer has yet to adopt.
     Supplied(Box<Scheduled<'a>>),
 }
@@ -112,8 +113,9 @@ pub struct Setting<'a, S> {
     pub library: &'a Library,
     /// Targets that are being throttled because the machine's results for them go stale.
     pub futile: &'a Marked,
+
     /// Targets that workers leave to the committer.
-    pub unguessed: HashSet<Contract>,
+    pub unguessed: &'a Marked,
     /// Targets that workers guess by a forecast.
     pub forecast: &'a Marked,
     /// Targets that the committer runs in the machine at once.
@@ -152,6 +154,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if self.options.scheduling == Scheduling::Forecasts {
             return Some(NoStart::Forecast);
         }
+
         if !self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)) {
             return Some(NoStart::Unguessed);
         }
@@ -188,20 +191,24 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if self.skips(transaction, hurried) {
             return Guess::Skipped(fork);
         }
-        self.in_full(&AsIfNext(self.state, transaction), transaction, fork, scratch)
+        match self.along_trail((transaction, fork), Mode::First, scratch) {
+            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.trail.clone(), fork),
+            Err(guess) => guess,
+        }
     }
 
-    /// Guesses with programs for single calls, or else with the machine. `fork` is where a whole program is lacking.
+    /// Guesses with programs for single calls, or else with the machine.
     pub fn in_full(
         &self,
         state: &impl StateReader,
         transaction: &Transaction,
-        fork: Option<Fork>,
         scratch: &mut Scratch,
     ) -> Guess<'a> {
-        match self.by_calls(state, transaction, scratch) {
-            Ok(outcome) => Guess::Plain(Box::new(outcome), [None, fork]),
-            Err(route) => self.by_machine(state, transaction, [route, fork], scratch),
+        match self.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
+            calls.run(facts, state, regs, buffers)
+        }) {
+            Ok(outcome) => Guess::Plain(Box::new(outcome), [None; 2]),
+            Err(route) => self.by_machine(state, transaction, [route, None], scratch),
         }
     }
 
@@ -219,18 +226,6 @@ impl<'a, S: StateReader> Setting<'a, S> {
             Err(Stopped::LeftOut(LeftOut::Missing(keys))) => Guess::Missing(keys),
             Err(Stopped::LeftOut(_)) => Guess::None,
         }
-    }
-
-    /// Gives the result of programs for single calls, or else where one is lacking.
-    fn by_calls(
-        &self,
-        state: &impl StateReader,
-        transaction: &Transaction,
-        scratch: &mut Scratch,
-    ) -> Result<Outcome, Option<Fork>> {
-        self.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
-            calls.run(facts, state, regs, buffers)
-        })
     }
 
     pub fn with_calls<'t, T>(

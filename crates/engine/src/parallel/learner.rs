@@ -1,7 +1,8 @@
 //! A thread that traces transactions which the machine has run, off the path of any receipt.
 
 use crate::{
-    calls::{Buffers, Forest, Growth},
+    Options,
+    calls::{Buffers, Forest, Grain, Growth},
     cells::Cells,
     draft::Drafts,
     facts::Facts,
@@ -18,8 +19,8 @@ use std::{
     sync::Arc,
 };
 
-/// What an ordinary lesson adds to the library at most, for each unit of its gas and in all. A full library starts again
-/// from empty, so larger ones share an allowance that cannot fill it.
+/// What an ordinary lesson adds to the library at most, for each unit of its gas and in all. Larger ones share an
+/// allowance until the library next has to evict, so they cannot push out what is in use.
 const BYTES_PER_GAS: u64 = 8;
 const ORDINARY_BYTES: u64 = 2 << 20;
 const OUTSIZE_ALLOWANCE: u64 = 16 << 20;
@@ -31,7 +32,7 @@ pub struct Lesson {
     pub env: Env,
     pub transaction: Arc<Transaction>,
     pub access: Access,
-    pub merge_branches: bool,
+    pub options: Options,
 }
 
 pub struct Learned {
@@ -67,7 +68,7 @@ pub struct Learner {
     /// With the edition of the library that has its fragments.
     forest: (u64, Forest),
 
-    /// How much of the allowance that edition has used.
+    /// How much of the allowance has been used.
     outsize_bytes: u64,
 }
 
@@ -91,7 +92,7 @@ impl Learner {
             tracing::warn!(hash = %lesson.transaction.hash, fork = ?lesson.fork, "a trace disagrees with the machine, and is not used");
         }
         self.forest.1.roll_back();
-        self.forest.1.trim_split(16 << 20);
+        self.forest.1.trim_split(lesson.options.library_bytes / 8);
         Learned { edition: lesson.edition, fork: lesson.fork, result }
     }
 
@@ -112,8 +113,8 @@ impl Learner {
         if let Fork::Call(_) = lesson.fork {
             return self.fragments(&facts, lesson, expected).map(Programs::Calls);
         }
-        let program = trace_whole(&facts, lesson, lesson.merge_branches)?;
-        let slice = Slice::new(&program, None, &[]);
+        let program = trace_whole(&facts, lesson, lesson.options.merge_branches)?;
+        let slice = Slice::new(&program, &[]);
         self.afford(library::bytes(&program, &slice), &expected)?;
         if !self.reproduces((&program, &slice), &facts, lesson, &expected) {
             return Err(Failure::Rejected);
@@ -131,7 +132,10 @@ impl Learner {
         lesson: &Lesson,
         mut expected: Outcome,
     ) -> Result<Growth, Failure> {
-        for trace in trace_calls(facts, lesson, &mut self.forest.1.split, lesson.merge_branches)? {
+        if lesson.options.join_at_once {
+            self.forest.1.split.first = Grain::Joined;
+        }
+        for trace in trace_calls(facts, lesson, &mut self.forest.1.split, lesson.options.merge_branches)? {
             self.forest.1.grow(trace).ok_or(Failure::Rejected)?;
         }
         self.afford(self.forest.1.new_bytes(), &expected)?;
@@ -150,7 +154,10 @@ impl Learner {
         {
             return Err(Failure::Rejected);
         }
-        let growth = self.forest.1.keep(128 << 20);
+        let growth = self.forest.1.keep(lesson.options.library_bytes);
+        if growth.evicted > 0 {
+            self.outsize_bytes = 0;
+        }
         tracing::debug!(fragments = growth.fragments, fork = ?lesson.fork, "learned");
         Ok(growth)
     }

@@ -1,96 +1,110 @@
 //! Finds the cold keys of transactions that each take theirs from the one before, as a mint takes the next number.
 //!
-//! They all miss the same key, and once it has come only the first gets through. So they are run one after another as
+//! They all miss the same key, and once it has come only the first gets through. So one thread runs them one after another as
 //! if every missing key were absent, which a new one is. That gives each its own key, and those of some yet to arrive.
 
 use super::{
     guess::{Guess, Scratch, Setting},
     shadow::Shadow,
-    shares::target,
+    shares::{Contract, target},
 };
-use crate::{LeftOut, Outcome};
-use flotilla_protocol::{Account, Chain, Changes, Key, StateReader, Transaction, Value};
+use crate::{LeftOut, hopeful::Hopeful};
+use flotilla_protocol::{Account, Chain, Key, StateReader, Transaction, Value};
 use foldhash::{HashMap, HashSet};
-use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::OnceLock, time::Duration};
 
-/// How many times the waiting transactions are run.
+/// How many times a waiting transaction is run, for as long as it finds new keys.
 const PASSES: usize = 4;
 /// It may take one part in this many of a call's time limit.
-const SHARE: u32 = 5;
+pub const SHARE: u32 = 5;
 /// A transaction that finds more missing keys than this is of another kind.
 const MAX_KEYS: usize = 32;
 
-/// The state after a call, in which a missing key is noted and taken to be absent.
-struct Hopeful<'a, S> {
-    before: &'a S,
-    changes: &'a BTreeMap<Chain, Changes>,
-    missing: RefCell<Vec<(Chain, Key)>>,
+type Keys = Vec<(Chain, Key)>;
+
+/// The transactions that wait together for one contract's storage.
+#[derive(Default)]
+pub struct Line<'a> {
+    /// With their places among those left out.
+    transactions: Vec<(usize, &'a Transaction)>,
+    found: OnceLock<Vec<(usize, Keys)>>,
 }
 
-impl<S: StateReader> StateReader for Hopeful<'_, S> {
-    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let writes = self.changes.get(&chain).map_or(&[][..], |changes| &changes.writes);
-        let written = writes.binary_search_by_key(key, |(key, _)| *key).ok().map(|at| writes[at].1.clone());
-        written.or_else(|| self.before.get(chain, key)).or_else(|| {
-            let mut missing = self.missing.borrow_mut();
-            (missing.len() < MAX_KEYS).then(|| missing.push((chain, *key))).map(|()| Value::Absent)
-        })
-    }
+/// The slots that a transaction waits for, with their contracts.
+fn slots(why: &LeftOut) -> impl Iterator<Item = (&(Chain, Key), Contract)> {
+    let keys = match why {
+        LeftOut::Missing(keys) if keys.len() <= MAX_KEYS => &keys[..],
+        _ => &[],
+    };
+    keys.iter().filter_map(|key| {
+        if let Key::Storage(address, _) = key.1 { Some((key, (key.0, address))) } else { None }
+    })
 }
 
-/// Adds to the keys that the outcome reports as missing.
-pub fn look_ahead<S: StateReader>(
-    setting: &Setting<S>,
-    offer: &[Arc<Transaction>],
-    outcome: &mut Outcome,
-    scratch: &mut Scratch,
-) {
-    let Outcome { batch, left_out, .. } = outcome;
-    // In strict order the others are only behind the first.
-    let enough = if setting.isolate { 2 } else { 1 };
-    let (mut waiters, mut stuck) = (HashMap::<_, usize>::default(), HashSet::default());
-    for (index, why) in &*left_out {
-        let LeftOut::Missing(keys) = why else { continue };
-        for key in keys.iter().filter(|(_, key)| matches!(key, Key::Storage(..))).take(MAX_KEYS) {
-            let count = waiters.entry(key).or_default();
-            *count += 1;
-            stuck.extend((*count >= enough).then(|| target(&offer[*index])));
-        }
-    }
-    if stuck.is_empty() {
-        return;
-    }
-    let clock = setting.plain.clock;
-    let deadline = clock.now().saturating_add(setting.time / SHARE);
-    let hopeful = Hopeful { before: setting.state, changes: &batch.changes, missing: RefCell::default() };
-    let mut state = Shadow::new(&hopeful);
-    for _ in 0..PASSES {
-        for (index, why) in left_out.iter_mut().filter(|(index, _)| stuck.contains(&target(&offer[*index]))) {
-            let transaction = &offer[*index];
-            let sender = (transaction.home, Key::Account(transaction.signer));
-            if clock.has_reached(deadline) {
-                return;
-            } else if !matches!(why, LeftOut::Missing(_) | LeftOut::Behind) {
-                continue;
+impl<'a> Line<'a> {
+    /// `offered` gives a transaction by its place in the offer. In strict order the others are only behind the first.
+    pub fn among(
+        left_out: &[(usize, LeftOut)],
+        offered: impl Fn(usize) -> &'a Transaction,
+        is_strict: bool,
+    ) -> Vec<Self> {
+        let mut waiters = HashMap::<_, usize>::default();
+        left_out
+            .iter()
+            .flat_map(|(_, why)| slots(why))
+            .for_each(|(key, _)| *waiters.entry(key).or_default() += 1);
+        let (mut lines, mut stuck) = (BTreeMap::<Contract, Self>::new(), HashMap::default());
+        for (at, (index, why)) in left_out.iter().enumerate().take_while(|_| !waiters.is_empty()) {
+            let shared =
+                slots(why).find(|(key, _)| is_strict || waiters[key] > 1).map(|(_, contract)| contract);
+            stuck.extend(shared.map(|contract| (target(offered(*index)), contract)));
+            let behind =
+                || (*why == LeftOut::Behind).then(|| stuck.get(&target(offered(*index))).copied())?;
+            if let Some(contract) = shared.or_else(behind) {
+                lines.entry(contract).or_default().transactions.push((at, offered(*index)));
             }
-            let account = state.get(sender.0, &sender.1).unwrap_or_default().as_account();
-            state.write(
-                sender.0,
-                sender.1,
-                Value::account(Account { nonce: transaction.nonce(), ..account }),
-            );
-            let guess = setting.in_full(&state, transaction, None, scratch);
-            let mut found = hopeful.missing.take();
-            let Guess::Plain(ran, _) = guess else { continue };
+        }
+        lines.into_values().collect()
+    }
+
+    /// `state` is that after the call.
+    pub fn run<S: StateReader>(
+        &self,
+        setting: &Setting<S>,
+        state: &impl StateReader,
+        deadline: Duration,
+        scratch: &mut Scratch,
+    ) {
+        let hopeful = Hopeful::new(state, MAX_KEYS);
+        let (mut state, mut known, mut found) = (Shadow::new(&hopeful), HashSet::default(), Vec::new());
+        let mut finds_more = |&(at, transaction): &(usize, &Transaction)| {
+            let (home, sender) = (transaction.home, Key::Account(transaction.signer));
+            let account = state.get(home, &sender).unwrap_or_default().as_account();
+            state.write(home, sender, Value::account(Account { nonce: transaction.nonce(), ..account }));
+            let (guess, keys) = (setting.in_full(&state, transaction, scratch), hopeful.take_missing());
+            let (Guess::Plain(ran, _), before) = (guess, known.len()) else { return false };
             state.commit(&ran.access);
-            if let LeftOut::Missing(keys) = why {
+            known.extend(keys.iter().flatten().copied());
+            found.extend(keys.map(|keys| (at, keys)));
+            known.len() > before
+        };
+        let mut transactions = self.transactions.clone();
+        for _ in 0..PASSES {
+            transactions
+                .retain(|transaction| !setting.plain.clock.has_reached(deadline) && finds_more(transaction));
+        }
+        self.found.get_or_init(|| found);
+    }
+
+    /// Adds what it found to the keys that are reported as missing.
+    pub fn report(self, left_out: &mut [(usize, LeftOut)]) {
+        for (at, mut found) in self.found.into_inner().unwrap_or_default() {
+            if let LeftOut::Missing(keys) = &mut left_out[at].1 {
                 found.append(keys);
             }
             found.sort_unstable();
             found.dedup();
-            if !found.is_empty() {
-                *why = LeftOut::Missing(found);
-            }
+            left_out[at].1 = LeftOut::Missing(found);
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape, Template};
 use crate::{facts::Facts, found::Found, mark::Mark};
 use alloy_primitives::{Address, U256};
-use flotilla_machine::Hashes;
+use flotilla_machine::{Hashed, Hashes};
 use flotilla_protocol::{Chain, ChainIds, Key, StateReader, Value};
 use std::ops::{Index, IndexMut};
 
@@ -15,7 +15,7 @@ pub struct Registers {
     /// Registers name chains by these ids. Every run sets them first.
     pub chain_ids: Option<ChainIds>,
     preimage: Vec<u8>,
-    hashes: Hashes,
+    pub hashes: Hashes,
     /// Of the keys that [`Program::run`] has opened.
     pub marks: Vec<Mark>,
     /// Those of a prelude.
@@ -54,12 +54,12 @@ impl Registers {
         &mut self.words[self.base.into()..]
     }
 
-    pub fn keccak(&mut self, template: &Template, calldata: &[u8]) -> U256 {
+    pub fn keccak(&mut self, template: &Template, calldata: &[u8], note: impl FnOnce(&Hashed)) -> U256 {
         let mut preimage = std::mem::take(&mut self.preimage);
         preimage.clear();
         template.append(&mut preimage, self, calldata);
         self.preimage = preimage;
-        self.hashes.keccak(&self.preimage)
+        self.hashes.keccak_noting(&self.preimage, note)
     }
 
     pub fn address(&self, reg: Reg) -> Address {
@@ -246,7 +246,7 @@ impl Program {
                 U256::from(key.is_some_and(|(chain, key)| facts.lists(chain, &key)))
             }
             Code::Calldata => word_at(facts.calldata, op.imm.into()),
-            Code::Keccak => regs.keccak(&self.hashed[usize::from(op.imm)], facts.calldata),
+            Code::Keccak => regs.keccak(&self.hashed[usize::from(op.imm)], facts.calldata, |_| {}),
             _ => return op.compute(regs),
         };
         Ok(())

@@ -41,11 +41,8 @@ pub struct Observed {
 }
 
 impl Slice {
-    /// Covers what the program writes, what `earlier` covers, and the observations in `also`.
-    pub fn new(program: &Program, earlier: Option<&Self>, also: &[Reg]) -> Self {
-        let covered = |reg| {
-            earlier.is_some_and(|slice| slice.watched.iter().any(|seen| seen.contended && seen.reg == reg))
-        };
+    /// Covers what the program writes, and the observations in `also`.
+    pub fn new(program: &Program, also: &[Reg]) -> Self {
         let written = |access, field| {
             program.effects.writes.iter().any(|write| (write.access, write.field) == (access, field))
         };
@@ -53,7 +50,7 @@ impl Slice {
         let (mut observed, mut ops) = (Vec::new(), Vec::new());
         for op in &program.ops {
             dirty[usize::from(op.out)] = if let Code::Observe(field) = op.code {
-                let contended = written(op.imm, field) || covered(op.out) || also.contains(&op.out);
+                let contended = written(op.imm, field) || also.contains(&op.out);
                 observed.push(Observed { access: op.imm, field, reg: op.out, contended });
                 contended
             } else {
@@ -89,6 +86,10 @@ impl Slice {
             shared_writes: program.effects.writes.iter().copied().filter(is_shared).collect(),
             routine: Routine::new(ops, &program.known, 0),
         }
+    }
+
+    pub fn covered(&self) -> impl Iterator<Item = Reg> {
+        self.watched.iter().filter(|seen| seen.contended).map(|seen| seen.reg)
     }
 
     pub fn len(&self) -> usize {

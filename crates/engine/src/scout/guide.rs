@@ -5,6 +5,7 @@ use crate::library::{Fork, PathId};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use flotilla_machine::Env;
 use flotilla_protocol::{Chain, Key, StateReader};
+use foldhash::HashSet;
 use parking_lot::RwLock;
 use std::{
     sync::Arc,
@@ -18,12 +19,17 @@ const SIGNPOST_LIFE: Duration = Duration::from_secs(600);
 /// A scout holds the atlas for tens of microseconds, unless it has lost its core. The news then waits for the next call.
 const PATIENCE: Duration = Duration::from_micros(100);
 
+enum News {
+    Added(Fork, PathId, Box<Sketch>),
+    Evicted(HashSet<PathId>),
+}
+
 pub struct Guide {
     atlas: Arc<RwLock<Atlas>>,
     ask: Sender<(Chain, Key)>,
     wanted: Receiver<(Chain, Key)>,
-    /// Paths that are not in the atlas yet. Path zero starts it afresh.
-    news: Vec<(Fork, PathId, Sketch)>,
+    /// What the atlas does not show yet.
+    news: Vec<News>,
     slot: Option<u64>,
     oldest_signpost: Instant,
 }
@@ -49,7 +55,11 @@ impl Guide {
 
     /// Paths must come in the library's order.
     pub fn announce(&mut self, fork: Fork, id: PathId, sketch: Sketch) {
-        self.news.push((fork, id, sketch));
+        self.news.push(News::Added(fork, id, sketch.into()));
+    }
+
+    pub fn withdraw(&mut self, paths: HashSet<PathId>) {
+        self.news.push(News::Evicted(paths));
     }
 
     pub fn publish(&mut self, env: &Env, state: &impl StateReader) {
@@ -59,16 +69,20 @@ impl Guide {
         let Some(mut atlas) = self.atlas.try_write_for(PATIENCE) else { return };
         let Atlas { env: known_env, routes, sketches, signposts } = &mut *atlas;
         (*known_env, self.slot) = (Some(env.clone()), Some(env.slot));
-        for (fork, id, sketch) in self.news.drain(..) {
-            if id == 0 {
-                routes.clear();
-                sketches.clear();
+        for news in self.news.drain(..) {
+            match news {
+                News::Added(fork, id, sketch) => {
+                    if let Fork::Exit(parent, exit) = fork {
+                        sketches.entry(parent).and_modify(|parent| parent.branch(exit.guard, id, &sketch));
+                    }
+                    routes.insert(fork, id);
+                    sketches.insert(id, sketch);
+                }
+                News::Evicted(paths) => {
+                    routes.retain(|_, id| !paths.contains(id));
+                    sketches.retain(|id, _| !paths.contains(id));
+                }
             }
-            if let Fork::Exit(parent, exit) = fork {
-                sketches[parent as usize].branch(exit.guard, id, &sketch);
-            }
-            routes.insert(fork, id);
-            sketches.push(sketch);
         }
         if signposts.len() >= MAX_SIGNPOSTS || self.oldest_signpost.elapsed() > SIGNPOST_LIFE {
             signposts.clear();

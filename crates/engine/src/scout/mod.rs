@@ -33,7 +33,7 @@ struct Atlas {
     /// That of a recent call.
     env: Option<Env>,
     routes: HashMap<Fork, PathId>,
-    sketches: Vec<Sketch>,
+    sketches: HashMap<PathId, Box<Sketch>>,
     signposts: HashMap<(Chain, Key), Value>,
 }
 
@@ -102,7 +102,7 @@ impl Scout {
             let facts = Facts::new(machine, atlas.env.as_ref()?, transaction)?;
             Some((map.start(&facts)?, facts))
         }));
-        let opening = |id: &PathId| atlas.sketches[*id as usize].opening.as_ref();
+        let opening = |id: &PathId| atlas.sketches[id].opening.as_ref();
         let opened = starts.iter().flatten().filter_map(|(id, facts)| Some((&opening(id)?.1, facts)));
         openings.run(&Vec::from_iter(opened));
         let (mut opened, mut covered) = (0.., 0);
@@ -149,7 +149,7 @@ impl Map<'_> {
             _ => self.signpost((facts.context.home, Key::Account(facts.to)))?.as_account().code_hash,
         };
         let mut id = *self.atlas.routes.get(&Fork::entry(facts, code_hash))?;
-        while let Err(exit) = self.atlas.sketches[id as usize].check(facts) {
+        while let Err(exit) = self.atlas.sketches[&id].check(facts) {
             id = *self.atlas.routes.get(&Fork::Exit(id, exit))?;
         }
         Some(id)
@@ -165,7 +165,7 @@ impl Map<'_> {
         let start = keys.len();
         loop {
             let route = |exit| self.atlas.routes.get(&Fork::Exit(id, exit)).copied();
-            let sketch = &self.atlas.sketches[id as usize];
+            let sketch = &self.atlas.sketches[&id];
             let Some(next) = sketch.run(transaction, regs, |place| self.signpost(place), route, keys)? else {
                 return Some(());
             };

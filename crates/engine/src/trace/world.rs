@@ -3,7 +3,7 @@
 use super::{
     Tracer, Unsupported,
     call::{Callee, Ending, Message},
-    graph::Graph,
+    graph::{Graph, ONE},
     meter::Meter,
 };
 use crate::program::{COSTS, EndingShape, Input, LogShape, Pure, Reg, RequestShape, SPEC, Template};
@@ -183,7 +183,7 @@ impl<W: World> Tracer<'_, W> {
     /// Pays for sending value to an account with no code, if that creates it.
     pub(super) fn pay_if_new(&mut self, meter: &mut Meter, account: AccountId) {
         let (balance, nonce) = (self.balance(account), self.world.nonce(&mut self.graph, account));
-        let exists = self.graph.binary(Pure::Or, balance, nonce);
+        let exists = self.graph.apply(Pure::Select, [balance, ONE, nonce]);
         meter.charge_unless(&mut self.graph, exists, COSTS.new_account_cost(true, true));
     }
 

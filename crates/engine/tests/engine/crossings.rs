@@ -16,7 +16,7 @@ fn payments_and_legs_to_no_code_are_served_by_programs() {
         {
             let by_programs = |duel: &Duel| {
                 let stats = duel.parallel.stats();
-                if use_whole_programs { stats.redone } else { stats.composed }
+                if use_whole_programs { stats.redone } else { stats.composed + stats.shifted }
             };
             duel.slot.rules = rules;
             let before = by_programs(&duel);

@@ -44,17 +44,11 @@ fn params() -> Params {
 
 /// An engine that traces every path at first sight.
 pub fn eager(params: &Params) -> Engine {
-    eager_with(params, true, Scheduling::Never)
+    Engine::parallel(params.clone(), eagerly()).unwrap()
 }
 
-fn eager_with(params: &Params, use_whole_programs: bool, scheduling: Scheduling) -> Engine {
-    let options = Options {
-        patience: 0,
-        use_whole_programs,
-        scheduling,
-        ..Options::new(NonZeroUsize::new(3).unwrap())
-    };
-    Engine::parallel(params.clone(), options).unwrap()
+pub fn eagerly() -> Options {
+    Options { patience: 0, scheduling: Scheduling::Never, ..Options::new(NonZeroUsize::new(3).unwrap()) }
 }
 
 /// Runs `body` on a thread of its own. A rayon worker that waited for an engine itself would meanwhile start
@@ -152,9 +146,13 @@ impl Duel {
     }
 
     pub fn with(use_whole_programs: bool, scheduling: Scheduling) -> Self {
+        Self::with_options(Options { use_whole_programs, scheduling, ..eagerly() })
+    }
+
+    pub fn with_options(options: Options) -> Self {
         let params = params();
         let mut duel = Self {
-            parallel: eager_with(&params, use_whole_programs, scheduling),
+            parallel: Engine::parallel(params.clone(), options).unwrap(),
             slot: RecordHeader::genesis(&params).child(0, 1_800_000_000),
             serial: Engine::serial(params),
             state: MemoryState::default(),

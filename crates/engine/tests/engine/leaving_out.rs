@@ -94,6 +94,17 @@ fn wrong_nonces_and_poor_senders_are_refused_and_hold_up_nobody() {
     );
 }
 
+/// Its first transaction leaves it too little for the second, whose guess saw the balance from before.
+#[test]
+fn a_guess_does_not_stand_for_a_sender_who_has_since_become_too_poor() {
+    let mut duel = Duel::with(false, Scheduling::Never);
+    duel.install(HOME, user(40), &[], 90_000_001);
+    duel.frame(&[count(0, 0, 0)]);
+    let outcome = duel.frame(&[count(0, 1, 0), count(0, 2, 0), count(40, 0, 0), count(40, 1, 0)]);
+    assert!(matches!(outcome.left_out[..], [(3, LeftOut::Refused(Refusal::InsufficientFunds { .. }))]));
+    assert_eq!(duel.parallel.stats().shifted, 1);
+}
+
 #[test]
 fn a_miss_reports_all_its_keys_and_holds_up_only_its_sender() {
     let offer = [count(0, 0, 100), count(0, 1, 0), count(1, 0, 0), count(0, 2, 99)];

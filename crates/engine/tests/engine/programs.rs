@@ -2,9 +2,9 @@
 
 use crate::{
     asm::*,
-    duel::{CHAINS, Duel, apart, call, difference, signed, user},
+    duel::{CHAINS, Duel, apart, call, difference, eagerly, signed, user},
     random::play,
-    themes::{SUMS, THEMES, Theme},
+    themes::{SUMS, THEMES, Theme, counting_down},
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
@@ -54,9 +54,13 @@ fn moves_a_sum(outcome: &Outcome, is_move: fn(U256, U256) -> bool) -> bool {
     sums.any(|sum| is_move(sum.before.as_word(), sum.after.as_ref().unwrap_or(&sum.before).as_word()))
 }
 
+fn seeds() -> u64 {
+    std::env::var("FLOTILLA_SEEDS").map_or(200, |seeds| seeds.parse().unwrap())
+}
+
 /// Plays one in `part` of the seeds, and checks that each rule comes up often. Gives what each engine counted.
 fn play_networks(theme: Option<Theme>, part: u64, rules: &[Rule]) -> Vec<Stats> {
-    let seeds = std::env::var("FLOTILLA_SEEDS").map_or(200, |seeds| seeds.parse::<u64>().unwrap()) / part;
+    let seeds = seeds() / part;
     let reached = Vec::from_iter(rules.iter().map(|(rule, _)| (rule, AtomicU64::new(0))));
     let watch = |outcome: &Outcome| {
         for ((_, count), (_, is_reached)) in reached.iter().zip(rules) {
@@ -88,6 +92,7 @@ fn random_networks_equal_serial_execution() {
     assert_often(&all, 1, |stats| stats.composed);
     assert_often(&all, 1, |stats| stats.speculated);
     assert_often(&all, 1, |stats| stats.serial);
+    assert_often(&all, 1, |stats| stats.evicted);
 }
 
 #[test]
@@ -95,6 +100,11 @@ fn networks_with_each_kind_of_contention_equal_serial_execution() {
     for theme in THEMES {
         let all = play_networks(Some(theme), 12, if theme == Theme::Sums { &SUM_RULES } else { &[] });
         assert_often(&all, 20, |stats| stats.composed);
+        match theme {
+            Theme::Sums => assert_often(&all, 20, |stats| stats.shifted),
+            Theme::Scans => assert_often(&all, 20, |stats| stats.joins),
+            Theme::Siblings | Theme::Following => {}
+        }
     }
 }
 
@@ -104,6 +114,60 @@ fn drafts_that_go_stale_in_every_way_equal_serial_execution() {
         let stats = crate::drafts::play(seed, |_| {})
             .unwrap_or_else(|difference| panic!("seed {seed}: {difference}"));
         assert!(stats.redone > 500 && stats.second_drafts > 0, "{stats:?}");
+    }
+}
+
+#[test]
+fn sums_that_go_stale_in_every_way_equal_serial_execution() {
+    let play = |seed| {
+        apart(|| crate::themes::play_sums(seed, |_| {}))
+            .unwrap_or_else(|difference| panic!("seed {seed}: {difference}"))
+    };
+    assert_often(&Vec::from_par_iter((0..seeds() / 4).into_par_iter().map(play)), 20, |stats| stats.shifted);
+}
+
+/// Sixty payments have 2⁶⁰ paths, and each batch adds to one total.
+#[test]
+fn a_batch_is_learned_as_a_loop_and_its_total_chains_nothing() {
+    let (mut duel, contract) = (Duel::new(), Address::repeat_byte(0xc0));
+    let payee = asm().ops(&[DUP1, PUSH0, CALLDATALOAD, ADD, PUSH0, MSTORE]).push(32).ops(&[PUSH0, KECCAK256]);
+    let pay = payee.ops(&[DUP1]).push(1).ops(&[AND]).if_zero(asm().log(1)).ops(&[SLOAD, POP]);
+    let code = asm().load(0).push(60).ops(&[ADD]).save(0).push(60).then(counting_down(pay));
+    duel.install(CHAINS[0], contract, &code.0, 0);
+    let mut frame = |frame: u64| {
+        let salt = |number| U256::from(frame << 16 | u64::from(number) << 8).to_be_bytes_vec();
+        let offer = Vec::from_iter(
+            (0..16).map(|number| duel.sign(user(number), call(CHAINS[0], contract, salt(number)))),
+        );
+        duel.frame(&offer);
+        duel.parallel.stats()
+    };
+    let stats = Vec::from_iter((0..30).map(&mut frame));
+    assert_eq!(stats[29].fragments, stats[24].fragments);
+    assert_eq!(stats[29].shifted - stats[24].shifted, 5 * 15);
+}
+
+#[test]
+fn programs_in_use_outlast_a_flood_of_others() {
+    for use_whole_programs in [true, false] {
+        let mut duel =
+            Duel::with_options(Options { use_whole_programs, library_bytes: 1 << 20, ..eagerly() });
+        let contract = Address::repeat_byte(0xc0);
+        duel.install(CHAINS[0], contract, &asm().load(0).ops(&[DUP1, MUL, CALLER, ADD]).save(0).0, 0);
+        let mut in_the_machine = |selector: u32| {
+            let (offer, before) = (
+                [0, 1].map(|number| {
+                    duel.sign(user(number), call(CHAINS[0], contract, selector.to_be_bytes().into()))
+                }),
+                duel.parallel.stats(),
+            );
+            duel.frame(&offer);
+            duel.parallel.stats().serial - before.serial
+        };
+        in_the_machine(0);
+        (1..300).for_each(|other| assert_eq!([other, 0].map(&mut in_the_machine), [1, 0]));
+        let stats = duel.parallel.stats();
+        assert!(stats.evicted > 50 && stats.redone == 2 * 299 * u64::from(use_whole_programs), "{stats:?}");
     }
 }
 
@@ -170,7 +234,12 @@ fn a_scheduled_guess_that_saw_a_write_which_never_came_is_not_committed() {
         [0, 5].into_iter().flat_map(|place| ways.map(|way| (place, way)))
     {
         let (mut duel, counter) = (Duel::with(false, scheduling), Address::repeat_byte(0xc0));
-        duel.install(CHAINS[0], counter, &asm().load(0).push(1).ops(&[ADD]).save(0).0, 0);
+        duel.install(
+            CHAINS[0],
+            counter,
+            &asm().load(0).push(1).ops(&[ADD, DUP1]).save(0).finish(RETURN).0,
+            0,
+        );
         let offer = |duel: &mut Duel| {
             let gas_limit = |number| if number == place { 200_000 } else { 100_000 };
             let send =

@@ -6,14 +6,14 @@
 
 use super::{
     asm::*,
-    duel::{CHAINS, Duel, call, declare, user},
+    duel::{CHAINS, Duel, call, declare, eagerly, user},
     themes::{SUMS, Theme, counting_down},
 };
 use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
-use flotilla_engine::{Engine, Scheduling, Stats};
+use flotilla_engine::{Engine, Options, Scheduling, Stats};
 use flotilla_machine::{IChains, Machine, Outcome, Overlay, proxy, proxy_of};
 use flotilla_protocol::{Account, Chain, ChainIds, Key, Params, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -27,6 +27,7 @@ const INPUT_BYTES: u64 = 4 + 4 * 32;
 
 /// Plays one seed's network. `between_frames` may do anything to the parallel engine. With an odd seed, that has
 /// only programs for single calls. With every other odd one, it schedules every call. A few forecast, or choose by timing.
+/// Some cut every function at its branches, and some keep evicting programs.
 /// `watch` sees each transaction's result. With a theme, some frames start with no keys in memory.
 pub fn play(
     (seed, theme): (u64, Option<Theme>),
@@ -41,7 +42,13 @@ pub fn play(
         13 | 14 => Scheduling::IfFaster,
         _ => Scheduling::Never,
     };
-    let mut duel = random.network(Duel::with(seed.is_multiple_of(2), scheduling));
+    let mut duel = random.network(Duel::with_options(Options {
+        use_whole_programs: seed.is_multiple_of(2),
+        join_at_once: seed % 3 == 1,
+        scheduling,
+        library_bytes: if seed % 7 == 6 { 400 << 10 } else { eagerly().library_bytes },
+        ..eagerly()
+    }));
     for _ in 0..if theme.is_some() { 3 * FRAMES } else { FRAMES } {
         let code = proxy::code(CHAINS[2], user(3), ChainIds::TEST);
         duel.install(random.pick(&CHAINS[..2]), users_proxy(), &code, random.pick(&[0, 9, 9]));
@@ -86,7 +93,7 @@ pub fn constant(word: U256) -> Asm {
     asm().ops(&[PUSH32]).ops(&word.to_be_bytes::<32>())
 }
 
-pub struct Random(pub StdRng, Option<Theme>);
+pub struct Random(pub StdRng, pub Option<Theme>);
 
 impl Random {
     pub fn pick<T: Copy>(&mut self, items: &[T]) -> T {
@@ -180,7 +187,7 @@ impl Random {
         }
     }
 
-    fn input(&mut self) -> Vec<u8> {
+    pub fn input(&mut self) -> Vec<u8> {
         let words = [self.number(), self.number(), word(self.account()), self.chain_id()];
         [0; 4].into_iter().chain(words.iter().flat_map(U256::to_be_bytes::<32>)).collect()
     }

@@ -2,10 +2,14 @@
 
 use super::{
     asm::*,
+    duel::{CHAINS, Duel, call, eagerly, user},
     random::{LEVELS, Random, argument, constant},
 };
-use alloy_primitives::U256;
-use rand::RngExt;
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, U256};
+use flotilla_engine::{Engine, Options, Stats};
+use flotilla_protocol::{Key, SYSTEM_ADDRESS, Value};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::ops::Range;
 
 /// Slots that nothing else names.
@@ -56,6 +60,38 @@ fn called_twice(body: Asm) -> Asm {
 
 fn hashed(word: Asm) -> Asm {
     word.ops(&[PUSH0, MSTORE]).push(32).ops(&[PUSH0, KECCAK256])
+}
+
+/// One contract of nothing but sums, which each sender calls once a frame. So only they decide whether a guess stands.
+pub fn play_sums(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
+    let (mut random, contract) = (Random(StdRng::seed_from_u64(seed), None), Address::repeat_byte(0xc0));
+    let mut duel =
+        Duel::with_options(Options { use_whole_programs: false, join_at_once: seed % 4 == 3, ..eagerly() });
+    let code = (0..random.0.random_range(1..4)).fold(asm(), |code, _| code.then(random.sum()));
+    for _ in 0..40 {
+        duel.install(CHAINS[0], contract, &code.0, random.pick(&[0, 5, 1000]));
+        for slot in SUMS {
+            duel.state.set(
+                CHAINS[0],
+                Key::Storage(contract, U256::from(slot)),
+                Value::word(random.first_sum()),
+            );
+        }
+        let offer = Vec::from_iter((6..16).map(|number| {
+            let (input, value) = (random.input(), random.pick(&[0, 0, 1]));
+            duel.sign(
+                user(number),
+                if random.0.random_bool(0.3) {
+                    call(CHAINS[1], SYSTEM_ADDRESS, run(&[(CHAINS[0], contract, value, &input)]))
+                } else {
+                    TxEip1559 { value: U256::from(value), ..call(CHAINS[0], contract, input) }
+                },
+            )
+        }));
+        duel.try_frame(&offer)?;
+        between_frames(&mut duel.parallel);
+    }
+    Ok(duel.parallel.stats())
 }
 
 impl Random {

@@ -1,10 +1,12 @@
 //! Running a transaction on the true state with programs for single calls.
 
-use super::{Committer, MAX_TRACED_GAS, commit};
+use super::{Committer, Drafted, commit};
 use crate::{
     LeftOut,
-    cells::{Current, Noting, Trail},
+    calls::Purpose,
+    cells::{Current, Hints, Noting, Trail},
     found::Found,
+    hopeful::{Hopeful, MAX_GUESSES},
     library::Fork,
     parallel::{
         guess::{Guess, Scratch},
@@ -16,34 +18,36 @@ use flotilla_protocol::{StateReader, Transaction, weight};
 use std::sync::Arc;
 
 impl<'a, S: StateReader> Committer<'_, 'a, S> {
-    /// Falls back on the machine. `fork` is where a whole program is lacking.
+    /// It reuses the guess's lookups and hashes, and falls back on the machine.
     pub(super) fn by_calls(
         &mut self,
         transaction: &'a Arc<Transaction>,
         guess: &mut Guess,
-        mut fork: Option<Fork>,
+        drafted: &mut Drafted,
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
+        // What is lacking there is on the path that the worker took, which the true one need not be.
+        self.learn_from(transaction, guess);
         let was_guessed = !matches!(guess, Guess::Unguessed);
-        let was_scheduled = matches!(guess, Guess::Trailed(..));
-        let stale = std::mem::take(guess);
-        if let Guess::Trailed(stale, _) = stale {
-            self.notes.garbage.push(*stale);
-        } else if let Guess::Plain(stale, _) = stale {
-            // The path that is lacking there is the one that the worker took, which the true one need not be.
-            match fork.take().filter(|_| stale.gas_spent <= MAX_TRACED_GAS[1]) {
-                None => self.notes.garbage.push(*stale),
-                fork => self.notes.unlearned.push(([None, fork], self.buffers.index, stale.access)),
+        let (mut hints, mut fork, stale) =
+            (drafted.hints(self.setting.library), None, &mut drafted.verdicts.stale);
+        match std::mem::take(guess) {
+            Guess::Trailed(outcome, trail, _) => {
+                trail.hashes.iter().for_each(|hashed| scratch.regs.hashes.learn(hashed));
+                hints = stale.push_mut((outcome, trail)).1.hints();
             }
+            Guess::Plain(outcome, _) => stale.push((outcome, Trail::default())),
+            Guess::Skipped(lacking) => fork = lacking,
+            _ => {}
         }
         if self.setting.uncovered.contains(&target(transaction)) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);
             return self.by_machine(transaction, guess, [None; 2], None, scratch);
         }
-        let outcome = match self.commit_calls(transaction, fork.is_some(), scratch) {
+        let outcome = match self.commit_calls(transaction, hints, fork.is_some(), scratch) {
             Ok(committed) => committed?,
             Err(route) => {
-                if route.is_none_or(|route| self.setting.library.has_given_up(route)) {
+                if self.is_unlearnable(route) {
                     *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);
                     *self.notes.uncovered.entry(target(transaction)).or_default() += 1;
                 }
@@ -52,7 +56,8 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         };
         self.stats.composed += 1;
         self.notes.rerun_gas += outcome.executed.gas_used;
-        // A guess has at least done the work of any precompiles.
+        // A plain guess has at least done the work of any precompiles.
+        let was_scheduled = hints.is_guessed.iter().skip(1).any(|is| *is);
         if was_guessed && (was_scheduled || scratch.calls.precompile_gas == 0) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
         }
@@ -60,22 +65,24 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         Ok(())
     }
 
-    /// Commits a scheduled run, or else gives a key that it saw wrongly.
+    /// Commits a worker's run, or else gives a key that it saw wrongly.
     pub(super) fn by_trail(
         &mut self,
         transaction: &Transaction,
-        (outcome, trail): (&Outcome, &Trail),
+        (outcome, trail): (&mut Outcome, &mut Trail),
     ) -> Result<Option<Found>, LeftOut> {
-        if let Err(stale) = self.cells.check(trail, &mut self.buffers.reads) {
+        if let Err(stale) = self.cells.check(trail, &mut self.buffers.reads, &mut self.buffers.shifts) {
             return Ok(Some(*stale));
         }
         self.yield_to_reservation(transaction, trail.written_keys())?;
+        trail.shift(&self.buffers.shifts, &mut outcome.executed.journal);
         let (state, executed) = (self.setting.state, &outcome.executed);
         let used = (executed.gas_used, weight::entries(transaction, executed));
         commit((&mut self.cells, &mut self.roll), state, used, outcome.access.tip, |cells| {
             cells.commit_trail(&mut self.buffers.reads, trail, state)
         })?;
         self.stats.speculated += 1;
+        self.stats.shifted += u64::from(!self.buffers.shifts.is_empty());
         Ok(None)
     }
 
@@ -83,16 +90,23 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
     fn commit_calls(
         &mut self,
         transaction: &'a Transaction,
+        hints: Hints,
         needs_touches: bool,
         scratch: &mut Scratch,
     ) -> Result<Result<Outcome, LeftOut>, Option<Fork>> {
         let (state, mut reads) = (self.setting.state, std::mem::take(&mut self.buffers.reads));
         reads.clear();
-        let source = Noting(&self.cells, state, (&mut reads).into());
-        let (mut outcome, facts) =
-            self.setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
-                Ok((calls.run_in_place(facts, &source, regs, buffers, true)?, *facts))
-            })?;
+        let (current, hints) = (Current(&self.cells, state), (hints, 0.into()));
+        let noting = Noting { current, hints, reads: (&mut reads).into() };
+        let source = Hopeful::new(&noting, MAX_GUESSES);
+        let ran = self.setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
+            Ok((calls.run_in_place(facts, &source, regs, buffers, Purpose::Result)?, *facts))
+        });
+        if let Some(keys) = source.take_missing() {
+            self.buffers.reads = reads;
+            return Ok(Err(LeftOut::Missing(keys)));
+        }
+        let (mut outcome, facts) = ran?;
         let (ran, gas_used) = (&scratch.calls.state, outcome.executed.gas_used);
         let committed =
             if needs_touches || ran.has_opened_a_proxy() || self.aside.reservation.holder().is_some() {

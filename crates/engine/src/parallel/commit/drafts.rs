@@ -4,15 +4,16 @@
 use super::{Committer, contended};
 use crate::{
     LeftOut,
+    cells::{Hints, Trail},
     draft::{Drafts, Head, Standing},
     facts::Facts,
     found::Found,
-    library::Path,
+    library::{Fork, Library, Path, PathId},
     parallel::{guess::Guess, shares::Contract},
     program::{Field, Registers},
 };
 use alloy_primitives::U256;
-use flotilla_machine::Tip;
+use flotilla_machine::{Outcome, Tip};
 use flotilla_protocol::{StateReader, Transaction};
 use std::ops::Range;
 
@@ -27,13 +28,24 @@ pub struct Drafted<'t> {
     pub verdicts: &'t mut Verdicts,
 }
 
-/// What the committer tells a worker, for those of its transactions that were committed by a draft.
+impl<'t> Drafted<'t> {
+    /// What the first draft has looked up.
+    pub fn hints(&self, library: &Library) -> Hints<'t> {
+        let Some(head) = self.drafts.heads[self.own.clone()].first() else { return Hints::default() };
+        let keys = head.keys as usize..head.keys as usize + library.path(head.path).program.accesses.len();
+        Hints { marks: &self.drafts.marks[keys.clone()], found: &self.found[keys], is_guessed: &[] }
+    }
+}
+
+/// What the committer tells a worker.
 #[derive(Default)]
 pub struct Verdicts {
-    /// Which draft, and whether it was redone.
+    /// For each transaction that was committed by a draft: which draft, and whether it was redone.
     pub taken: Vec<(u8, bool)>,
     /// The registers of receipts that redos have worked out.
     pub redone: Vec<U256>,
+    /// Guesses for the worker to free.
+    pub stale: Vec<(Box<Outcome>, Trail)>,
 }
 
 /// Why no draft was committed.
@@ -47,6 +59,13 @@ pub enum Setback {
 }
 
 impl<S: StateReader> Committer<'_, '_, S> {
+    /// A walk that found no program was wasted, unless one may yet be learned there.
+    pub fn count_dead_ends(&mut self, dead_ends: &[(PathId, Option<Fork>)]) {
+        for (root, fork) in dead_ends {
+            self.tallies[*root as usize].wasted += u32::from(self.is_unlearnable(*fork));
+        }
+    }
+
     /// Commits the first draft that holds, or says why none was.
     #[inline]
     pub(super) fn by_drafts(
@@ -84,14 +103,15 @@ impl<S: StateReader> Committer<'_, '_, S> {
     ) -> Result<Option<Setback>, LeftOut> {
         let Drafted { drafts, found, origin, ref mut verdicts, .. } = *drafted;
         let (head, setting) = (&drafts.heads[at], self.setting);
-        let Path { program, slice, .. } = setting.library.path(head.path);
+        let Path { program, slice, root, .. } = setting.library.path(head.path);
         let key = |access: u16| &found[head.keys as usize + usize::from(access)];
         if self.aside.reservation.holder().is_some() {
             let writes = program.effects.writes.iter().filter(|write| write.field != Field::CodeHash);
             let keys = writes.map(|write| write.access).chain([0]).map(key);
             self.yield_to_reservation(transaction, keys.map(|found| (found.chain, found.key())))?;
         }
-        let Self { cells, buffers, notes, .. } = self;
+        let Self { cells, buffers, notes, tallies, .. } = self;
+        let tally = &mut tallies[*root as usize];
         let draft = drafts.locate((head, program, slice), origin, &mut cells.table, &mut buffers.cells);
         let blame = |table| {
             contended(draft.changed(table).map(|seen| key(seen.access)).map(|it| (it.chain, it.key())))
@@ -101,7 +121,10 @@ impl<S: StateReader> Committer<'_, '_, S> {
             Standing::Stale if slice.is_free || may_take_time => {
                 match draft.redo(&cells.table, facts, regs) {
                     Some(gas_used) => (gas_used, true),
-                    None => return Ok(Some(Setback::Spoiled(blame(&cells.table)))),
+                    None => {
+                        tally.wasted += 1;
+                        return Ok(Some(Setback::Spoiled(blame(&cells.table))));
+                    }
                 }
             }
             Standing::Stale => return Ok(Some(Setback::Costly(blame(&cells.table)))),
@@ -122,6 +145,7 @@ impl<S: StateReader> Committer<'_, '_, S> {
         if is_redone {
             verdicts.redone.extend(slice.kept[..slice.redone].iter().map(|reg| regs[*reg]));
         }
+        tally.served += 1;
         self.stats.redone += 1;
         self.stats.second_drafts += u64::from(at > drafted.own.start);
         Ok(None)

@@ -5,39 +5,40 @@
 
 mod calls;
 mod drafts;
+mod lacking;
 
 pub use drafts::{Drafted, Verdicts};
 
 use super::{
     aside::{Aside, Progress},
     guess::{Guess, Lacking, Scratch, Setting},
+    lessons::Lessons,
     schedule::Scheduled,
     shares::{Contract, Shares, target},
 };
 use crate::{
     LeftOut, Stats,
-    cells::{CellId, Cells, Current, Read},
-    library::PathId,
+    cells::{CellId, Cells, Current, Read, Shift},
+    library::{PathId, Tally},
     mark::Mark,
     plain::Stopped,
     program::Reg,
     roll::Roll,
 };
 use drafts::Setback;
-use flotilla_machine::{Access, Outcome, Tip, Touch};
+use flotilla_machine::{Outcome, Tip, Touch};
 use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value, weight};
 use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
-
-/// Only a path that has spent no more than this gets programs for single calls, or a whole one, which has no other bound
-/// on its time.
-const MAX_TRACED_GAS: [u64; 2] = [6_000_000, 1_000_000];
 
 pub struct Committer<'c, 'a, S> {
     pub setting: &'c Setting<'a, S>,
     pub cells: Cells<'c>,
     pub shares: &'c mut Shares,
     pub aside: &'c mut Aside,
+    pub lessons: &'c mut Lessons,
+    /// By root.
+    pub tallies: &'c mut [Tally],
     pub stats: &'c mut Stats,
     pub roll: Roll,
     pub notes: Notes,
@@ -56,16 +57,15 @@ pub struct Notes {
     pub uncovered: HashMap<Contract, usize>,
     /// Of the transactions that the committer ran in full.
     pub rerun_gas: u64,
-    /// Guesses that another thread is to free.
-    pub garbage: Vec<Outcome>,
-    /// Short transactions that found no program: where, their places in the offer, and what the machine read and wrote.
-    pub unlearned: Vec<(Lacking, usize, Access)>,
+    /// Transactions that ran in the machine, and may soon have programs.
+    pub awaiting_programs: usize,
 }
 
 #[derive(Default)]
 pub struct Buffers {
     cells: Vec<CellId>,
     reads: Vec<Read>,
+    shifts: Vec<Shift>,
     /// Of the transaction whose turn it is, in the offer.
     index: usize,
 }
@@ -133,12 +133,8 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         if let Err(why) = result {
             self.roll.leave_out(index, transaction, why);
             *guess = Guess::None;
-        } else if let Guess::Plain(outcome, lacking) = guess {
-            let lacking =
-                std::array::from_fn(|at| lacking[at].filter(|_| outcome.gas_spent <= MAX_TRACED_GAS[at]));
-            if lacking != [None; 2] {
-                self.notes.unlearned.push((lacking, index, std::mem::take(&mut outcome.access)));
-            }
+        } else {
+            self.learn_from(transaction, guess);
         }
     }
 
@@ -167,7 +163,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 }
                 contended(self.stale_places(outcome))
             }
-            Guess::Trailed(outcome, trail) => match self.by_trail(transaction, (outcome, trail))? {
+            Guess::Trailed(outcome, trail, _) => match self.by_trail(transaction, (outcome, trail))? {
                 None => return Ok(()),
                 Some(stale) => contended([(stale.chain, stale.key())].into_iter()),
             },
@@ -228,10 +224,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         }
         match *guess {
             Guess::Aside => self.by_aside(transaction, guess, scratch),
-            Guess::Skipped(fork) | Guess::Plain(_, [_, fork]) => {
-                self.by_calls(transaction, guess, fork, scratch)
-            }
-            _ => self.by_calls(transaction, guess, None, scratch),
+            _ => self.by_calls(transaction, guess, drafted, scratch),
         }
     }
 

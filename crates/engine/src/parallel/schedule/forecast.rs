@@ -4,13 +4,13 @@
 //! as much from any start, the sums of earlier steps give the state that each will meet. So the second runs all go side by
 //! side, even where keys come from a counter. The committer checks every value read.
 
-use super::run::{self, Mode};
 use crate::{
     found::Found,
     mark::Mark,
     parallel::{
         drafting::NoStart,
         guess::{Guess, Scratch, Setting},
+        trailing::Mode,
     },
     program::Field,
 };
@@ -71,11 +71,11 @@ impl Steps {
         scratch: &mut Scratch,
     ) -> Rehearsed<'a> {
         let first = self.0.len();
-        match run::along_trail(setting, transaction, Mode::Rehearsal, scratch) {
+        match setting.along_trail((transaction, None), Mode::Rehearsal, scratch) {
             Ok(_) => {
                 let trail = &scratch.trail;
                 for (read, after) in &trail.writes {
-                    self.push(trail.reads[*read].mark, &trail.found[*read], after);
+                    self.push(trail.marks[*read], &trail.found[*read], after);
                 }
             }
             Err(Guess::Plain(outcome, _)) => {
@@ -119,10 +119,10 @@ impl Sums {
         (transaction, steps, own): (&Transaction, &Steps, Range<usize>),
         scratch: &mut Scratch,
     ) -> Guess<'a> {
-        let ran = run::along_trail(setting, transaction, Mode::Forecast(self), scratch);
+        let ran = setting.along_trail((transaction, None), Mode::Forecast(self), scratch);
         self.add(&steps.0[own]);
         match ran {
-            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.trail.clone()),
+            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.trail.clone(), None),
             Err(plain @ Guess::Plain(..)) => Guess::Supplied(Box::new((plain, scratch.trail.guessed()))),
             // A wrong forecast is no reason to make a transaction wait.
             Err(_) => Guess::Skipped(None),

@@ -15,10 +15,12 @@ mod versions;
 pub use choice::{Choice, Timing};
 pub use forecast::{Steps, Sums};
 pub use habits::Habits;
+pub use versions::Versions;
 
 use super::{
     guess::{Guess, Scratch, Setting},
     shares::{Contract, target},
+    trailing::Mode,
 };
 use crate::mark::Mark;
 use board::{Board, Task};
@@ -27,7 +29,7 @@ use foldhash::{HashMap, HashSet};
 use habits::{Conduct, Report};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use roster::Roster;
-use run::{Mode, Ran};
+use run::Ran;
 use std::{
     mem::take,
     ops::Range,
@@ -37,7 +39,6 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
 };
-use versions::Versions;
 
 /// Costly second runs leave one part in this many of a call's time limit to everyone else.
 const SPARE_TIME: u32 = 4;
@@ -304,8 +305,9 @@ impl<'a> Schedule<'a> {
             job.ran.guess = Guess::Unguessed;
         } else {
             let first =
-                if let Guess::Trailed(_, trail) = &job.ran.guess { trail } else { &job.ran.rehearsed };
-            let mut ran = Ran::new(setting, transaction, Mode::Second(&self.versions, index, first), scratch);
+                if let Guess::Trailed(_, trail, _) = &job.ran.guess { trail } else { &job.ran.rehearsed };
+            let mut ran =
+                Ran::new(setting, transaction, Mode::Second(&self.versions, index, first.hints()), scratch);
             self.versions.publish(index, take(&mut ran.versions));
             job.conduct.has_stored = ran.stores().next().is_some();
             job.conduct.has_surprised = ran.surprises(&job.ran);

@@ -1,35 +1,17 @@
-//! One run of one transaction in a schedule or a forecast.
+//! One run of one transaction in a schedule.
 
-use super::{
-    forecast::Sums,
-    roster::Use,
-    versions::{Version, Versions},
-};
+use super::{roster::Use, versions::Version};
 use crate::{
-    cells::{Seen, Trail},
+    cells::Trail,
     found::{Found, Kind},
     mark::Mark,
-    parallel::guess::{Guess, Scratch, Setting},
-    plain::AsIfNext,
+    parallel::{
+        guess::{Guess, Scratch, Setting},
+        trailing::Mode,
+    },
 };
 use flotilla_machine::Outcome;
-use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
-use std::cell::{Cell, RefCell};
-
-/// How many of its first run's keys a second run may pass over.
-const LOOK_AHEAD: usize = 4;
-
-#[derive(Clone, Copy)]
-pub enum Mode<'v> {
-    /// On the state from before the call, only to learn what it uses. It must run again.
-    Rehearsal,
-    /// On the state from before the call.
-    First,
-    /// On what those before this place in the offer have written, and else on what its first run found.
-    Second(&'v Versions, usize, &'v Trail),
-    /// On the state from before the call, moved by the steps of earlier rehearsals.
-    Forecast(&'v Sums),
-}
+use flotilla_protocol::{Key, StateReader, Transaction, Value};
 
 #[derive(Default)]
 pub struct Ran<'a> {
@@ -41,88 +23,6 @@ pub struct Ran<'a> {
     pub uses: Vec<Use>,
     pub versions: Vec<Version>,
     pub gas_spent: u64,
-}
-
-/// Notes each read in a trail.
-struct Source<'a, S> {
-    mode: Mode<'a>,
-    base: &'a S,
-    transaction: &'a Transaction,
-    trail: RefCell<&'a mut Trail>,
-    /// How far it has followed the first run's trail.
-    followed: Cell<usize>,
-}
-
-impl<S> Source<'_, S> {
-    /// Keys mostly come in the same order again, and the trail is far quicker to read than the state.
-    fn recall(&self, first: &Trail, mark: Mark) -> Option<Value> {
-        let start = self.followed.get();
-        let at =
-            start + first.reads.get(start..)?.iter().take(LOOK_AHEAD).position(|seen| seen.mark == mark)?;
-        self.followed.set(at + 1);
-        Some(first.found[at].value(|_| None))
-    }
-}
-
-impl<S: StateReader> StateReader for Source<'_, S> {
-    #[inline]
-    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let mark = Mark::new(chain, key);
-        let guessed = match self.mode {
-            Mode::Second(versions, index, _) => versions.get(mark, index).cloned(),
-            Mode::Forecast(sums) => sums.foretell((mark, key), || self.base.get(chain, key)),
-            _ => None,
-        };
-        let is_guessed = guessed.is_some();
-        let value = match (guessed, self.mode) {
-            (Some(value), Mode::Second(.., first)) => {
-                self.recall(first, mark);
-                value
-            }
-            (Some(value), _) => value,
-            (_, Mode::Second(.., first)) => self.recall(first, mark).or_else(|| self.base.get(chain, key))?,
-            (_, Mode::Rehearsal) => AsIfNext(self.base, self.transaction).get(chain, key)?,
-            (_, Mode::First | Mode::Forecast(_)) => self.base.get(chain, key)?,
-        };
-        let mut trail = self.trail.borrow_mut();
-        trail.reads.push(Seen { mark, is_guessed });
-        trail.found.push(Found::new(chain, key, &value));
-        Some(value)
-    }
-}
-
-/// Leaves the run's reads in [`Scratch::trail`]. It gives an outcome if the trail has its writes too, and else a guess.
-#[expect(clippy::result_large_err, reason = "a guess is no error, and is moved to its place at once")]
-pub fn along_trail<'a, S: StateReader>(
-    setting: &Setting<'a, S>,
-    transaction: &Transaction,
-    mode: Mode,
-    scratch: &mut Scratch,
-) -> Result<Outcome, Guess<'a>> {
-    let (mut trail, is_rehearsal) = (std::mem::take(&mut scratch.trail), matches!(mode, Mode::Rehearsal));
-    trail.clear();
-    // The first key is the sender's account, whose nonce a rehearsal changes.
-    let source =
-        Source { mode, base: setting.state, transaction, trail: (&mut trail).into(), followed: 1.into() };
-    let by_calls = setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
-        let mut outcome = calls.run_in_place(facts, &source, regs, buffers, !is_rehearsal)?;
-        let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
-        if state.has_opened_a_proxy() {
-            outcome.access.touches = state.touches(facts, &source, gas_used).ok_or(None)?;
-        } else {
-            let mut trail = source.trail.borrow_mut();
-            trail.writes.extend(state.writes(facts, gas_used));
-            trail.codes.extend(state.codes());
-        }
-        Ok(outcome)
-    });
-    let ran = match by_calls {
-        Ok(outcome) if outcome.access.touches.is_empty() => Ok(outcome),
-        Ok(outcome) => Err(Guess::Plain(Box::new(outcome), [None; 2])),
-        Err(route) => Err(setting.by_machine(&source, transaction, [route, None], scratch)),
-    };
-    scratch.trail = trail;
-    ran
 }
 
 impl<'a> Ran<'a> {
@@ -139,7 +39,7 @@ impl<'a> Ran<'a> {
         scratch: &mut Scratch,
     ) -> Self {
         let is_rehearsal = matches!(mode, Mode::Rehearsal);
-        let guess = match along_trail(setting, transaction, mode, scratch) {
+        let guess = match setting.along_trail((transaction, None), mode, scratch) {
             Ok(outcome) => return Self::along(outcome, &scratch.trail, is_rehearsal),
             Err(guess) => guess,
         };
@@ -167,22 +67,23 @@ impl<'a> Ran<'a> {
     }
 
     fn along(outcome: Outcome, trail: &Trail, is_rehearsal: bool) -> Self {
-        let read = |(seen, found): (&Seen, &Found)| Use {
-            hash: seen.mark.hash(),
+        let read = |(mark, found): (&Mark, &Found)| Use {
+            hash: mark.hash(),
             is_storage: found.kind == Kind::Storage,
             writes: false,
         };
-        let mut uses = Vec::from_iter(trail.reads.iter().zip(&trail.found).map(read));
+        let mut uses = Vec::from_iter(trail.marks.iter().zip(&trail.found).map(read));
         trail.writes.iter().for_each(|(read, _)| uses[*read].writes = true);
         let ran = Self { uses, gas_spent: outcome.gas_spent, ..Self::default() };
         if is_rehearsal {
-            let rehearsed =
-                Trail { reads: trail.reads.clone(), found: trail.found.clone(), ..Trail::default() };
+            let (marks, found, is_guessed) =
+                (trail.marks.clone(), trail.found.clone(), trail.is_guessed.clone());
+            let rehearsed = Trail { marks, found, is_guessed, ..Trail::default() };
             return Self { rehearsed, ..ran };
         }
-        let version = |(read, value): &(usize, Value)| Version::new(trail.reads[*read].mark, value.clone());
+        let version = |(read, value): &(usize, Value)| Version::new(trail.marks[*read], value.clone());
         let versions = trail.writes.iter().map(version).collect();
-        Self { guess: Guess::Trailed(Box::new(outcome), trail.clone()), versions, ..ran }
+        Self { guess: Guess::Trailed(Box::new(outcome), trail.clone(), None), versions, ..ran }
     }
 
     pub fn stores(&self) -> impl Iterator<Item = &Use> {

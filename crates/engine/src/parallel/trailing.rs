@@ -1,0 +1,113 @@
+//! A worker's run of a transaction that no whole program covers. It leaves a trail of what it read.
+
+use super::{
+    guess::{Guess, Scratch, Setting},
+    schedule::{Sums, Versions},
+};
+use crate::{
+    calls::Purpose,
+    cells::{Hints, Trail},
+    found::Found,
+    hopeful::{Hopeful, MAX_GUESSES},
+    library::Fork,
+    mark::Mark,
+    plain::AsIfNext,
+};
+use flotilla_machine::Outcome;
+use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
+use std::cell::{Cell, RefCell};
+
+#[derive(Clone, Copy)]
+pub enum Mode<'v> {
+    /// On the state from before the call, as if it were its sender's next.
+    First,
+    /// The same, only to learn what it uses. It must run again.
+    Rehearsal,
+    /// On what those before this place in the offer have written, and else on what its first run found.
+    Second(&'v Versions, usize, Hints<'v>),
+    /// On the state from before the call, moved by the steps of earlier rehearsals.
+    Forecast(&'v Sums),
+}
+
+/// Notes each read in a trail.
+struct Source<'a, S> {
+    mode: Mode<'a>,
+    base: Hopeful<'a, S>,
+    transaction: &'a Transaction,
+    trail: RefCell<&'a mut Trail>,
+    /// How far it has followed the first run's trail.
+    followed: Cell<usize>,
+}
+
+impl<S: StateReader> StateReader for Source<'_, S> {
+    #[inline]
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let (mark, before) = (Mark::new(chain, key), || self.base.get(chain, key));
+        let (value, is_guessed) = match self.mode {
+            Mode::First | Mode::Rehearsal => {
+                let value = before()?;
+                AsIfNext(self, self.transaction)
+                    .advanced((chain, key), &value)
+                    .map_or((value, false), |it| (it, true))
+            }
+            Mode::Second(versions, index, first) => match versions.get(mark, index) {
+                Some(value) => (value.clone(), true),
+                None => {
+                    (first.recall(mark, &self.followed).map(|it| it.value(|_| None)).or_else(before)?, false)
+                }
+            },
+            Mode::Forecast(sums) => match sums.foretell((mark, key), before) {
+                Some(value) => (value, true),
+                None => (before()?, false),
+            },
+        };
+        let mut trail = self.trail.borrow_mut();
+        trail.marks.push(mark);
+        trail.is_guessed.push(is_guessed);
+        trail.found.push(Found::new(chain, key, &value));
+        Some(value)
+    }
+}
+
+impl<'a, S: StateReader> Setting<'a, S> {
+    /// Runs programs for single calls, or else the machine, and leaves the reads in [`Scratch::trail`]. It gives an outcome
+    /// if the trail has the writes too, and else a guess. `fork` is where a whole program is lacking.
+    #[expect(clippy::result_large_err, reason = "a guess is no error, and is moved to its place at once")]
+    pub fn along_trail(
+        &self,
+        (transaction, fork): (&Transaction, Option<Fork>),
+        mode: Mode,
+        scratch: &mut Scratch,
+    ) -> Result<Outcome, Guess<'a>> {
+        let purpose = if matches!(mode, Mode::Rehearsal) { Purpose::Rehearsal } else { Purpose::Guess };
+        let (mut trail, base) = (std::mem::take(&mut scratch.trail), Hopeful::new(self.state, MAX_GUESSES));
+        trail.clear();
+
+        let source = Source { mode, base, transaction, trail: (&mut trail).into(), followed: 0.into() };
+        let by_calls = self.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
+            let mut outcome = calls.run_in_place(facts, &source, regs, buffers, purpose)?;
+            let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
+            if state.has_opened_a_proxy() {
+                outcome.access.touches = state.touches(facts, &source, gas_used).ok_or(None)?;
+            } else {
+                let mut trail = source.trail.borrow_mut();
+                trail.writes.extend(state.writes(facts, gas_used));
+                trail.codes.extend(state.codes());
+                trail.hashes.append(&mut buffers.hashes);
+                state.rooms(facts, &mut trail.rooms);
+            }
+            Ok(outcome)
+        });
+        let ran = match (by_calls, source.base.take_missing()) {
+            (Ok(_), Some(keys)) => Err(Guess::Missing(keys)),
+            (Ok(outcome), None) if outcome.access.touches.is_empty() => Ok(outcome),
+            (Ok(outcome), None) => Err(Guess::Plain(Box::new(outcome), [None, fork])),
+            (Err(route), _) => {
+                let source = Source { base: Hopeful::new(self.state, 0), ..source };
+                Err(self.by_machine(&source, transaction, [route, fork], scratch))
+            }
+        };
+        scratch.trail = trail;
+        ran
+    }
+}
