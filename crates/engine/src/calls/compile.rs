@@ -115,12 +115,9 @@ impl Trace {
         end.visit(rename);
         let mut sums = self.sums(&self.needed(0, &vec![None; self.nodes.len()]));
         sums.iter_mut().for_each(|sum| sum.visit(rename));
-        let end_bytes = match &mut end {
+        let end_bytes = match &end {
             End::Return(ending) => ending.output.len(),
-            End::Join(_, moves) => {
-                moves.retain(|(from, to)| from != to);
-                moves.len() * BYTES_PER_OP
-            }
+            End::Join(_, moves) => moves.len() * BYTES_PER_OP,
         };
         let mut ops = Vec::from_iter(
             ops.iter().filter_map(|at| self.nodes[*at].op.filter(|op| op.code != Code::Given)),
@@ -152,6 +149,10 @@ impl Trace {
         sums.iter_mut().for_each(|sum| sum.visit(note));
         hashed.iter_mut().for_each(|template| template.visit(note));
         effects.iter_mut().for_each(|effect| effect.visit(note));
+        // Only now, since a constant that is in its place must still be loaded.
+        if let End::Join(_, moves) = &mut end {
+            moves.retain(|(from, to)| from != to);
+        }
         Fragment {
             constants: read
                 .into_iter()

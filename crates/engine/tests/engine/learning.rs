@@ -41,7 +41,7 @@ fn learned_from(code: Asm) -> Stats {
             let offer = [duel.sign(user(0), call(CHAINS[0], TARGET, input))];
             assert!(duel.frame(&offer).batch.transactions[0].executed.context.success);
         }
-        done.send(duel.parallel.stats())
+        done.send(duel.parallel.stats()).is_ok()
     });
     stats.recv_timeout(PATIENCE).expect("the tracer ends")
 }

@@ -126,6 +126,12 @@ fn sums_that_go_stale_in_every_way_equal_serial_execution() {
     assert_often(&Vec::from_par_iter((0..seeds() / 4).into_par_iter().map(play)), 20, |stats| stats.shifted);
 }
 
+/// In this network a constant's register happens to be the one in which the next join expects it.
+#[test]
+fn a_constant_that_need_not_move_reaches_its_join() {
+    play((136, Some(Theme::Scans)), |_| {}, |_| {}).unwrap();
+}
+
 /// Sixty payments have 2⁶⁰ paths, and each batch adds to one total.
 #[test]
 fn a_batch_is_learned_as_a_loop_and_its_total_chains_nothing() {
