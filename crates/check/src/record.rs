@@ -1,7 +1,7 @@
 //! Unpacks a record into frames of transactions, checking its structure.
 
 use crate::{
-    evm::SlotReads,
+    evm::{Cost, SlotReads},
     findings::{Tally, report},
 };
 use alloy_primitives::{Bytes, TxHash};
@@ -29,7 +29,7 @@ pub struct Published {
     pub entries: Vec<Listed>,
     home: usize,
     /// `None` until it is replayed.
-    pub slot_reads: Mutex<Option<SlotReads>>,
+    pub replayed: Mutex<Option<(SlotReads, Option<Cost>)>>,
 }
 
 impl Published {
@@ -115,7 +115,7 @@ fn assemble(slot: Slot, number: u32, parts: Vec<(u32, Part)>, tally: &Tally) -> 
     for ((rank, home), entries) in grouped {
         let at_home = entries.iter().position(|listed| listed.chain == home);
         match at_home.filter(|at| entries[*at].entry.kind != EntryKind::Guest) {
-            Some(home) => frame.transactions.push(Published { entries, home, slot_reads: None.into() }),
+            Some(home) => frame.transactions.push(Published { entries, home, replayed: None.into() }),
             None => {
                 let (chain, hash) = (entries[0].chain, entries[0].entry.context.hash);
                 let place = format_args!("slot {slot}.{number}.{rank}");

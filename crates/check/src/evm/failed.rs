@@ -20,7 +20,10 @@ impl Network {
         let valid = revm.validate_env(evm).and_then(|()| revm.validate_initial_tx_gas(evm));
         valid.map_err(|invalid| invalid.to_string())?;
         // Fresh randomness may be what made it too costly.
-        let slot_reads = self.run(transaction, false).map(|outcome| outcome.slot_reads).unwrap_or_default();
+        let (slot_reads, cost) = self
+            .run(transaction, false)
+            .map(|outcome| (outcome.slot_reads, outcome.cost))
+            .unwrap_or_default();
 
         let state = &mut self.context(home).journaled_state.database.state;
         let sender = state.get(Key::Account(signer)).as_account();
@@ -35,6 +38,6 @@ impl Network {
             logs: Vec::new(),
             journal: Vec::new(),
         };
-        Ok(Outcome { executed, destroyed: U256::ZERO, slot_reads })
+        Ok(Outcome { executed, destroyed: U256::ZERO, slot_reads, cost })
     }
 }

@@ -62,6 +62,15 @@ pub struct Outcome {
     /// Native coin that `SELFDESTRUCT` burned.
     pub destroyed: U256,
     pub slot_reads: SlotReads,
+    /// For a failed entry, what running it would have cost. `None` if it could not have run.
+    pub cost: Option<Cost>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cost {
+    pub gas_used: u32,
+    /// The accounts, code and storage that it read.
+    pub keys: u16,
 }
 
 impl Network {
@@ -118,7 +127,7 @@ impl Network {
             context.journaled_state.warm_coinbase_account(coinbase);
         }
 
-        let result = self.transact(home);
+        let (result, mut keys) = (self.transact(home), 0);
         let (mut logs, mut flow, mut slot_reads) = (Vec::new(), CoinFlow::default(), SlotReads::default());
         for chain in declared.iter() {
             let context = self.context(chain);
@@ -137,6 +146,10 @@ impl Network {
             let here = std::mem::take(&mut context.journaled_state.database.slot_reads);
             slot_reads.randomness |= here.randomness;
             slot_reads.timestamp |= here.timestamp;
+            let accounts = context.journaled_state.state.values();
+            keys += accounts
+                .map(|it| 1 + usize::from(!it.info.is_empty_code_hash()) + it.storage.len())
+                .sum::<usize>();
             if keeps_changes {
                 chain::commit(context, &mut flow)
             } else {
@@ -164,6 +177,7 @@ impl Network {
         Ok(Outcome {
             executed,
             slot_reads,
+            cost: Some(Cost { gas_used: gas_used as u32, keys: keys.try_into().unwrap_or(u16::MAX) }),
             destroyed: if flow.self_destructed { flow.removed - fee } else { U256::ZERO },
         })
     }

@@ -1,17 +1,19 @@
 //! Whether a redo had cause to drop or fail each transaction that it did. Promise 7.
 //!
-//! A generator's accounts can always pay. So a drop needs a lost nonce, and a failed entry needs a cost that outlasted
-//! the redo's budget. Before rules 4 such a cost dropped a transaction, with its sender's later ones.
+//! A generator's accounts can always pay. So a drop needs a lost nonce, and a failed entry needs a cost beyond
+//! its allowance. Before rules 4 such a cost dropped a transaction, with its sender's later ones.
 
 use super::{Case, History, SECOND, index::Attempt};
-use crate::findings::report;
+use crate::{evm::Cost, findings::report};
 use alloy_primitives::map::{HashMap, HashSet};
-use flotilla_load::history::{FaultNote, Micros, NEVER};
+use flotilla_load::history::{Micros, NEVER};
 use flotilla_protocol::Rules;
 
-/// No redo fails a valid transaction sooner than this.
-const BUDGET: Micros = 2 * SECOND;
-/// Before rules 4, none dropped one sooner than this.
+/// Three times what the slowest precompile takes.
+const SLOWEST_NANOS_PER_GAS: u64 = 100;
+/// A round may go on a stale guess, and another on keys that new work then moves.
+const WASTED_ROUNDS: u64 = 2;
+/// Before rules 4, no redo dropped a valid transaction sooner than this.
 const GRACE: Micros = 15 * SECOND;
 /// What used only this much ran no code, so it cannot have become costly.
 const PAYMENT_GAS: u64 = 21_000;
@@ -19,31 +21,53 @@ const PAYMENT_GAS: u64 = 21_000;
 pub fn check(case: Case<'_>) {
     check_drops(case);
     let Case { history, tally, .. } = case;
-    let sends = history.sends.iter().enumerate();
-    let mut late = 0;
-    for (index, send) in sends.filter(|(_, send)| case.fate(send).is_some_and(|it| it.is_failed_entry())) {
-        // A reorg's note ends once it is applied, and another fault's may cause one at any later time.
-        let may_have_revoked = |it: &&FaultNote| it.reorgs && (it.kind != "reorg" || send.sent <= it.applied);
-        let reorg = history.faults.iter().filter(may_have_revoked).map(|fault| fault.start).min();
-        let earliest = reorg.map_or(NEVER, |reorg| send.sent.max(reorg) + BUDGET);
-        if was_payment(history, index) || send.receipted().unwrap_or(NEVER) <= earliest {
-            report!(tally, WrongDrop, "{} has a failed entry on chain {}", send.hash, send.home);
-        } else {
-            late += 1;
+    let has_poison = history.faults.iter().any(|fault| fault.kind == "poison");
+    let mut unsure = 0;
+    for (index, send) in history.sends.iter().enumerate() {
+        let Some(fate) = case.fate(send).filter(|fate| fate.is_failed_entry()) else { continue };
+        // With no earlier receipt, it gets the least that any transaction is allowed.
+        let old_gas = old_gas(history, index).filter(|gas| *gas > 0).min().unwrap_or(PAYMENT_GAS);
+        let is_cheap = fate.cost.is_some_and(|cost| !has_poison && !may_exceed_allowance(cost, old_gas));
+        if was_payment(history, index) || is_cheap {
+            let (hash, cost) = (send.hash, fate.cost);
+            report!(tally, WrongDrop, "{hash} has a failed entry at {cost:?}, after using {old_gas} gas");
+        } else if fate.cost.is_some_and(|cost| u64::from(cost.gas_used) <= allowed_gas(old_gas)) {
+            unsure += 1;
         }
     }
-    if late > 0 {
-        tally.skip(format!("whether {late} transactions that a long redo failed had become too costly"));
+    if unsure > 0 {
+        tally.skip(format!(
+            "whether {unsure} failed entries took as much time, or as many rounds of reads, as they could"
+        ));
     }
+}
+
+fn allowed_gas(old_gas: u64) -> u64 {
+    2 * old_gas + 200_000
+}
+
+/// By "After a reorg" in `docs/design/promises.md`, if all its gas was of the slowest kind, and each key took a round.
+fn may_exceed_allowance(Cost { gas_used, keys }: Cost, old_gas: u64) -> bool {
+    // Refunds hide up to a fifth.
+    let spent = (u64::from(gas_used) * 5 / 4).saturating_sub(PAYMENT_GAS);
+    let rounds = (old_gas.saturating_sub(PAYMENT_GAS) / 2_100 + 8).min(64);
+    spent > allowed_gas(old_gas)
+        || spent * SLOWEST_NANOS_PER_GAS > (10 * old_gas).max(20_000_000)
+        || u64::from(keys) + WASTED_ROUNDS > rounds
 }
 
 fn first_reorg(history: &History) -> Option<Micros> {
     history.faults.iter().filter(|fault| fault.reorgs).map(|fault| fault.start).min()
 }
 
+/// The gas in each of a send's revoked receipts, oldest first.
+fn old_gas(history: &History, send: usize) -> impl Iterator<Item = u64> {
+    let from = &history.changed[history.changed.partition_point(|received| received.send < send)..];
+    from.iter().take_while(move |received| received.send == send).map(|received| received.receipt.gas_used)
+}
+
 fn was_payment(history: &History, send: usize) -> bool {
-    let first_receipt = history.changed.get(history.changed.partition_point(|received| received.send < send));
-    first_receipt.is_some_and(|received| received.send == send && received.receipt.gas_used == PAYMENT_GAS)
+    old_gas(history, send).next() == Some(PAYMENT_GAS)
 }
 
 fn check_drops(case: Case<'_>) {

@@ -2,7 +2,7 @@
 
 use super::Point;
 use crate::{
-    evm::SlotReads,
+    evm::{Cost, SlotReads},
     findings::{Tally, report},
     record::{Published, PublishedFrame},
 };
@@ -37,6 +37,8 @@ pub struct Fate {
     pub revisions: u16,
     /// If another share replays it, whatever would excuse it.
     pub slot_reads: SlotReads,
+    /// `None` if it could not have run, or was not replayed.
+    pub cost: Option<Cost>,
 }
 
 #[derive(Default)]
@@ -113,6 +115,8 @@ impl Fate {
         let (listed, _, gas_used, revisions) = published.at_home();
         let mut logs = LogsDigest::default();
         listed.entry.logs.iter().for_each(|log| logs.add(&log.address, &log.topics, &log.data));
+        let (slot_reads, cost) =
+            published.replayed.lock().unwrap_or((SlotReads { randomness: true, timestamp: false }, None));
         Self {
             hash: half(&listed.entry.context.hash),
             signer: listed.entry.context.signer.into(),
@@ -124,10 +128,8 @@ impl Fate {
             gas_used: gas_used.try_into().unwrap_or(u32::MAX),
             logs: logs.finish(),
             revisions,
-            slot_reads: published
-                .slot_reads
-                .lock()
-                .unwrap_or(SlotReads { randomness: true, timestamp: false }),
+            slot_reads,
+            cost,
         }
     }
 

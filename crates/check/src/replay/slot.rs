@@ -89,8 +89,8 @@ impl Replay<'_> {
                     }
                 },
             ) {
-                Ok(Outcome { executed, destroyed, slot_reads }) => {
-                    *published.slot_reads.lock() = Some(slot_reads);
+                Ok(Outcome { executed, destroyed, slot_reads, cost }) => {
+                    *published.replayed.lock() = Some((slot_reads, cost));
                     created += U256::from(executed.gas_used) * base_fee + destroyed;
                     compare::transaction(published, &executed, place, tally);
                 }

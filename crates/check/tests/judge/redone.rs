@@ -123,20 +123,25 @@ fn a_result_changes_only_after_a_competitor_or_a_read_of_randomness() {
 }
 
 #[test]
-fn a_failed_entry_needs_a_cause_and_the_time_to_have_spent_the_budget() {
-    let failed = |fields, has_competitor: bool, seconds: u64| {
+fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
+    const SPIN: Fields =
+        |blank| TxEip1559 { gas_limit: 1_000_000, input: [JUMPDEST, PUSH0, JUMP].into(), ..DRAW(blank) };
+    const DRAW_AND_SPIN: Fields =
+        |blank| TxEip1559 { input: [JUMPDEST, DIFFICULTY, POP, PUSH0, JUMP].into(), ..SPIN(blank) };
+    let failed = |fields, has_competitor: bool| {
         judge(Rules::V4, [fields], |run, [revoked]| {
             has_competitor.then(|| compete(run));
-            run.now += seconds * SECOND;
+            run.now += 3 * SECOND;
             fail(run, revoked);
             run.transact(0, Other);
         })
     };
-    assert_finds(&failed(COUNT, true, 2), &[]);
-    assert_finds(&failed(DRAW, false, 2), &[]);
-    assert_finds(&failed(COUNT, false, 2), &[ReceiptChanged]);
-    assert_finds(&failed(COUNT, true, 1), &[WrongDrop]);
-    assert_finds(&failed(PAY, true, 2), &[WrongDrop]);
+    assert_finds(&failed(SPIN, true), &[]);
+    assert_finds(&failed(DRAW_AND_SPIN, false), &[]);
+    assert_finds(&failed(SPIN, false), &[ReceiptChanged]);
+    assert_finds(&failed(COUNT, true), &[WrongDrop]);
+    assert_finds(&failed(DRAW, false), &[WrongDrop]);
+    assert_finds(&failed(PAY, true), &[WrongDrop]);
 }
 
 #[test]
@@ -153,19 +158,6 @@ fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_readin
     assert_finds(&sent_late(Rules::V4, READ_TIME, true), &[WrongTimestamp]);
     assert_finds(&sent_late(Rules::V4, PAY, false), &[WrongTimestamp]);
     assert_finds(&sent_late(Rules::V3, PAY, true), &[WrongTimestamp]);
-}
-
-#[test]
-fn an_earlier_reorg_spends_nothing_of_a_later_ones_budget() {
-    let findings = judge(Rules::V4, [], |run, []| {
-        run.seal(1);
-        let (fork, revoked) = (run.network.clone(), run.transact(0, Other));
-        run.now += 3 * SECOND;
-        run.reorg(fork);
-        compete(run);
-        fail(run, &revoked);
-    });
-    assert_finds(&findings, &[WrongDrop]);
 }
 
 #[test]
