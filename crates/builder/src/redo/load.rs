@@ -1,7 +1,8 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, OwedKeys, RedoStart, Slots, Source, owed::Listing};
+use super::{Chunk, OwedKeys, RedoStart, Slots, Source, chunk::Content, owed::Listing};
 use crate::{
+    digest::Digest,
     offload::offload,
     trial::{Court, Hearing, Ruling, Sitting},
 };
@@ -11,7 +12,7 @@ use alloy_primitives::{
 };
 use flotilla_log::LogClient;
 use flotilla_protocol::{ChainIds, Frame, FrameHash, RedoSource};
-use flotilla_view::Census;
+use flotilla_view::{Census, ChainKey};
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::sleep};
@@ -49,11 +50,13 @@ impl Loader {
         }));
         let mut sitting = self.court.clone().map(|court| Sitting::for_redo(court, start.is_thorough));
         let (mut cursor, mut guilty) = (start.cursor, Vec::new());
+        sitting.take_if(|_| start.suspects == 0);
+        let mut hints = if sitting.is_some() { self.earlier_reads(&start).await } else { Vec::new() };
         while let Some(mut chunk) = loaded.next().await {
             sitting.take_if(|_| cursor >= trusted_from);
             cursor = chunk.end();
             if let Some(sitting) = &mut sitting {
-                guilty.extend(try_out(sitting, &chunk).await);
+                guilty.extend(try_out(sitting, &chunk, std::mem::take(&mut hints)).await);
             }
             // A competing transaction may come again, as a revoked one.
             guilty.iter().for_each(|hash| chunk.bar(hash));
@@ -63,13 +66,30 @@ impl Loader {
 
     /// Finds every key and signer that the redo has yet to get past.
     pub async fn owed_keys(self, start: RedoStart) -> OwedKeys {
-        let (mut all, slots, ids) = (OwedKeys::default(), Slots::of(&start.redo), self.chain_ids);
+        let mut all = OwedKeys::with_room_for(start.redo.transactions() as usize);
+        let (slots, ids) = (Slots::of(&start.redo), self.chain_ids);
         let list = move |sources: Vec<Source>| Vec::from_iter(sources.iter().map(|it| Listing::of(it, ids)));
         let mut groups = pin!(self.read(start.key_sources().collect(), list));
         while let Some(group) = groups.next().await {
             group.into_iter().for_each(|listing| all.add(listing, &slots));
         }
         all
+    }
+
+    /// What the redone frames of the cursor's slot read. Later frames do not list those keys again, and a trial would take
+    /// a round to find each.
+    async fn earlier_reads(&self, start: &RedoStart) -> Vec<ChainKey> {
+        let redone = start.key_sources().take_while(|(place, _)| *place < start.cursor);
+        let reads = |sources: Vec<Source>| {
+            let parts = sources.iter().flat_map(|source| match &source.content {
+                Content::Abandoned(frame, _) => Digest::of(frame, None).changes,
+                Content::Competing(_) => Vec::new(),
+            });
+            Vec::from_iter(
+                parts.flat_map(|(chain, changes)| changes.reads.into_iter().map(move |key| (chain, key))),
+            )
+        };
+        self.read(redone.collect(), reads).concat().await
     }
 
     /// Decodes groups of sources on other threads, and gives the results in order.
@@ -110,9 +130,10 @@ fn frame_of(source: &RedoSource) -> Option<FrameHash> {
 
 /// Executes a chunk in a child, and returns the transactions that stop it. A builder that cannot start a child
 /// goes on even so, since the redo has no other way to end.
-async fn try_out(sitting: &mut Sitting, chunk: &Chunk) -> Vec<TxHash> {
+async fn try_out(sitting: &mut Sitting, chunk: &Chunk, hints: Vec<ChainKey>) -> Vec<TxHash> {
     metrics::counter!("flotilla_builder_suspects_total").increment(chunk.items.len() as u64);
-    let mut hearing = Hearing::new(chunk.transactions().collect(), chunk.keys.iter().copied().collect());
+    let mut hearing =
+        Hearing::new(chunk.transactions().collect(), chunk.keys.iter().copied().chain(hints).collect());
     let mut guilty = Vec::new();
     while let Some((transactions, ruling)) = sitting.rule(&mut hearing).await {
         if ruling == Ruling::Guilty {

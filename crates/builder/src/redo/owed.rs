@@ -84,6 +84,14 @@ impl Listing {
 }
 
 impl OwedKeys {
+    /// Nothing passes until it is complete, and growing would rehash it many times.
+    pub fn with_room_for(transactions: usize) -> Self {
+        let mut owed = Self::default();
+        owed.keys.reserve(2 * transactions);
+        owed.signers.reserve(transactions / 2);
+        owed
+    }
+
     /// Listings must come in order of place.
     pub fn add(&mut self, Listing { end, gas, keys, nonces }: Listing, slots: &Slots) {
         assert!(self.gas.last().is_none_or(|(last, _)| *last < end), "listings come in order");

@@ -69,7 +69,7 @@ impl Term {
         (now < until && !self.has_full_frame()).then_some(until)
     }
 
-    fn has_full_frame(&self) -> bool {
+    pub(super) fn has_full_frame(&self) -> bool {
         self.pool.lines.ready() >= FRAME_TRANSACTIONS
     }
 
@@ -181,11 +181,7 @@ impl Term {
         let Some(env) = self.run.env.clone().filter(|_| has_redo || has_new) else { return };
         if has_redo
             && (!has_new
-                || self
-                    .run
-                    .redo
-                    .as_ref()
-                    .is_some_and(|redo| redo.has_turn(self.gauge.is_holding && self.has_full_frame(), now)))
+                || self.run.redo.as_ref().is_some_and(|redo| redo.has_turn(self.favours_redo(), now)))
         {
             self.build_redo(head, executor, &env, now, effects);
         } else {

@@ -36,6 +36,11 @@ impl Term {
         self.spare(now.checked_sub(self.gauge.deadline(now)).filter(|_| fits == Some(true)), now);
     }
 
+    /// Whether the redo gets long turns. After a takeover, promise 10 needs new sends served promptly.
+    pub(super) fn favours_redo(&self) -> bool {
+        self.gauge.is_holding && self.has_full_frame() && self.trusted.is_none()
+    }
+
     /// One that comes after even the longer deadline was held up by a fault: a takeover, its trial or a cut link. A
     /// refusal would be late too, so it waits for any redo, or else its clock starts here.
     pub(super) fn excuse(&mut self, pending: &mut Pending, now: Instant) {
