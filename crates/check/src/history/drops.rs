@@ -6,7 +6,7 @@
 use super::{Case, History, SECOND, index::Attempt};
 use crate::{evm::Cost, findings::report};
 use alloy_primitives::map::{HashMap, HashSet};
-use flotilla_load::history::{Micros, NEVER};
+use flotilla_load::history::Micros;
 use flotilla_protocol::Rules;
 
 /// Three times what the slowest precompile takes.
