@@ -9,6 +9,7 @@ use crate::{
     in_thread,
     index::Suspect,
     intake::Offers,
+    second_witness,
     service::Published,
     stored::{Stored, finest},
     transfer::{self, Job},
@@ -47,6 +48,7 @@ pub struct Keeper {
     pub suspect: Suspect,
     pub vetter: Vetter,
     pub offers: Offers,
+    pub witness_requests: second_witness::Requests,
 }
 
 impl Keeper {

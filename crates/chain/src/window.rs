@@ -91,7 +91,7 @@ fn write_draft<T: Serialize>(
     Ok(draft.file.into_inner()?)
 }
 
-/// Replaces a final slot's file, beside the window's writer. The window counts it once it is opened again.
+/// Replaces a slot's file, beside the window's writer. The window counts it once it is opened again.
 pub fn rewrite<T: Serialize>(
     dir: &Path,
     slot: Slot,

@@ -1,4 +1,4 @@
-//! Witnesses on disk: a [`Window`] whose file for a slot holds those of all the node's shards, and a [`Footer`].
+//! Witnesses on disk: a [`Window`] whose file for a slot holds those that the node has made, and a [`Footer`].
 
 use crate::{
     error::Result,
@@ -10,6 +10,7 @@ use flotilla_protocol::{
     RecordHash, Shard, Slot,
     rpc::shard::{PIECE_BYTES, Piece, ShardError, WitnessPiece},
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -50,7 +51,7 @@ fn fill<'a>(
     Ok(Footer { record, pieces: pieces.collect::<std::io::Result<_>>()? })
 }
 
-/// Adds the witnesses of new shards to a final slot's file. With no such file, it makes one only if `may_create`.
+/// Adds the witnesses of more shards to a slot's file. With no such file, it makes one only if `may_create`.
 pub fn extend(
     dir: &StoreDir,
     slot: Slot,
@@ -58,7 +59,9 @@ pub fn extend(
     new: &[(Shard, Vec<u8>)],
     may_create: bool,
 ) -> Result<()> {
-    let mut old = Vec::new();
+    // A node's own ledger and one that is joining it both do this.
+    static EXTENDING: Mutex<()> = Mutex::new(());
+    let (_extending, mut old) = (EXTENDING.lock(), Vec::new());
     match SlotFile::open(&dir.witnesses(), slot)? {
         Some(file) => {
             let mut pieces = file.footer::<Footer>()?.pieces;
@@ -73,6 +76,15 @@ pub fn extend(
     let old = old.iter().map(|(shard, piece)| (*shard, &piece[..]));
     let all = old.chain(new.iter().map(|(shard, witness)| (*shard, &witness[..])));
     window::rewrite(&dir.witnesses(), slot, |file| fill(file, record, all))
+}
+
+/// Those of `shards` that have no witness in the record's file, if there is one.
+pub fn lacking(dir: &StoreDir, slot: Slot, record: RecordHash, shards: &[Shard]) -> Result<Vec<Shard>> {
+    let Some(file) = SlotFile::open(&dir.witnesses(), slot)? else { return Ok(Vec::new()) };
+    let footer: Footer = file.footer()?;
+    let is_lacking =
+        |shard: &Shard| footer.record == record && footer.pieces.iter().all(|(has, _)| has != shard);
+    Ok(shards.iter().copied().filter(is_lacking).collect())
 }
 
 /// The record that a slot's file is of, and each shard's witness.

@@ -24,6 +24,7 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    #[inline]
     pub fn of(hash: &B256) -> Self {
         match hash {
             _ if hash[0] & LEAF_FLAG != 0 => Self::Leaf,
@@ -49,6 +50,7 @@ pub fn prefix(path: &B256, bits: u8) -> u64 {
     head >> 1 >> (63 - bits)
 }
 
+#[inline]
 pub(crate) fn goes_right(path: &B256, depth: usize) -> bool {
     path[depth / 8] & (0x80 >> (depth % 8)) != 0
 }

@@ -102,7 +102,7 @@ impl Moves<'_> {
         (holder.target.len() + more) * 1000 / self.cluster.node(&holder.name).map_or(1, |node| node.threads)
     }
 
-    /// A node reads all of a chain's blocks however few of its shards it has, so they had better stay together.
+    /// Each chain that a node has shards of costs it messages in every slot, so they had better stay together.
     fn of_chain(&self, place: usize, chain: Chain) -> usize {
         self.placement.holders[place].target.iter().filter(|shard| shard.chain == chain).count()
     }
