@@ -1,16 +1,22 @@
 //! Holds receipts back until the log has named its current branch.
 //!
 //! A gateway cannot tell by itself how old a frame is: it may have been paused or cut off while a reorg revoked that.
+//! So a receipt stands only if the log was on its branch after the request came, and lately. The push that brought the
+//! frame usually shows that. Otherwise the log is asked.
 
 use super::outcome::{Origin, Outcome, Waiters};
 use crate::{block::Placed, limits};
+use flotilla_log::Confirmed;
 use flotilla_protocol::Branch;
 use parking_lot::Mutex;
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
 };
+
+/// An older push is a sign of a pause or a slow link.
+const FRESH_PUSH: Duration = Duration::from_millis(100);
 
 /// One frame's receipts, each with the requests that wait for it.
 type Receipts = Vec<((Waiters, Origin), Placed)>;
@@ -23,7 +29,15 @@ pub struct Unconfirmed {
 }
 
 impl Unconfirmed {
-    pub fn add(&self, receipts: Receipts) {
+    pub fn add(&self, mut receipts: Receipts, confirmed: Option<Confirmed>) {
+        if let Some(Confirmed { branch, as_of }) = confirmed.filter(|it| it.as_of.elapsed() <= FRESH_PUSH) {
+            let stands = |((waiters, _), receipt): &mut ((Waiters, Origin), Placed)| {
+                waiters.newest < Some(as_of) && receipt.block().branch == branch
+            };
+            for ((waiters, origin), receipt) in receipts.extract_if(.., stands) {
+                waiters.tell(Outcome::Executed(receipt.into(), origin));
+            }
+        }
         if !receipts.is_empty() {
             self.frames.lock().push(receipts);
             self.added.notify_one();
@@ -67,6 +81,27 @@ mod tests {
     use tokio::sync::mpsc;
 
     #[tokio::test(start_paused = true)]
+    async fn a_push_confirms_a_receipt_only_if_it_is_recent_of_its_branch_and_later_than_the_request() {
+        let parts = Story::new(0).execute(vec![crossing(0, true)]);
+        let is_confirmed = async |branch, after_ms, age| {
+            let (mut waiters, receipt) =
+                (Waiters::default(), PlacedPart::receipts(&parts, |_| true).remove(0));
+            let (mut outcome, as_of) = (waiters.add(), Instant::now() + Duration::from_millis(after_ms));
+            tokio::time::sleep_until(as_of + age).await;
+            Unconfirmed::default()
+                .add(vec![((waiters, Origin::Here), receipt)], Some(Confirmed { branch, as_of }));
+            matches!(outcome.try_recv(), Ok(Outcome::Executed(..)))
+        };
+        let (recent, old) = (FRESH_PUSH / 2, FRESH_PUSH * 2);
+        assert!(is_confirmed(0, 1, recent).await);
+        assert!(
+            !is_confirmed(1, 1, recent).await
+                && !is_confirmed(0, 0, recent).await
+                && !is_confirmed(0, 1, old).await
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_receipt_stands_only_if_a_later_question_finds_its_branch() {
         let (unconfirmed, (answer, answers)) = (Unconfirmed::default(), mpsc::unbounded_channel());
         let answers = tokio::sync::Mutex::new(answers);
@@ -77,7 +112,7 @@ mod tests {
             let (mut waiters, receipt) =
                 (Waiters::default(), PlacedPart::receipts(&parts, |_| true).remove(0));
             let outcome = waiters.add();
-            unconfirmed.add(vec![((waiters, Origin::Here), receipt)]);
+            unconfirmed.add(vec![((waiters, Origin::Here), receipt)], None);
             outcome
         };
         let mut first = execute(0);

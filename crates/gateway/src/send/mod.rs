@@ -188,7 +188,7 @@ impl Sender {
         let end = |receipt: &Placed| pending.executed(&receipt.hash(), origins.of(receipt.entry().rank), now);
         let waiters = Vec::from_iter(receipts.iter().map(end));
         drop(pending);
-        self.unconfirmed.add(waiters.into_iter().zip(receipts).collect());
+        self.unconfirmed.add(waiters.into_iter().zip(receipts).collect(), self.mirror.log().confirmed());
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].

@@ -30,11 +30,14 @@ pub enum Origin {
 #[derive(Default)]
 pub struct Waiters {
     waiting: Vec<oneshot::Sender<Outcome>>,
+    /// When the last of them came.
+    pub newest: Option<tokio::time::Instant>,
 }
 
 impl Waiters {
     pub fn add(&mut self) -> oneshot::Receiver<Outcome> {
         let (sender, receiver) = oneshot::channel();
+        self.newest = Some(tokio::time::Instant::now());
         self.waiting.retain(|waiter| !waiter.is_closed());
         if self.waiting.len() < crate::limits::WAITERS_PER_TRANSACTION {
             self.waiting.reserve_exact(1);
