@@ -13,10 +13,10 @@ use tokio::{
 };
 
 /// In bytes a second. The most is a little over half of what one small machine can send, and includes frames.
-const LEAST_RATE: f64 = 100e6;
+const LEAST_RATE: f64 = 40e6;
 const MOST_RATE: f64 = 250e6;
 /// Reads go this many times as fast as their average, so a slot's take about that fraction of a slot.
-const HEADROOM: f64 = 8.0;
+const HEADROOM: f64 = 4.0;
 /// Over about how many seconds that average is taken.
 const MEMORY: f64 = 3.0;
 /// Small responses go at once, as long as the node is no further ahead of its pace than this.
@@ -76,7 +76,10 @@ impl Pacer {
         let now = Instant::now();
         let start = {
             let Pace { free_at, reads, frames } = &mut *self.pace.lock();
-            let rate = (HEADROOM * reads.add(now, bytes)).min(MOST_RATE - frames.add(now, 0)).max(LEAST_RATE);
+            let (reads, frames) = (reads.add(now, bytes), frames.add(now, 0));
+            // When the load rises, frames show it a slot before reads do.
+            let rate =
+                (HEADROOM * reads.max(frames)).min((MOST_RATE - frames).max(MOST_RATE / 2.5)).max(LEAST_RATE);
             let start = now.max(*free_at);
             *free_at = start + Duration::from_secs_f64(bytes as f64 / rate);
             start
@@ -108,7 +111,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slots_reads_are_spread_alike_until_they_need_the_whole_pace() {
         for megabytes in [30, 60, 90] {
-            assert!((270..420).contains(&settled_burst(megabytes).await.as_millis()), "{megabytes} MB");
+            assert!((560..720).contains(&settled_burst(megabytes).await.as_millis()), "{megabytes} MB");
         }
         assert!((990..1050).contains(&settled_burst(250).await.as_millis()));
     }
