@@ -19,7 +19,7 @@ use crate::{
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::time::timeout;
 
 impl Client {
@@ -104,7 +104,7 @@ impl Api {
         transaction: Transaction,
         is_backlogged: bool,
     ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
-        let sent = self.sender.send(transaction, is_backlogged, Instant::now()).map_err(Failure::Refused)?;
+        let sent = self.sender.send(transaction, is_backlogged).map_err(Failure::Refused)?;
         Ok(self.await_entry(connection, sent).map_ok(|(entry, _)| entry))
     }
 
@@ -144,17 +144,15 @@ impl Api {
     /// False if the transaction was pending on any gateway, or had executed, when this copy came.
     ///
     /// A wallet with a stale nonce signs two equal payments as the same bytes, and takes each hash for a payment.
-    /// Another gateway may have just given the first, so this one catches up with the log before it looks.
     async fn commit_if_new(
         &self,
         connection: &Connection,
         transaction: Transaction,
     ) -> Result<bool, Failure> {
-        let (arrived, home, hash) = (Instant::now(), transaction.home, transaction.hash);
+        let (home, hash) = (transaction.home, transaction.hash);
         if self.sender.home_of(&hash).is_some() {
             return Ok(false);
         }
-        let caught_up = self.sender.catch_up(hash).await;
         if self.sender.has_likely_executed(&hash) {
             let sender = self.sender.clone();
             let search = look_up(connection, async move { sender.has_executed(home, hash).await }, |_| 0);
@@ -162,11 +160,7 @@ impl Api {
                 return Ok(false);
             }
         }
-        match caught_up {
-            Err(_) if self.sender.home_of(&hash).is_some() => return Ok(false),
-            caught_up => caught_up.map_err(Failure::Refused)?,
-        };
-        let sent = self.sender.send(transaction, false, arrived).map_err(Failure::Refused)?;
+        let sent = self.sender.send(transaction, false).map_err(Failure::Refused)?;
         if sent.is_repeat {
             return Ok(false);
         }

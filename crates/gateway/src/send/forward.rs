@@ -25,8 +25,8 @@ use tokio::time::sleep_until;
 const BATCH_BYTES: usize = 256 << 10;
 const BATCHES_IN_FLIGHT: usize = 4;
 /// Each batch wakes several threads here and in the builder, and a wake-up can cost as much as a signature.
-/// So after one that leaves nothing behind, transactions gather for this long.
-const GATHER: Duration = Duration::from_millis(2);
+/// So transactions gather while the builder has yet to answer the last batch, but on a slow link for no longer than this.
+pub(super) const LONGEST_GATHER: Duration = Duration::from_millis(4);
 /// Longer than the builder's long poll for refusals.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -63,24 +63,25 @@ impl Sender {
             let (mut in_flight, mut sequence) = (FuturesUnordered::new(), 0);
             let mut due = tokio::time::Instant::now();
             loop {
-                let (now, sequence_before) = (tokio::time::Instant::now(), sequence);
-                while now >= due
+                let now = tokio::time::Instant::now();
+                while (in_flight.is_empty() || now >= due)
                     && in_flight.len() < BATCHES_IN_FLIGHT
                     && let transactions = self.pending().take_batch(epoch, BATCH_BYTES, now.into_std())
                     && !transactions.is_empty()
                 {
                     metrics::counter!("flotilla_gateway_forwarded_total")
                         .increment(transactions.len() as u64);
+                    let is_full = transactions.iter().map(|it| it.raw.len()).sum::<usize>() >= BATCH_BYTES;
+                    due = if is_full { now } else { now + LONGEST_GATHER };
                     let batch = Submit { epoch, session, sequence, transactions };
                     sequence += 1;
                     in_flight.push(async move { insist(peer, &batch).await });
                 }
-                if sequence > sequence_before && in_flight.len() < BATCHES_IN_FLIGHT {
-                    due = now + GATHER;
-                }
+                let is_gathering = !in_flight.is_empty() && now < due;
                 tokio::select! {
-                    Some(()) = in_flight.next() => {}
-                    () = sleep_until(due).then(|()| self.queued.notified()) => {}
+                    Some(()) = in_flight.next() => self.answered.notify_waiters(),
+                    () = sleep_until(due), if is_gathering => {}
+                    () = self.queued.notified(), if !is_gathering => {}
                 }
             }
         };

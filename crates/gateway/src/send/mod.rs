@@ -68,6 +68,8 @@ pub struct Sender {
     pending: std::sync::Mutex<Pending>,
     /// There are transactions to forward.
     queued: Notify,
+    /// The builder has taken a batch.
+    answered: Notify,
     /// Where transactions go.
     route: watch::Sender<Lease>,
     /// The follower has started again, and may have skipped frames of the same builder.
@@ -106,6 +108,7 @@ impl Sender {
             mirror,
             pending: Pending::new(tuning).into(),
             queued: Notify::new(),
+            answered: Notify::new(),
             route: watch::Sender::default(),
             resumed: Notify::new(),
             unanswered_sweeps: AtomicU32::new(u32::MAX),
@@ -133,13 +136,7 @@ impl Sender {
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     /// `is_backlogged` says that the connection has no room for its receipt.
-    /// Its deadlines count from `arrived`.
-    pub fn send(
-        self: &Arc<Self>,
-        transaction: Transaction,
-        is_backlogged: bool,
-        arrived: Instant,
-    ) -> Result<Sent, RpcError> {
+    pub fn send(self: &Arc<Self>, transaction: Transaction, is_backlogged: bool) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending();
         let was_known = pending.may_have_executed(&hash);
@@ -151,17 +148,11 @@ impl Sender {
         if is_backlogged {
             return Err(RpcError::overloaded(Overload::SlowConnection));
         }
-        let outcome = pending.admit(transaction, &marks, arrived).map_err(RpcError::overloaded)?;
+        let outcome = pending.admit(transaction, &marks, Instant::now()).map_err(RpcError::overloaded)?;
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
         Ok(Sent { outcome, is_repeat: false, was_known })
-    }
-
-    /// Waits until the gateway has every frame that the log has committed. An error refuses the send of `hash`.
-    pub async fn catch_up(&self, hash: TxHash) -> Result<(), RpcError> {
-        self.check_service(hash)?;
-        self.mirror.catch_up().await.or(Err(RpcError::overloaded(Overload::GatewayBehind)))
     }
 
     fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {

@@ -8,23 +8,18 @@
 
 use super::{
     Sender,
+    forward::LONGEST_GATHER,
     pending::{Authorizations, Nonce, Pending},
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_protocol::{Transaction, recover_signer};
 use flotilla_signatures::recover_signers;
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// About 0.4 ms of work, or 3 ms on a processor that recovers one at a time.
 const CHUNK: usize = 64;
-/// A chunk has a fixed cost, in its eight lanes and in waking threads. So after each, arrivals gather for a moment,
-/// unless they already fill another. A transaction that comes alone does not wait.
-const LINGER: Duration = Duration::from_millis(1);
 /// So that a thread has work while the tasks that feed it wait for their turn.
 const CHUNKS_PER_THREAD: usize = 4;
 const NICENESS: i32 = 8;
@@ -78,10 +73,12 @@ impl Recoverer {
         tokio::spawn(alarm.guard(async move {
             while let Some(chunk) = self.take() {
                 let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
+                let answered = self.0.answered.notified();
                 let waiting =
                     self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
+                // A chunk has a fixed cost, in its lanes and in waking threads, and the next could not go before this.
                 if waiting < CHUNK {
-                    tokio::time::sleep(LINGER).await;
+                    _ = tokio::time::timeout(LONGEST_GATHER, answered).await;
                 }
             }
         }));

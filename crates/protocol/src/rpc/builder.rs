@@ -43,6 +43,7 @@ pub struct Submit {
     pub session: u64,
     /// Counts the session's batches in this epoch from 0. The builder takes them in this order, once each.
     pub sequence: u64,
+    #[serde(with = "crate::codec::packed")]
     pub transactions: Vec<Submission>,
 }
 request!(Submit, "builder.submit", Result<(), NotBuilding>);
