@@ -11,6 +11,7 @@ use flotilla_protocol::{
     Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo, Tip,
 };
 use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 use std::{
     cmp::Reverse,
     iter::from_fn,
@@ -56,19 +57,23 @@ pub struct Linker {
     pub tip: Tip,
 }
 
-/// The gateway that first submitted each of a batch's transactions, in any order. A redo's batch has none.
-pub struct Submitters(Vec<((Sender, u64), Session)>);
+/// The gateways that submitted each of a batch's transactions, in any order. A redo's batch has none.
+pub struct Submitters(Vec<(Nonce, SmallVec<[Session; 2]>)>);
+type Nonce = (Sender, u64);
 
 impl Submitters {
     /// Reads no transaction, since the execution thread calls it.
     pub fn of(included: &[Pending]) -> Self {
-        Self(included.iter().map(|it| ((it.sender(), it.nonce), it.sessions[0])).collect())
+        Self(included.iter().map(|it| ((it.sender(), it.nonce), it.sessions.clone())).collect())
     }
 
     pub fn into_origins(self, batch: &Batch) -> Origins {
-        let sessions = HashMap::from_iter(self.0);
+        let (sessions, mut origins) = (HashMap::from_iter(self.0), Origins::default());
         let transactions = batch.transactions.iter().map(|included| &included.transaction);
-        transactions.map_while(|it| sessions.get(&((it.home, it.signer), it.nonce())).copied()).collect()
+        let named =
+            transactions.map_while(|it| sessions.get(&((it.home, it.signer), it.nonce()))?.split_first());
+        named.for_each(|(first, later)| origins.push(*first, later));
+        origins
     }
 }
 

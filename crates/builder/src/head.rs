@@ -117,7 +117,11 @@ impl Head {
                 self.verified = *slot;
                 return self.pace.verified(*slot, now);
             }
-            Event::Epoch(_) | Event::Heartbeat | Event::Origins(_) | Event::Final { .. } => return,
+            Event::Epoch(_)
+            | Event::Heartbeat
+            | Event::Origins(_)
+            | Event::Extract(_)
+            | Event::Final { .. } => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
         if !was_redoing {

@@ -290,6 +290,7 @@ impl Sequencer {
             | Event::Heartbeat
             | Event::RedoneAhead(_)
             | Event::Origins(_)
+            | Event::Extract(_)
             | Event::Verified { .. }
             | Event::Final { .. } => {}
         }

@@ -239,7 +239,8 @@ impl Feed<'_> {
             | Event::Heartbeat
             | Event::Frame(_)
             | Event::RedoneAhead(_)
-            | Event::Origins(_) => {}
+            | Event::Origins(_)
+            | Event::Extract(_) => {}
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
-use alloy_primitives::{B256, TxHash};
+use alloy_primitives::{B256, Bytes, TxHash};
 use flotilla_protocol::{
     Branch, Call, Chain, ChainIds, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash,
     RecordHeader, Rules, Slot, SlotEnv, Totals, codec::DecodeError, read_kept_output, rpc::shard::StoredPart,
@@ -163,7 +163,7 @@ impl PlacedPart {
         self.outline.entries.iter().filter_map(move |entry| {
             let before = totals;
             totals += entry.totals;
-            let place = |entry| Placed { block, frame, before, entry: Arc::new(entry) };
+            let place = |entry| Placed::new(block, frame, before, entry);
             wanted(entry, before).then(|| decode(&self.outline, entry).map(place))
         })
     }
@@ -200,6 +200,19 @@ pub struct LogPlace {
 }
 
 impl Placed {
+    pub fn new(block: BlockRef, frame: u32, before: Totals, entry: Entry) -> Self {
+        Self { block, frame, before, entry: entry.into() }
+    }
+
+    /// Gives an entry from an extract the signed bytes that it lacks.
+    pub fn restore_raw(&mut self, signed: &Bytes) {
+        if let EntryKind::Home { raw, .. } = &mut Arc::make_mut(&mut self.entry).kind
+            && raw.is_empty()
+        {
+            *raw = signed.clone();
+        }
+    }
+
     pub fn place(&self) -> TxPlace {
         TxPlace { block: *self.block(), hash: self.hash(), index: self.before.listed }
     }

@@ -6,7 +6,7 @@
 //! - `rpc` is the transport, `methods` the API, and `message` and `render` the JSON.
 //! - `clients` and `workers` share the gateway's memory and threads among connections.
 //!
-//! A gateway that only sends follows the same frames, but keeps no state. `upstream` passes its reads on to a full one.
+//! A gateway that only sends gets only headers and its own entries. `upstream` passes its reads on to a full one.
 //!
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
@@ -78,9 +78,9 @@ pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
     serve(node, Some(events), None, Tuning::default()).await
 }
 
-fn follow_log(log: &LogClient) -> Events {
+fn follow_log(log: &LogClient, select: Select) -> Events {
     // It starts before the wait, so that the gateway holds the slots that become final faster than chain nodes store them.
-    let (log, follower) = (log.clone(), log.follow(Select::Frames));
+    let (log, follower) = (log.clone(), log.follow(select));
     let events = async move {
         log.await_restored_slots().await;
         stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)))
@@ -109,7 +109,8 @@ async fn serve(
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
     let followed = LogClient::new(&node.net, node.cluster.clone());
-    let events = events.unwrap_or_else(|| follow_log(&followed));
+    let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
+    let events = events.unwrap_or_else(|| follow_log(&followed, select));
     let (clients, mut router) = (rpc::clients(), sender.directory.add_routes(Router::new(), &node));
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(upstream::answer_senders(router, &mirror), clients.clone(), api.clone());

@@ -1,7 +1,8 @@
 //! What a follower of the settlement log sees, in the order committed.
 
 use crate::{
-    ChainRoots, Epoch, Frame, FrameHash, Origins, RecordHash, RecordHeader, Slot, SlotEnv, UnknownRules,
+    ChainRoots, Epoch, Extract, Frame, FrameHash, Origins, RecordHash, RecordHeader, Slot, SlotEnv,
+    UnknownRules,
 };
 use alloy_primitives::Bytes;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,8 @@ pub enum Event {
     RedoneAhead(Places),
     /// Those of the frame that is the next event. The frames between a start and [`Event::CaughtUp`] come without.
     Origins(Arc<Origins>),
+    /// In place of a frame, for a gateway that only sends.
+    Extract(Arc<Extract>),
 }
 
 /// Places in a redo, ascending.

@@ -45,6 +45,12 @@ fn its_answers_are_those_of_a_full_gateway() {
             CHAINS.map(|chain| full.receipt(chain, signed))
         );
     }
+    let calls =
+        ureq::get(cluster.node("gateway-2").metrics).call().unwrap().body_mut().read_to_string().unwrap();
+    assert!(
+        calls.contains("log.new_extracts") && !calls.contains("log.new_bodies"),
+        "it follows whole frames"
+    );
 }
 
 #[test]

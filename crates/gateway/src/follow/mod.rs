@@ -76,18 +76,25 @@ async fn apply_all(
             let parts = mirror.extend(frame, parts?).map_err(|cause| Error::Frame { slot, cause })?;
             sender.executed(&parts, std::mem::take(&mut origins).as_ref());
             frame_seconds.record(arrived.elapsed());
-            state.write(index, if is_full { parts } else { Vec::new() })?;
+            state.write(index, parts)?;
+        } else if let Event::Extract(extract) = event {
+            let slot = extract.header.position.slot;
+            let receipts =
+                mirror.pass(Arc::unwrap_or_clone(extract)).map_err(|cause| Error::Frame { slot, cause })?;
+            sender.give(receipts, std::mem::take(&mut origins).as_ref());
+            frame_seconds.record(arrived.elapsed());
+            state.write(index, Vec::new())?;
         } else if let Event::Origins(of_next) = event {
             origins = of_next;
         } else {
             origins = Arc::default();
             event.check_rules()?;
             if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
-                mirror.inherit(
-                    revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?,
-                    redo.clone(),
-                    *redo_cursor,
-                );
+                let revoked = match is_full {
+                    true => revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?,
+                    false => Inherited::default(),
+                };
+                mirror.inherit(revoked, redo.clone(), *redo_cursor);
             }
             state.observe(index, event).await?;
         }

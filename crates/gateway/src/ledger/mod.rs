@@ -4,6 +4,7 @@
 //! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
 
 mod cursor;
+mod extracts;
 mod index;
 mod nonces;
 mod owed;

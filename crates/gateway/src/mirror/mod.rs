@@ -16,15 +16,15 @@ pub use state::State;
 pub use transactions::Fate;
 
 use crate::{
-    block::{PlacedPart, SlotHeader},
+    block::{Placed, PlacedPart, SlotHeader},
     error::RpcError,
     ledger::{Inherited, Ledger},
 };
 use alloy_primitives::TxHash;
 use flotilla_log::{LogClient, ledger::restored_through};
 use flotilla_protocol::{
-    Chain, Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
-    rpc::shard::Location,
+    Chain, Event, ExtendError, Extract, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg,
+    Slot, rpc::shard::Location,
 };
 use flotilla_view::SharedView;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
@@ -137,6 +137,13 @@ impl Mirror {
         Ok(parts)
     }
 
+    /// The same for a gateway that only sends. Returns its own entries.
+    pub fn pass(&self, extract: Extract) -> Result<Vec<Placed>, ExtendError> {
+        let Head { ledger, progress, .. } = &mut *self.head.write();
+        progress.heard_builder(Instant::now());
+        ledger.pass(extract)
+    }
+
     /// Adds to the view a frame that the ledger has.
     pub fn write(&self, parts: &[PlacedPart]) {
         self.view.write().apply(parts.iter().map(|part| (part.outline.chain, &part.outline.changes)));
@@ -178,7 +185,7 @@ impl Mirror {
                 _ = self.reorgs.send(Upheaval::Reorg { reorg: reorg.clone(), revoked });
             }
             Event::RedoneAhead(places) => head.ledger.expect_ahead(places.clone()),
-            Event::Heartbeat | Event::Frame(_) | Event::Origins(_) => {}
+            Event::Heartbeat | Event::Frame(_) | Event::Origins(_) | Event::Extract(_) => {}
         }
         let has_opened = was_closed && head.may_answer();
         drop((head, view));

@@ -74,10 +74,7 @@ impl Mirror {
     }
 
     fn still_holds(&self, at_home: &Placed) -> bool {
-        let Ok(ledger) = self.ledger() else { return false };
-        ledger
-            .executed(&at_home.hash())
-            .is_some_and(|(place, held)| held.block(place.home) == *at_home.block())
+        self.ledger().is_ok_and(|ledger| ledger.holds(at_home.block()))
     }
 
     /// The transaction as one chain's block lists it.

@@ -47,8 +47,7 @@ impl Sender {
     async fn converse(&self, lease: Lease) -> Infallible {
         let Some(holder) = &lease.holder else { return pending().await };
         let builder = self.directory.find(holder).await;
-        let session = self.pending().session;
-        self.submit_to(&self.node.net.peer(&builder), lease.epoch, session).await
+        self.submit_to(&self.node.net.peer(&builder), lease.epoch, self.session()).await
     }
 
     async fn submit_to(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {

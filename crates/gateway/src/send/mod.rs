@@ -33,7 +33,7 @@ use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::Tuning;
 use flotilla_net::{Directory, Node, health::Condition};
-use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Transaction};
+use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Session, Transaction};
 use label::Marks;
 use lag::Lag;
 use parking_lot::Mutex;
@@ -173,13 +173,20 @@ impl Sender {
                 parts.iter().flat_map(|part| &part.outline.entries).filter(|entry| entry.totals.home > 0);
             at_home.map(|entry| entry.context.hash).filter(|hash| pending.home_of(hash).is_some()).collect()
         };
-        let receipts = PlacedPart::receipts(parts, |hash| awaited.contains(hash));
+        self.give(PlacedPart::receipts(parts, |hash| awaited.contains(hash)), origins);
+    }
+
+    /// The same, given the entries that this gateway may be waiting for.
+    pub fn give(&self, receipts: Vec<Placed>, origins: &Origins) {
         self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
-        let end = |receipt: &Placed| pending.executed(&receipt.hash(), origins.of(receipt.entry().rank), now);
-        let waiters = Vec::from_iter(receipts.iter().map(end));
+        let end = |mut receipt: Placed| {
+            receipt.restore_raw(pending.raw(&receipt.hash())?);
+            Some((pending.executed(&receipt.hash(), origins.of(receipt.entry().rank), now), receipt))
+        };
+        let ended = receipts.into_iter().filter_map(end).collect();
         drop(pending);
-        self.unconfirmed.add(waiters.into_iter().zip(receipts).collect(), self.mirror.log().confirmed());
+        self.unconfirmed.add(ended, self.mirror.log().confirmed());
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
@@ -199,6 +206,10 @@ impl Sender {
         } else {
             self.resumed.notify_one();
         }
+    }
+
+    pub fn session(&self) -> Session {
+        self.pending().session
     }
 
     fn pending(&self) -> MutexGuard<'_, Pending> {

@@ -34,50 +34,42 @@ const MAX_LAG: Duration = Duration::from_millis(250);
 const REFRESH_STORES: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
-pub(super) struct Early {
-    unclaimed: watch::Sender<Unclaimed>,
+/// `T` is a body, or an extract of one.
+pub(super) struct Early<T> {
+    /// Each with its frame and its size.
+    unclaimed: watch::Sender<VecDeque<(FrameHash, usize, T)>>,
     keeping_up: watch::Sender<bool>,
 }
 
-#[derive(Default)]
-struct Unclaimed(VecDeque<(FrameHash, Body)>);
-
-impl Unclaimed {
-    fn add(&mut self, body: Body) {
-        self.0.push_back((body.frame.header.hash(), body));
-        let bytes =
-            |bodies: &VecDeque<(_, Body)>| bodies.iter().map(|(_, body)| body.weight()).sum::<usize>();
-        while self.0.len() > KEPT_BODIES || bytes(&self.0) > KEPT_BYTES && self.0.len() > 1 {
-            self.0.pop_front();
-        }
-    }
-
-    fn position(&self, hash: FrameHash) -> Option<usize> {
-        self.0.iter().rposition(|(held, _)| *held == hash)
+impl<T> Default for Early<T> {
+    fn default() -> Self {
+        Self { unclaimed: Default::default(), keeping_up: Default::default() }
     }
 }
 
-impl Early {
-    /// Listens to every log node that `log` knows of.
-    pub async fn run(self: Arc<Self>, log: LogClient) {
-        let (mut listeners, mut listening) = (JoinSet::new(), HashMap::new());
-        loop {
-            _ = log.refresh_stores().await;
-            for store in log.0.stores.all().iter() {
-                if listening.get(&store.id).is_none_or(|(known, _)| !Arc::ptr_eq(known, store)) {
-                    let listener = listeners.spawn(self.clone().listen(store.clone(), log.0.stores.salt));
-                    if let Some((_, moved)) = listening.insert(store.id, (store.clone(), listener)) {
-                        moved.abort();
-                    }
+/// Listens to every log node that `log` knows of.
+pub(super) async fn listen_to_all<F: Future<Output = ()> + Send + 'static>(
+    log: &LogClient,
+    listen: impl Fn(Arc<Store>) -> F,
+) {
+    let (mut listeners, mut listening) = (JoinSet::new(), HashMap::new());
+    loop {
+        _ = log.refresh_stores().await;
+        for store in log.0.stores.all().iter() {
+            if listening.get(&store.id).is_none_or(|(known, _)| !Arc::ptr_eq(known, store)) {
+                let listener = listeners.spawn(listen(store.clone()));
+                if let Some((_, moved)) = listening.insert(store.id, (store.clone(), listener)) {
+                    moved.abort();
                 }
             }
-            sleep(REFRESH_STORES).await;
-            while listeners.try_join_next().is_some() {}
         }
+        sleep(REFRESH_STORES).await;
+        while listeners.try_join_next().is_some() {}
     }
+}
 
-    async fn listen(self: Arc<Self>, store: Arc<Store>, salt: usize) {
+impl Early<Body> {
+    pub async fn listen(self: Arc<Self>, store: Arc<Store>, salt: usize) {
         let mut after = None;
         loop {
             if !*self.keeping_up.borrow() {
@@ -88,7 +80,7 @@ impl Early {
                 Ok(new) => {
                     after = Some(new.through);
                     for body in new.bodies.into_iter().filter_map(|packed| Body::unpack(packed).ok()) {
-                        self.unclaimed.send_modify(|unclaimed| unclaimed.add(body));
+                        self.add(body.frame.header.hash(), body.weight(), body);
                     }
                 }
                 Err(_) => {
@@ -99,6 +91,19 @@ impl Early {
             }
         }
     }
+}
+
+impl<T> Early<T> {
+    pub fn add(&self, hash: FrameHash, bytes: usize, new: T) {
+        self.unclaimed.send_modify(|held| {
+            held.push_back((hash, bytes, new));
+            while held.len() > KEPT_BODIES
+                || held.iter().map(|(_, bytes, _)| bytes).sum::<usize>() > KEPT_BYTES && held.len() > 1
+            {
+                held.pop_front();
+            }
+        });
+    }
 
     /// `heard` is when the event that is being handed over was heard of, if it was news then.
     pub fn note_progress(&self, heard: Option<Instant>) {
@@ -107,25 +112,28 @@ impl Early {
     }
 
     /// Waits until the body is here. Cancel-safe.
-    pub async fn claim(&self, hash: FrameHash) -> Body {
+    pub async fn claim(&self, hash: FrameHash) -> T {
         let mut unclaimed = self.unclaimed.subscribe();
         loop {
             let mut claimed = None;
             self.unclaimed.send_if_modified(|unclaimed| {
-                claimed = unclaimed.position(hash).and_then(|place| unclaimed.0.remove(place));
+                claimed = unclaimed
+                    .iter()
+                    .rposition(|(held, ..)| *held == hash)
+                    .and_then(|place| unclaimed.remove(place));
                 false
             });
             match claimed {
-                Some((_, body)) => return body,
+                Some((.., body)) => return body,
                 None => _ = unclaimed.changed().await,
             }
         }
     }
 
     /// Waits for as long as the body is likely to be on its way.
-    pub async fn overdue(&self, log: &LogClient, frame: &FrameRef, heard: Option<Instant>) {
+    pub async fn overdue(&self, log: &LogClient, salt: usize, frame: &FrameRef, heard: Option<Instant>) {
         let stores = log.0.stores.all();
-        let serves = |id: &u16| Share::among(&frame.holders, *id).serves(log.0.stores.salt, frame.hash);
+        let serves = |id: &u16| Share::among(&frame.holders, *id).serves(salt, frame.hash);
         let Some(place) = frame.holders.iter().position(serves) else { return };
         let source = stores.get(usize::from(frame.holders[place])).filter(|store| !store.is_suspect());
         let heard = heard.filter(|_| *self.keeping_up.borrow());

@@ -5,12 +5,19 @@
 //! starts again. It never passes from one history to another: a voter compares each stream with its own past, and a
 //! new start is compared with the last final record.
 
-use super::{LogClient, LogError, OtherHistory, early::Early, notices::Notices};
-use crate::{
-    ledger::{FrameRef, Notice, RESTORE_STRIDE},
-    messages::{Cursor, Gap, Lead, Subscribe},
+use super::{
+    LogClient, LogError, OtherHistory,
+    early::{Early, listen_to_all},
+    notices::Notices,
 };
-use flotilla_protocol::{Epoch, Event, Frame, LogIndex, RecordHeader, Slot, SlotEnv};
+use crate::{
+    body::Body,
+    ledger::{FrameRef, Notice, RESTORE_STRIDE},
+    messages::{CUTTER_SALT, Cursor, Gap, Lead, Subscribe},
+};
+use flotilla_protocol::{
+    Epoch, Event, Extract, Frame, LogIndex, Origins, RecordHeader, Session, Slot, SlotEnv,
+};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -33,6 +40,8 @@ const PULSE_LIFE: Duration = Duration::from_millis(250);
 pub enum Select {
     /// Every event, starting from the newest final slot.
     Frames,
+    /// The same, with this gateway's extract in place of each frame.
+    Extracts(Session),
     /// No frames or heartbeats, starting from this final slot, however old.
     Records { after: Slot },
 }
@@ -59,7 +68,12 @@ impl Follower {
         let alarm = log.0.alarm.clone();
         let feed = Feed {
             log,
-            with_frames: select == Select::Frames,
+            with_frames: !matches!(select, Select::Records { .. }),
+            extracts: if let Select::Extracts(session) = select {
+                Some((session, Arc::default()))
+            } else {
+                None
+            },
             events: sender,
             pulse: pulse.clone(),
             early: Arc::default(),
@@ -70,7 +84,7 @@ impl Follower {
                 () = feed.events.closed() => {}
                 never = feed.log.read_leaders_clock(), if feed.with_frames => match never {},
                 other = feed.run(select) => drop(feed.log.0.other_history.set(other)),
-                () = feed.early.clone().run(feed.log.clone()), if feed.with_frames => {}
+                () = feed.listen(), if feed.with_frames => {}
             }
         }));
         Self { events, pulse, epoch: 0 }
@@ -103,7 +117,8 @@ struct Feed {
     with_frames: bool,
     events: mpsc::Sender<(LogIndex, Event)>,
     pulse: Arc<Mutex<Option<Pulse>>>,
-    early: Arc<Early>,
+    early: Arc<Early<Body>>,
+    extracts: Option<(Session, Arc<Early<Extract>>)>,
 }
 
 /// A notice, and when it was heard of unless it is a replay of the past.
@@ -140,7 +155,7 @@ impl Progress {
 impl Feed {
     async fn run(&self, select: Select) -> OtherHistory {
         let base = match select {
-            Select::Frames => None,
+            Select::Frames | Select::Extracts(_) => None,
             Select::Records { after } => Some(after),
         };
         let mut progress = Progress { index: 0, base, records: BTreeMap::new(), epoch: None };
@@ -262,10 +277,23 @@ impl Feed {
 
     /// Returns when the notices end, or a body is no longer on the log.
     async fn deliver(&self, mut notices: mpsc::Receiver<Queued>, progress: &mut Progress) {
-        let complete = |(index, notice, heard)| async move {
-            match notice {
-                Notice::Frame(frame) => Some((index, Event::Frame(self.frame(&frame, heard).await?), heard)),
-                Notice::Other(event) => Some((index, event, heard)),
+        let origins = Mutex::new(Arc::default());
+        let complete = |(index, notice, heard)| {
+            let of_next = if let Notice::Other(Event::Origins(of_next)) = &notice {
+                of_next.clone()
+            } else {
+                Arc::default()
+            };
+            let origins = std::mem::replace(&mut *origins.lock(), of_next);
+            async move {
+                let event = match (notice, &self.extracts) {
+                    (Notice::Frame(frame), None) => Event::Frame(self.frame(&frame, heard).await?),
+                    (Notice::Frame(frame), Some(_)) => {
+                        Event::Extract(self.extract(&frame, origins, heard).await?.into())
+                    }
+                    (Notice::Other(event), _) => event,
+                };
+                Some((index, event, heard))
             }
         };
         let bytes = |(_, notice, _): &Queued| if let Notice::Frame(frame) = notice { frame.bytes } else { 0 };
@@ -273,7 +301,8 @@ impl Feed {
         let mut events = std::pin::pin!(fetch_ahead(notices, bytes, complete));
         while let Some(Some((index, event, heard))) = events.next().await {
             self.early.note_progress(heard);
-            if let (Event::Frame(_), Some(heard)) = (&event, heard) {
+            self.extracts.iter().for_each(|(_, early)| early.note_progress(heard));
+            if let (Event::Frame(_) | Event::Extract(_), Some(heard)) = (&event, heard) {
                 metrics::histogram!("flotilla_log_body_wait_seconds").record(heard.elapsed());
             }
             progress.note(index, &event);
@@ -289,8 +318,8 @@ impl Feed {
             return Some(own.frame);
         }
         let fetch = async {
-            self.early.overdue(&self.log, frame, heard).await;
-            self.fetch(frame).await
+            self.early.overdue(&self.log, self.log.0.stores.salt, frame, heard).await;
+            Some(self.fetch(frame, || self.log.fetch_body(frame)).await?.frame)
         };
         tokio::select! {
             biased;
@@ -302,10 +331,47 @@ impl Feed {
         }
     }
 
-    async fn fetch(&self, frame: &FrameRef) -> Option<Arc<Frame>> {
+    async fn extract(
+        &self,
+        frame: &FrameRef,
+        origins: Arc<Origins>,
+        heard: Option<Instant>,
+    ) -> Option<Extract> {
+        let (session, early) = self.extracts.as_ref()?;
+        let pushed =
+            early.claim(frame.hash).map(|extract| extract.is_whole(&origins, *session).then_some(extract));
+        let fetch = async {
+            early.overdue(&self.log, CUTTER_SALT, frame, heard).await;
+            self.fetch(frame, || self.log.fetch_extract(frame, origins.clone(), *session)).await
+        };
+        tokio::select! {
+            biased;
+            Some(extract) = pushed => Some(extract),
+            fetched = fetch => fetched,
+        }
+    }
+
+    async fn listen(&self) {
+        match &self.extracts {
+            Some((session, early)) => {
+                listen_to_all(&self.log, |store| early.clone().listen(store, *session)).await
+            }
+            None => {
+                listen_to_all(&self.log, |store| self.early.clone().listen(store, self.log.0.stores.salt))
+                    .await
+            }
+        }
+    }
+
+    /// `None` once the frame is no longer on the log.
+    async fn fetch<T, F: Future<Output = Result<T, LogError>>>(
+        &self,
+        frame: &FrameRef,
+        attempt: impl Fn() -> F,
+    ) -> Option<T> {
         loop {
-            if let Ok(body) = self.log.fetch_body(frame).await {
-                return Some(body.frame);
+            if let Ok(fetched) = attempt().await {
+                return Some(fetched);
             }
             if let Ok(None) = self.log.locate(frame.hash).await {
                 return None;

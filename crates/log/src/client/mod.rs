@@ -4,6 +4,7 @@ mod appender;
 mod choice;
 mod confirmed;
 mod early;
+mod extracts;
 mod follower;
 mod health;
 mod hedging;

@@ -142,7 +142,7 @@ impl LogClient {
         Ok(body)
     }
 
-    async fn gather<T, F>(
+    pub(super) async fn gather<T, F>(
         &self,
         frames: &[FrameRef],
         batch: usize,

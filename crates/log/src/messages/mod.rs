@@ -2,6 +2,7 @@
 
 mod archive;
 mod bodies;
+mod extracts;
 mod following;
 mod health;
 mod leader;
@@ -14,6 +15,7 @@ mod work;
 
 pub use archive::*;
 pub use bodies::*;
+pub use extracts::*;
 pub use following::*;
 pub use health::*;
 pub use leader::*;

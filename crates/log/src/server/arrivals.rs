@@ -26,8 +26,6 @@ pub(super) struct Arrival {
     pub hash: FrameHash,
     pub share: Share,
     pub body: Bytes,
-    #[allow(dead_code)]
-    pub origins: Arc<flotilla_protocol::Origins>,
 }
 
 impl Arrivals {
@@ -72,7 +70,6 @@ mod tests {
             hash: FrameHash::repeat_byte(number),
             share,
             body: vec![number].into(),
-            origins: Arc::default(),
         }
     }
 

@@ -8,6 +8,7 @@ mod arrivals;
 mod attendance;
 mod config_age;
 mod debts;
+mod extracts;
 mod feed;
 mod guard;
 mod keeper;
@@ -182,6 +183,7 @@ where
         unmended: Default::default(),
         may_write_archive: false.into(),
         arrivals: Default::default(),
+        extracts: Default::default(),
         pieces: Default::default(),
         pacer: pacer::Pacer::new(),
         log: LogClient::new(&node.net, node.cluster.clone()),

@@ -29,6 +29,7 @@ pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
         sample(ListUnfinal(Some(hash))),
         sample(Lookup { slot: 1, with_frames: true }),
         sample(GetBody(hash)),
+        sample(GetExtract { frame: hash, origins: Default::default(), session: 1 }),
         sample(GetParts { frames: vec![hash], chains }),
         sample(ReadArchive { slot: 1, chains, offset: 0, source: Source::Any }),
     ];

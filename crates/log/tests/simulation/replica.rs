@@ -39,7 +39,11 @@ impl Replica {
         }
         let tip = self.tip.as_mut().expect("Start comes first");
         match event {
-            Event::Start { .. } | Event::Heartbeat | Event::RedoneAhead(_) | Event::Origins(_) => {}
+            Event::Start { .. }
+            | Event::Heartbeat
+            | Event::RedoneAhead(_)
+            | Event::Origins(_)
+            | Event::Extract(_) => {}
             Event::CaughtUp { lease, redo, .. } => {
                 assert!(lease.epoch >= self.lease.epoch, "a fence was undone");
                 // Only a reorg can take away the records that made a slot final.

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
-    EntryKind, KeccakBatch, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
+    EntryKind, HomeEntry, KeccakBatch, Key, Log, SignedEntry, StorageAccess, Totals, TxContext, Value,
     signed::{SenderEntry, has_authorizations, nonce_of},
 };
 use alloy_primitives::{Bytes, TxHash};
@@ -87,6 +87,34 @@ impl Reader<'_, '_> {
         }
         items.shrink_to_fit();
         Ok(items)
+    }
+
+    /// Checks all entries, and keeps those at home whose ranks are `wanted`.
+    pub fn home_entries(&mut self, wanted: impl Fn(u32) -> bool) -> Read<Vec<HomeEntry>> {
+        let (mut kept, mut totals, mut scratch) = (Vec::new(), Totals::default(), Vec::new());
+        let (mut unhashed, mut batch) = (Vec::new(), KeccakBatch::default());
+        for _ in 0..self.count()? {
+            let mut ahead = self.table.reader(self.rest);
+            let (flags, before) = (ahead.byte()?, totals);
+            let is_wanted = flags & flag::HOME != 0 && wanted(ahead.integer()?);
+            let mut read = |reader: &mut Self| reader.entry_up_to_calls(&mut scratch, TxHash::ZERO);
+            let (mut entry, logs) = if is_wanted { read(self) } else { self.skim(read) }?;
+            self.skim(Self::calls)?;
+            totals += Totals { logs: logs as u64, ..entry.totals() };
+            if is_wanted && let EntryKind::Home { raw, .. } = &mut entry.kind {
+                if flags & HASH_LEFT_OUT == HASH_LEFT_OUT {
+                    unhashed.push(kept.len());
+                    batch.push(raw);
+                }
+                *raw = Bytes::new();
+                kept.push(HomeEntry { chain: self.table.chain, before, entry });
+            }
+        }
+        unhashed
+            .into_iter()
+            .zip(batch.finish())
+            .for_each(|(place, hash)| kept[place].entry.context.hash = hash);
+        Ok(kept)
     }
 
     /// Reads all entries, and returns those at home. It works out no hashes.

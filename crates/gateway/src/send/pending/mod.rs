@@ -305,6 +305,10 @@ impl Pending {
         std::mem::take(&mut self.longest_wait)
     }
 
+    pub fn raw(&self, hash: &TxHash) -> Option<&Bytes> {
+        Some(&self.waiting.get(hash)?.raw)
+    }
+
     pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {
         Some(self.waiting.get(hash)?.nonce.home)
     }

@@ -2,7 +2,7 @@ use super::{
     Origin, Pending,
     tests::{hash, queue},
 };
-use flotilla_protocol::{Epoch, Origins};
+use flotilla_protocol::{Epoch, Session};
 use std::time::Instant;
 
 /// A gateway with one send, which it has forwarded in these epochs. No builder has replied.
@@ -16,23 +16,23 @@ fn gateway(epochs: &[Epoch]) -> Pending {
     pending
 }
 
-fn commit(mut gateway: Pending, origins: &Origins) -> Origin {
-    gateway.executed(&hash(0), origins.of(1), Instant::now()).1
+fn commit(mut gateway: Pending, named: Option<Session>) -> Origin {
+    gateway.executed(&hash(0), named, Instant::now()).1
 }
 
 #[test]
 fn copies_get_one_hash_though_the_builder_commits_and_dies_with_no_reply() {
     for epochs in [&[1][..], &[1, 2]] {
         let gateways = [gateway(epochs), gateway(epochs), gateway(&[])];
-        let origins = Origins::from_iter([0, 1, 0].map(|nth| gateways[nth].session));
-        let found = gateways.map(|gateway| commit(gateway, &origins));
+        let named = Some(gateways[1].session);
+        let found = gateways.map(|gateway| commit(gateway, named));
         assert_eq!(found, [Origin::Elsewhere, Origin::Here, Origin::Elsewhere]);
     }
 }
 
 #[test]
 fn no_send_is_the_origin_of_a_redone_transaction() {
-    assert_eq!(commit(gateway(&[1]), &Origins::default()), Origin::Elsewhere);
+    assert_eq!(commit(gateway(&[1]), None), Origin::Elsewhere);
 }
 
 #[test]
@@ -42,9 +42,9 @@ fn a_gateway_that_may_have_missed_the_origin_does_not_guess() {
         gateway.skipped_frames();
         gateway
     };
-    assert_eq!(commit(skipping(&[1]), &Origins::default()), Origin::Unknown);
-    assert_eq!(commit(skipping(&[]), &Origins::default()), Origin::Elsewhere);
+    assert_eq!(commit(skipping(&[1]), None), Origin::Unknown);
+    assert_eq!(commit(skipping(&[]), None), Origin::Elsewhere);
     let named = skipping(&[1]);
-    let origins = Origins::from_iter([named.session; 2]);
-    assert_eq!(commit(named, &origins), Origin::Here);
+    let session = named.session;
+    assert_eq!(commit(named, Some(session)), Origin::Here);
 }

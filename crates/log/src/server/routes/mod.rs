@@ -2,6 +2,7 @@
 
 mod archive;
 mod bodies;
+mod extracts;
 mod following;
 mod health;
 mod leader;
@@ -50,6 +51,7 @@ pub(super) struct Shelves {
     /// As in the newest [`crate::messages::Duties`].
     pub may_write_archive: AtomicBool,
     pub arrivals: Arrivals,
+    pub extracts: super::extracts::Extracts,
     pub pieces: Pieces,
     pub pacer: Pacer,
     /// For calling other log nodes.
@@ -59,6 +61,7 @@ pub(super) struct Shelves {
 pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
     let router = upload::add(router, shelves.clone());
     let router = bodies::add(router, shelves.clone());
+    let router = extracts::add(router, shelves.clone());
     archive::add(router, shelves)
 }
 

@@ -43,8 +43,11 @@ async fn put(node: Arc<Shelves>, caller: Caller, request: PutBody) -> Result<(),
         tokio::task::yield_now().await;
     }
     if let Some(share) = share {
-        let body = assembly.body().await?.packed.clone();
-        node.arrivals.add(Arrival { builder: caller.name, hash: frame, share, body, origins });
+        let body = assembly.body().await?;
+        if share.serves(CUTTER_SALT, frame) {
+            node.extracts.push(&body.frame, &origins);
+        }
+        node.arrivals.add(Arrival { builder: caller.name, hash: frame, share, body: body.packed.clone() });
     }
     sync(&node, &assembly).await
 }

@@ -1,0 +1,61 @@
+//! Gets one gateway's [extracts](Extract): pushed ahead of their commit, or else fetched after it.
+//!
+//! One is used only if its header has the committed hash. One that was pushed must also fit the committed origins.
+
+use super::{
+    LogClient, LogError,
+    early::Early,
+    stores::{Store, patience},
+};
+use crate::{
+    ledger::FrameRef,
+    messages::{EXTRACTS_BEAT, FollowExtracts, GetExtract, StoreError},
+};
+use flotilla_net::Peer;
+use flotilla_protocol::{Extract, Origins, Session};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// About how many times its encoding an extract takes in memory.
+const EXPANSION: usize = 4;
+
+impl Early<Extract> {
+    pub(super) async fn listen(self: Arc<Self>, store: Arc<Store>, session: Session) {
+        loop {
+            if let Ok(mut pushes) = store.peer.subscribe(&FollowExtracts { session }, CALL_TIMEOUT).await {
+                while let Ok(Some(pushed)) = pushes.next(2 * EXTRACTS_BEAT).await {
+                    if let Some(encoded) = pushed
+                        && let Ok(extract) = Extract::decode(&encoded)
+                    {
+                        self.add(extract.header.hash(), EXPANSION * encoded.len(), extract);
+                    }
+                }
+            }
+            store.shun();
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+impl LogClient {
+    pub(super) async fn fetch_extract(
+        &self,
+        frame: &FrameRef,
+        origins: Arc<Origins>,
+        session: Session,
+    ) -> Result<Extract, LogError> {
+        let request = &GetExtract { frame: frame.hash, origins, session };
+        let check = |encoded: bytes::Bytes| {
+            let extract =
+                Extract::decode(&encoded).ok().filter(|extract| extract.header.hash() == frame.hash);
+            extract.ok_or_else(|| StoreError::Failed("it sent a damaged extract".into()))
+        };
+        let ask = |peer: Peer, _| async move {
+            let answer = peer.call(request, CALL_TIMEOUT).await?;
+            Ok(answer.and_then(|encoded| Ok(vec![encoded.map(check).transpose()?])))
+        };
+        Ok(self.gather(std::slice::from_ref(frame), 1, || patience(frame.bytes), ask).await?.remove(0))
+    }
+}

@@ -1,0 +1,27 @@
+//! Frames as gateways that only send get them.
+
+use super::StoreError;
+use bytes::Bytes;
+use flotilla_protocol::{FrameHash, Origins, Session, request};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// A stream of extracts that has had none for this long gives `None`.
+pub const EXTRACTS_BEAT: Duration = Duration::from_secs(1);
+/// The holder whose [`Share`](super::Share) has this salt cuts the extracts of all gateways.
+pub const CUTTER_SALT: usize = 0;
+
+/// Pushes the encoded extract of each new frame that falls to this node. The frame may never be committed.
+#[derive(Serialize, Deserialize)]
+pub struct FollowExtracts {
+    pub session: Session,
+}
+request!(FollowExtracts, "log.new_extracts", Option<Bytes>);
+
+#[derive(Serialize, Deserialize)]
+pub struct GetExtract {
+    pub frame: FrameHash,
+    pub origins: Arc<Origins>,
+    pub session: Session,
+}
+request!(GetExtract, "log.extract", Result<Option<Bytes>, StoreError>);

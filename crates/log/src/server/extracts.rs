@@ -1,0 +1,75 @@
+//! Cuts frames into [extracts](Extract). One holder does so for all gateways, while the frame is being committed.
+
+use super::store::Store;
+use crate::{
+    body::Body,
+    messages::{EXTRACTS_BEAT, GetExtract, StoreError},
+};
+use bytes::Bytes;
+use flotilla_protocol::{Extract, Frame, Origins, Session};
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
+    time::timeout,
+};
+
+/// Past either of these, a gateway misses some extracts, and asks for those once they are committed.
+const QUEUED_EXTRACTS: usize = 32;
+const CUTS_AT_ONCE: usize = 8;
+
+pub(super) struct Extracts {
+    followers: Mutex<BTreeMap<Session, mpsc::Sender<Bytes>>>,
+    pushed: Arc<Semaphore>,
+    asked: Arc<Semaphore>,
+}
+
+impl Default for Extracts {
+    fn default() -> Self {
+        let [pushed, asked] = [CUTS_AT_ONCE, CUTS_AT_ONCE / 2].map(Semaphore::new).map(Arc::new);
+        Self { followers: Mutex::default(), pushed, asked }
+    }
+}
+
+impl Extracts {
+    pub fn follow(&self, session: Session) -> impl Stream<Item = Option<Bytes>> + use<> {
+        let (follower, queue) = mpsc::channel(QUEUED_EXTRACTS);
+        self.followers.lock().insert(session, follower);
+        stream::unfold(queue, async |mut queue| match timeout(EXTRACTS_BEAT, queue.recv()).await {
+            Ok(extract) => Some((Some(extract?), queue)),
+            Err(_) => Some((None, queue)),
+        })
+    }
+
+    pub fn push(&self, frame: &Arc<Frame>, origins: &Arc<Origins>) {
+        let (sessions, followers): (Vec<_>, Vec<_>) = {
+            let mut followers = self.followers.lock();
+            followers.retain(|_, follower| !follower.is_closed());
+            followers.clone().into_iter().filter(|(_, follower)| follower.capacity() > 0).unzip()
+        };
+        if !sessions.is_empty()
+            && let Ok(turn) = self.pushed.clone().try_acquire_owned()
+        {
+            let (frame, origins) = (frame.clone(), origins.clone());
+            spawn_blocking(move || {
+                for (extract, follower) in Extract::cut(&frame, &origins, &sessions).iter().zip(followers) {
+                    _ = follower.try_send(extract.encode());
+                }
+                drop(turn);
+            });
+        }
+    }
+
+    pub async fn read(&self, store: &Store, request: GetExtract) -> Result<Option<Bytes>, StoreError> {
+        let turn = self.asked.clone().acquire_owned().await;
+        let Some(packed) = store.body(request.frame).await? else { return Ok(None) };
+        let cut = move || {
+            let (_turn, body) = (turn, Body::unpack(packed).ok()?);
+            Some(Extract::cut(&body.frame, &request.origins, &[request.session])[0].encode())
+        };
+        let extract = spawn_blocking(cut).await.ok().flatten();
+        extract.map(Some).ok_or_else(|| StoreError::Failed("its copy of the body is damaged".into()))
+    }
+}

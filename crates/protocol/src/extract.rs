@@ -1,0 +1,85 @@
+//! What a gateway that only sends needs of a frame: its header, and the receipts of the transactions that it submitted.
+//!
+//! An extract is only ever cut from a body that matches its header, and never by the builder. So a false receipt must be
+//! in the frame itself, where verifiers find it.
+
+use crate::{
+    Chain, EncodedPart, Entry, Frame, FrameHeader, Origins, Session, Totals,
+    codec::{self, DecodeError},
+    packing::{Table, compress, decompress},
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extract {
+    pub header: FrameHeader,
+    pub entries: Vec<HomeEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HomeEntry {
+    /// That of its part.
+    pub chain: Chain,
+    /// The totals of the earlier entries in its part.
+    pub before: Totals,
+    /// Without its calls, and without its signed bytes, which the gateway has.
+    pub entry: Entry,
+}
+
+impl Extract {
+    /// One for each session, in one pass over the frame. A part that a faulty builder garbled counts as empty.
+    pub fn cut(frame: &Frame, origins: &Origins, sessions: &[Session]) -> Vec<Self> {
+        let mut extracts = vec![Self { header: frame.header.clone(), entries: Vec::new() }; sessions.len()];
+        if sessions.iter().all(|session| origins.ranks_of(*session).next().is_none()) {
+            return extracts;
+        }
+        let takers =
+            |rank| origins.all_of(rank).flat_map(|named| sessions.iter().position(|it| *it == named));
+        let parts = frame.header.parts.iter().zip(&frame.body).filter(|(info, _)| info.totals.home > 0);
+        for (info, part) in parts {
+            let entries = home_entries(part, (info.chain, frame.header.position.index), |rank| {
+                takers(rank).next().is_some()
+            })
+            .unwrap_or_default();
+            for home in entries {
+                let mut takers = takers(home.entry.rank);
+                let first = takers.next().expect("it was wanted");
+                takers.for_each(|other| extracts[other].entries.push(home.clone()));
+                extracts[first].entries.push(home);
+            }
+        }
+        extracts
+    }
+
+    /// Whether it has just the transactions that these origins give the session.
+    pub fn is_whole(&self, origins: &Origins, session: Session) -> bool {
+        let mut ranks = Vec::from_iter(self.entries.iter().map(|home| home.entry.rank));
+        ranks.sort_unstable();
+        origins.ranks_of(session).eq(ranks)
+    }
+
+    pub fn encode(&self) -> bytes::Bytes {
+        compress(&codec::encode(self)).into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(&decompress(encoded)?)
+    }
+}
+
+fn home_entries(
+    part: &EncodedPart,
+    place: (Chain, u32),
+    wanted: impl Fn(u32) -> bool,
+) -> Result<Vec<HomeEntry>, DecodeError> {
+    let packed = decompress(&part.0)?;
+    let (table, rest) = Table::read(&packed)?;
+    if (table.chain, table.frame) != place {
+        return Err(DecodeError::malformed("a part is not where its frame has it"));
+    }
+    let mut reader = table.reader(rest);
+    reader.skim(|reader| reader.changes())?;
+    let entries = reader.home_entries(wanted)?;
+    reader.skim(|reader| reader.dropped())?;
+    reader.finish().map(|()| entries)
+}
