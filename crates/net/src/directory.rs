@@ -18,15 +18,17 @@ use std::{
 use tokio::{sync::watch, time::sleep};
 
 const INTERVAL: Duration = Duration::from_millis(500);
+/// A node that has this one in its config forgets it only if it is given an older config.
+const LISTED_INTERVAL: Duration = Duration::from_secs(30);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Where the caller listens. Its key gives its name and role.
+/// Where the caller listens. Its key gives its name and role. The answer is true if the config lists it already.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Introduce {
     host: String,
     port: u16,
 }
-request!(Introduce, "node.introduce", ());
+request!(Introduce, "node.introduce", bool);
 
 impl Introduce {
     pub fn of(spec: &NodeSpec) -> Self {
@@ -77,7 +79,7 @@ impl Directory {
                     is_news
                 });
             }
-            ready(())
+            ready(config.node(&name).is_some())
         })
     }
 
@@ -112,8 +114,8 @@ pub(crate) async fn keep_introducing(node: &Node) -> Infallible {
     let introduce = async |other| {
         let (peer, request) = (node.net.peer(other), Introduce::of(&node.spec));
         loop {
-            _ = peer.call(&request, CALL_TIMEOUT).await;
-            sleep(INTERVAL).await;
+            let is_listed = peer.call(&request, CALL_TIMEOUT).await == Ok(true);
+            sleep(if is_listed { LISTED_INTERVAL } else { INTERVAL }).await;
         }
     };
     let _: Vec<()> = join_all(node.cluster.nodes.iter().filter(needs_it).map(introduce)).await;

@@ -42,6 +42,8 @@ pub enum Kind {
     /// The node restarts with its disk as it was a little earlier.
     OldDisk,
     Pause,
+    /// It runs for a few milliseconds in every 200, which is enough for its heartbeats.
+    Starve,
     /// From every other node. Clients still reach it.
     Partition,
     /// From some other nodes, and perhaps only one way.
@@ -57,7 +59,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 14] = {
+    const ALL: [Self; 15] = {
         use Kind::*;
         [
             Kill,
@@ -65,6 +67,7 @@ impl Kind {
             Wipe,
             OldDisk,
             Pause,
+            Starve,
             Partition,
             PartialPartition,
             ResetConnections,
@@ -93,6 +96,7 @@ impl Kind {
             Self::Wipe => "wipe",
             Self::OldDisk => "old_disk",
             Self::Pause => "pause",
+            Self::Starve => "starve",
             Self::Partition => "partition",
             Self::PartialPartition => "partial_partition",
             Self::ResetConnections => "reset_connections",
@@ -164,7 +168,11 @@ impl<'a> Nemesis<'a> {
         // `check` times a takeover after any fault of "builder", and these need cause none.
         let is_mild = matches!(
             kind,
-            Kind::SlowDisk | Kind::WrongClock | Kind::ResetConnections | Kind::PartialPartition
+            Kind::Starve
+                | Kind::SlowDisk
+                | Kind::WrongClock
+                | Kind::ResetConnections
+                | Kind::PartialPartition
         );
         tracing::info!("FAULT {} {target} {node}", kind.name());
         let target = if is_mild { String::new() } else { target };
@@ -275,6 +283,14 @@ impl<'a> Nemesis<'a> {
                 host.set_paused(true);
                 sleep(lasting).await;
                 host.set_paused(false);
+            }
+            Kind::Starve => {
+                for _ in 0..lasting.as_millis().div_ceil(200) {
+                    host.set_paused(true);
+                    sleep(Duration::from_millis(194)).await;
+                    host.set_paused(false);
+                    sleep(Duration::from_millis(6)).await;
+                }
             }
             Kind::Partition | Kind::PartialPartition => {
                 let ways = if kind == Kind::Partition { 0..2 } else { self.pick(&[0..1, 1..2, 0..2]) };

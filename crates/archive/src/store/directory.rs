@@ -19,6 +19,9 @@ use std::{
     path::{self, PathBuf},
 };
 
+/// A longer range may go far past its file's end. Larger buffers share no pages anyway.
+const MOST_RESERVED: u64 = 1 << 20;
+
 pub(super) struct Directory {
     /// It may be a mount, so it is never created.
     root: PathBuf,
@@ -59,7 +62,10 @@ impl Directory {
     }
 
     pub async fn read(&self, path: &Path, range: Range<u64>) -> Result<Bytes, ArchiveError> {
-        self.run(path, |root, path| read(root, path, range)).await
+        // The allocator keeps pages of each size for each thread, and there are dozens of blocking threads.
+        let length = Some(range.end - range.start).filter(|length| *length <= MOST_RESERVED);
+        let buffer = Vec::with_capacity(length.unwrap_or(0) as usize);
+        self.run(path, |root, path| read(root, path, range, buffer)).await
     }
 
     pub async fn write(
@@ -135,13 +141,13 @@ fn open(folder: &File, path: &str) -> io::Result<File> {
 }
 
 fn read_id(root: &File) -> io::Result<String> {
-    Ok(id_in(&read(root, ID_OBJECT, 0..64)?))
+    Ok(id_in(&read(root, ID_OBJECT, 0..64, Vec::new())?))
 }
 
-fn read(root: &File, path: &str, range: Range<u64>) -> io::Result<Bytes> {
+fn read(root: &File, path: &str, range: Range<u64>, mut bytes: Vec<u8>) -> io::Result<Bytes> {
     let mut file = open(root, path)?;
     let length = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
-    let mut bytes = Vec::with_capacity(length as usize);
+    bytes.reserve_exact(length as usize);
     file.seek(SeekFrom::Start(range.start))?;
     file.take(range.end - range.start).read_to_end(&mut bytes)?;
     Ok(bytes.into())

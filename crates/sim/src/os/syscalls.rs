@@ -174,6 +174,15 @@ fn read_clock(clock: clockid_t) -> timespec {
             CLOCK_REALTIME | CLOCK_REALTIME_COARSE => (START_UNIX_SECONDS * SECOND + elapsed)
                 .saturating_add_signed(kernel.hardware().clock_error_ms * 1_000_000),
             CLOCK_THREAD_CPUTIME_ID => kernel.threads[kernel.current].paid + kernel.debt(),
+            CLOCK_PROCESS_CPUTIME_ID => {
+                let process = kernel.threads[kernel.current].process;
+                kernel
+                    .threads
+                    .iter()
+                    .filter(|thread| thread.process == process)
+                    .map(|thread| thread.paid)
+                    .sum()
+            }
             _ => UPTIME + elapsed,
         }
     });
