@@ -24,10 +24,11 @@ use std::{
 /// A frame gets a thread for each so many entries, which take about a millisecond. Every receipt waits for all of them.
 const ENTRIES_PER_THREAD: usize = 300;
 
-/// Numbers a slot's frames, and lists each key that is read only once in the slot.
+/// Numbers a slot's frames, and lists each key that is read only once in each [run](flotilla_protocol::Changes::ends_run).
 pub struct Lister {
     frame: u32,
-    listed: HashSet<(Chain, Key)>,
+    /// Each chain's current run: the reads that it has listed, and how many writes.
+    runs: HashMap<Chain, (HashSet<Key>, usize)>,
 }
 
 pub struct Draft {
@@ -79,12 +80,16 @@ impl Submitters {
 
 impl Lister {
     pub fn new(tip: &Tip) -> Self {
-        Self { frame: tip.position().index, listed: HashSet::default() }
+        Self { frame: tip.position().index, runs: HashMap::default() }
     }
 
     pub fn draft(&mut self, mut batch: Batch) -> Draft {
         for (chain, changes) in &mut batch.changes {
-            changes.reads.retain(|key| self.listed.insert((*chain, *key)));
+            let (listed, writes) = self.runs.entry(*chain).or_default();
+            changes.reads.retain(|key| listed.insert(*key));
+            if changes.ends_run(writes) {
+                listed.clear();
+            }
         }
         self.frame += 1;
         Draft { batch, frame: self.frame - 1 }
@@ -92,7 +97,10 @@ impl Lister {
 
     pub fn next_slot(&mut self) {
         self.frame = 0;
-        self.listed.clear();
+        for (listed, writes) in self.runs.values_mut() {
+            listed.clear();
+            *writes = 0;
+        }
     }
 }
 
@@ -133,5 +141,22 @@ impl Linker {
         let header = FrameHeader { epoch: self.epoch, position: self.tip.position(), redo_cursor, parts };
         self.tip.extend(&header).expect("the frame was made for this tip");
         Frame { header, body }
+    }
+}
+
+#[cfg(test)]
+mod lister_tests {
+    use super::*;
+    use flotilla_protocol::{Changes, Value};
+
+    #[test]
+    fn each_run_lists_a_read_once() {
+        let (mut lister, chain) = (Lister { frame: 0, runs: HashMap::default() }, Chain::new(1).unwrap());
+        let key = Key::Code(Default::default());
+        let changes =
+            Changes { reads: vec![key], writes: vec![(key, Value::default()); Changes::RUN_WRITES / 2] };
+        let draft =
+            |()| lister.draft(Batch { changes: [(chain, changes.clone())].into(), ..Batch::default() });
+        assert_eq!([(); 4].map(draft).map(|draft| draft.batch.changes[&chain].reads.len()), [1, 0, 1, 0]);
     }
 }

@@ -132,13 +132,27 @@ pub trait StateReader {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
     /// Keys that were read and are not in `writes`, reads by reverted calls included. A published part
-    /// may leave out a key that an earlier part of its slot lists.
+    /// may leave out a key that an earlier part of its slot lists. Builders look back only within a [run](Self::ends_run).
     pub reads: Vec<Key>,
     /// The last value of each key that ends up changed.
     pub writes: Vec<(Key, Value)>,
 }
 
 impl Changes {
+    /// A block's parts form runs of about this many writes. Each run lists every key that it reads, so a verifier can
+    /// replay it with no other's keys.
+    pub const RUN_WRITES: usize = 1 << 14;
+
+    /// Counts a block's next part into the `writes` of its run.
+    pub fn ends_run(&self, writes: &mut usize) -> bool {
+        *writes += self.writes.len();
+        let is_full = *writes >= Self::RUN_WRITES;
+        if is_full {
+            *writes = 0;
+        }
+        is_full
+    }
+
     pub fn is_empty(&self) -> bool {
         self.reads.is_empty() && self.writes.is_empty()
     }

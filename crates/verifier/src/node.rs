@@ -105,6 +105,7 @@ async fn take_work(
             .iter()
             .filter_map(|(name, cores)| Some((peers.get(&**name)?.clone(), usize::from(*cores))));
         let others = Vec::from_iter(others.take(assignment::MOST_HELPERS));
+        let all_cores = work.verifiers.iter().map(|(_, cores)| usize::from(*cores)).sum();
         for (record, leased) in records.iter().zip(&work.leased) {
             let job = jobs.entry(record.hash).or_default();
             let task = if record.disputed {
@@ -118,7 +119,8 @@ async fn take_work(
             };
             if let Some(task) = task {
                 let needs_help = |chain: &_| {
-                    !others.is_empty() && assignment::needs_help(record, *chain, node.spec.threads, slot)
+                    !others.is_empty()
+                        && assignment::needs_help(record, *chain, node.spec.threads, all_cores, slot)
                 };
                 let helpers = leased.iter().filter(needs_help).map(|chain| (chain, others.clone()));
                 job.start(task, helpers.collect(), shared.clone(), record.clone());

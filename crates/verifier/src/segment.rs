@@ -1,4 +1,4 @@
-//! A run of a block's parts that can be replayed by itself, on another machine.
+//! Consecutive parts of a block that can be replayed by themselves, on another machine.
 //!
 //! The verifier that owns the block has checked the parts against the header, and the starting state against the
 //! witnesses. What is left is most of the work: signatures and execution.
@@ -7,7 +7,7 @@ use crate::{Block, Recovery, Witnessed, assignment, chain_replay::Frames, room::
 use alloy_primitives::map::HashSet;
 use flotilla_machine::Env;
 use flotilla_protocol::{
-    Chain, EncodedPart, Key, MAX_SLOT_FOOTPRINT, Params, RecordHeader, SlotEnv, Value, request,
+    Chain, EncodedPart, Key, MAX_SLOT_FOOTPRINT, Params, RecordHeader, SlotEnv, Value, codec, request,
 };
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, time::Duration};
@@ -22,12 +22,13 @@ pub struct Segment {
     env: SlotEnv,
     chain: Chain,
     parts: Vec<EncodedPart>,
-    /// Every key that the parts list, with its value before the first.
+    /// Every key that the parts may read, with its value before the first.
+    #[serde(with = "codec::packed")]
     start: Vec<(Key, Value)>,
 }
 request!(Segment, "verifier.segment", bool, bulk);
 
-/// Cuts a block into consecutive runs of parts. Each but the last takes one core about `work` or more.
+/// Cuts a block into segments. Each but the last takes one core about `work` or more.
 pub fn segments(Block { parts, totals, .. }: &Block, work: Duration) -> Vec<Range<usize>> {
     let bytes: u128 = parts.iter().map(|part| part.encoded.0.len() as u128).sum();
     let (mut runs, mut start, mut held) = (Vec::new(), 0, 0);
@@ -45,9 +46,12 @@ impl Segment {
     /// `None` if it is too large to send.
     pub fn cut(header: &RecordHeader, witnessed: &Witnessed, places: Range<usize>) -> Option<Self> {
         let frames = witnessed.frames();
-        let parts = &frames.parts[places];
-        let (first_frame, listed) =
-            (parts.first()?.frame, || parts.iter().flat_map(|part| part.changes.keys()));
+        let (parts, mut writes) = (&frames.parts[places.clone()], 0);
+        let earlier = (1..).zip(&frames.parts[..places.start]);
+        let run =
+            earlier.filter(|(_, part)| part.changes.ends_run(&mut writes)).last().map_or(0, |(next, _)| next);
+        let first_frame = parts.first()?.frame;
+        let listed = || frames.parts[run..places.end].iter().flat_map(|part| part.changes.keys());
         let keys: HashSet<_> = (listed().count() <= MOST_KEYS).then(|| listed().collect())?;
         let value = |key: &Key| Some((*key, frames.before_frame(first_frame, key)?.clone()));
         let start: Vec<_> = keys.into_iter().map(value).collect::<Option<_>>()?;

@@ -236,8 +236,7 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "N95:")]
-fn known_n95_segments_replay_though_a_builder_lists_each_read_once_a_slot() {
+fn segments_replay_though_a_builder_lists_each_read_once_a_slot() {
     let (mut parts, mut listed) = (FIXTURE.parts.clone(), std::collections::HashSet::new());
     for Part { chain, changes, .. } in &mut parts {
         changes.reads.retain(|key| listed.insert((*chain, *key)));
@@ -248,7 +247,7 @@ fn known_n95_segments_replay_though_a_builder_lists_each_read_once_a_slot() {
         let witnessed = witnessed(&export, Block::decode(&export.record, chain).unwrap());
         for places in segments(&witnessed.block, Duration::ZERO) {
             let segment = Segment::cut(&export.record.header, &witnessed, places).unwrap();
-            assert!(segment.replays(&FIXTURE.params), "N95: a true segment is refused");
+            assert!(segment.replays(&FIXTURE.params), "a true segment is refused");
         }
     }
 }
