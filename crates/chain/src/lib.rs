@@ -142,6 +142,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let stopped = tokio::select! {
         served = node.serve(with_progress(router)) => served.map_err(Error::from),
         worked = work(keeper, disk, publisher) => worked,
+        never = log.follow_revocations(&node) => match never {},
         other = log.other_history() => Err(other.into()),
         Some(failure) = failed.recv() => Err(failure),
     };

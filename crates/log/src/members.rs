@@ -3,7 +3,7 @@
 use crate::{
     LogClient, LogError,
     ledger::Command,
-    messages::{ATTEND_POLL, Attend, GetReleases, GetRevocations, Release, Releases},
+    messages::{ATTEND_POLL, Attend, GetReleases, GetRevocations, Release, Releases, attend_pause},
 };
 use flotilla_net::{Node, Refusal, Revocations};
 use flotilla_protocol::Rules;
@@ -28,7 +28,8 @@ pub enum Dismissal {
 /// Whenever those grow, it gives them all to `keep`.
 pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revocations) -> F) -> Dismissal {
     let log = LogClient::new(&node.net, node.cluster.clone());
-    let mut request = Attend { release, revocations: None };
+    let pause = attend_pause(&node.cluster, node.spec.role);
+    let mut request = Attend { release, revocations: None, pause };
     let (mut listed, mut kept) = (Revocations::default(), node.net.revoked.get());
     loop {
         let (network, revocations) = match log.0.leader.call(&request, ATTEND_POLL).await {
@@ -55,6 +56,7 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
         if node.spec.voter && !listed.covers(&known) && log.revoke(known).await.is_err() {
             sleep(ATTEND_POLL).await;
         }
+        sleep(pause).await;
     }
 }
 
@@ -62,6 +64,19 @@ impl LogClient {
     /// Linearizable.
     pub async fn revocations(&self) -> Result<Revocations, LogError> {
         self.0.leader.call(&GetRevocations, Duration::ZERO).await
+    }
+
+    /// For a node that [attends](attend) seldom: honours revocations as soon as a pushed status shows them.
+    pub async fn follow_revocations(&self, node: &Node) -> std::convert::Infallible {
+        let (mut pushed, mut seen) = (self.pushed_status(), 0);
+        loop {
+            _ = pushed.wait_for(|it| it.as_ref().is_some_and(|status| status.revocations > seen)).await;
+            if let Ok(listed) = self.revocations().await {
+                seen = listed.version();
+                node.net.revoked.add(&listed);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// For the operator. Adds these to the log's.

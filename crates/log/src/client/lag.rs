@@ -1,6 +1,6 @@
 //! Whether a node keeps up with the log.
 
-use super::LogClient;
+use super::{LogClient, LogError};
 use crate::ledger::Status;
 use flotilla_net::health::Condition;
 use std::{convert::Infallible, pin::pin, time::Duration};
@@ -12,9 +12,31 @@ const CAUGHT_UP: Duration = Duration::from_millis(500);
 const LONGEST_LAG: Duration = Duration::from_secs(5);
 /// Or until it has not heard where the log is for this long, which outlasts an election.
 const LONGEST_SILENCE: Duration = Duration::from_secs(9);
+/// Pushes come at least twice as often.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECK_PAUSE: Duration = Duration::from_secs(1);
 
 impl LogClient {
+    /// The next status that is pushed to this client's follower of records, which costs no message. Without that, the leader's.
+    pub async fn recent_status(&self) -> Result<Status, LogError> {
+        match self.next_pushed_status().await {
+            Some(status) => Ok(status),
+            None => self.status().await,
+        }
+    }
+
+    /// Waits for as long as pushed statuses show that there is no need to ask the leader.
+    pub(crate) async fn while_pushed(&self, is_old: impl Fn(Status) -> bool) {
+        while self.next_pushed_status().await.is_some_and(&is_old) {}
+    }
+
+    async fn next_pushed_status(&self) -> Option<Status> {
+        let mut pushed = self.pushed_status();
+        pushed.borrow().as_ref()?;
+        timeout(PUSH_TIMEOUT, pushed.changed()).await.ok()?.ok()?;
+        pushed.borrow().clone()
+    }
+
     /// Keeps `condition` true while this node keeps up. `reach` waits until it has got where the log was.
     pub async fn watch_lag<R: Future>(
         &self,
@@ -23,7 +45,8 @@ impl LogClient {
     ) -> Infallible {
         let status = || async {
             loop {
-                match self.status().await {
+                // A node that is behind gets its pushes late too.
+                match if condition.holds() { self.recent_status().await } else { self.status().await } {
                     Ok(status) => return status,
                     Err(_) => sleep(CHECK_PAUSE).await,
                 }

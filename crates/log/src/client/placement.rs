@@ -24,7 +24,9 @@ impl LogClient {
         tokio::spawn(self.0.alarm.guard(async move {
             let follow = async {
                 loop {
-                    let request = GetPlacement { after: Some(newest.borrow().version) };
+                    let version = newest.borrow().version;
+                    log.while_pushed(|status| status.placement <= version).await;
+                    let request = GetPlacement { after: Some(version) };
                     match log.0.leader.call(&request, PLACEMENT_POLL).await {
                         Ok(None) => {}
                         Ok(placed) => drop(newest.send_replace(log.addressed(placed).into())),

@@ -329,6 +329,8 @@ impl Ledger {
             history: self.history().id,
             redo_cursor: self.recovery.cursor(),
             index: self.changed,
+            placement: self.placement_version(),
+            revocations: self.revocations.version(),
         }
     }
 
@@ -396,4 +398,7 @@ pub struct Status {
     pub redo_cursor: u64,
     /// That of the newest event other than a heartbeat.
     pub index: LogIndex,
+    /// Their versions.
+    pub placement: u64,
+    pub revocations: u64,
 }

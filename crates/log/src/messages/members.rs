@@ -1,8 +1,12 @@
 //! What every node asks of the leader: the placement, the rules and the revoked keys.
 
 use super::NotLeader;
-use flotilla_net::Revocations;
-use flotilla_protocol::{Placement, Rules, request};
+use flotilla_net::{Revocations, health::shared_interval};
+use flotilla_protocol::{
+    Placement, Rules,
+    cluster::{Cluster, Role},
+    request,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -24,8 +28,16 @@ pub struct Attend {
     pub release: Release,
     /// The version that the caller last got. The answer waits for another.
     pub revocations: Option<u64>,
+    /// How long after the answer it will call again.
+    pub pause: Duration,
 }
 request!(Attend, "log.attend", Result<(Rules, Option<Revocations>), NotLeader>);
+
+/// Chain nodes share a fixed number of calls a second.
+pub fn attend_pause(cluster: &Cluster, role: Role) -> Duration {
+    let sharers = if role == Role::Chain { cluster.with_role(role).count() } else { 1 };
+    shared_interval(ATTEND_POLL / 8, sharers).saturating_sub(ATTEND_POLL)
+}
 
 /// What a node runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

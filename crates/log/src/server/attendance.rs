@@ -10,11 +10,14 @@ use tokio::time::Instant;
 
 /// A node that runs is heard within this time.
 const ROUND: Duration = ATTEND_POLL.saturating_mul(3);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 pub(super) struct Attendance {
-    since: Instant,
+    /// When every node that runs has had time to call.
+    complete_at: Instant,
     /// The nodes that count even while they are down.
     expected: Arc<[String]>,
+    /// Until when each node counts.
     heard: BTreeMap<String, (Instant, Release)>,
 }
 
@@ -25,24 +28,24 @@ pub(super) fn expected(cluster: &Cluster) -> Arc<[String]> {
 }
 
 impl Attendance {
-    pub fn new(expected: Arc<[String]>) -> Self {
-        Self { since: Instant::now(), expected, heard: BTreeMap::new() }
+    pub fn new(expected: Arc<[String]>, longest_pause: Duration) -> Self {
+        Self { complete_at: Instant::now() + ROUND + longest_pause, expected, heard: BTreeMap::new() }
     }
 
-    pub fn hear(&mut self, name: &str, release: Release) {
-        self.heard.insert(name.into(), (Instant::now(), release));
+    pub fn hear(&mut self, name: &str, release: Release, pause: Duration) {
+        self.heard.insert(name.into(), (Instant::now() + ROUND + pause.min(LONGEST_PAUSE), release));
     }
 
     /// A node counts while it is heard, even if the leader's config lacks it. A silent one may return as any release.
     fn present(&self) -> impl Iterator<Item = (&String, &Release)> {
-        let present = self.heard.iter().filter(|(_, (at, _))| at.elapsed() < ROUND);
+        let present = self.heard.iter().filter(|(_, (until, _))| Instant::now() < *until);
         present.map(|(name, (_, release))| (name, release))
     }
 
     pub fn releases(&self, rules: Rules) -> Releases {
         let nodes = BTreeMap::from_iter(self.present().map(|(name, it)| (name.clone(), it.clone())));
         let absent = Vec::from_iter(self.expected.iter().filter(|name| !nodes.contains_key(*name)).cloned());
-        let is_complete = absent.is_empty() && self.since.elapsed() >= ROUND;
+        let is_complete = absent.is_empty() && Instant::now() >= self.complete_at;
         let agreed = nodes.values().map(|release| release.rules).min().filter(|_| is_complete);
         Releases { rules, agreed, nodes, absent }
     }
@@ -54,11 +57,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn rules_are_agreed_only_when_every_expected_node_and_every_other_that_runs_knows_them() {
-        let mut attendance = Attendance::new(["builder".into(), "gateway".into()].into());
+        let mut attendance = Attendance::new(["builder".into(), "gateway".into()].into(), Duration::ZERO);
         let mut round = async |wait: Duration, heard: &[(&str, Rules)]| {
             tokio::time::advance(wait).await;
             for &(name, rules) in heard {
-                attendance.hear(name, Release { version: String::new(), rules });
+                attendance.hear(name, Release { version: String::new(), rules }, Duration::ZERO);
             }
             attendance.releases(Rules::V1).agreed
         };

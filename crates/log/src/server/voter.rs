@@ -78,6 +78,8 @@ pub(super) struct Voter {
     /// Those of the config, with their cores.
     verifiers: Vec<(Arc<str>, u16)>,
     expected: Arc<[String]>,
+    /// The chain nodes'.
+    attend_pause: Duration,
     hangs: Hangs,
     /// That of the config.
     placement: Arc<Placement>,
@@ -130,6 +132,7 @@ impl Voter {
                 .with_role(Role::Verifier)
                 .map(|node| (node.name.as_str().into(), node.threads as u16))
                 .collect(),
+            attend_pause: crate::messages::attend_pause(&node.cluster, Role::Chain),
             expected: attendance::expected(&node.cluster),
             hangs,
             placement: Placement::of(&node.cluster).into(),
@@ -213,7 +216,13 @@ impl Voter {
             let just_elected = self.last_term_led.swap(term, Relaxed) != term;
             let (epoch, slot_ms) = self.feed.read(|ledger| (ledger.lease().epoch, ledger.params().slot_ms));
             let leases = Leases::new(Duration::from_millis(slot_ms), &self.verifiers);
-            Roster::new(term, epoch, just_elected, leases, Attendance::new(self.expected.clone()))
+            Roster::new(
+                term,
+                epoch,
+                just_elected,
+                leases,
+                Attendance::new(self.expected.clone(), self.attend_pause),
+            )
         };
         let (roster, end) = roster.get_or_insert_with(|| (start(), mandate.end()));
         *end = mandate.end();

@@ -51,6 +51,10 @@ impl Condition {
         self.ready.0.send_if_modified(|all| all.insert(self.name, hindrance.clone()) != Some(hindrance));
     }
 
+    pub fn holds(&self) -> bool {
+        self.ready.0.borrow()[self.name].is_none()
+    }
+
     pub fn fail(&self, why: &str) {
         self.set(Some(why.into()));
     }

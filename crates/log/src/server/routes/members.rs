@@ -34,9 +34,9 @@ async fn placement(
 async fn attend(
     voter: Arc<Voter>,
     caller: Caller,
-    Attend { release, revocations: seen }: Attend,
+    Attend { release, revocations: seen, pause }: Attend,
 ) -> Result<(Rules, Option<Revocations>), NotLeader> {
-    voter.lead(|roster, _| roster.attendance.hear(&caller.name, release))?;
+    voter.lead(|roster, _| roster.attendance.hear(&caller.name, release, pause))?;
     voter.feed.wait_for_revocations(seen, ATTEND_POLL).await;
     Ok(voter.feed.read(|ledger| {
         (ledger.rules(), Some(ledger.revocations()).filter(|now| Some(now.version()) != seen).cloned())
