@@ -77,15 +77,17 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<Bytes>> {
+        // Not on the blocking threads, for each of which the allocator would keep pages of every size.
+        let buffers =
+            Vec::from_iter(ranges.iter().map(|it| Vec::with_capacity((it.end - it.start) as usize)));
         self.run(file, move |path, _| {
             let mut file = File::open(path)?;
-            let read = |Range { start, end }| {
-                let mut bytes = Vec::with_capacity((end - start) as usize);
+            let read = |(Range { start, end }, mut bytes): (_, Vec<u8>)| {
                 file.seek(SeekFrom::Start(start))?;
                 (&file).take(end - start).read_to_end(&mut bytes)?;
                 Ok(bytes.into())
             };
-            ranges.into_iter().map(read).collect()
+            ranges.into_iter().zip(buffers).map(read).collect()
         })
     }
 
