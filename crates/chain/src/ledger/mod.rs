@@ -327,7 +327,7 @@ impl Ledger {
         writes.into_iter().for_each(|(shard, writes)| batch.writes(shard, slot, &writes));
         sealed.rows.into_iter().for_each(|rows| batch.index(rows));
         self.standing.windows().try_for_each(|window| window.keep(slot))?;
-        batch.commit()?;
+        self.workers.pool().install(|| batch.commit())?;
         self.tend_checkpoints()
     }
 

@@ -8,13 +8,20 @@ use memmap2::Mmap;
 use std::{
     cell::Cell,
     fs::File,
+    ops::Range,
     path::Path,
     ptr,
     sync::{
         Once,
-        atomic::{Ordering::SeqCst, compiler_fence},
+        atomic::{
+            AtomicBool,
+            Ordering::{Relaxed, SeqCst},
+            compiler_fence,
+        },
     },
 };
+
+const PAGE_BYTES: usize = 4096;
 
 thread_local! {
     /// The map that this thread is reading, or null.
@@ -25,6 +32,8 @@ pub struct Mapped {
     map: Mmap,
     /// A signal handler cannot allocate.
     last_words: String,
+    /// Whether each page has been read through the map.
+    visited: Vec<AtomicBool>,
 }
 
 impl Mapped {
@@ -38,7 +47,23 @@ impl Mapped {
         let last_words =
             format!("error: cannot read {}: the disk failed, or the file was cut short\n", path.display());
         // SAFETY: the file does not change. Bytes are copied out before they are checked or used.
-        Ok(Self { map: unsafe { Mmap::map(file) }.at(path)?, last_words })
+        let map = unsafe { Mmap::map(file) }.at(path)?;
+        let visited = (0..map.len().div_ceil(PAGE_BYTES)).map(|_| false.into()).collect();
+        Ok(Self { map, last_words, visited })
+    }
+
+    fn pages(&self, bytes: &Range<usize>) -> impl Iterator<Item = &AtomicBool> {
+        self.visited[bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)].iter()
+    }
+
+    /// Whether these bytes are in memory, unless the system has run short of it since they were read.
+    pub fn has_read(&self, bytes: &Range<usize>) -> bool {
+        self.pages(bytes).all(|page| page.load(Relaxed))
+    }
+
+    pub fn copy(&self, bytes: Range<usize>, to: &mut Vec<u8>) {
+        self.read(|all| all[bytes.clone()].clone_into(to));
+        self.pages(&bytes).for_each(|page| page.store(true, Relaxed));
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&[u8]) -> T) -> T {

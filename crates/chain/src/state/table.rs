@@ -132,10 +132,10 @@ impl Table {
     pub fn read<'a>(&self, buckets: Range<usize>, buffer: &'a mut ReadBuffer) -> Result<Vec<Leaf<'a>>> {
         let ReadBuffer { bytes: buffer, cached_only } = buffer;
         let (start, end) = (self.offsets[buckets.start], self.offsets[buckets.end]);
-        // A page of the map may have to come from the disk, and nothing would say so.
-        if let Some(mapped) = self.mapped.as_ref().filter(|_| !*cached_only) {
-            buffer.clear();
-            mapped.read(|bytes| buffer.extend_from_slice(&bytes[start as usize..end as usize]));
+        let bytes = start as usize..end as usize;
+        // A page that is new to the map may have to come from the disk, and nothing would say so.
+        if let Some(mapped) = self.mapped.as_ref().filter(|mapped| !*cached_only || mapped.has_read(&bytes)) {
+            mapped.copy(bytes, buffer);
         } else {
             buffer.resize((end - start) as usize, 0);
             let read = if *cached_only { os::read_cached } else { File::read_exact_at };

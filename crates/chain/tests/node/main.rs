@@ -321,6 +321,32 @@ async fn outlives_a_record_of_garbage() {
     rig.expect_everything().await;
 }
 
+/// The node leaves such a part's keys out of its witness, so that fits no replay.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_verifier_rejects_a_part_whose_keys_decode_and_whose_end_does_not() {
+    let mut rig = Rig::started(&["whole"], 1).await;
+    rig.seal_with(|part| {
+        let packed = [zstd::decode_all(&part.0[1..]).unwrap(), vec![0xff; 3]].concat();
+        EncodedPart([&part.0[..1], &zstd::bulk::compress(&packed, 1).unwrap()].concat().into())
+    })
+    .await;
+    for name in ["first", "second"] {
+        let spec = spec(name, Role::Verifier);
+        let net = rig.log.nodes.network(&flotilla_net::Caller::node(&spec));
+        tokio::spawn(flotilla_verifier::run(flotilla_net::Node {
+            spec,
+            net,
+            ..rig.log.nodes.node("builder")
+        }));
+    }
+    let dropped = async {
+        while rig.builder.status().await.unwrap().branch == 0 {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE / 4, dropped).await.expect("the record is dropped");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn stops_when_the_verified_root_is_not_its_own() {
     let mut rig = Rig::new().await;

@@ -8,6 +8,7 @@ mod clocks;
 mod commands;
 mod directory;
 mod examples;
+mod extracts;
 mod gateways;
 mod harness;
 mod health;

@@ -25,7 +25,7 @@ fn burn(gateway: &Gateway, account: usize, nonce: u64) -> Signed {
     signed
 }
 
-fn count(node: &Node, metric: &str) -> u64 {
+pub fn count(node: &Node, metric: &str) -> u64 {
     let metrics = ureq::get(&node.metrics).call().unwrap().body_mut().read_to_string().unwrap();
     let line = metrics.lines().find(|line| line.starts_with(metric));
     line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
