@@ -48,7 +48,7 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     std::fs::create_dir_all(&data_dir).with_context(|| format!("cannot create {}", data_dir.display()))?;
     start_logging();
     let recorder = monitor::install_recorder(&spec, &release)?;
-    crate::pauses::watch()?;
+    crate::pauses::watch(spec.role)?;
     crate::memory::warm(&cluster, &spec)?;
     // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
