@@ -1,4 +1,4 @@
-//! `run`, `callOn`, `readOn` and proxies, with chains as nodes, so that one program serves any set of chains.
+//! `run`, `callOn`, `readOn`, proxies and their lookups, with chains as nodes, so that one program serves any set of chains.
 
 use super::{
     Tracer, Unsupported,
@@ -9,7 +9,7 @@ use super::{
 };
 use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg, RequestShape};
 use alloy_primitives::{Address, U256};
-use alloy_sol_types::{SolCall, SolError};
+use alloy_sol_types::{SolCall, SolError, SolValue};
 use flotilla_machine::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC, IChains, gas, proxy};
 use flotilla_protocol::{CallKind, CallOutcome, Chain, Rules};
 use std::array;
@@ -31,6 +31,8 @@ impl<W: World> Tracer<'_, W> {
             IChains::callOnCall::SELECTOR => message.is_static,
             _ if self.graph.truth(message.value) => return Err(Unsupported::Native),
             IChains::readOnCall::SELECTOR => true,
+            IChains::proxyOfCall::SELECTOR => return self.look_up(message, args),
+            IChains::remoteOfCall::SELECTOR => return self.remote_of(message, args),
             IChains::runCall::SELECTOR if message.depth == 0 => return self.run_legs(message, args),
             _ => return Err(Unsupported::Native),
         };
@@ -70,6 +72,29 @@ impl<W: World> Tracer<'_, W> {
         } else {
             self.proxy_of(message.origin_chain, signer)
         }
+    }
+
+    fn look_up(&mut self, message: &Message, args: &[Byte]) -> Result<Ending, Unsupported> {
+        let (chain, target, mut meter) =
+            (self.word(args, 0)?, self.address(args, 1)?, Meter::new(message.gas));
+        self.require_known(chain)?;
+        meter.charge(gas::LOOKUP);
+        let proxy = if self.same(chain, message.chain) { target } else { self.proxy_of(chain, target) };
+        self.end(CallOutcome::Success, self.graph.node(proxy).bytes.to_vec(), meter)
+    }
+
+    fn remote_of(&mut self, message: &Message, args: &[Byte]) -> Result<Ending, Unsupported> {
+        let (address, mut meter, ids) =
+            (self.address(args, 0)?, Meter::new(message.gas), self.facts.env.chain_ids);
+        meter.charge(gas::LOOKUP + COSTS.warm_storage_read_cost());
+        let account = self.visit(&mut meter, message.chain, address)?;
+        let remote = proxy::parse(&self.code(account)?.1, ids).map(|(chain, target)| (chain.id(ids), target));
+        // It may be the sender of a static crossing, which opens no proxy.
+        if remote.is_none() && message.is_static {
+            return Err(Unsupported::Native);
+        }
+        let output = remote.unwrap_or_default().abi_encode();
+        self.end(CallOutcome::Success, output.into_iter().map(Byte::Const).collect(), meter)
     }
 
     fn run_legs(&mut self, message: &Message, args: &[Byte]) -> Result<Ending, Unsupported> {
@@ -292,6 +317,11 @@ impl<W: World> Tracer<'_, W> {
         Ok(self.graph.assemble(*word))
     }
 
+    fn address(&mut self, tuple: &[Byte], index: usize) -> Result<Reg, Unsupported> {
+        let word = self.word(tuple, index)?;
+        Some(self.graph.address(word)).filter(|address| self.same(word, *address)).ok_or(Unsupported::Native)
+    }
+
     fn size(&mut self, tuple: &[Byte], index: usize) -> Result<usize, Unsupported> {
         let word = self.word(tuple, index)?;
         Ok(self.graph.pin(word).saturating_to())
@@ -309,10 +339,8 @@ impl<W: World> Tracer<'_, W> {
 
     fn target<'t>(&mut self, tuple: &'t [Byte], data_index: usize) -> Result<Target<'t>, Unsupported> {
         let (len, content) = self.array(tuple, data_index)?;
-        let (chain, word) = (self.word(tuple, 0)?, self.word(tuple, 1)?);
-        let to = self.graph.address(word);
-        let data = content.get(..len).filter(|_| self.same(word, to)).ok_or(Unsupported::Native)?;
-        Ok(Target { chain, to, data })
+        let (chain, to) = (self.word(tuple, 0)?, self.address(tuple, 1)?);
+        Ok(Target { chain, to, data: content.get(..len).ok_or(Unsupported::Native)? })
     }
 }
 

@@ -50,16 +50,16 @@ impl<'a> Frame<'a> {
         self.read(graph, span)
     }
 
-    /// Does an instruction that copies to memory from the input, the code, the last output or memory.
-    fn copy(&mut self, graph: &mut Graph, code: &Bytecode, opcode: u8) -> Result<(), Unsupported> {
+    /// Does an instruction that copies to memory from the input, some code, the last output or memory.
+    fn copy(&mut self, graph: &mut Graph, code: &[u8], opcode: u8) -> Result<(), Unsupported> {
         let [to, from, len] = self.cursor.pop()?;
         let to = self.span(graph, to, len)?;
         self.meter.charge(if opcode == MCOPY { COSTS.mcopy_cost(to.len) } else { COSTS.copy_cost(to.len) });
         let bytes = match opcode {
             CALLDATACOPY => self.input(graph, from, to.len)?,
             RETURNDATACOPY => self.returned(graph, from, to.len)?,
-            CODECOPY => {
-                let code = code.original_byte_slice().iter().skip(graph.pin(from).saturating_to());
+            CODECOPY | EXTCODECOPY => {
+                let code = code.iter().skip(graph.pin(from).saturating_to());
                 padded(code.copied().map(Byte::Const), to.len)
             }
             _ => self.span(graph, from, len).and_then(|from| self.read(graph, from))?,
@@ -255,7 +255,16 @@ impl<W: World> Tracer<'_, W> {
                 let bytes = graph.node(value).bytes;
                 frame.write(graph, span, &bytes[32 - span.len..])?;
             }
-            MCOPY | CALLDATACOPY | CODECOPY | RETURNDATACOPY => frame.copy(graph, code, opcode)?,
+            MCOPY | CALLDATACOPY | CODECOPY | RETURNDATACOPY => {
+                frame.copy(graph, code.original_byte_slice(), opcode)?
+            }
+            EXTCODECOPY => {
+                let [address] = frame.cursor.pop()?;
+                let address = graph.address(address);
+                let account = self.visit(&mut frame.meter, message.chain, address)?;
+                let (_, code) = self.code(account)?;
+                frame.copy(&mut self.graph, &code, opcode)?;
+            }
             SSTORE => {
                 let [slot, value] = frame.cursor.pop()?;
                 self.sstore(&mut frame.meter, [message.chain, message.target, slot], value)?;

@@ -242,7 +242,16 @@ impl Random {
         match self.0.random_range(0..100) {
             0..25 => value.then(self.slot()).ops(&[SSTORE]),
             25..42 => value.then(self.offset()).ops(&[self.pick(&[MSTORE, MSTORE, MSTORE, MSTORE8])]),
-            42..46 => {
+            42 => {
+                let owner = if self.0.random_bool(0.5) { argument(2) } else { asm().ops(&[CALLER]) };
+                asm()
+                    .push(self.pick(&[0, 7, 70]))
+                    .then(self.offset())
+                    .then(self.offset())
+                    .then(owner)
+                    .ops(&[EXTCODECOPY])
+            }
+            43..46 => {
                 let copy = self.pick(&[CALLDATACOPY, MCOPY, CODECOPY]);
                 asm().push(self.pick(&[7, 32, 70])).then(self.offset()).then(self.offset()).ops(&[copy])
             }
@@ -276,12 +285,26 @@ impl Random {
                     .then(self.offset())
                     .ops(&[MSTORE])
             }
-            // `remoteOf(CALLER)`.
-            76 if level > 0 => {
-                let selector = asm().push(u32::from_be_bytes(IChains::remoteOfCall::SELECTOR).into());
-                let input =
-                    selector.push(CALL_AREA - 28).ops(&[MSTORE, CALLER]).push(CALL_AREA + 4).ops(&[MSTORE]);
-                let call = input.push(64).push(0).push(36).push(CALL_AREA).address(SYSTEM_ADDRESS);
+            // `remoteOf(CALLER)`, or `proxyOf` it.
+            76 | 77 if level > 0 => {
+                let (selector, first) = match self.0.random_bool(0.5) {
+                    true => (IChains::remoteOfCall::SELECTOR, asm().ops(&[CALLER])),
+                    false => (IChains::proxyOfCall::SELECTOR, argument(3)),
+                };
+                let selector =
+                    asm().push(u32::from_be_bytes(selector).into()).push(CALL_AREA - 28).ops(&[MSTORE]);
+                let input = selector
+                    .then(first)
+                    .push(CALL_AREA + 4)
+                    .ops(&[MSTORE, CALLER])
+                    .push(CALL_AREA + 36)
+                    .ops(&[MSTORE]);
+                let call = input
+                    .push(64)
+                    .push(0)
+                    .push(self.pick(&[36, 68, 68]))
+                    .push(CALL_AREA)
+                    .address(SYSTEM_ADDRESS);
                 self.condition().if_zero(call.ops(&[GAS, STATICCALL, POP]))
             }
             72..80 => {
