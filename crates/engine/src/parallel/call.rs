@@ -17,6 +17,7 @@ use crate::{
     program::Openings,
     roll::Roll,
 };
+use alloy_consensus::Transaction as _;
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -31,6 +32,8 @@ use std::{
 
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
+/// Or as few as the first figure, once their gas limits add up to the second. Heavy ones often come back with their keys together.
+const HEAVY_CHUNK: (usize, u64) = (4, 16_000_000);
 const _: () = assert!(CHUNK <= Openings::MAX_TRANSACTIONS);
 /// While guesses are this many chunks ahead of the committer, receipts come first.
 const LEAD: usize = 16;
@@ -42,6 +45,8 @@ const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
 const CHUNK_TIME: Duration = Duration::from_millis(2);
 
 pub struct Chunk<'a> {
+    /// Its first transaction's place in the offer.
+    start: usize,
     transactions: &'a [Arc<Transaction>],
     /// The committer turns these into true results, or into nothing for transactions that are left out.
     guesses: OnceLock<Mutex<(Vec<Guess<'a>>, Verdicts)>>,
@@ -54,14 +59,23 @@ pub struct Chunk<'a> {
 
 impl<'a> Chunk<'a> {
     pub fn split(transactions: &'a [Arc<Transaction>]) -> Vec<Self> {
-        let chunk = |transactions| Self {
+        let chunk = |start, transactions| Self {
+            start,
             transactions,
             guesses: OnceLock::new(),
             steps: OnceLock::new(),
             findings: OnceLock::new(),
             included: OnceLock::new(),
         };
-        transactions.chunks(CHUNK).map(chunk).collect()
+        let (mut chunks, mut start) = (Vec::with_capacity(transactions.len().div_ceil(CHUNK)), 0);
+        while let rest @ [first, ..] = &transactions[start..] {
+            // Only the first is looked at, since none is in this core's cache.
+            let fitting = HEAVY_CHUNK.1 / first.envelope.gas_limit().max(1);
+            let len = (fitting as usize).clamp(HEAVY_CHUNK.0, CHUNK).min(rest.len());
+            chunks.push(chunk(start, &rest[..len]));
+            start += len;
+        }
+        chunks
     }
 
     /// Puts together the receipts of a call that has run, and gives each thread its buffers back.
@@ -170,7 +184,10 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             let Committer { cells, roll, notes, .. } = committer;
             let chains =
                 cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
-            let offered = |index: usize| &*self.chunks[index / CHUNK].transactions[index % CHUNK];
+            let offered = |index: usize| {
+                let chunk = &self.chunks[self.chunks.partition_point(|chunk| chunk.start <= index) - 1];
+                &*chunk.transactions[index - chunk.start]
+            };
             let Setting { time, isolate, plain, .. } = *self.setting;
             let (mut lines, mut deadline) = (Vec::new(), Duration::ZERO);
             if time != Duration::MAX && !roll.left_out.is_empty() {
@@ -207,7 +224,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         committer.count_dead_ends(dead_ends);
         let mut drafted =
             Drafted { drafts, own: 0..0, found, origin: committer.cells.borrow(found), verdicts };
-        for ((turn, guess), end) in (number * CHUNK..).zip(chunk.transactions).zip(guesses).zip(ends) {
+        for ((turn, guess), end) in (chunk.start..).zip(chunk.transactions).zip(guesses).zip(ends) {
             drafted.own = drafted.own.end..usize::from(*end);
             if let Some(scheduled) = self.schedule.take(turn.0, self.setting, scratch) {
                 (*guess, drafted.own.start) = (committer.adopt(scheduled), drafted.own.end);
@@ -253,7 +270,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         // A schedule makes its own guesses.
         let is_late = self.schedule.len() > 0 || deadlines.stops_new_work();
         let starts = if is_late { Vec::new() } else { self.setting.open(chunk.transactions, scratch) };
-        let is_hurried = || clock.has_reached(started + CHUNK_TIME);
+        let is_hurried = || self.setting.isolate && clock.has_reached(started + CHUNK_TIME);
         let has_forecasts = !is_late && self.setting.has_forecasts();
         let forecasts = if has_forecasts { self.forecast(number, is_hurried, scratch) } else { Vec::new() };
         let mut forecasts = forecasts.into_iter().peekable();

@@ -130,6 +130,7 @@ pub struct Setting<'a, S> {
     pub options: Options,
     /// Whether others may pass a transaction that is throttled.
     pub isolate: bool,
+    pub is_scheduled: bool,
 }
 
 impl<'a, S: StateReader> Setting<'a, S> {
@@ -166,12 +167,12 @@ impl<'a, S: StateReader> Setting<'a, S> {
         !self.forecast.is_empty() || self.options.scheduling == Scheduling::Forecasts
     }
 
-    /// Whether a worker is to leave to the committer what no whole program covers.
-    pub fn skips(&self, transaction: &Transaction, hurried: impl Fn() -> bool) -> bool {
-        self.isolate && (hurried() || self.futile.contains(&target(transaction)))
+    /// Whether a worker is to leave it to the committer if it needs the machine.
+    pub fn is_futile(&self, transaction: &Transaction) -> bool {
+        self.isolate && !self.is_scheduled && self.futile.contains(&target(transaction))
     }
 
-    /// `start` is from [`Self::open`]. A worker that is `hurried` leaves to the committer whatever needs the machine.
+    /// `start` is from [`Self::open`]. A worker that is `hurried` leaves to the committer whatever no whole program covers.
     pub fn guess(
         &self,
         (transaction, start): (&'a Transaction, &Result<Start<'a>, NoStart>),
@@ -188,7 +189,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
             Err(NoStart::Aside) => return Guess::Aside,
             Err(NoStart::Unguessed | NoStart::Forecast) => return Guess::Unguessed,
         };
-        if self.skips(transaction, hurried) {
+        if hurried() {
             return Guess::Skipped(fork);
         }
         match self.along_trail((transaction, fork), Mode::First, scratch) {

@@ -202,6 +202,7 @@ impl Parallel {
             time: limits.time,
             deadlines: roll.deadlines.clone(),
             options: *options,
+            is_scheduled,
             isolate,
         };
         scratch.iter_mut().for_each(|scratch| scratch.get_mut().sums.clear());

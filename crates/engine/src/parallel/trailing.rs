@@ -102,6 +102,9 @@ impl<'a, S: StateReader> Setting<'a, S> {
             (Ok(_), Some(keys)) => Err(Guess::Missing(keys)),
             (Ok(outcome), None) if outcome.access.touches.is_empty() => Ok(outcome),
             (Ok(outcome), None) => Err(Guess::Plain(Box::new(outcome), [None, fork])),
+            (Err(_), _) if matches!(mode, Mode::First | Mode::Rehearsal) && self.is_futile(transaction) => {
+                Err(Guess::Skipped(fork))
+            }
             (Err(route), _) => {
                 let source = Source { base: Hopeful::new(self.state, 0), ..source };
                 Err(self.by_machine(&source, transaction, [route, fork], scratch))

@@ -126,10 +126,30 @@ fn sums_that_go_stale_in_every_way_equal_serial_execution() {
     assert_often(&Vec::from_par_iter((0..seeds() / 4).into_par_iter().map(play)), 20, |stats| stats.shifted);
 }
 
-/// In this network a constant's register happens to be the one in which the next join expects it.
+/// A loop starts from a constant, at a join that an earlier call has left open. With one of these stacks, the constant's register
+/// is the very one in which the join expects the count.
 #[test]
 fn a_constant_that_need_not_move_reaches_its_join() {
-    play((136, Some(Theme::Scans)), |_| {}, |_| {}).unwrap();
+    let (mut duel, contract) = (
+        Duel::with_options(Options { use_whole_programs: false, join_at_once: true, ..eagerly() }),
+        Address::repeat_byte(0xc0),
+    );
+    for height in 0..6 {
+        let argument = || asm().push(4).ops(&[CALLDATALOAD]);
+        let count = argument().ops(&[DUP1]).if_zero(asm().log(1).ops(&[POP]).push(3));
+        let fork = || asm().load(0).if_zero(asm().log(1));
+        duel.install(
+            CHAINS[0],
+            contract,
+            &asm().ops(&vec![PUSH0; height]).then(count).then(counting_down(fork().then(fork()))).0,
+            0,
+        );
+        for count in [2, 0, 2, 0] {
+            let input = [&[0; 4][..], &U256::from(count).to_be_bytes::<32>()].concat();
+            let offer = [duel.sign(user(0), call(CHAINS[0], contract, input))];
+            duel.frame(&offer);
+        }
+    }
 }
 
 /// Sixty payments have 2⁶⁰ paths, and each batch adds to one total.

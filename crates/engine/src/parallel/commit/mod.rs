@@ -194,7 +194,9 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         }
         let contract = contract.unwrap_or_else(|| target(transaction));
         if self.shares.is_spent(&contract, || deadlines.time_left()) {
-            if matches!(guess, Guess::Plain(..)) || self.setting.futile.contains(&target(transaction)) {
+            if matches!(guess, Guess::Plain(..))
+                || (matches!(guess, Guess::Skipped(_)) && self.setting.is_futile(transaction))
+            {
                 self.notes.futile.insert(target(transaction));
             }
             return Err(LeftOut::Throttled { chain: contract.0, contract: contract.1 });

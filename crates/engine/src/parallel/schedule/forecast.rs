@@ -54,7 +54,7 @@ impl Steps {
             if !matches!(setting.exempt(transaction), Some(NoStart::Forecast)) {
                 continue;
             }
-            rehearsed.push(if setting.skips(transaction, &is_hurried) {
+            rehearsed.push(if is_hurried() {
                 (at, Err(Guess::Skipped(None)))
             } else {
                 (at, steps.add(setting, transaction, scratch))
