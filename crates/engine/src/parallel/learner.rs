@@ -108,6 +108,12 @@ impl Learner {
     fn programs(&mut self, lesson: &Lesson) -> Result<Programs, Failure> {
         let facts =
             Facts::new(&self.machine, &lesson.env, &lesson.transaction).ok_or(Failure::Unsupported)?;
+        // An earlier lesson in the queue often has the same path.
+        if matches!(lesson.fork, Fork::Call(_))
+            && self.forest.1.calls.run(&facts, lesson, &mut self.regs, &mut self.buffers).is_ok()
+        {
+            return Ok(Programs::Calls(Growth::default()));
+        }
         let expected =
             self.machine.execute(&lesson.env, lesson, &lesson.transaction).or(Err(Failure::Rejected))?;
         if let Fork::Call(_) = lesson.fork {

@@ -17,6 +17,9 @@ use flotilla_machine::{Outcome, Tip};
 use flotilla_protocol::{StateReader, Transaction};
 use std::ops::Range;
 
+/// An entry with fewer is still being learned.
+const FEW_PATHS: u32 = 12;
+
 /// The drafts of one transaction, of which at most one holds.
 pub struct Drafted<'t> {
     pub drafts: &'t Drafts,
@@ -59,10 +62,12 @@ pub enum Setback {
 }
 
 impl<S: StateReader> Committer<'_, '_, S> {
-    /// A walk that found no program was wasted, unless one may yet be learned there.
+    /// A walk that found no program was wasted, unless its entry is still being learned.
     pub fn count_dead_ends(&mut self, dead_ends: &[(PathId, Option<Fork>)]) {
         for (root, fork) in dead_ends {
-            self.tallies[*root as usize].wasted += u32::from(self.is_unlearnable(*fork));
+            self.tallies[*root as usize].wasted += u32::from(
+                self.is_unlearnable(fork.filter(|fork| self.setting.library.family(*fork) < FEW_PATHS)),
+            );
         }
     }
 
