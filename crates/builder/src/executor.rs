@@ -117,12 +117,14 @@ impl Executor {
     }
 
     pub fn report(&self) {
-        let Stats { redone, composed, speculated, aside, serial, programs, rejected_traces, .. } =
-            self.fast.stats();
+        let Stats {
+            redone, composed, speculated, postponed, aside, serial, programs, rejected_traces, ..
+        } = self.fast.stats();
         let ways = [
             ("redone", redone),
             ("composed", composed),
             ("speculated", speculated),
+            ("postponed", postponed),
             ("aside", aside),
             ("serial", serial),
         ];

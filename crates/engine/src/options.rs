@@ -47,7 +47,7 @@ impl Options {
     }
 }
 
-/// Counts since the engine started. The first five say how included transactions got their results.
+/// Counts since the engine started. The first six say how included transactions got their results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     /// A worker ran a program, and the committer at most its slice.
@@ -56,6 +56,8 @@ pub struct Stats {
     pub composed: u64,
     /// A worker ran those or the machine, and nothing that it read had changed, apart from sums.
     pub speculated: u64,
+    /// A worker ran programs for single calls again, once the rest of the call was committed.
+    pub postponed: u64,
     /// The machine ran off to the side.
     pub aside: u64,
     /// The committer ran the machine.

@@ -61,7 +61,7 @@ pub enum LeftOut {
     Missing(Vec<(Chain, Key)>),
     /// It must follow an earlier transaction that has to wait: its sender's, or any in strict order.
     Behind,
-    /// The call ran out of gas, load or time.
+    /// The call ran out of gas, load or time, or it could not keep this one's place.
     NoRoom,
     /// It is long, and is executing off to the side. Offer it again in each call.
     Running,

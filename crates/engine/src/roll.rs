@@ -10,12 +10,15 @@ use std::time::Duration;
 /// In strict order one transaction without a result wastes all the work done on later ones. So work that has
 /// begun may go on for this many times the limit.
 const STRICT_GRACE: u32 = 10;
+/// Postponed reruns may overrun the limit by one part in this many.
+const OVERRUN: u32 = 3;
 
 #[derive(Clone)]
 pub struct Deadlines {
     clock: Clock,
     new_work: Duration,
     all_work: Duration,
+    overrun: Duration,
 }
 
 impl Deadlines {
@@ -25,6 +28,10 @@ impl Deadlines {
 
     pub fn time_left(&self) -> Duration {
         self.new_work.saturating_sub(self.clock.now())
+    }
+
+    pub fn is_overrun(&self) -> bool {
+        self.clock.has_reached(self.overrun)
     }
 
     pub fn stops_all_work(&self) -> bool {
@@ -51,7 +58,12 @@ impl Roll {
             [1, grace].map(|times| clock.now().saturating_add(limits.time.saturating_mul(times)));
         Self {
             limits,
-            deadlines: Deadlines { clock: clock.clone(), new_work, all_work },
+            deadlines: Deadlines {
+                clock: clock.clone(),
+                new_work,
+                all_work,
+                overrun: all_work.saturating_add(limits.time / OVERRUN),
+            },
             waiting: HashSet::default(),
             left_out: Vec::new(),
             weight: 0,
@@ -73,8 +85,26 @@ impl Roll {
         } else {
             let gas = self.limits.gas.min(self.limits.transaction_gas);
             let is_too_long = gas < TX_GAS_CAP && gas_limit > gas;
-            (is_too_long || self.load().reaches(self.limits.load)).then_some(LeftOut::NoRoom)
+            (is_too_long || self.is_full()).then_some(LeftOut::NoRoom)
         }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.load().reaches(self.limits.load)
+    }
+
+    /// Whether a transaction that is left out holds up only its sender's later ones on its own chain.
+    pub fn is_free(&self) -> bool {
+        self.limits.order == Order::Free
+    }
+
+    /// Keeps gas for a transaction that has had no obstacle, until it is released.
+    pub fn reserve(&mut self, gas: u64) {
+        self.limits.gas -= gas;
+    }
+
+    pub fn release(&mut self, gas: u64) {
+        self.limits.gas += gas;
     }
 
     /// `keys` covers every transaction so far.

@@ -4,9 +4,11 @@
 //! each cell also names the place where its key was [found](Found).
 
 mod changes;
+mod past;
 mod table;
 mod trail;
 
+pub use past::Past;
 pub use table::{CellId, Table};
 pub use trail::{Shift, Trail};
 
@@ -136,6 +138,12 @@ impl<'c> Cells<'c> {
     #[inline]
     pub fn find(&self, mark: Mark) -> Slot {
         self.table.find(mark)
+    }
+
+    /// `found` must have the value from before the call, unless the key has a cell.
+    #[inline]
+    pub fn read(&self, mark: Mark, found: &Found) -> Read {
+        self.find(mark).map_or_else(|| Read::State(mark, *found), Read::Cell)
     }
 
     /// The key's value, if this call has written it.

@@ -22,11 +22,20 @@ struct Cell {
     with_code: bool,
 }
 
+/// A write, and what the field held if it had been written before.
+pub struct Change {
+    pub cell: CellId,
+    pub field: Field,
+    pub old: Option<U256>,
+}
+
 pub struct Table {
     index: HashTable<CellId>,
     cells: Vec<Cell>,
     /// Those that have been written, which is rare.
     code_hashes: HashMap<CellId, U256>,
+    /// Those since the first [point](Self::point).
+    changes: Option<Vec<Change>>,
 }
 
 #[inline]
@@ -41,7 +50,7 @@ fn bit(field: Field) -> u8 {
 impl Table {
     pub fn with_capacity(cells: usize) -> Self {
         let index = HashTable::with_capacity(cells);
-        Self { index, cells: Vec::with_capacity(cells), code_hashes: HashMap::default() }
+        Self { index, cells: Vec::with_capacity(cells), code_hashes: HashMap::default(), changes: None }
     }
 
     #[inline]
@@ -102,8 +111,26 @@ impl Table {
         })
     }
 
+    /// Names the present, so that it can be [read later](super::Past).
+    pub fn point(&mut self) -> usize {
+        self.changes.get_or_insert_default().len()
+    }
+
+    pub(super) fn take_changes(&mut self) -> Vec<Change> {
+        self.changes.take().unwrap_or_default()
+    }
+
+    #[inline(never)]
+    fn remember(&mut self, cell: CellId, field: Field) {
+        let old = self.get(cell, field);
+        self.changes.get_or_insert_default().push(Change { cell, field, old });
+    }
+
     #[inline]
     pub fn set(&mut self, id: CellId, field: Field, value: U256) {
+        if self.changes.is_some() {
+            self.remember(id, field);
+        }
         let cell = &mut self.cells[id as usize];
         cell.written |= bit(field);
         match field {

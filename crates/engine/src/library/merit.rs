@@ -16,6 +16,12 @@ pub struct Tally {
     pub wasted: u32,
 }
 
+impl Tally {
+    pub fn is_poor(self) -> bool {
+        self.wasted > POOR.0 * self.served
+    }
+}
+
 #[derive(Default)]
 pub struct Merit {
     /// How many reviews ago it was last of use.
@@ -29,12 +35,11 @@ impl Merit {
         self.rest_left > 0
     }
 
-    pub fn review(&mut self, Tally { served, wasted }: Tally) {
+    pub fn review(&mut self, tally @ Tally { served, wasted }: Tally) {
         self.idle = if served > 0 { 0 } else { self.idle.saturating_add(1) };
         self.rest_left = self.rest_left.saturating_sub(1);
         if served + wasted >= MANY {
-            self.poor_reviews =
-                if wasted > POOR.0 * served { self.poor_reviews.saturating_add(1) } else { 0 };
+            self.poor_reviews = if tally.is_poor() { self.poor_reviews.saturating_add(1) } else { 0 };
             if let Some(rests) = self.poor_reviews.checked_sub(POOR.1) {
                 self.rest_left = REST.0 << rests.min((REST.1 / REST.0).ilog2());
             }

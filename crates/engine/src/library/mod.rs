@@ -21,6 +21,7 @@ use std::cmp::Reverse;
 const MAX_DEPTH: u8 = 8;
 /// The most programs under one entry. Paths that go on multiplying are left to the programs for single calls.
 const MAX_FAMILY: u32 = 64;
+const MATURE_FAMILY: u32 = 8;
 
 pub type PathId = u32;
 
@@ -125,9 +126,9 @@ impl Library {
         self.routes.get(&fork).copied().ok_or_else(|| self.has_room(fork).then_some(fork))
     }
 
-    /// How many paths there are under the same entry.
-    pub fn family(&self, fork: Fork) -> u32 {
-        self.lineage(fork).map_or(0, |(root, _)| self.path(root).family)
+    /// The root of a fork's entry, if that has enough paths to be judged by how they do.
+    pub fn mature_root(&self, fork: Fork) -> Option<PathId> {
+        Some(self.lineage(fork)?.0).filter(|root| self.path(*root).family >= MATURE_FAMILY)
     }
 
     fn has_room(&self, fork: Fork) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! The calling thread is the committer, and guesses only while it has nothing to commit.
 //!
-//! A helper is woken at most twice: to guess chunks, and to finish once all
+//! A helper is woken to guess chunks, for any postponed reruns, and to finish once all
 //! are committed. It builds the receipts of the chunks that it guessed, which are still in its cache.
 
 use super::{
@@ -10,6 +10,7 @@ use super::{
     drafting::Findings,
     guess::{Guess, Scratch, Setting},
     lookahead::{self, Line},
+    postponed::Postponed,
     schedule::{Schedule, Steps},
 };
 use crate::{
@@ -39,6 +40,7 @@ const _: () = assert!(CHUNK <= Openings::MAX_TRANSACTIONS);
 const LEAD: usize = 16;
 /// Waking a thread for less than this much guessing costs the other roles more than it gains the call.
 const WORK_PER_THREAD: Duration = Duration::from_micros(1000);
+const RERUNS_PER_THREAD: usize = 12;
 /// What a chunk takes when programs cover it.
 const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
@@ -113,6 +115,7 @@ pub struct Call<'c, 'a, S> {
     /// The first chunk that no thread has taken to guess.
     next: AtomicUsize,
     committed: AtomicUsize,
+    postponed: OnceLock<Postponed<'c, 'a>>,
     ending: OnceLock<Ending<'c>>,
 }
 
@@ -144,6 +147,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             chunks,
             next: AtomicUsize::new(0),
             committed: AtomicUsize::new(0),
+            postponed: OnceLock::new(),
             ending: OnceLock::new(),
         }
     }
@@ -155,7 +159,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         mut committer: Committer<'c, 'a, S>,
     ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
         let (mut roll, notes) = self.pool.in_place_scope(|scope| {
-            let _release = Release(&self.ending);
+            let _release = (Release(&self.ending), Release(&self.postponed));
             let mut threads = 1;
             let mut recruit = |wanted: usize| {
                 while threads < wanted.min(scratch.len()) {
@@ -181,7 +185,13 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 self.commit(number, &mut committer, scratch);
                 self.committed.store(number + 1, Ordering::Release);
             }
-            let Committer { cells, roll, notes, .. } = committer;
+            let Committer { mut cells, mut roll, mut notes, postponed: jobs, .. } = committer;
+            if !jobs.is_empty() {
+                recruit(jobs.len().div_ceil(RERUNS_PER_THREAD));
+                let postponed = self.postponed.get_or_init(|| Postponed::new(cells, jobs));
+                postponed.help(self.setting, scratch);
+                (cells, notes.postponed) = postponed.settle(self.setting.state, &mut roll);
+            }
             let chains =
                 cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
             let offered = |index: usize| {
@@ -201,6 +211,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 chains,
                 next: AtomicUsize::new(0),
             });
+            self.postponed.get_or_init(Postponed::default);
             self.finish(own, scratch);
             (roll, notes)
         });
@@ -328,6 +339,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
+        self.postponed.wait().help(self.setting, scratch);
         let Ending { cells: Some(cells), lines, deadline, chains, next } = self.ending.wait() else { return };
         let do_next = |scratch: &mut Scratch| {
             let task = next.fetch_add(1, Ordering::Relaxed);

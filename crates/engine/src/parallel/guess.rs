@@ -3,6 +3,7 @@
 use super::{
     commit::Verdicts,
     drafting::{Findings, NoStart, Start},
+    postponed::Setbacks,
     schedule::{Scheduled, Sums},
     shares::{Marked, target},
     trailing::Mode,
@@ -122,6 +123,7 @@ pub struct Setting<'a, S> {
     pub uncovered: &'a Marked,
     /// Targets that have had long transactions.
     pub long: &'a Marked,
+    pub setbacks: &'a Setbacks,
     /// Transactions that have gone aside.
     pub aside: HashSet<TxHash>,
     /// The call's limit.

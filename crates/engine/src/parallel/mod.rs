@@ -14,6 +14,7 @@ mod guess;
 mod learner;
 mod lessons;
 mod lookahead;
+mod postponed;
 mod schedule;
 mod shadow;
 mod shares;
@@ -38,6 +39,7 @@ use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
 use guess::{Scratch, Setting};
 use lessons::Lessons;
 use parking_lot::Mutex;
+use postponed::Setbacks;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use schedule::{Choice, Habits, Schedule, Timing};
 use shares::{Marked, Shares};
@@ -73,6 +75,7 @@ pub struct Parallel {
     contention: Contention,
     choice: Choice,
     habits: Habits,
+    setbacks: Setbacks,
     pub stats: Stats,
 }
 
@@ -102,6 +105,7 @@ impl Parallel {
             contention: Contention::default(),
             choice: Choice::default(),
             habits: Habits::default(),
+            setbacks: Setbacks::default(),
             stats: Stats::default(),
         })
     }
@@ -197,6 +201,7 @@ impl Parallel {
             long,
 
             unguessed: &self.unguessed,
+            setbacks: &self.setbacks,
             forecast: &contention.forecast,
             uncovered: &contention.uncovered,
             time: limits.time,
@@ -220,9 +225,16 @@ impl Parallel {
             roll,
             notes,
             buffers,
+            offer: transactions,
+            postponed: Vec::new(),
         };
         let (changes, roll, notes) = Call::new(&setting, pool, &chunks, &schedule).run(scratch, committer);
-        let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, ..Batch::default() };
+        let others = Chunk::join(chunks, scratch);
+        let (report, garbage) = schedule.finish();
+        self.stats.postponed += notes.postponed.included.len() as u64;
+        self.setbacks.next_call(&notes.postponed);
+        let included = notes.postponed.merge(others, &roll.left_out);
+        let batch = Batch { transactions: included, changes, ..Batch::default() };
 
         let outcome = roll.into_outcome(batch);
         let time = plain.clock.beside().now().saturating_sub(started);
@@ -230,7 +242,6 @@ impl Parallel {
         let mut starts_forecasts = false;
         if is_scheduled {
             self.stats.scheduled += transactions.len() as u64;
-            let (report, garbage) = schedule.finish();
             self.pool.spawn(|| drop(garbage));
             self.habits.next_call(report, &notes.in_vain);
         } else {

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     calls::Purpose,
-    cells::{Hints, Trail},
+    cells::{Hints, Past, Trail},
     found::Found,
     hopeful::{Hopeful, MAX_GUESSES},
     library::Fork,
@@ -27,6 +27,8 @@ pub enum Mode<'v> {
     Second(&'v Versions, usize, Hints<'v>),
     /// On the state from before the call, moved by the steps of earlier rehearsals.
     Forecast(&'v Sums),
+    /// On the true state at a point of the call, and only on programs.
+    Past(&'v Past<'v>, usize, Hints<'v>),
 }
 
 /// Notes each read in a trail.
@@ -43,6 +45,13 @@ impl<S: StateReader> StateReader for Source<'_, S> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         let (mark, before) = (Mark::new(chain, key), || self.base.get(chain, key));
+        let or_recalled = |guessed: Option<Value>, first: Hints| match guessed {
+            Some(value) => Some((value, true)),
+            None => Some((
+                first.recall(mark, &self.followed).map(|it| it.value(|_| None)).or_else(before)?,
+                false,
+            )),
+        };
         let (value, is_guessed) = match self.mode {
             Mode::First | Mode::Rehearsal => {
                 let value = before()?;
@@ -50,16 +59,9 @@ impl<S: StateReader> StateReader for Source<'_, S> {
                     .advanced((chain, key), &value)
                     .map_or((value, false), |it| (it, true))
             }
-            Mode::Second(versions, index, first) => match versions.get(mark, index) {
-                Some(value) => (value.clone(), true),
-                None => {
-                    (first.recall(mark, &self.followed).map(|it| it.value(|_| None)).or_else(before)?, false)
-                }
-            },
-            Mode::Forecast(sums) => match sums.foretell((mark, key), before) {
-                Some(value) => (value, true),
-                None => (before()?, false),
-            },
+            Mode::Second(versions, index, first) => or_recalled(versions.get(mark, index).cloned(), first)?,
+            Mode::Past(past, point, first) => or_recalled(past.get(mark, point), first)?,
+            Mode::Forecast(sums) => or_recalled(sums.foretell((mark, key), before), Hints::default())?,
         };
         let mut trail = self.trail.borrow_mut();
         trail.marks.push(mark);
@@ -79,7 +81,11 @@ impl<'a, S: StateReader> Setting<'a, S> {
         mode: Mode,
         scratch: &mut Scratch,
     ) -> Result<Outcome, Guess<'a>> {
-        let purpose = if matches!(mode, Mode::Rehearsal) { Purpose::Rehearsal } else { Purpose::Guess };
+        let purpose = match mode {
+            Mode::Rehearsal => Purpose::Rehearsal,
+            Mode::First | Mode::Forecast(_) => Purpose::Guess,
+            Mode::Second(..) | Mode::Past(..) => Purpose::Result,
+        };
         let (mut trail, base) = (std::mem::take(&mut scratch.trail), Hopeful::new(self.state, MAX_GUESSES));
         trail.clear();
 
@@ -104,6 +110,9 @@ impl<'a, S: StateReader> Setting<'a, S> {
             (Ok(outcome), None) => Err(Guess::Plain(Box::new(outcome), [None, fork])),
             (Err(_), _) if matches!(mode, Mode::First | Mode::Rehearsal) && self.is_futile(transaction) => {
                 Err(Guess::Skipped(fork))
+            }
+            (Err(_), missing) if matches!(mode, Mode::Past(..)) => {
+                Err(missing.map_or(Guess::None, Guess::Missing))
             }
             (Err(route), _) => {
                 let source = Source { base: Hopeful::new(self.state, 0), ..source };

@@ -221,7 +221,7 @@ impl Duel {
             for (_, why) in left_out {
                 match why {
                     LeftOut::Missing(keys) => fetched.extend(keys),
-                    LeftOut::Behind => {}
+                    LeftOut::Behind | LeftOut::NoRoom => {}
                     why => return Err(format!("left out: {why:?}")),
                 }
             }

@@ -105,6 +105,44 @@ fn a_guess_does_not_stand_for_a_sender_who_has_since_become_too_poor() {
     assert_eq!(duel.parallel.stats().shifted, 1);
 }
 
+/// A probe reverts with the counter and with an account's balance, unless the counter is 10. A call with no data counts.
+#[test]
+fn a_revert_is_postponed_only_while_nothing_depends_on_it() {
+    let mut duel = Duel::with(false, Scheduling::Never);
+    let count = asm().load(0).push(1).ops(&[ADD]).save(0).ops(&[STOP]);
+    let goes_on = asm().load(0).push(10).ops(&[XOR]).if_zero(asm().ops(&[STOP]));
+    let seen = asm().load(0).ops(&[PUSH0, CALLDATALOAD, BALANCE, ADD]).finish(REVERT);
+    duel.install(
+        HOME,
+        COUNTER,
+        &asm().ops(&[CALLDATASIZE]).if_zero(count).set(1, 1).set(2, 1).then(goes_on).then(seen).0,
+        0,
+    );
+    let count = || call(HOME, COUNTER, Vec::new());
+    let probe = |account| call(HOME, COUNTER, word(user(account)).to_be_bytes_vec());
+    // Gives how many were postponed, and the places of those left out. These then get through at once.
+    let mut frame = |offer: &[(u8, TxEip1559)]| {
+        let offer = Vec::from_iter(offer.iter().map(|(sender, tx)| duel.sign(user(*sender), tx.clone())));
+        let (limits, before) =
+            (Limits { time: Duration::from_secs(600), ..Limits::NONE }, duel.parallel.stats());
+        let outcome = duel.parallel.execute(&duel.state, &duel.slot, &offer, limits);
+        let included = Vec::from_iter(outcome.batch.transactions.iter().map(|it| it.transaction.clone()));
+        assert_eq!(outcome.batch, duel.frame(&included).batch);
+        let left_out = Vec::from_iter(outcome.left_out.iter().map(|(index, _)| *index));
+        assert_eq!(
+            duel.frame(&Vec::from_iter(left_out.iter().map(|index| offer[*index].clone()))).left_out,
+            []
+        );
+        (duel.parallel.stats().postponed - before.postponed, left_out)
+    };
+    frame(&[(0, count()), (1, probe(9))]);
+    assert_eq!(frame(&[(0, count()), (1, probe(9)), (0, count()), (2, probe(0)), (0, count())]), (2, vec![]));
+    assert_eq!(frame(&[(0, count()), (1, probe(9)), (2, probe(1))]), (1, vec![2]));
+    assert_eq!(frame(&[(0, count()), (1, probe(9)), (0, probe(1))]), (0, vec![1]));
+    assert_eq!(frame(&[(0, count()), (1, probe(9)), (1, count())]), (0, vec![]));
+    assert_eq!(frame(&[(0, count()), (0, count()), (1, probe(9)), (0, count())]), (0, vec![2]));
+}
+
 #[test]
 fn a_miss_reports_all_its_keys_and_holds_up_only_its_sender() {
     let offer = [count(0, 0, 100), count(0, 1, 0), count(1, 0, 0), count(0, 2, 99)];

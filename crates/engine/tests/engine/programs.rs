@@ -103,6 +103,7 @@ fn networks_with_each_kind_of_contention_equal_serial_execution() {
         match theme {
             Theme::Sums => assert_often(&all, 20, |stats| stats.shifted),
             Theme::Scans => assert_often(&all, 20, |stats| stats.joins),
+            Theme::Reverts => assert_often(&all, 5, |stats| stats.postponed),
             Theme::Siblings | Theme::Following => {}
         }
     }
@@ -126,7 +127,7 @@ fn sums_that_go_stale_in_every_way_equal_serial_execution() {
     assert_often(&Vec::from_par_iter((0..seeds() / 4).into_par_iter().map(play)), 20, |stats| stats.shifted);
 }
 
-/// A loop starts from a constant, at a join that an earlier call has left open. With one of these stacks, the constant's register
+/// A count is a constant, at a join that an earlier call has left open. With one of these stacks, the constant's register
 /// is the very one in which the join expects the count.
 #[test]
 fn a_constant_that_need_not_move_reaches_its_join() {
@@ -134,14 +135,14 @@ fn a_constant_that_need_not_move_reaches_its_join() {
         Duel::with_options(Options { use_whole_programs: false, join_at_once: true, ..eagerly() }),
         Address::repeat_byte(0xc0),
     );
-    for height in 0..6 {
+    for height in 0..20 {
         let argument = || asm().push(4).ops(&[CALLDATALOAD]);
         let count = argument().ops(&[DUP1]).if_zero(asm().log(1).ops(&[POP]).push(3));
         let fork = || asm().load(0).if_zero(asm().log(1));
         duel.install(
             CHAINS[0],
             contract,
-            &asm().ops(&vec![PUSH0; height]).then(count).then(counting_down(fork().then(fork()))).0,
+            &asm().ops(&vec![PUSH0; height]).then(count).then(fork()).then(fork()).finish(RETURN).0,
             0,
         );
         for count in [2, 0, 2, 0] {

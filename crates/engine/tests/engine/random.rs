@@ -35,6 +35,8 @@ pub fn play(
     watch: impl Fn(&Outcome),
 ) -> Result<Stats, String> {
     let mut random = Random(StdRng::seed_from_u64(seed), theme);
+    // Reruns are postponed only in frames with a time limit, and for senders who have no other transaction there.
+    let (senders, cold_share) = if theme == Some(Theme::Reverts) { (16, 0.6) } else { (6, 0.1) };
     let mut machine = Machine::new();
     let scheduling = match seed % 16 {
         3 | 7 | 11 | 15 => Scheduling::Always,
@@ -55,7 +57,7 @@ pub fn play(
         if theme.is_some() {
             random.reset_sums(&mut duel);
         }
-        let sign = |_| duel.sign(user(random.0.random_range(0..6)), random.transaction());
+        let sign = |_| duel.sign(user(random.0.random_range(0..senders)), random.transaction());
         let offer: Vec<_> = (0..FRAME_TRANSACTIONS).map(sign).collect();
         let (env, mut overlay) = (duel.env(), Overlay::new(&duel.state));
         for transaction in &offer {
@@ -63,7 +65,7 @@ pub fn play(
             overlay.commit(&outcome.access);
             watch(&outcome);
         }
-        if theme.is_some() && random.0.random_bool(0.1) {
+        if theme.is_some() && random.0.random_bool(cold_share) {
             duel.try_cold_frames(offer)?;
         } else {
             assert_eq!(duel.try_frame(&offer)?.left_out, []);

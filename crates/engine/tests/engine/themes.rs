@@ -31,9 +31,11 @@ pub enum Theme {
     Scans,
     /// Keys that come from counters, and from hashes of contended values.
     Following,
+    /// Costly calls that look at a price and at balances, and then mostly revert with what they saw.
+    Reverts,
 }
 
-pub const THEMES: [Theme; 4] = [Theme::Siblings, Theme::Sums, Theme::Scans, Theme::Following];
+pub const THEMES: [Theme; 5] = [Theme::Siblings, Theme::Sums, Theme::Scans, Theme::Following, Theme::Reverts];
 
 /// Pops a count, which is not zero, and runs `body` with each number from that down to one on top of the stack.
 pub fn counting_down(body: Asm) -> Asm {
@@ -101,6 +103,7 @@ impl Random {
             Theme::Sums => self.sum(),
             Theme::Scans => self.scan(level),
             Theme::Following => self.following(),
+            Theme::Reverts => self.reverting(level),
         }
     }
 
@@ -119,6 +122,18 @@ impl Random {
             code = code.then(bit).if_zero(arm);
         }
         code
+    }
+
+    fn reverting(&mut self, level: usize) -> Asm {
+        let costly =
+            asm().ops(&[CALLER]).save(200).push(0).save(200).ops(&[CALLER]).save(201).push(0).save(201);
+        let seen = asm().load(PRICE).then(argument(2)).ops(&[BALANCE, XOR]).finish(REVERT);
+        let goes_on = if self.0.random_bool(0.7) {
+            argument(1)
+        } else {
+            asm().load(PRICE).then(argument(0)).ops(&[ADD])
+        };
+        costly.then(self.siblings(level)).then(goes_on).push(1).ops(&[AND]).if_zero(seen)
     }
 
     fn amount(&mut self) -> Asm {

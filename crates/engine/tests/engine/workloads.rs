@@ -133,7 +133,7 @@ fn tidewater_from_an_empty_cache() {
 #[test]
 fn bots_in_calls_that_leave_transactions_out() {
     let stats = bots_with_gaps(Scheduling::Never);
-    assert!(stats.composed > 2 * stats.serial, "{stats:?}");
+    assert!(stats.composed > 2 * stats.serial && stats.postponed > 500, "{stats:?}");
 }
 
 #[test]

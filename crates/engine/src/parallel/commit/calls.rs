@@ -10,12 +10,17 @@ use crate::{
     library::Fork,
     parallel::{
         guess::{Guess, Scratch},
+        postponed::{Job, writes_only_its_sender},
         shares::target,
     },
 };
+use alloy_consensus::Transaction as _;
 use flotilla_machine::Outcome;
 use flotilla_protocol::{StateReader, Transaction, weight};
 use std::sync::Arc;
+
+/// A rerun that spends less takes no longer than postponing it.
+const LEAST_POSTPONED_GAS: u64 = 60_000;
 
 impl<'a, S: StateReader> Committer<'_, 'a, S> {
     /// It reuses the guess's lookups and hashes, and falls back on the machine.
@@ -63,6 +68,39 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         }
         *guess = Guess::Plain(Box::new(outcome), [None, fork]);
         Ok(())
+    }
+
+    /// Says whether it has [postponed](crate::parallel::postponed) the rerun of a stale guess.
+    pub(super) fn postpone(&mut self, transaction: &'a Arc<Transaction>, guess: &mut Guess) -> bool {
+        let Guess::Trailed(outcome, trail, _) = guess else { return false };
+        let (setting, index) = (self.setting, self.buffers.index);
+        let may_leave_out =
+            setting.isolate && self.roll.is_free() && self.aside.reservation.holder().is_none();
+        let is_worth_it = outcome.gas_spent >= LEAST_POSTPONED_GAS && setting.options.threads.get() > 1;
+        let is_alone = || writes_only_its_sender(outcome, trail) && self.cells.find(trail.marks[0]).is_none();
+        if !(may_leave_out && is_worth_it && is_alone()) || setting.setbacks.contains(transaction) {
+            return false;
+        }
+        // Its sender's next transaction would be refused for its nonce.
+        let last = &mut self.buffers.last_indexes;
+        if last.is_empty() {
+            last.extend((index..).zip(&self.offer[index..]).map(|(at, it)| ((it.home, it.signer), at)));
+        }
+        if last[&(transaction.home, transaction.signer)] != index {
+            return false;
+        }
+        self.learn_from(transaction, guess);
+        let Guess::Trailed(outcome, trail, _) = std::mem::take(guess) else {
+            unreachable!("it was just one")
+        };
+        self.roll.reserve(transaction.envelope.gas_limit());
+        self.postponed.push(Job {
+            index,
+            point: self.cells.table.point(),
+            transaction,
+            run: Ok((outcome, trail)).into(),
+        });
+        true
     }
 
     /// Commits a worker's run, or else gives a key that it saw wrongly.

@@ -17,9 +17,6 @@ use flotilla_machine::{Outcome, Tip};
 use flotilla_protocol::{StateReader, Transaction};
 use std::ops::Range;
 
-/// An entry with fewer is still being learned.
-const FEW_PATHS: u32 = 12;
-
 /// The drafts of one transaction, of which at most one holds.
 pub struct Drafted<'t> {
     pub drafts: &'t Drafts,
@@ -66,7 +63,7 @@ impl<S: StateReader> Committer<'_, '_, S> {
     pub fn count_dead_ends(&mut self, dead_ends: &[(PathId, Option<Fork>)]) {
         for (root, fork) in dead_ends {
             self.tallies[*root as usize].wasted += u32::from(
-                self.is_unlearnable(fork.filter(|fork| self.setting.library.family(*fork) < FEW_PATHS)),
+                self.is_unlearnable(fork.filter(|fork| self.setting.library.mature_root(*fork).is_none())),
             );
         }
     }

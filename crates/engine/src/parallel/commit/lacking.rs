@@ -13,8 +13,8 @@ use std::sync::Arc;
 /// Only a path that has spent no more than this gets programs for single calls, or a whole one, which has no other bound
 /// on its time.
 const MAX_TRACED_GAS: [u64; 2] = [6_000_000, 1_000_000];
-/// An entry waits longer to learn another path for each this many that it has.
-const MANY_PATHS: u32 = 32;
+/// An entry whose paths mostly fail waits this many times as long to learn another.
+const RELUCTANCE: u32 = 32;
 
 impl<S: StateReader> Committer<'_, '_, S> {
     pub(super) fn is_unlearnable(&self, fork: Option<Fork>) -> bool {
@@ -32,7 +32,9 @@ impl<S: StateReader> Committer<'_, '_, S> {
             let Some(fork) = fork.filter(|_| outcome.gas_spent <= most) else { continue };
             self.notes.awaiting_programs +=
                 usize::from(matches!(fork, Fork::Call(_)) && !self.lessons.has_given_up(fork));
-            let patience = setting.options.patience * (1 + setting.library.family(fork) / MANY_PATHS);
+            let is_poor =
+                setting.library.mature_root(fork).is_some_and(|root| self.tallies[root as usize].is_poor());
+            let patience = setting.options.patience * if is_poor { RELUCTANCE } else { 1 };
             self.lessons.offer(fork, patience, || {
                 let touches = match trail {
                     Some(trail) => trail.reads(&Current(&self.cells, setting.state))?,

@@ -13,6 +13,7 @@ use super::{
     aside::{Aside, Progress},
     guess::{Guess, Lacking, Scratch, Setting},
     lessons::Lessons,
+    postponed::{Job, Settled},
     schedule::Scheduled,
     shares::{Contract, Shares, target},
 };
@@ -25,6 +26,7 @@ use crate::{
     program::Reg,
     roll::Roll,
 };
+use alloy_primitives::Address;
 use drafts::Setback;
 use flotilla_machine::{Outcome, Tip, Touch};
 use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value, weight};
@@ -43,6 +45,8 @@ pub struct Committer<'c, 'a, S> {
     pub roll: Roll,
     pub notes: Notes,
     pub buffers: Buffers,
+    pub offer: &'a [Arc<Transaction>],
+    pub postponed: Vec<Job<'a>>,
 }
 
 /// What the call has taught, to be acted on once workers no longer read the library.
@@ -59,6 +63,7 @@ pub struct Notes {
     pub rerun_gas: u64,
     /// Transactions that ran in the machine, and may soon have programs.
     pub awaiting_programs: usize,
+    pub postponed: Settled,
 }
 
 #[derive(Default)]
@@ -68,6 +73,8 @@ pub struct Buffers {
     shifts: Vec<Shift>,
     /// Of the transaction whose turn it is, in the offer.
     index: usize,
+    /// Of each sender's last transaction from here on, once that is needed.
+    last_indexes: HashMap<(Chain, Address), usize>,
 }
 
 impl<'a, S: StateReader> Committer<'_, 'a, S> {
@@ -191,6 +198,9 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         };
         if is_late && self.buffers.index > 0 {
             return Err(LeftOut::NoRoom);
+        }
+        if self.postpone(transaction, guess) {
+            return Ok(());
         }
         let contract = contract.unwrap_or_else(|| target(transaction));
         if self.shares.is_spent(&contract, || deadlines.time_left()) {
