@@ -6,6 +6,7 @@
 
 pub mod disk;
 pub mod ledger;
+mod patch;
 pub mod server;
 pub mod testing;
 

@@ -23,9 +23,13 @@ pub(crate) fn decompress(stored: &[u8]) -> Result<Vec<u8>, DecodeError> {
         [version, ..] => return Err(DecodeError::PartVersion(*version)),
         [] => return Err(DecodeError::malformed("empty")),
     };
-    let size = match zstd::zstd_safe::get_frame_content_size(compressed) {
-        Ok(Some(size)) if size <= MAX_PART_BYTES as u64 => size as usize,
-        _ => return Err(DecodeError::malformed("a part's size is missing or over the limit")),
-    };
+    let size = content_size(compressed)?;
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).map_err(DecodeError::malformed)
+}
+
+pub(super) fn content_size(compressed: &[u8]) -> Result<usize, DecodeError> {
+    match zstd::zstd_safe::get_frame_content_size(compressed) {
+        Ok(Some(size)) if size <= MAX_PART_BYTES as u64 => Ok(size as usize),
+        _ => Err(DecodeError::malformed("a part's size is missing or over the limit")),
+    }
 }

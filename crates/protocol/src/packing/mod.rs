@@ -18,6 +18,7 @@
 mod envelope;
 mod mappings;
 mod pack;
+mod patch;
 mod reader;
 mod source;
 mod unpack;
