@@ -108,7 +108,7 @@ async fn serve(
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
-    let followed = LogClient::new(&node.net, node.cluster.clone());
+    let followed = sender.followed.clone();
     let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
     let events = events.unwrap_or_else(|| follow_log(&followed, select));
     let (clients, mut router) = (rpc::clients(), sender.directory.add_routes(Router::new(), &node));

@@ -5,6 +5,8 @@ use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
 
 /// How many bytes one permutation takes in.
 const RATE: usize = 136;
+/// Room for these is taken at once, since most batches are new.
+const USUAL_BLOCKS: usize = 24;
 
 /// Messages that wait to be hashed together.
 #[derive(Default)]
@@ -22,6 +24,9 @@ impl KeccakBatch {
 
     /// The message is what `write` appends.
     pub fn push_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        if self.ends.is_empty() {
+            self.messages.reserve(USUAL_BLOCKS * RATE);
+        }
         write(&mut self.messages);
         self.messages.push(0x01);
         let end = self.messages.len().next_multiple_of(RATE);
@@ -32,6 +37,9 @@ impl KeccakBatch {
 
     /// Gives the hashes in order, and leaves the batch empty.
     pub fn finish(&mut self) -> Vec<B256> {
+        if self.ends.is_empty() {
+            return Vec::new();
+        }
         let mut hashes = vec![B256::ZERO; self.ends.len()];
         let (blocks, _) = self.messages.as_chunks();
         Keccak::new().with_backend(Sponges { blocks, ends: &self.ends, hashes: &mut hashes });

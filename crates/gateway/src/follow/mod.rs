@@ -7,6 +7,7 @@
 //! Reads wait for the log's committed position, so a client that has a receipt can read its effects. A refusal
 //! waits for a position too, so it cannot overtake a receipt.
 
+mod extracts;
 mod parts;
 mod state;
 
@@ -23,6 +24,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{runtime::Handle, sync::oneshot};
+use tokio_util::task::AbortOnDropHandle;
 
 const EVENTS_AHEAD: usize = 8;
 const ABANDONED_FRAMES_AHEAD: usize = 16;
@@ -37,6 +39,10 @@ pub async fn follow(
     sender: Arc<Sender>,
     cores: usize,
 ) -> Result<(), Error> {
+    if sender.upstream.is_some() {
+        let task = AbortOnDropHandle::new(tokio::spawn(extracts::apply_all(events, mirror, sender)));
+        return task.await.unwrap_or(Err(Error::FollowerPanicked));
+    }
     let outliners = Outliners::start(cores.div_ceil(2).max(2))?;
     let runtime = Handle::current();
     let (mut failure, failed) = oneshot::channel();
@@ -60,7 +66,6 @@ async fn apply_all(
     outliners: &Outliners,
 ) -> Result<(), Error> {
     let state = StateThread::start(mirror.clone(), sender.clone())?;
-    let is_full = sender.upstream.is_none();
     let frame_seconds = metrics::histogram!("flotilla_gateway_stage_seconds", "stage" => "frame");
     let read = |(index, event): (LogIndex, Event)| {
         let arrived = Instant::now();
@@ -77,23 +82,13 @@ async fn apply_all(
             sender.executed(&parts, std::mem::take(&mut origins).as_ref());
             frame_seconds.record(arrived.elapsed());
             state.write(index, parts)?;
-        } else if let Event::Extract(extract) = event {
-            let slot = extract.header.position.slot;
-            let receipts =
-                mirror.pass(Arc::unwrap_or_clone(extract)).map_err(|cause| Error::Frame { slot, cause })?;
-            sender.give(receipts, std::mem::take(&mut origins).as_ref());
-            frame_seconds.record(arrived.elapsed());
-            state.write(index, Vec::new())?;
         } else if let Event::Origins(of_next) = event {
             origins = of_next;
         } else {
             origins = Arc::default();
             event.check_rules()?;
             if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
-                let revoked = match is_full {
-                    true => revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?,
-                    false => Inherited::default(),
-                };
+                let revoked = revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?;
                 mirror.inherit(revoked, redo.clone(), *redo_cursor);
             }
             state.observe(index, event).await?;

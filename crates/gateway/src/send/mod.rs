@@ -2,7 +2,7 @@
 //!
 //! [`Sender::send`] admits it to the [`pending`] set, `recover` finds its signer, `forward` hands it to
 //! the builder, and the log's follower resolves it when a committed frame holds it. Its receipt is read from that
-//! frame, and goes out once `confirm` has asked the log whether it stands.
+//! frame, and goes out once `confirm` knows that it stands.
 //!
 //! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
@@ -32,6 +32,7 @@ use crate::{
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::Tuning;
+use flotilla_log::LogClient;
 use flotilla_net::{Directory, Node, health::Condition};
 use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Session, Transaction};
 use label::Marks;
@@ -63,6 +64,8 @@ pub struct Sender {
     mirror: Arc<Mirror>,
     /// Only a gateway that only sends has this.
     pub upstream: Option<Arc<Upstream>>,
+    /// The client that its events come from.
+    pub followed: LogClient,
     unconfirmed: Unconfirmed,
     /// Not `parking_lot`'s, whose waiters yield their core, and on a full machine get it back milliseconds later.
     pending: std::sync::Mutex<Pending>,
@@ -102,6 +105,7 @@ impl Sender {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
             upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
             directory,
+            followed: LogClient::new(&node.net, node.cluster.clone()),
             unconfirmed: Unconfirmed::default(),
             conditions: node.ready.require(["log", "lag", "builder"]),
             node,
@@ -186,7 +190,7 @@ impl Sender {
         };
         let ended = receipts.into_iter().filter_map(end).collect();
         drop(pending);
-        self.unconfirmed.add(ended, self.mirror.log().confirmed());
+        self.unconfirmed.add(ended, self.followed.confirmed());
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
