@@ -96,7 +96,8 @@ impl Upstream {
     }
 
     async fn survey(&self) -> Vec<(Peer, Health)> {
-        join_all(self.peers().into_iter().map(async |peer| (peer.clone(), health(&peer).await))).await
+        join_all(self.peers().into_iter().map(|peer| async move { (peer.clone(), health(&peer).await) }))
+            .await
     }
 
     /// Says whether any answers. While the log elects a leader none does, and then the choice stands.
