@@ -29,7 +29,7 @@ use tokio::{
 };
 
 /// The least size at which a body goes in thirds. It takes nearly 5 ms to cross a slow link whole.
-pub(super) const LARGE_BODY: usize = 0;
+pub(super) const LARGE_BODY: usize = 160 << 10;
 /// A body is sent whole if its patch takes this much longer than a body should.
 const PATCH_WAIT: Duration = Duration::from_millis(300);
 /// How soon to try again after a node has failed, or the budget has run out.

@@ -56,30 +56,6 @@ impl Piece {
         Self { place: place as u8, count: count as u8, bytes: body.slice(cut(place)..cut(place + 1)) }
     }
 
-    /// Three pieces, of which any two make the body and its length.
-    pub fn coded(body: &Bytes) -> Vec<Self> {
-        let mut data = [&(body.len() as u32).to_le_bytes()[..], body].concat();
-        data.resize(data.len().next_multiple_of(4), 0);
-        let halves = Vec::from_iter(data.chunks(data.len() / 2).map(<[u8]>::to_vec));
-        let parity = reed_solomon_simd::encode(2, 1, &halves).expect("the halves are equal and even");
-        (0..)
-            .zip(halves.into_iter().chain(parity))
-            .map(|(place, bytes)| Self { place, count: 3, bytes: bytes.into() })
-            .collect()
-    }
-
-    pub fn decode(held: &[(usize, Bytes)]) -> Option<Bytes> {
-        let halves = held.iter().filter(|(place, _)| *place < 2).cloned();
-        let parity = held.iter().filter(|(place, _)| *place == 2).map(|(_, bytes)| (0, bytes));
-        let mut all = std::collections::BTreeMap::from_iter(
-            reed_solomon_simd::decode(2, 1, halves.clone(), parity).ok()?,
-        );
-        all.extend(halves.map(|(place, bytes)| (place, bytes.to_vec())));
-        let data = Vec::from_iter(all.into_values()).concat();
-        let (length, body) = data.split_first_chunk()?;
-        Some(body.get(..u32::from_le_bytes(*length) as usize)?.to_vec().into())
-    }
-
     pub fn whole(body: &Bytes) -> Self {
         Self::of(body, 0, 1)
     }

@@ -52,16 +52,9 @@ impl Assembly {
         }
         let mut pieces = self.pieces.lock();
         pieces.insert((count, place), bytes);
-        let held = pieces
-            .range((count, 0)..(count, count))
-            .map(|((_, place), piece)| (usize::from(*place), piece.clone()));
-        let held = Vec::from_iter(held);
-        if count == 1 {
-            _ = self.packed.set(held[0].1.clone());
-        } else if held.len() == 2
-            && let Some(body) = Piece::decode(&held)
-        {
-            _ = self.packed.set(body);
+        let held = Vec::from_iter(pieces.range((count, 0)..(count, count)).map(|(_, piece)| piece.clone()));
+        if held.len() == usize::from(count) {
+            _ = self.packed.set(if let [whole] = &held[..] { whole.clone() } else { held.concat().into() });
         }
         Ok(())
     }
@@ -78,5 +71,30 @@ impl Assembly {
                 .ok_or_else(|| StoreError::Invalid("the pieces make another frame".into()))
         };
         self.checked.get_or_try_init(check).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::made_up_frame;
+    use flotilla_protocol::{Params, RecordHeader, Tip};
+
+    #[tokio::test(start_paused = true)]
+    async fn only_all_pieces_of_one_cut_of_the_named_frame_make_a_body() {
+        let (params, pieces) = (Params::default(), Pieces::default());
+        let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
+        let frame = made_up_frame(&mut tip, 1, 0, params.all_chains().iter().zip([Bytes::from("a part")]));
+        let (hash, packed) = (frame.header.hash(), Body::pack(&frame).packed);
+        let assemble = async |hash, cuts: &[(usize, usize)]| {
+            let assembly = pieces.assembly(hash);
+            cuts.iter().try_for_each(|&(place, count)| assembly.add(Piece::of(&packed, place, count)))?;
+            assembly.body().await.map(|body| body.packed.clone())
+        };
+        assert_eq!(assemble(hash, &[(2, 3), (0, 3), (1, 3)]).await, Ok(packed.clone()));
+        assert_eq!(assemble(hash, &[(2, 3), (0, 1)]).await, Ok(packed.clone()));
+        assert_eq!(assemble(hash, &[(2, 3), (0, 3), (0, 3), (1, 2)]).await, Err(StoreError::Incomplete));
+        assert!(matches!(assemble(FrameHash::ZERO, &[(0, 1)]).await, Err(StoreError::Invalid(_))));
+        assert!(pieces.assembly(hash).add(Piece { place: 0, count: 0, bytes: packed.clone() }).is_err());
     }
 }
