@@ -1,6 +1,6 @@
 //! Gets frames' bodies while they are still being synced and ordered, so that a commit finds them here.
 //!
-//! A follower keeps a call waiting at every log node, and each body comes from the one of its holders whose
+//! A follower keeps a stream open at every log node, and each body comes from the one of its holders whose
 //! [`Share`] the follower is in. This only saves time. A body is used only once a committed notice names its hash,
 //! and one that does not come is fetched in the usual way.
 
@@ -12,9 +12,10 @@ use crate::{
     SYNCED_COPIES,
     body::Body,
     ledger::FrameRef,
-    messages::{AwaitBodies, BODIES_POLL, Share},
+    messages::{ARRIVALS_BEAT, FollowBodies, Share},
 };
-use flotilla_protocol::FrameHash;
+use bytes::Bytes;
+use flotilla_protocol::{FrameHash, rpc::Request};
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
@@ -32,6 +33,7 @@ const KEPT_BYTES: usize = 32 << 20;
 /// A follower that is further behind would only have to throw early bodies away.
 const MAX_LAG: Duration = Duration::from_millis(250);
 const REFRESH_STORES: Duration = Duration::from_millis(500);
+const PUSH_TIMEOUT: Duration = ARRIVALS_BEAT.saturating_mul(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// `T` is a body, or an extract of one.
@@ -70,30 +72,43 @@ pub(super) async fn listen_to_all<F: Future<Output = ()> + Send + 'static>(
 
 impl Early<Body> {
     pub async fn listen(self: Arc<Self>, store: Arc<Store>, salt: usize) {
-        let mut after = None;
-        loop {
-            if !*self.keeping_up.borrow() {
-                after = None;
-                _ = self.keeping_up.subscribe().wait_for(|keeping_up| *keeping_up).await;
+        let add = |packed| {
+            if let Ok(body) = Body::unpack(packed) {
+                self.add(body.frame.header.hash(), body.weight(), body);
             }
-            match store.peer.call(&AwaitBodies { after, salt }, 2 * BODIES_POLL).await {
-                Ok(new) => {
-                    after = Some(new.through);
-                    for body in new.bodies.into_iter().filter_map(|packed| Body::unpack(packed).ok()) {
-                        self.add(body.frame.header.hash(), body.weight(), body);
-                    }
-                }
-                Err(_) => {
-                    after = None;
-                    store.shun();
-                    sleep(RETRY_PAUSE).await;
-                }
-            }
-        }
+        };
+        self.subscribe(&store, FollowBodies { salt }, add).await
     }
 }
 
 impl<T> Early<T> {
+    /// Gives `add` what one node pushes, whenever this follower keeps up. Never returns.
+    pub async fn subscribe(
+        &self,
+        store: &Store,
+        request: impl Request<Response = Option<Bytes>>,
+        add: impl Fn(Bytes),
+    ) {
+        let mut keeping_up = self.keeping_up.subscribe();
+        loop {
+            _ = keeping_up.wait_for(|keeping_up| *keeping_up).await;
+            let receive = async {
+                if let Ok(mut pushes) = store.peer.subscribe(&request, PUSH_TIMEOUT).await {
+                    while let Ok(Some(pushed)) = pushes.next(PUSH_TIMEOUT).await {
+                        pushed.into_iter().for_each(&add);
+                    }
+                }
+                store.shun();
+            };
+            tokio::select! {
+                biased;
+                () = receive => {}
+                _ = async { keeping_up.wait_for(|keeping_up| !*keeping_up).await.is_ok() } => {}
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
     pub fn add(&self, hash: FrameHash, bytes: usize, new: T) {
         self.unclaimed.send_modify(|held| {
             held.push_back((hash, bytes, new));

@@ -9,33 +9,24 @@ use super::{
 };
 use crate::{
     ledger::FrameRef,
-    messages::{EXTRACTS_BEAT, FollowExtracts, GetExtract, StoreError},
+    messages::{FollowExtracts, GetExtract, StoreError},
 };
 use flotilla_net::Peer;
 use flotilla_protocol::{Extract, Origins, Session};
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// About how many times its encoding an extract takes in memory.
 const EXPANSION: usize = 4;
 
 impl Early<Extract> {
     pub(super) async fn listen(self: Arc<Self>, store: Arc<Store>, session: Session) {
-        loop {
-            if let Ok(mut pushes) = store.peer.subscribe(&FollowExtracts { session }, CALL_TIMEOUT).await {
-                while let Ok(Some(pushed)) = pushes.next(2 * EXTRACTS_BEAT).await {
-                    if let Some(encoded) = pushed
-                        && let Ok(extract) = Extract::decode(&encoded)
-                    {
-                        self.add(extract.header.hash(), EXPANSION * encoded.len(), extract);
-                    }
-                }
+        let add = |encoded: bytes::Bytes| {
+            if let Ok(extract) = Extract::decode(&encoded) {
+                self.add(extract.header.hash(), EXPANSION * encoded.len(), extract);
             }
-            store.shun();
-            sleep(RETRY_PAUSE).await;
-        }
+        };
+        self.subscribe(&store, FollowExtracts { session }, add).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! The log's nodes as keepers of bodies, and reading from whichever of them answer.
 
+use super::hedging::Budget;
 use crate::{
     SYNCED_COPIES,
     ledger::{FrameRef, StoreAddress, StoreId},
@@ -131,6 +132,8 @@ pub(crate) struct Stores {
     known: Mutex<Arc<[Arc<Store>]>>,
     /// Bytes of bodies that are being fetched.
     downloading: AtomicU64,
+    /// For asking another node while the first may yet answer.
+    hedges: Mutex<Budget>,
 }
 
 /// Counts a body as being fetched, until dropped.
@@ -160,7 +163,13 @@ pub(crate) struct Shortfall {
 impl Stores {
     pub fn new(network: Network, voters: impl Iterator<Item = StoreAddress>) -> Self {
         let salt = network.name().bytes().map(usize::from).sum();
-        let stores = Self { network, salt, known: Mutex::new([].into()), downloading: 0.into() };
+        let stores = Self {
+            network,
+            salt,
+            known: Mutex::new([].into()),
+            downloading: 0.into(),
+            hedges: Mutex::default(),
+        };
         stores.update(
             &voters.map(|address| StoreInfo { address, alive: true, has_room: true }).collect::<Vec<_>>(),
         );
@@ -222,7 +231,7 @@ impl Stores {
     ///
     /// Each frame is asked of one of its holders first. Whenever `patience` passes with no answer, or all have
     /// answered, what is still missing is asked of the next node: its other holders, and then all the rest,
-    /// since a repair may have moved it. Earlier requests keep running.
+    /// since a repair may have moved it. Earlier requests keep running, so asking before they end has a [`Budget`].
     pub async fn gather<T, F>(
         &self,
         frames: &[FrameRef],
@@ -243,6 +252,8 @@ impl Stores {
         let mut unanswered = vec![0usize; stores.len()];
         let turns: Vec<_> = stores.iter().map(|_| Semaphore::new(REQUESTS_AT_ONCE)).collect();
         let mut requests = FuturesUnordered::new();
+        let mean_bytes = frames.iter().map(|frame| frame.bytes as usize).sum::<usize>() / frames.len().max(1);
+        self.hedges.lock().earn(frames.len() * mean_bytes);
         'rounds: for round in 0.. {
             let mut wanted = BTreeMap::<usize, Vec<usize>>::new();
             for place in (0..frames.len()).filter(|&place| found[place].is_none()) {
@@ -265,7 +276,13 @@ impl Stores {
                     });
                 }
             }
-            while let Some((store, places, answer)) = next_within(&patience, &mut requests).await {
+            while !requests.is_empty() {
+                let Some((store, places, answer)) = next_within(&patience, &mut requests).await else {
+                    if self.hedges.lock().try_spend(missing * mean_bytes, true) {
+                        break;
+                    }
+                    continue;
+                };
                 unanswered[store] -= 1;
                 let Ok(Ok(items)) = answer else {
                     stores[store].shun();

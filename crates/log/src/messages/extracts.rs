@@ -4,10 +4,8 @@ use super::StoreError;
 use bytes::Bytes;
 use flotilla_protocol::{FrameHash, Origins, Session, request};
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-/// A stream of extracts that has had none for this long gives `None`.
-pub const EXTRACTS_BEAT: Duration = Duration::from_secs(1);
 /// The holder whose [`Share`](super::Share) has this salt cuts the extracts of all gateways.
 pub const CUTTER_SALT: usize = 0;
 

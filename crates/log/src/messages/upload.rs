@@ -7,8 +7,8 @@ use flotilla_protocol::{FrameHash, Origins, codec, request};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
-/// The longest that a log node holds an [`AwaitBodies`].
-pub const BODIES_POLL: Duration = Duration::from_millis(500);
+/// A stream of new bodies or extracts that has had none for this long gives `None`.
+pub const ARRIVALS_BEAT: Duration = Duration::from_millis(500);
 /// The longest that a log node waits for the rest of a body.
 pub const PIECES_WAIT: Duration = Duration::from_secs(4);
 
@@ -79,18 +79,9 @@ impl Share {
     }
 }
 
-/// Answered as soon as a body arrives whose [`Share`] the caller is in, or after [`BODIES_POLL`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct AwaitBodies {
-    /// The last answer's `through`.
-    pub after: Option<u64>,
+/// Pushes each new body whose [`Share`] the caller is in. It may not be synced yet, and may never be committed.
+#[derive(Serialize, Deserialize)]
+pub struct FollowBodies {
     pub salt: usize,
 }
-request!(AwaitBodies, "log.new_bodies", NewBodies);
-
-/// They may not be synced yet, and may never be committed.
-#[derive(Serialize, Deserialize)]
-pub struct NewBodies {
-    pub bodies: Vec<Bytes>,
-    pub through: u64,
-}
+request!(FollowBodies, "log.new_bodies", Option<Bytes>);

@@ -1,105 +1,92 @@
-//! The bodies that builders have just sent here, for followers that want them ahead of their commit.
+//! Passes new frames on to the followers that want them ahead of their commit.
 
-use crate::messages::{AwaitBodies, NewBodies, Share};
+use crate::messages::{ARRIVALS_BEAT, Share};
 use bytes::Bytes;
 use flotilla_protocol::FrameHash;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
-use tokio::{sync::watch, time::timeout};
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::{sync::mpsc, time::timeout};
 
 /// A follower that is further behind than this misses some, and asks for those once they are committed.
-const KEPT_BODIES: usize = 32;
-const KEPT_BYTES: usize = 8 << 20;
+const QUEUED_FRAMES: usize = 8;
 
-#[derive(Default)]
-pub(super) struct Arrivals(watch::Sender<Recent>);
+/// Each follower with what it wants. The newest is first, so that a dead connection does not stand in its way.
+pub(super) struct Followers<Wish>(Mutex<Vec<(Wish, mpsc::Sender<Bytes>)>>);
 
-#[derive(Default)]
-struct Recent {
-    /// Of all that have arrived since the node started.
-    count: u64,
-    bytes: usize,
-    newest: VecDeque<Arrival>,
+/// Followers of whole bodies, by name and salt.
+pub(super) type Arrivals = Followers<(Arc<str>, usize)>;
+
+impl<Wish> Default for Followers<Wish> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
 }
 
-pub(super) struct Arrival {
-    pub builder: Arc<str>,
-    pub hash: FrameHash,
-    pub share: Share,
-    pub body: Bytes,
+impl<Wish: Clone> Followers<Wish> {
+    pub fn add(&self, wish: Wish) -> impl Stream<Item = Option<Bytes>> + use<Wish> {
+        let (follower, queue) = mpsc::channel(QUEUED_FRAMES);
+        let mut all = self.0.lock();
+        all.retain(|(_, follower)| !follower.is_closed());
+        all.insert(0, (wish, follower));
+        stream::unfold(queue, async |mut queue| match timeout(ARRIVALS_BEAT, queue.recv()).await {
+            Ok(frame) => Some((Some(frame?), queue)),
+            Err(_) => Some((None, queue)),
+        })
+    }
+
+    pub fn with_room(&self) -> Vec<(Wish, mpsc::Sender<Bytes>)> {
+        let all = self.0.lock();
+        all.iter().filter(|(_, follower)| !follower.is_closed() && follower.capacity() > 0).cloned().collect()
+    }
 }
 
 impl Arrivals {
-    pub fn add(&self, arrival: Arrival) {
-        self.0.send_modify(|Recent { count, bytes, newest }| {
-            (*count, *bytes) = (*count + 1, *bytes + arrival.body.len());
-            newest.push_back(arrival);
-            while newest.len() > KEPT_BODIES || *bytes > KEPT_BYTES && newest.len() > 1 {
-                *bytes -= newest.pop_front().map_or(0, |oldest| oldest.body.len());
-            }
-        });
-    }
-
-    /// Waits up to `hold` for a body that this node owes the follower. A builder is not sent its own.
-    pub async fn wait(&self, follower: &str, request: AwaitBodies, hold: Duration) -> NewBodies {
-        let mut recent = self.0.subscribe();
-        // A count from before this node restarted may be too high.
-        let after = request.after.unwrap_or(u64::MAX).min(recent.borrow().count);
-        let owed = |recent: &Recent| {
-            let unseen = recent.newest.len().min((recent.count - after) as usize);
-            let unseen = recent.newest.range(recent.newest.len() - unseen..);
-            let owed =
-                unseen.filter(|new| *new.builder != *follower && new.share.serves(request.salt, new.hash));
-            NewBodies { bodies: owed.map(|new| new.body.clone()).collect(), through: recent.count }
-        };
-        _ = timeout(hold, recent.wait_for(|recent| !owed(recent).bodies.is_empty())).await;
-        owed(&recent.borrow())
+    /// A builder is not sent its own. Returns how many bytes that makes.
+    pub fn pass_on(&self, builder: &str, frame: FrameHash, share: Share, body: &Bytes) -> usize {
+        let owed = self
+            .with_room()
+            .into_iter()
+            .filter(|((name, salt), _)| **name != *builder && share.serves(*salt, frame));
+        owed.filter(|(_, follower)| follower.try_send(body.clone()).is_ok()).count() * body.len()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::StreamExt;
 
-    async fn take(node: &Arrivals, follower: &str, salt: usize, after: u64) -> Vec<Bytes> {
-        node.wait(follower, AwaitBodies { after: Some(after), salt }, Duration::from_secs(1)).await.bodies
+    fn pass_on(node: &Arrivals, share: Share, number: u8) {
+        node.pass_on("builder", FrameHash::repeat_byte(number), share, &vec![number].into());
     }
 
-    fn arrival(number: u8, share: Share) -> Arrival {
-        Arrival {
-            builder: "builder".into(),
-            hash: FrameHash::repeat_byte(number),
-            share,
-            body: vec![number].into(),
-        }
+    async fn until_idle(bodies: impl Stream<Item = Option<Bytes>>) -> Vec<u8> {
+        bodies.scan((), |(), body| std::future::ready(body.map(Vec::from))).concat().await
     }
 
     #[tokio::test(start_paused = true)]
     async fn each_follower_gets_each_body_from_exactly_one_holder() {
         let holders = [9, 2, 5];
-        let nodes = holders.map(|id| {
-            let node = Arrivals::default();
-            (0..10).for_each(|number| node.add(arrival(number, Share::among(&holders, id))));
-            node
-        });
         for salt in 0..3 {
             let mut bodies = Vec::new();
-            for node in &nodes {
-                bodies.extend(take(node, "gateway", salt, 0).await.concat());
-                assert!(take(node, "builder", salt, 0).await.is_empty());
+            for id in holders {
+                let node = Arrivals::default();
+                let [gateway, builder] = ["gateway", "builder"].map(|name| node.add((name.into(), salt)));
+                (0..8).for_each(|number| pass_on(&node, Share::among(&holders, id), number));
+                bodies.extend(until_idle(gateway).await);
+                assert!(until_idle(builder).await.is_empty());
             }
             bodies.sort();
-            assert_eq!(bodies, Vec::from_iter(0..10));
+            assert_eq!(bodies, Vec::from_iter(0..8));
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_follower_that_is_far_behind_or_ahead_gets_what_is_kept() {
-        let (node, everyone) = (Arrivals::default(), Share::among(&[0], 0));
-        (0..100).for_each(|number| node.add(arrival(number, everyone)));
-        assert_eq!(take(&node, "gateway", 0, 0).await.len(), KEPT_BODIES);
-        let (after_restart, ()) = tokio::join!(biased; take(&node, "gateway", 0, 5_000), async {
-            node.add(arrival(100, everyone));
-        });
-        assert_eq!(after_restart.concat(), [100]);
+    async fn few_bodies_wait_for_a_slow_follower() {
+        let node = Arrivals::default();
+        let slow = node.add(("gateway".into(), 0));
+        (0..100).for_each(|number| pass_on(&node, Share::among(&[0], 0), number));
+        assert_eq!(until_idle(slow).await.len(), QUEUED_FRAMES);
     }
 }

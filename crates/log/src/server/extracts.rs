@@ -1,27 +1,20 @@
 //! Cuts frames into [extracts](Extract). One holder does so for all gateways, while the frame is being committed.
 
-use super::store::Store;
+use super::{arrivals::Followers, store::Store};
 use crate::{
     body::Body,
-    messages::{EXTRACTS_BEAT, GetExtract, StoreError},
+    messages::{GetExtract, StoreError},
 };
 use bytes::Bytes;
 use flotilla_protocol::{Extract, Frame, Origins, Session};
-use futures::{Stream, stream};
-use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
-use tokio::{
-    sync::{Semaphore, mpsc},
-    task::spawn_blocking,
-    time::timeout,
-};
+use std::sync::Arc;
+use tokio::{sync::Semaphore, task::spawn_blocking};
 
-/// Past either of these, a gateway misses some extracts, and asks for those once they are committed.
-const QUEUED_EXTRACTS: usize = 32;
+/// Past this, gateways miss some extracts, and ask for those once they are committed.
 const CUTS_AT_ONCE: usize = 8;
 
 pub(super) struct Extracts {
-    followers: Mutex<BTreeMap<Session, mpsc::Sender<Bytes>>>,
+    pub followers: Followers<Session>,
     pushed: Arc<Semaphore>,
     asked: Arc<Semaphore>,
 }
@@ -29,26 +22,13 @@ pub(super) struct Extracts {
 impl Default for Extracts {
     fn default() -> Self {
         let [pushed, asked] = [CUTS_AT_ONCE, CUTS_AT_ONCE / 2].map(Semaphore::new).map(Arc::new);
-        Self { followers: Mutex::default(), pushed, asked }
+        Self { followers: Followers::default(), pushed, asked }
     }
 }
 
 impl Extracts {
-    pub fn follow(&self, session: Session) -> impl Stream<Item = Option<Bytes>> + use<> {
-        let (follower, queue) = mpsc::channel(QUEUED_EXTRACTS);
-        self.followers.lock().insert(session, follower);
-        stream::unfold(queue, async |mut queue| match timeout(EXTRACTS_BEAT, queue.recv()).await {
-            Ok(extract) => Some((Some(extract?), queue)),
-            Err(_) => Some((None, queue)),
-        })
-    }
-
     pub fn push(&self, frame: &Arc<Frame>, origins: &Arc<Origins>) {
-        let (sessions, followers): (Vec<_>, Vec<_>) = {
-            let mut followers = self.followers.lock();
-            followers.retain(|_, follower| !follower.is_closed());
-            followers.clone().into_iter().filter(|(_, follower)| follower.capacity() > 0).unzip()
-        };
+        let (sessions, followers): (Vec<_>, Vec<_>) = self.followers.with_room().into_iter().unzip();
         if !sessions.is_empty()
             && let Ok(turn) = self.pushed.clone().try_acquire_owned()
         {

@@ -54,12 +54,13 @@ fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in
         let mut world = calm_world(dice.clone(), dice.pick(&[0, 2])).await?;
         world.settle().await;
         world.oracle.lock().careful = true;
-        // One that has only just joined may have no share yet.
-        world
-            .wait_for("every node's share", |_| {
-                world.disks.keys().all(|name| world.stored_on(name).len() > 1)
-            })
-            .await;
+        // One that has only just joined may have no share yet. A fourth copy, which a resend makes, is not of its share.
+        let all_have_shares = |_: &_| {
+            let stored = Vec::from_iter(world.disks.keys().map(|name| world.stored_on(name)));
+            let has_three_copies = |id: &&String| stored.iter().filter(|ids| ids.contains(*id)).count() == 3;
+            stored.iter().all(|ids| ids.iter().filter(has_three_copies).count() > 4)
+        };
+        world.wait_for("every node's share", all_have_shares).await;
         let builders = ["builder-0", "builder-1"].map(Name::from);
         for name in Vec::from_iter(world.disks.keys().cloned()) {
             // They would have recent bodies in memory.

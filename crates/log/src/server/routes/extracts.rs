@@ -13,5 +13,5 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
             node.extracts.read(&node.store, request).await
         })
         .0
-        .stream_if(is_gateway, move |_, FollowExtracts { session }| shelves.extracts.follow(session))
+        .stream_if(is_gateway, move |_, FollowExtracts { session }| shelves.extracts.followers.add(session))
 }

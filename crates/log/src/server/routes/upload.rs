@@ -1,27 +1,19 @@
 //! Takes new bodies from the builder, and passes them on.
 
 use super::{Routes, Shelves};
-use crate::{
-    messages::*,
-    server::{arrivals::Arrival, pieces::Assembly},
-};
-use bytes::Bytes;
+use crate::{messages::*, server::pieces::Assembly};
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::{FrameHash, cluster::Role};
 use std::sync::Arc;
 
 pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
-    Routes(router, shelves)
+    Routes(router, shelves.clone())
         .add(Some(Role::Builder), put)
         .add(Some(Role::Log), |node, _, RelayPiece { frame, piece }| async move {
             sync(&node, &*receive(&node, frame, Some(piece)).await?).await
         })
-        .add(None, |node, caller, request: AwaitBodies| async move {
-            let new = node.arrivals.wait(&caller.name, request, BODIES_POLL).await;
-            node.pacer.note_frames(new.bodies.iter().map(Bytes::len).sum());
-            new
-        })
         .0
+        .stream_if(|_| true, move |caller, FollowBodies { salt }| shelves.arrivals.add((caller.name, salt)))
 }
 
 async fn put(node: Arc<Shelves>, caller: Caller, request: PutBody) -> Result<(), StoreError> {
@@ -47,7 +39,7 @@ async fn put(node: Arc<Shelves>, caller: Caller, request: PutBody) -> Result<(),
         if share.serves(CUTTER_SALT, frame) {
             node.extracts.push(&body.frame, &origins);
         }
-        node.arrivals.add(Arrival { builder: caller.name, hash: frame, share, body: body.packed.clone() });
+        node.pacer.note_frames(node.arrivals.pass_on(&caller.name, frame, share, &body.packed));
     }
     sync(&node, &assembly).await
 }
