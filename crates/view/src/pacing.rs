@@ -20,6 +20,8 @@ const IN_FLIGHT: usize = 4;
 const REQUESTS_A_SECOND: u32 = 12_000;
 /// However few nodes there are, a group's paced requests are this far apart.
 const LEAST_GAP: Duration = Duration::from_millis(1);
+/// Nor are they further apart than this, even over that budget. Most transactions may have a cold key to wait for.
+const LONGEST_GAP: Duration = Duration::from_millis(10);
 /// One reader may repeat a request this often, after a burst of so many.
 const REPEAT_GAP: Duration = Duration::from_millis(1);
 const REPEAT_BURST: u32 = 128;
@@ -91,7 +93,8 @@ impl Queue {
         if now >= self.paced_from && !self.paced.is_empty() {
             fill(&mut parts, &mut room, &mut self.paced);
             if self.paced.is_empty() {
-                self.paced_from = now + LEAST_GAP.max(self.gap_per_part * parts.len() as u32);
+                self.paced_from =
+                    now + (self.gap_per_part * parts.len() as u32).clamp(LEAST_GAP, LONGEST_GAP);
             }
         }
         parts
