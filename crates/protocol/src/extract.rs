@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub struct Extract {
     pub header: FrameHeader,
     pub entries: Vec<HomeEntry>,
+    /// The start of every hash in the frame, so that the gateway refuses no resend that another has served.
+    pub executed: Vec<[u8; 8]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,12 +29,13 @@ pub struct HomeEntry {
 }
 
 impl Extract {
+    pub fn empty(header: &FrameHeader) -> Self {
+        Self { header: header.clone(), entries: Vec::new(), executed: Vec::new() }
+    }
+
     /// One for each session, in one pass over the frame. A part that a faulty builder garbled counts as empty.
     pub fn cut(frame: &Frame, origins: &Origins, sessions: &[Session]) -> Vec<Self> {
-        let mut extracts = vec![Self { header: frame.header.clone(), entries: Vec::new() }; sessions.len()];
-        if sessions.iter().all(|session| origins.ranks_of(*session).next().is_none()) {
-            return extracts;
-        }
+        let (mut extracts, mut executed) = (vec![Self::empty(&frame.header); sessions.len()], Vec::new());
         let takers =
             |rank| origins.all_of(rank).flat_map(|named| sessions.iter().position(|it| *it == named));
         let parts = frame.header.parts.iter().zip(&frame.body).filter(|(info, _)| info.totals.home > 0);
@@ -43,11 +46,13 @@ impl Extract {
             .unwrap_or_default();
             for home in entries {
                 let mut takers = takers(home.entry.rank);
-                let first = takers.next().expect("it was wanted");
+                executed.extend(home.entry.context.hash.first_chunk());
+                let Some(first) = takers.next() else { continue };
                 takers.for_each(|other| extracts[other].entries.push(home.clone()));
                 extracts[first].entries.push(home);
             }
         }
+        extracts.iter_mut().for_each(|extract| extract.executed.clone_from(&executed));
         extracts
     }
 

@@ -68,6 +68,15 @@ fn a_false_receipt_from_the_builder_is_revoked() {
 }
 
 #[test]
+fn with_no_builder_it_gives_the_receipt_for_a_resend_that_another_gateway_served() {
+    let (cluster, signed) = (cluster(&[]), payment(0, 0, 1, 1));
+    let receipt = cluster.gateway(0).send(&signed);
+    cluster.gateway(2).send(&payment(0, 1, 1, 1));
+    ["builder-0", "builder-1"].into_iter().for_each(|name| cluster.node(name).kill());
+    assert_eq!(cluster.gateway(2).send(&signed), receipt);
+}
+
+#[test]
 fn it_adds_what_it_holds_to_a_full_gateways_answers() {
     let cluster = cluster(&[]);
     let (gateway, early, sender) = (cluster.gateway(2), payment(0, 1, 1, 1), dev_accounts()[0].address);

@@ -13,6 +13,7 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
         match event {
             Event::Origins(origins) => of_next = Some(origins),
             Event::Extract(extract) => {
+                sender.note_passed(&extract.executed);
                 let slot = extract.header.position.slot;
                 let receipts = mirror
                     .pass(Arc::unwrap_or_clone(extract))

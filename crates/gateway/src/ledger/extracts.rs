@@ -6,7 +6,7 @@ use flotilla_protocol::{ExtendError, Extract, Frame, HomeEntry};
 
 impl Ledger {
     /// Moves past a committed frame, and places the extract's entries in their blocks.
-    pub fn pass(&mut self, Extract { header, entries }: Extract) -> Result<Vec<Placed>, ExtendError> {
+    pub fn pass(&mut self, Extract { header, entries, .. }: Extract) -> Result<Vec<Placed>, ExtendError> {
         let place = |HomeEntry { chain, mut before, entry }| {
             before += self.tip.record().blocks.get(chain.index())?.totals;
             Some(Placed::new(self.open.block(chain), header.position.index, before, entry))
@@ -47,6 +47,13 @@ mod tests {
                 Extract::cut(&frame, &origins, &[7, 8, 9]).into_iter().zip([&[0, 2, 4][..], &[2, 3], &[]]);
             for ((session, ledger), (extract, ranks)) in senders.iter_mut().zip(extracts) {
                 assert!(extract.is_whole(&origins, *session) && !extract.is_whole(&origins, 1));
+                assert!(
+                    extract
+                        .executed
+                        .iter()
+                        .copied()
+                        .eq(expected.iter().flat_map(|it| it.hash().first_chunk().copied()))
+                );
                 let mut placed = ledger.pass(Extract::decode(&extract.encode()).unwrap()).unwrap();
                 assert_eq!(placed.len(), ranks.len());
                 for (entry, rank) in placed.iter_mut().zip(ranks) {

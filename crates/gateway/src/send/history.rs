@@ -5,7 +5,24 @@ use crate::{block::Placed, error::RpcError};
 use alloy_primitives::TxHash;
 use flotilla_protocol::Chain;
 
+/// How many of the network's transactions a gateway that only sends remembers at least: 36 MiB.
+pub(super) const PASSED_TRANSACTIONS: usize = 1_800_000;
+
 impl Sender {
+    /// Takes the start of each hash in a frame.
+    pub fn note_passed(&self, executed: &[[u8; 8]]) {
+        if let Some(mut passed) = self.passed.as_ref().map(|passed| passed.lock()) {
+            executed.iter().for_each(|start| passed.insert(*start, ()));
+        }
+    }
+
+    pub(super) fn has_passed(&self, hash: &TxHash) -> bool {
+        self.passed
+            .as_ref()
+            .zip(hash.first_chunk())
+            .is_some_and(|(passed, start)| passed.lock().get(start).is_some())
+    }
+
     /// Whether a send is worth looking up first. It is cheap enough to ask of every one.
     pub fn has_likely_executed(&self, hash: &TxHash) -> bool {
         self.mirror.is_known_executed(hash) || (self.upstream.is_some() && self.may_have_executed(hash))

@@ -31,7 +31,7 @@ use crate::{
 };
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
-use flotilla_lanes::Tuning;
+use flotilla_lanes::{Recent, Tuning};
 use flotilla_log::LogClient;
 use flotilla_net::{Directory, Node, health::Condition};
 use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Session, Transaction};
@@ -64,6 +64,8 @@ pub struct Sender {
     mirror: Arc<Mirror>,
     /// Only a gateway that only sends has this.
     pub upstream: Option<Arc<Upstream>>,
+    /// And this, in place of a ledger's index.
+    passed: Option<Mutex<Recent<[u8; 8], ()>>>,
     /// The client that its events come from.
     pub followed: LogClient,
     unconfirmed: Unconfirmed,
@@ -104,6 +106,7 @@ impl Sender {
         Self {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
             upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
+            passed: node.spec.sends_only.then(|| Recent::new(history::PASSED_TRANSACTIONS).into()),
             directory,
             followed: LogClient::new(&node.net, node.cluster.clone()),
             unconfirmed: Unconfirmed::default(),
@@ -299,9 +302,9 @@ impl Sender {
         self.pending().get(hash)
     }
 
-    /// Whether this gateway lately gave or showed a receipt for the transaction, or gave up waiting for one.
+    /// Whether this gateway lately saw the transaction in an extract, gave or showed a receipt for it, or gave up waiting for one.
     pub fn may_have_executed(&self, hash: &TxHash) -> bool {
-        self.pending().may_have_executed(hash)
+        self.has_passed(hash) || self.pending().may_have_executed(hash)
     }
 
     /// Notes that a client was shown the transaction, so that no copy of it is refused unseen.

@@ -16,6 +16,8 @@ use flotilla_protocol::{Extract, Origins, Session};
 use std::{sync::Arc, time::Duration};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A gateway that starts asks for hundreds at once, and to ask a second holder would only double the work.
+const REPLAY_PATIENCE: Duration = Duration::from_millis(300);
 /// About how many times its encoding an extract takes in memory.
 const EXPANSION: usize = 4;
 
@@ -36,7 +38,9 @@ impl LogClient {
         frame: &FrameRef,
         origins: Arc<Origins>,
         session: Session,
+        is_replay: bool,
     ) -> Result<Extract, LogError> {
+        let patience = if is_replay { REPLAY_PATIENCE } else { patience(frame.bytes) };
         let request = &GetExtract { frame: frame.hash, origins, session };
         let check = |encoded: bytes::Bytes| {
             let extract =
@@ -47,6 +51,6 @@ impl LogClient {
             let answer = peer.call(request, CALL_TIMEOUT).await?;
             Ok(answer.and_then(|encoded| Ok(vec![encoded.map(check).transpose()?])))
         };
-        Ok(self.gather(std::slice::from_ref(frame), 1, || patience(frame.bytes), ask).await?.remove(0))
+        Ok(self.gather(std::slice::from_ref(frame), 1, || patience, ask).await?.remove(0))
     }
 }

@@ -342,7 +342,8 @@ impl Feed {
             early.claim(frame.hash).map(|extract| extract.is_whole(&origins, *session).then_some(extract));
         let fetch = async {
             early.overdue(&self.log, CUTTER_SALT, frame, heard).await;
-            self.fetch(frame, || self.log.fetch_extract(frame, origins.clone(), *session)).await
+            self.fetch(frame, || self.log.fetch_extract(frame, origins.clone(), *session, heard.is_none()))
+                .await
         };
         tokio::select! {
             biased;

@@ -89,7 +89,7 @@ impl Reader<'_, '_> {
         Ok(items)
     }
 
-    /// Checks all entries, and keeps those at home whose ranks are `wanted`.
+    /// Checks all entries, and returns those at home. Only those whose ranks are `wanted` have their logs and output.
     pub fn home_entries(&mut self, wanted: impl Fn(u32) -> bool) -> Read<Vec<HomeEntry>> {
         let (mut kept, mut totals, mut scratch) = (Vec::new(), Totals::default(), Vec::new());
         let (mut unhashed, mut batch) = (Vec::new(), KeccakBatch::default());
@@ -101,10 +101,10 @@ impl Reader<'_, '_> {
             let (mut entry, logs) = if is_wanted { read(self) } else { self.skim(read) }?;
             self.skim(Self::calls)?;
             totals += Totals { logs: logs as u64, ..entry.totals() };
-            if is_wanted && let EntryKind::Home { raw, .. } = &mut entry.kind {
+            if let EntryKind::Home { raw, .. } = &mut entry.kind {
                 if flags & HASH_LEFT_OUT == HASH_LEFT_OUT {
                     unhashed.push(kept.len());
-                    batch.push(raw);
+                    batch.push(if is_wanted { raw } else { &scratch });
                 }
                 *raw = Bytes::new();
                 kept.push(HomeEntry { chain: self.table.chain, before, entry });
