@@ -15,11 +15,11 @@ use flotilla_protocol::{
         shard::{Collect, Relay, Relayable, Relayed, ShardError},
     },
 };
-use foldhash::quality::RandomState;
+use foldhash::quality::FixedState;
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use std::{
-    hash::BuildHasher,
+    hash::{BuildHasher, RandomState},
     marker::PhantomData,
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
@@ -162,7 +162,7 @@ pub(crate) struct Replicas {
     pub polled: AtomicUsize,
     pub repeats: Mutex<Repeats>,
     /// Decides which copies and relays this reader prefers.
-    seed: RandomState,
+    seed: FixedState,
     /// A permit for each that may be in flight.
     pub lookups: Semaphore,
     pub lines: Lookups,
@@ -193,7 +193,8 @@ impl Replicas {
             });
         }
         let group_size = group_size(nodes.len());
-        let (seed, groups) = (RandomState::default(), nodes.len().div_ceil(group_size));
+        let (seed, groups) =
+            (FixedState::with_seed(RandomState::new().hash_one(0)), nodes.len().div_ceil(group_size));
         let group = |first| {
             Group::new(first..nodes.len().min(first + group_size), groups, seed.hash_one((first, 0)) as usize)
         };

@@ -149,14 +149,19 @@ async fn reads_that_wait_for_one_node_share_a_request_and_each_gets_its_own_valu
 async fn a_bad_copy_is_covered_for_and_then_avoided() {
     for mood in [Mood::Paused, Mood::Behind, Mood::Short] {
         let rig = Rig::start().await;
-        rig.read_all().await.unwrap();
-        let preferred = rig.nodes.iter().find(|node| std::mem::take(&mut node.lock().reads) > 0).unwrap();
-        preferred.lock().mood = mood;
-        for _ in 0..40 {
-            rig.read_all().await.unwrap();
+        // A hedge can take the reader off the copy that it prefers for a while, so each is the bad one in turn.
+        let mut asked = 0;
+        for bad in rig.nodes[..2].iter().cycle().take(6) {
+            *bad.lock() = StandIn { mood, ..StandIn::default() };
+            for _ in 0..40 {
+                rig.read_all().await.unwrap();
+            }
+            asked = std::mem::take(&mut *bad.lock()).reads;
+            if asked > 0 {
+                break;
+            }
         }
-        let asked = preferred.lock().reads;
-        assert!(asked < 10, "asked {asked} times");
+        assert!((1..10).contains(&asked), "asked {asked} times");
     }
 }
 
