@@ -62,7 +62,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         Some(reason) => format!("{} is not ready: {reason}", node.name),
         None => format!("{} is {state}", node.name),
     }));
-    let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;
+    let status = status.with_context(|| format!("the log gives no status ({})", first_few(&trouble)))?;
     let (time, full, releases) = (time?, full?, releases?);
     // A reorg may have dropped the slot just now.
     let telling = log.header(stall::telling_slot(&status)).await?;
@@ -158,4 +158,22 @@ async fn reports(operator: &Operator) -> Vec<(&str, Report)> {
         Some((&*node.name, operator.net.peer(node).call(&GetReport, REPORT_TIMEOUT).await.ok()??))
     });
     join_all(asked).await.into_iter().flatten().collect()
+}
+
+/// Without the log, every one of hundreds of chain nodes has the same trouble. They are listed last.
+fn first_few(trouble: &[String]) -> String {
+    match trouble.split_at_checked(20) {
+        Some((first, rest @ [_, ..])) => format!("{}, and {} more", first.join(", "), rest.len()),
+        _ => trouble.join(", "),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_error_names_at_most_twenty_nodes() {
+        let trouble = Vec::from_iter((1..=526).map(|node| node.to_string()));
+        assert!(super::first_few(&trouble).ends_with("19, 20, and 506 more"));
+        assert!(super::first_few(&trouble[..20]).ends_with("19, 20"));
+    }
 }
