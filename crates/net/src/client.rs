@@ -11,7 +11,7 @@ use crate::{
     isolation::Isolation, revocation::PeerKey, wire,
 };
 use bytes::Bytes;
-use flotilla_protocol::cluster::NodeSpec;
+use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
@@ -35,11 +35,14 @@ const PARALLEL_LANES: usize = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a failed attempt to connect, calls fail at once for this long.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
+/// The same from a chain node to a log node. Hundreds try at once, and no receipt waits for them.
+const CHAIN_RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 
 /// The nodes that turned the last attempt to connect away because their parameters differ.
 pub(crate) type Mismatched = watch::Sender<BTreeSet<String>>;
 
 pub(crate) struct TlsTransport {
+    role: Option<Role>,
     mismatched: Mismatched,
     revoked: Revoked,
     connector: TlsConnector,
@@ -50,6 +53,7 @@ pub(crate) struct TlsTransport {
 impl TlsTransport {
     pub fn new(identity: &Identity, isolation: Isolation, mismatched: Mismatched, revoked: Revoked) -> Self {
         Self {
+            role: identity.holder.role,
             mismatched,
             revoked,
             connector: identity.client.clone().into(),
@@ -64,6 +68,10 @@ impl Transport for TlsTransport {
         let new = || Pool {
             dialer: Dialer {
                 to: to.clone(),
+                pause: match (self.role, to.role) {
+                    (Some(Role::Chain), Role::Log) => CHAIN_RECONNECT_PAUSE,
+                    _ => RECONNECT_PAUSE,
+                },
                 lookup: Default::default(),
                 mismatched: self.mismatched.clone(),
                 revoked: self.revoked.clone(),
@@ -103,14 +111,14 @@ type Attempt = watch::Receiver<Option<Outcome>>;
 
 enum Outcome {
     Open(Arc<Connection>),
-    Failed { at: Instant, cause: String },
+    Failed { retry_at: Instant, cause: String },
 }
 
 fn is_current(attempt: &Attempt) -> bool {
     match &*attempt.borrow() {
         None => attempt.has_changed().is_ok(),
         Some(Outcome::Open(connection)) => connection.is_open(),
-        Some(Outcome::Failed { at, .. }) => at.elapsed() < RECONNECT_PAUSE,
+        Some(Outcome::Failed { retry_at, .. }) => Instant::now() < *retry_at,
     }
 }
 
@@ -159,6 +167,7 @@ impl Pool {
 
 struct Dialer {
     to: NodeSpec,
+    pause: Duration,
     lookup: lookup::Lookup,
     mismatched: Mismatched,
     revoked: Revoked,
@@ -174,7 +183,7 @@ impl Dialer {
             let start = |(stream, key)| Connection::start(stream, key, self.isolation.clone()).into();
             let result = self.connect().await.map(start);
             let failed = |error| Outcome::Failed {
-                at: Instant::now(),
+                retry_at: Instant::now() + self.pause,
                 cause: format!("cannot reach {name} at {host}:{port}: {error}"),
             };
             outcome.send_replace(Some(result.map_or_else(failed, Outcome::Open)));

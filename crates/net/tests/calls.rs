@@ -272,3 +272,22 @@ async fn releases_connect_only_if_their_versions_overlap() {
     let error = probe(newest + 1..=newest + 2).await.unwrap_err();
     assert!(matches!(&error, CallError::NotSent(cause) if cause.contains("share no version")), "{error}");
 }
+
+#[tokio::test]
+async fn a_chain_node_seldom_dials_a_log_node_that_is_down() {
+    let test = TestCluster::new(Params::default(), [specs(Role::Log, 1), specs(Role::Chain, 1)].concat());
+    let listener = tokio::net::TcpListener::bind(("127.0.0.1", test.cluster.nodes[0].port)).await.unwrap();
+    let (peer, mut dials) = (server_of(&test, &test.node("chain-0").net), 0);
+    let hang_up = async {
+        while listener.accept().await.is_ok() {
+            dials += 1;
+        }
+    };
+    let keep_calling = async {
+        while peer.call(&Probe, LONG).await.is_err() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    _ = tokio::time::timeout(Duration::from_millis(900), futures::future::join(hang_up, keep_calling)).await;
+    assert!((1..=5).contains(&dials), "{dials}");
+}
