@@ -1,6 +1,6 @@
 # Gateways that only send
 
-The receipts from the builder that this page describes were later removed, as [nothing checked them](bugs/K7-unchecked-receipts.md).
+The receipts from the builder that this page describes were later removed, as [nothing checked them](bugs/K7-unchecked-receipts.md). [Extracts from the log](own-entries.md) replaced them, and [tunnels are now shared](shared-tunnels.md).
 
 ## The problem
 

@@ -23,16 +23,22 @@ use std::{
 use tokio::time::sleep_until;
 
 const BATCH_BYTES: usize = 256 << 10;
-const BATCHES_IN_FLIGHT: usize = 4;
+const BATCHES_IN_FLIGHT: usize = 8;
 /// Each batch wakes several threads here and in the builder, and a wake-up can cost as much as a signature.
-/// So transactions gather while the builder has yet to answer the last batch, but on a slow link for no longer than this.
-pub(super) const LONGEST_GATHER: Duration = Duration::from_millis(4);
+/// So a busy gateway starts chunks of signatures at least this far apart. A quiet one never waits.
+pub(super) const LEAST_GAP: Duration = Duration::from_micros(1_500);
+/// A gateway is busy with more pending transactions than this.
+const BUSY: usize = 16;
 /// Longer than the builder's long poll for refusals.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const LOOKUPS_AT_ONCE: usize = 256;
 
 impl Sender {
+    pub(super) fn is_busy(&self) -> bool {
+        self.pending().len() > BUSY
+    }
+
     pub(super) async fn forward(self: Arc<Self>) -> Infallible {
         let mut routes = self.route.subscribe();
         loop {
@@ -62,8 +68,8 @@ impl Sender {
             let (mut in_flight, mut sequence) = (FuturesUnordered::new(), 0);
             let mut due = tokio::time::Instant::now();
             loop {
-                let now = tokio::time::Instant::now();
-                while (in_flight.is_empty() || now >= due)
+                let (now, is_busy) = (tokio::time::Instant::now(), self.is_busy());
+                while now >= due
                     && in_flight.len() < BATCHES_IN_FLIGHT
                     && let transactions = self.pending().take_batch(epoch, BATCH_BYTES, now.into_std())
                     && !transactions.is_empty()
@@ -71,14 +77,15 @@ impl Sender {
                     metrics::counter!("flotilla_gateway_forwarded_total")
                         .increment(transactions.len() as u64);
                     let is_full = transactions.iter().map(|it| it.raw.len()).sum::<usize>() >= BATCH_BYTES;
-                    due = if is_full { now } else { now + LONGEST_GATHER };
+                    // Shorter than the chunks' gap, so that it only joins those of several threads.
+                    due = if is_full || !is_busy { now } else { now + LEAST_GAP / 2 };
                     let batch = Submit { epoch, session, sequence, transactions };
                     sequence += 1;
                     in_flight.push(async move { insist(peer, &batch).await });
                 }
-                let is_gathering = !in_flight.is_empty() && now < due;
+                let is_gathering = now < due;
                 tokio::select! {
-                    Some(()) = in_flight.next() => self.answered.notify_waiters(),
+                    Some(()) = in_flight.next() => {}
                     () = sleep_until(due), if is_gathering => {}
                     () = self.queued.notified(), if !is_gathering => {}
                 }

@@ -73,8 +73,6 @@ pub struct Sender {
     pending: std::sync::Mutex<Pending>,
     /// There are transactions to forward.
     queued: Notify,
-    /// The builder has taken a batch.
-    answered: Notify,
     /// Where transactions go.
     route: watch::Sender<Lease>,
     /// The follower has started again, and may have skipped frames of the same builder.
@@ -115,7 +113,6 @@ impl Sender {
             mirror,
             pending: Pending::new(tuning).into(),
             queued: Notify::new(),
-            answered: Notify::new(),
             route: watch::Sender::default(),
             resumed: Notify::new(),
             unanswered_sweeps: AtomicU32::new(u32::MAX),

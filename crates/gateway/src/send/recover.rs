@@ -8,7 +8,7 @@
 
 use super::{
     Sender,
-    forward::LONGEST_GATHER,
+    forward::LEAST_GAP,
     pending::{Authorizations, Nonce, Pending},
 };
 use alloy_consensus::Transaction as _;
@@ -73,12 +73,11 @@ impl Recoverer {
         tokio::spawn(alarm.guard(async move {
             while let Some(chunk) = self.take() {
                 let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
-                let answered = self.0.answered.notified();
+                let began = tokio::time::Instant::now();
                 let waiting =
                     self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
-                // A chunk has a fixed cost, in its lanes and in waking threads, and the next could not go before this.
-                if waiting < CHUNK {
-                    _ = tokio::time::timeout(LONGEST_GATHER, answered).await;
+                if waiting < CHUNK && self.0.is_busy() {
+                    tokio::time::sleep_until(began + LEAST_GAP).await;
                 }
             }
         }));
