@@ -16,6 +16,14 @@ pub struct Hashed {
     hash: U256,
 }
 
+impl Hashed {
+    /// Reads both of its ends, to bring it into the cache.
+    #[inline]
+    pub fn touch(&self) -> u64 {
+        self.hash.as_limbs()[0] ^ u64::from(self.preimage[MAX_PREIMAGE - 1])
+    }
+}
+
 /// Compares whole preimages, so it always gives the true hash.
 pub struct Hashes {
     entries: Vec<Hashed>,

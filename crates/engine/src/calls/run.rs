@@ -1,13 +1,13 @@
 //! Runs a transaction on call programs.
 
-use super::{Callee, Calls, Effect, End, Entry, Fragment, Memory, Params, Place, Route, State};
+use super::{Callee, Calls, Effect, End, Entry, Fragment, Memory, Params, Place, Receipts, Route, State};
 use crate::{
     facts::Facts,
-    program::{Arena, Code, Exit, Op, Reg, Registers, SPEC, Template, word_at},
+    program::{Code, Exit, Op, Reg, Registers, SPEC, Template, word_at},
 };
 use alloy_primitives::{Address, Bytes, U256, keccak256};
-use flotilla_machine::{Access, Entered, Hashed, Outcome, Status, Tip};
-use flotilla_protocol::{CallOutcome, Executed, StateReader, kept_output};
+use flotilla_machine::{Access, Hashed, Outcome, Status, Tip};
+use flotilla_protocol::{CallOutcome, Executed, StateReader};
 use revm::precompile::{PrecompileSpecId, PrecompileStatus, Precompiles};
 
 /// A program cannot be interrupted, so a transaction that needs more than this is left to the machine. They are about
@@ -46,8 +46,22 @@ pub struct Buffers {
     spare_memories: Vec<Memory>,
     /// Words on their way through a join.
     moved: Vec<U256>,
-    crossings: Vec<Entered>,
-    arena: Arena,
+    pub receipts: Receipts,
+}
+
+impl Buffers {
+    /// Gives the last run's outcome all that it lacks. `source` is read only for code.
+    pub fn complete(
+        &mut self,
+        facts: &Facts,
+        source: &impl StateReader,
+        outcome: &mut Outcome,
+    ) -> Option<()> {
+        self.receipts.complete(&mut self.state.record.runs(), facts.env.rules, &mut outcome.executed);
+        self.state
+            .touches(facts, source, outcome.executed.gas_used)
+            .map(|touches| outcome.access.touches = touches)
+    }
 }
 
 enum Stop {
@@ -85,12 +99,11 @@ impl Calls {
         buffers: &mut Buffers,
     ) -> Result<Outcome, Option<Route>> {
         let mut outcome = self.run_in_place(facts, source, regs, buffers, Purpose::Result)?;
-        outcome.access.touches =
-            buffers.state.touches(facts, source, outcome.executed.gas_used).ok_or(None)?;
+        buffers.complete(facts, source, &mut outcome).ok_or(None)?;
         Ok(outcome)
     }
 
-    /// The same, but leaves the reads and writes in [`Buffers::state`].
+    /// The same, but leaves the reads, writes, output, logs and journal in [`Buffers::state`].
     pub fn run_in_place(
         &self,
         facts: &Facts,
@@ -101,7 +114,7 @@ impl Calls {
     ) -> Result<Outcome, Option<Route>> {
         buffers.state.start(facts, source).ok_or(None)?;
         buffers.returned.clear();
-        buffers.crossings.clear();
+
         buffers.hashes.clear();
         (regs.base, regs.chain_ids, buffers.precompile_gas) = (0, Some(facts.env.chain_ids), 0);
         let mut run = Run { calls: self, facts, source, buffers, purpose, cost: 0 };
@@ -111,22 +124,22 @@ impl Calls {
                 Err(Stop::Machine(route)) => return Err(route),
                 Err(Stop::Exit(_)) => unreachable!("a frame follows its own exits"),
             };
-        let Buffers { state, returned, arena, .. } = buffers;
+        let Buffers { state, returned, .. } = buffers;
         let gas_used = facts.terms.gas_used(spent, refund);
         let tip = Tip {
             chain: facts.context.home,
             coinbase: facts.env.coinbase,
             amount: facts.terms.tip(gas_used),
         };
-        state.finish(facts).ok_or(None)?;
+        state.finish(facts, &returned[output..]).ok_or(None)?;
         Ok(Outcome {
             access: Access { touches: Vec::new(), tip: (!tip.amount.is_zero()).then_some(tip) },
             executed: Executed {
                 context: facts.final_context(outcome, &state.standing),
                 gas_used,
-                output: kept_output(facts.env.rules, arena.copy(&returned[output..])),
-                logs: state.logs(arena),
-                journal: std::mem::take(&mut state.journal.calls),
+                output: Bytes::new(),
+                logs: Vec::new(),
+                journal: Vec::new(),
             },
             status: match outcome {
                 CallOutcome::Success => Status::Success,
@@ -205,7 +218,7 @@ impl<S: StateReader> Run<'_, S> {
     #[inline(always)]
     fn effect(&mut self, effect: &Effect, out: Reg, regs: &mut Registers, input: &[u8]) -> Result<(), Stop> {
         let (facts, source) = (self.facts, self.source);
-        let Buffers { state, crossings, arena, memory, .. } = &mut *self.buffers;
+        let Buffers { state, memory, .. } = &mut *self.buffers;
         match *effect {
             Effect::Log(_) | Effect::Enter(_) | Effect::Exit(_) if self.purpose == Purpose::Rehearsal => {}
             Effect::Account { chain, address } => {
@@ -253,13 +266,10 @@ impl<S: StateReader> Run<'_, S> {
             ),
             Effect::Checkpoint => regs[out] = U256::from(state.checkpoint()),
             Effect::Revert { checkpoint } => state.revert(regs.small(checkpoint)),
-            Effect::Enter(ref crossing) => {
-                let (from, to, request) = crossing.0.request(regs, crossing.1.to_bytes(regs, input, arena));
-                crossings.push(state.journal.enter(from, to, request));
-            }
-            Effect::Exit(ref ending) => {
-                state.journal.exit(crossings.pop().ok_or(UNFIT)?, ending.response(regs, input, arena))
-            }
+            Effect::Enter(ref crossing) => state
+                .enter(crossing.0.request(regs, Bytes::new()), |bytes| crossing.1.append(bytes, regs, input)),
+            Effect::Exit(ref ending) => state
+                .exit(ending.response(regs, Bytes::new()), |bytes| ending.output.append(bytes, regs, input)),
             Effect::Invoke(ref call) => return self.invoke(call, out, regs, input),
         }
         Ok(())

@@ -1,17 +1,18 @@
 //! What one transaction has seen and done so far, with one undo log. A method that gives `None` has met something that
 //! only the machine handles, such as a key that is not in memory, and only `start` may follow.
 
-use super::{Room, Sum, places::Places};
+use super::{Record, Room, Sum, places::Places, record::Event};
 use crate::{
     facts::Facts,
-    program::{Arena, COSTS, Input, Registers},
+    program::{COSTS, Input, Registers},
 };
 use alloy_primitives::{Address, B256, U256, keccak256};
-use flotilla_machine::{Journal, JournalMark, Touch};
-use flotilla_protocol::{Account, Chain, Key, Log, StateReader, StorageAccess, Value};
+use flotilla_machine::Touch;
+use flotilla_protocol::{
+    Account, CallRequest, CallResponse, Chain, Key, StateReader, StorageAccess, Value, weight,
+};
 use foldhash::HashMap;
 use revm::context_interface::context::SStoreResult;
-use std::ops::Range;
 
 /// The signer's account at home is the first.
 const SIGNER: usize = 0;
@@ -51,16 +52,10 @@ struct SlotCell {
     slot: U256,
     original: U256,
     present: U256,
+    /// The last crossing that loaded it, and that stored it.
+    crossings: [usize; 2],
     is_warm: bool,
     usage: Usage,
-}
-
-/// Its topics and then its data are in [`State::logged`]. Many logs are undone, so they are built only at the end.
-struct RawLog {
-    chain: Chain,
-    address: Address,
-    topics: usize,
-    bytes: Range<usize>,
 }
 
 enum Undo {
@@ -79,14 +74,16 @@ pub struct State {
     account_places: Places,
     slot_places: Places,
     transient: HashMap<(usize, U256), U256>,
-    logs: Vec<RawLog>,
-    logged: Vec<u8>,
-    pub journal: Journal,
+    pub record: Record,
+    /// Those under way, by their numbers from one, and how many there have been.
+    crossings: (Vec<usize>, usize),
+    /// At least that of the logs, and of the crossings.
+    weights: [u64; 2],
     /// The signer's standing declaration, once it has been read.
     pub standing: U256,
     undo: Vec<Undo>,
-    /// The lengths of `undo` and of `logs`.
-    checkpoints: Vec<(usize, usize, JournalMark)>,
+    /// The lengths of `undo` and of the record, and the logs' weight.
+    checkpoints: Vec<(usize, usize, u64)>,
 }
 
 impl State {
@@ -98,9 +95,9 @@ impl State {
             account_places,
             slot_places,
             transient,
-            logs,
-            logged,
-            journal,
+            record,
+            crossings,
+            weights,
             standing,
             undo,
             checkpoints,
@@ -110,9 +107,9 @@ impl State {
         account_places.clear();
         slot_places.clear();
         transient.clear();
-        logs.clear();
-        logged.clear();
-        journal.clear();
+        record.clear();
+        crossings.0.clear();
+        (crossings.1, *weights) = (0, [0; 2]);
         *standing = U256::ZERO;
         undo.clear();
         checkpoints.clear();
@@ -208,6 +205,7 @@ impl State {
                 slot: *slot,
                 original: word,
                 present: word,
+                crossings: [0; 2],
                 is_warm: false,
                 usage: Usage::NONE,
             });
@@ -224,6 +222,23 @@ impl State {
             self.undo.push(Undo::WarmSlot(place));
             let AccountCell { chain, address, .. } = self.accounts[cell.account];
             facts.lists(chain, &Key::Storage(address, cell.slot))
+        }
+    }
+
+    /// A crossing's journal has its first load of each slot, and its last store.
+    #[inline]
+    fn note_access(&mut self, place: usize, is_store: bool) {
+        let (Some(&crossing), cell) = (self.crossings.0.last(), &mut self.slots[place]) else { return };
+        let is_first = std::mem::replace(&mut cell.crossings[usize::from(is_store)], crossing) != crossing;
+        self.weights[1] += weight::call(0, is_first.into()) - weight::call(0, 0);
+        if is_first || is_store {
+            let AccountCell { chain, address, .. } = self.accounts[cell.account];
+            let access = StorageAccess { address, slot: cell.slot, value: cell.present };
+            self.record.events.push(if is_store {
+                Event::Store(chain, access)
+            } else {
+                Event::Load(chain, access)
+            });
         }
     }
 
@@ -250,7 +265,7 @@ impl State {
         let place = self.slot(source, account, slot)?;
         let gas = if self.warm_slot(facts, place) { 0 } else { COSTS.cold_storage_additional_cost() };
         let value = self.slots[place].present;
-        self.journal.loaded(StorageAccess { address: self.accounts[account].address, slot: *slot, value });
+        self.note_access(place, false);
         Some([value, U256::from(gas)])
     }
 
@@ -270,7 +285,7 @@ impl State {
         let store =
             SStoreResult { original_value: cell.original, present_value: cell.present, new_value: value };
         self.undo.push(Undo::Store(place, std::mem::replace(&mut cell.present, value)));
-        self.journal.stored(StorageAccess { address: self.accounts[account].address, slot: *slot, value });
+        self.note_access(place, true);
         Some(
             [COSTS.sstore_dynamic_gas(true, &store, is_cold), COSTS.sstore_refund(true, &store) as u64]
                 .map(U256::from),
@@ -289,21 +304,38 @@ impl State {
     /// `write` appends the topics and then the data.
     #[inline]
     pub fn log(&mut self, chain: Chain, address: Address, topics: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.logged.len();
-        write(&mut self.logged);
-        self.logs.push(RawLog { chain, address, topics, bytes: start..self.logged.len() });
+        let len = self.record.push(write, |len| Event::Log { chain, address, topics, len });
+        self.weights[0] += weight::log(topics, len - 32 * topics);
+    }
+
+    /// `write` appends the crossing's input.
+    pub fn enter(&mut self, crossing: (Chain, Chain, CallRequest), write: impl FnOnce(&mut Vec<u8>)) {
+        self.weights[1] += weight::call(self.record.push(write, |len| Event::Enter(crossing, len)), 0);
+        self.crossings.1 += 1;
+        self.crossings.0.push(self.crossings.1);
+    }
+
+    pub fn exit(&mut self, response: CallResponse, write: impl FnOnce(&mut Vec<u8>)) {
+        self.weights[1] +=
+            weight::call(self.record.push(write, |len| Event::Exit(response, len)), 0) - weight::call(0, 0);
+        self.crossings.0.pop();
+    }
+
+    /// At least [`weight::entries`] of a run that has finished, apart from the signed bytes.
+    pub fn weight(&self) -> u64 {
+        self.weights[0] + self.weights[1] + weight::guests(self.crossings.1)
     }
 
     #[inline]
     pub fn checkpoint(&mut self) -> usize {
-        self.checkpoints.push((self.undo.len(), self.logs.len(), self.journal.mark()));
+        self.checkpoints.push((self.undo.len(), self.record.events.len(), self.weights[0]));
         self.checkpoints.len() - 1
     }
 
     pub fn revert(&mut self, checkpoint: usize) {
-        let (undo, logs, mark) = self.checkpoints[checkpoint];
-        self.logs.truncate(logs);
-        self.journal.revert(mark);
+        let (undo, first, logs) = self.checkpoints[checkpoint];
+        self.weights[0] = logs;
+        self.record.events.push(Event::Revert(first));
         for undo in self.undo.drain(undo..).rev() {
             match undo {
                 Undo::WarmAccount(account) => self.accounts[account].is_warm = false,
@@ -316,17 +348,10 @@ impl State {
         }
     }
 
-    pub fn logs(&self, arena: &mut Arena) -> Vec<(Chain, Log)> {
-        let log = |RawLog { chain, address, topics, bytes }: &RawLog| {
-            let (topics, data) = self.logged[bytes.clone()].split_at(32 * topics);
-            let topics = topics.chunks_exact(32).map(B256::from_slice).collect();
-            (*chain, Log { address: *address, topics, data: arena.copy(data) })
-        };
-        self.logs.iter().map(log).collect()
-    }
-
     /// Gives back the fee that [`Self::start`] took.
-    pub fn finish(&mut self, facts: &Facts) -> Option<()> {
+    pub fn finish(&mut self, facts: &Facts, output: &[u8]) -> Option<()> {
+        self.weights[0] +=
+            weight::home(self.record.push(|bytes| bytes.extend_from_slice(output), Event::Output));
         let signer = &mut self.accounts[SIGNER];
         signer.balance.checked_add(facts.input(Input::Prepaid)).map(|balance| signer.balance = balance)
     }

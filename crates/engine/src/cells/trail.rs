@@ -2,15 +2,14 @@
 
 use super::{Cells, Hints, Read};
 use crate::{
-    calls::Room,
+    calls::{Record, Room},
     found::{Found, Kind},
     mark::Mark,
     program::Field,
 };
 use alloy_primitives::{B256, U256};
 use flotilla_machine::{Hashed, Touch};
-use flotilla_protocol::{Account, Call, Chain, Key, StateReader, Value};
-use std::hint::black_box;
+use flotilla_protocol::{Account, Chain, Key, StateReader, Value};
 
 #[derive(Clone, Default)]
 pub struct Trail {
@@ -25,6 +24,9 @@ pub struct Trail {
     pub codes: Vec<(usize, B256)>,
     /// Those that the run's thread had not seen lately.
     pub hashes: Vec<Hashed>,
+    pub record: Record,
+    /// At least that of the transaction's entries.
+    pub weight: u64,
 }
 
 /// A read, and how much higher its true word or balance is. It wraps.
@@ -32,9 +34,9 @@ pub type Shift = (usize, U256);
 
 impl Trail {
     pub fn clear(&mut self) {
-        let Self { marks, found, is_guessed, rooms, writes, codes, hashes } = self;
+        let Self { marks, found, is_guessed, rooms, writes, codes, hashes, record, weight: _ } = self;
         _ = (marks.clear(), found.clear(), is_guessed.clear(), rooms.clear());
-        _ = (writes.clear(), codes.clear(), hashes.clear());
+        _ = (writes.clear(), codes.clear(), hashes.clear(), record.clear());
     }
 
     pub fn guessed(&self) -> Vec<Mark> {
@@ -43,6 +45,18 @@ impl Trail {
 
     pub fn written_keys(&self) -> impl Iterator<Item = (Chain, Key)> {
         self.writes.iter().map(|(read, _)| (self.found[*read].chain, self.found[*read].key()))
+    }
+
+    /// Reads a little of each cache line that the committer will need.
+    pub fn touch(&self) -> u64 {
+        let marks = self.marks.iter().step_by(4).map(|mark| mark.hash());
+        let others = self
+            .is_guessed
+            .first()
+            .map(|is| u64::from(*is))
+            .into_iter()
+            .chain(self.hashes.iter().map(Hashed::touch));
+        self.found.iter().map(Found::touch).chain(marks).chain(others).fold(0, u64::wrapping_add)
     }
 
     pub fn hints(&self) -> Hints<'_> {
@@ -63,19 +77,14 @@ impl Trail {
             .collect()
     }
 
-    /// Makes it and its journal what a run on the shifted values would have given.
-    pub fn shift(&mut self, shifts: &[Shift], journal: &mut [Call]) {
+    /// Makes it what a run on the shifted values would have given.
+    pub fn shift(&mut self, shifts: &[Shift]) {
         for &(read, by) in shifts {
             let (chain, key) = (self.found[read].chain, self.found[read].key());
             let written = self.writes.iter_mut().find(|(own, _)| *own == read).map(|(_, value)| value);
             if let Key::Storage(address, slot) = key {
                 written.into_iter().for_each(|value| *value = Value::word(value.as_word().wrapping_add(by)));
-                let calls = journal.iter_mut().filter(|call| call.to_chain == chain);
-                let accesses =
-                    calls.flat_map(|call| call.effects.reads.iter_mut().chain(&mut call.effects.writes));
-                for access in accesses.filter(|access| (access.slot, access.address) == (slot, address)) {
-                    access.value = access.value.wrapping_add(by);
-                }
+                self.record.shift((chain, address, slot), by);
             } else if let Some(value) = written {
                 let account = value.as_account();
                 *value = Value::account(Account { balance: account.balance.wrapping_add(by), ..account });
@@ -95,8 +104,7 @@ impl Cells<'_> {
     ) -> Result<(), &'t Found> {
         reads.clear();
         shifts.clear();
-        // Another core wrote them, and this way they arrive together.
-        black_box(trail.found.iter().map(Found::touch).fold(0, u64::wrapping_add));
+
         for (read, (mark, found)) in trail.marks.iter().zip(&trail.found).enumerate() {
             let cell = self.table.find(*mark);
             let holds = match cell.filter(|cell| self.table.is_written(*cell)) {

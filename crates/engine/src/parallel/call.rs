@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 use std::{
     collections::{BTreeMap, VecDeque},
+    hint::black_box,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
@@ -232,6 +233,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let (_, Findings { drafts, ends, found, dead_ends, .. }) =
             chunk.findings.get().expect("the chunk's guesser has not panicked");
         drafts.prefetch();
+        black_box(guesses.iter().zip(chunk.transactions).fold(0, |sum, (guess, it)| sum ^ guess.touch(it)));
         committer.count_dead_ends(dead_ends);
         let mut drafted =
             Drafted { drafts, own: 0..0, found, origin: committer.cells.borrow(found), verdicts };

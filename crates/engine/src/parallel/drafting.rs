@@ -196,6 +196,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         scratch: &'r mut Scratch,
     ) -> impl Iterator<Item = Option<Executed>> + 'r {
         let (mut taken, mut redone) = (verdicts.taken.iter(), &verdicts.redone[..]);
+        let (mut reruns, rules) = (verdicts.reruns.runs(), self.plain.env.rules);
         guesses.map(move |guess| match guess {
             Guess::Drafted(facts) => {
                 let &(at, is_redone) =
@@ -208,7 +209,15 @@ impl<'a, S: StateReader> Setting<'a, S> {
                 path.slice.restore(&path.program, kept, own, &mut scratch.regs);
                 Some(path.program.effects.executed(&facts, &scratch.regs, &mut scratch.arena))
             }
-            Guess::Plain(outcome, _) | Guess::Trailed(outcome, ..) => Some(outcome.executed),
+            Guess::Trailed(mut outcome, trail, _) => {
+                scratch.calls.receipts.complete(&mut trail.record.runs(), rules, &mut outcome.executed);
+                Some(outcome.executed)
+            }
+            Guess::Rerun(mut executed) => {
+                scratch.calls.receipts.complete(&mut reruns, rules, &mut executed);
+                Some(executed)
+            }
+            Guess::Plain(outcome, _) => Some(outcome.executed),
             _ => None,
         })
     }

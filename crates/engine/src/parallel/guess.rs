@@ -22,7 +22,7 @@ use crate::{
 use alloy_consensus::Transaction as _;
 use alloy_primitives::TxHash;
 use flotilla_machine::{Machine, Outcome};
-use flotilla_protocol::{Chain, Key, StateReader, Transaction};
+use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction};
 use foldhash::HashSet;
 use std::{
     hint::black_box,
@@ -60,6 +60,7 @@ impl Scratch {
         findings.clear();
         verdicts.taken.clear();
         verdicts.redone.clear();
+        verdicts.reruns.clear();
         (findings, verdicts)
     }
 
@@ -90,8 +91,10 @@ pub enum Guess<'a> {
     Excess,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
-    /// The former, with a trail in place of its touches, and where a whole program is lacking.
+    /// The former, with a trail in place of its touches and its receipt, and where a whole program is lacking.
     Trailed(Box<Outcome>, Trail, Option<Fork>),
+    /// The committer's own run of those programs. Its record is among the chunk's verdicts.
+    Rerun(Executed),
     /// A plain one from a forecast, which the committer has yet to adopt.
     Supplied(Box<Scheduled<'a>>),
 }
@@ -100,6 +103,13 @@ pub enum Guess<'a> {
 pub type Lacking = [Option<Fork>; 2];
 
 impl<'a> Guess<'a> {
+    /// Reads a little of what a check or a rerun will need. Other cores wrote it, and in a tight loop the reads overlap.
+    pub fn touch(&self, transaction: &Transaction) -> u64 {
+        let Self::Trailed(outcome, trail, _) = self else { return 0 };
+        let input = transaction.envelope.input().iter().step_by(64).map(|byte| u64::from(*byte));
+        input.fold(trail.touch() ^ outcome.gas_spent ^ u64::from(transaction.signer[0]), u64::wrapping_add)
+    }
+
     /// Of one that was drafted.
     pub fn facts(&self) -> &Facts<'a> {
         let Self::Drafted(facts) = self else { unreachable!("it has drafts") };
@@ -200,15 +210,16 @@ impl<'a, S: StateReader> Setting<'a, S> {
         }
     }
 
-    /// Guesses with programs for single calls, or else with the machine.
-    pub fn in_full(
+    /// Finds what it reads and writes, with programs for single calls or else with the machine.
+    pub fn rehearse(
         &self,
         state: &impl StateReader,
         transaction: &Transaction,
         scratch: &mut Scratch,
     ) -> Guess<'a> {
         match self.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
-            calls.run(facts, state, regs, buffers)
+            let mut outcome = calls.run_in_place(facts, state, regs, buffers, calls::Purpose::Rehearsal)?;
+            buffers.complete(facts, state, &mut outcome).ok_or(None).map(|()| outcome)
         }) {
             Ok(outcome) => Guess::Plain(Box::new(outcome), [None; 2]),
             Err(route) => self.by_machine(state, transaction, [route, None], scratch),

@@ -81,7 +81,7 @@ impl<'a> Line<'a> {
             let (home, sender) = (transaction.home, Key::Account(transaction.signer));
             let account = state.get(home, &sender).unwrap_or_default().as_account();
             state.write(home, sender, Value::account(Account { nonce: transaction.nonce(), ..account }));
-            let (guess, keys) = (setting.in_full(&state, transaction, scratch), hopeful.take_missing());
+            let (guess, keys) = (setting.rehearse(&state, transaction, scratch), hopeful.take_missing());
             let (Guess::Plain(ran, _), before) = (guess, known.len()) else { return false };
             state.commit(&ran.access);
             known.extend(keys.iter().flatten().copied());

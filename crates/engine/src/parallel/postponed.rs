@@ -18,7 +18,7 @@ use crate::{
 use alloy_consensus::Transaction as _;
 use alloy_primitives::TxHash;
 use flotilla_machine::Outcome;
-use flotilla_protocol::{Executed, Included, StateReader, Transaction, weight};
+use flotilla_protocol::{Executed, Included, StateReader, Transaction};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use std::sync::{
@@ -126,7 +126,16 @@ impl<'c, 'a> Postponed<'c, 'a> {
                 Mode::Past(past, *point, stale.hints()),
                 scratch,
             ) {
-                Ok(outcome) => Ok((Box::new(outcome), scratch.trail.clone())),
+                Ok(mut outcome) => {
+                    let Scratch { calls, trail, .. } = scratch;
+                    calls.receipts.complete(
+                        &mut trail.record.runs(),
+                        setting.plain.env.rules,
+                        &mut outcome.executed,
+                    );
+                    trail.record.clear();
+                    Ok((Box::new(outcome), trail.clone()))
+                }
                 Err(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
                 Err(_) => Err(LeftOut::NoRoom),
             };
@@ -138,10 +147,7 @@ impl<'c, 'a> Postponed<'c, 'a> {
         let (mut cells, mut settled) =
             (self.past.write().take().expect("it is settled once").cells, Settled::default());
         let (known, mut reads) = (cells.table.len(), Vec::new());
-        let mut include = |transaction: &Transaction,
-                           (outcome, trail): Run,
-                           roll: &mut Roll|
-         -> Option<Executed> {
+        let mut include = |(outcome, trail): Run, roll: &mut Roll| -> Option<Executed> {
             reads.clear();
             reads.extend(trail.marks.iter().zip(&trail.found).map(|(mark, found)| cells.read(*mark, found)));
             // The only newer cells that are written are the accounts of earlier postponed senders.
@@ -149,18 +155,14 @@ impl<'c, 'a> Postponed<'c, 'a> {
             let is_alone = matches!(reads[0], Read::State(..)) && !reads.iter().any(is_stale);
             (is_alone && writes_only_its_sender(&outcome, &trail) && !roll.is_full()).then_some(())?;
             cells.commit_trail(&mut reads, &trail, state);
-            roll.include(
-                outcome.executed.gas_used,
-                weight::entries(transaction, &outcome.executed),
-                cells.load(),
-            );
+            roll.include(outcome.executed.gas_used, trail.weight, cells.load());
             Some(outcome.executed)
         };
         for &Job { index, transaction, ref run, .. } in &self.jobs {
             roll.release(transaction.envelope.gas_limit());
             let run = std::mem::replace(&mut *run.lock(), Err(LeftOut::NoRoom));
             let culprit = run.is_ok().then(|| target(transaction));
-            match run.and_then(|run| include(transaction, run, roll).ok_or(LeftOut::NoRoom)) {
+            match run.and_then(|run| include(run, roll).ok_or(LeftOut::NoRoom)) {
                 Ok(executed) => settled
                     .included
                     .push((index, Included { transaction: transaction.clone(), executed, revisions: 0 })),

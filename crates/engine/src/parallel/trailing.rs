@@ -14,7 +14,7 @@ use crate::{
     plain::AsIfNext,
 };
 use flotilla_machine::Outcome;
-use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
+use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value, weight};
 use std::cell::{Cell, RefCell};
 
 #[derive(Clone, Copy)]
@@ -94,12 +94,14 @@ impl<'a, S: StateReader> Setting<'a, S> {
             let mut outcome = calls.run_in_place(facts, &source, regs, buffers, purpose)?;
             let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
             if state.has_opened_a_proxy() {
-                outcome.access.touches = state.touches(facts, &source, gas_used).ok_or(None)?;
+                buffers.complete(facts, &source, &mut outcome).ok_or(None)?;
             } else {
                 let mut trail = source.trail.borrow_mut();
                 trail.writes.extend(state.writes(facts, gas_used));
                 trail.codes.extend(state.codes());
                 trail.hashes.append(&mut buffers.hashes);
+                trail.record.append(&state.record);
+                trail.weight = weight::signed(transaction.raw.len()) + state.weight();
                 state.rooms(facts, &mut trail.rooms);
             }
             Ok(outcome)

@@ -85,8 +85,7 @@ impl EndingShape {
         regs[self.refund].wrapping_to::<u64>() as i64
     }
 
-    pub fn response(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> CallResponse {
-        let output = self.output.to_bytes(regs, calldata, arena);
+    pub fn response(&self, regs: &Registers, output: Bytes) -> CallResponse {
         CallResponse {
             outcome: self.outcome,
             gas_used: self.spent(regs),
@@ -194,7 +193,7 @@ impl CallShape {
             from_chain,
             to_chain,
             request,
-            response: ending.response(regs, calldata, arena),
+            response: ending.response(regs, ending.output.to_bytes(regs, calldata, arena)),
             entered: *entered,
             exited: *exited,
             undone: *undone,

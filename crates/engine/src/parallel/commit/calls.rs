@@ -66,7 +66,12 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         if was_guessed && (was_scheduled || scratch.calls.precompile_gas == 0) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
         }
-        *guess = Guess::Plain(Box::new(outcome), [None, fork]);
+        *guess = if outcome.access.touches.is_empty() {
+            drafted.verdicts.reruns.append(&scratch.calls.state.record);
+            Guess::Rerun(outcome.executed)
+        } else {
+            Guess::Plain(Box::new(outcome), [None, fork])
+        };
         Ok(())
     }
 
@@ -107,15 +112,14 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
     pub(super) fn by_trail(
         &mut self,
         transaction: &Transaction,
-        (outcome, trail): (&mut Outcome, &mut Trail),
+        (outcome, trail): (&Outcome, &mut Trail),
     ) -> Result<Option<Found>, LeftOut> {
         if let Err(stale) = self.cells.check(trail, &mut self.buffers.reads, &mut self.buffers.shifts) {
             return Ok(Some(*stale));
         }
         self.yield_to_reservation(transaction, trail.written_keys())?;
-        trail.shift(&self.buffers.shifts, &mut outcome.executed.journal);
-        let (state, executed) = (self.setting.state, &outcome.executed);
-        let used = (executed.gas_used, weight::entries(transaction, executed));
+        trail.shift(&self.buffers.shifts);
+        let (state, used) = (self.setting.state, (outcome.executed.gas_used, trail.weight));
         commit((&mut self.cells, &mut self.roll), state, used, outcome.access.tip, |cells| {
             cells.commit_trail(&mut self.buffers.reads, trail, state)
         })?;
@@ -124,7 +128,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         Ok(None)
     }
 
-    /// Listing the touches takes time, so the outcome has them only if they are needed.
+    /// Listing the touches takes time, so the outcome is complete only if they are needed.
     fn commit_calls(
         &mut self,
         transaction: &'a Transaction,
@@ -148,11 +152,10 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         let (ran, gas_used) = (&scratch.calls.state, outcome.executed.gas_used);
         let committed =
             if needs_touches || ran.has_opened_a_proxy() || self.aside.reservation.holder().is_some() {
-                outcome.access.touches =
-                    ran.touches(&facts, &Current(&self.cells, state), gas_used).ok_or(None)?;
+                scratch.calls.complete(&facts, &Current(&self.cells, state), &mut outcome).ok_or(None)?;
                 self.commit_plain(transaction, &outcome)
             } else {
-                let weight = weight::entries(transaction, &outcome.executed);
+                let weight = weight::signed(transaction.raw.len()) + ran.weight();
                 commit(
                     (&mut self.cells, &mut self.roll),
                     state,

@@ -4,6 +4,7 @@
 use super::{Committer, contended};
 use crate::{
     LeftOut,
+    calls::Record,
     cells::{Hints, Trail},
     draft::{Drafts, Head, Standing},
     facts::Facts,
@@ -44,6 +45,7 @@ pub struct Verdicts {
     pub taken: Vec<(u8, bool)>,
     /// The registers of receipts that redos have worked out.
     pub redone: Vec<U256>,
+    pub reruns: Record,
     /// Guesses for the worker to free.
     pub stale: Vec<(Box<Outcome>, Trail)>,
 }

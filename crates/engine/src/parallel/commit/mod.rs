@@ -174,7 +174,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 None => return Ok(()),
                 Some(stale) => contended([(stale.chain, stale.key())].into_iter()),
             },
-            Guess::Supplied(_) => unreachable!("it has been adopted"),
+            Guess::Supplied(_) | Guess::Rerun(_) => unreachable!("it has been adopted, and not yet rerun"),
             Guess::Excess => {
                 let (chain, contract) = target(transaction);
                 return Err(LeftOut::Throttled { chain, contract });
