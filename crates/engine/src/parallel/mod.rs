@@ -239,7 +239,7 @@ impl Parallel {
         let outcome = roll.into_outcome(batch);
         let time = plain.clock.beside().now().saturating_sub(started);
 
-        let mut starts_forecasts = false;
+        let (mut starts_forecasts, is_one_chain) = (false, report.is_one_chain);
         if is_scheduled {
             self.stats.scheduled += transactions.len() as u64;
             self.pool.spawn(|| drop(garbage));
@@ -265,6 +265,7 @@ impl Parallel {
             rerun_gas,
             is_learning,
             is_cut_short,
+            is_one_chain,
         });
 
         outcome

@@ -15,6 +15,7 @@ const CREDIT: (f64, f64) = (2.0, 8.0);
 const REST: f64 = 50.0;
 
 /// How one call went.
+#[derive(Default)]
 pub struct Timing {
     pub offered: usize,
     pub time: Duration,
@@ -25,6 +26,8 @@ pub struct Timing {
     pub is_learning: bool,
     /// It had no room for all that was offered.
     pub is_cut_short: bool,
+    /// It was scheduled, and most of its second runs had to follow one another.
+    pub is_one_chain: bool,
 }
 
 #[derive(Default)]
@@ -46,7 +49,8 @@ impl Choice {
         self.stint_left > 0 && offered >= LEAST_OFFER
     }
 
-    pub fn learn(&mut self, Timing { offered, time, gas, rerun_gas, is_learning, is_cut_short }: Timing) {
+    pub fn learn(&mut self, timing: Timing) {
+        let Timing { offered, time, gas, rerun_gas, is_learning, is_cut_short, is_one_chain } = timing;
         if offered < LEAST_OFFER || gas == 0 {
             return;
         }
@@ -61,7 +65,8 @@ impl Choice {
                 // One call can be slow by any amount, as when a thread loses its core.
                 () => -1.0,
             };
-            let gain = (1.0 - cost / ordinary).max(worst);
+            // The committer runs one chain as fast as any thread can, whatever two ordinary calls seemed to show.
+            let gain = if is_one_chain { -1.0 } else { (1.0 - cost / ordinary).max(worst) };
             (self.stint_left, self.credit) = (self.stint_left - 1, (self.credit + gain).min(CREDIT.1));
             if self.credit <= 0.0 || (self.stint_left == 0 && self.credit <= CREDIT.0) {
                 // After stints that were won, a loss is more often a slow spell of the machine's.
@@ -103,6 +108,7 @@ mod tests {
                 gas: 100,
                 rerun_gas,
                 is_learning: false,
+                is_one_chain: false,
                 is_cut_short: false,
             });
             schedules
@@ -139,11 +145,31 @@ mod tests {
                 gas: 100,
                 rerun_gas: 90,
                 is_learning: false,
+                is_one_chain: false,
                 is_cut_short,
             });
             schedules
         };
         assert!((0..10_000).filter(&mut call).count() > 9000);
+    }
+
+    #[test]
+    fn a_schedule_of_one_chain_is_given_up_even_if_it_seems_faster() {
+        let choice = &mut Choice::default();
+        let call = |_: &u32| {
+            let is_one_chain = choice.schedules(100);
+            let time = Duration::from_micros(if is_one_chain { 500 } else { 1000 });
+            choice.learn(Timing {
+                offered: 100,
+                time,
+                gas: 100,
+                rerun_gas: 90,
+                is_one_chain,
+                ..Timing::default()
+            });
+            is_one_chain
+        };
+        assert!((0..10_000).filter(call).count() < 220);
     }
 
     #[test]
@@ -157,6 +183,7 @@ mod tests {
                 gas: 100,
                 rerun_gas: 90,
                 is_learning: false,
+                is_one_chain: false,
                 is_cut_short: false,
             });
         }

@@ -24,6 +24,7 @@ pub struct Conduct {
 pub struct Report {
     pub transactions: Vec<(Contract, Conduct)>,
     pub entangled: HashSet<Contract>,
+    pub is_one_chain: bool,
 }
 
 #[derive(Default)]
@@ -54,7 +55,7 @@ impl Habits {
 
     pub fn next_call(
         &mut self,
-        Report { transactions, entangled }: Report,
+        Report { transactions, entangled, .. }: Report,
         in_vain: &HashMap<Contract, usize>,
     ) {
         self.entangled.next_call(entangled);

@@ -175,9 +175,13 @@ impl<'a> Schedule<'a> {
 
     /// Also gives what another thread is to free.
     pub fn finish(self) -> (Report, Versions) {
+        let is_one_chain = self.roster.lock().is_one_chain();
         let Roster { targets, entangled, .. } = self.roster.into_inner();
         let conduct = self.jobs.into_iter().map(|job| job.into_inner().conduct);
-        (Report { transactions: targets.into_iter().zip(conduct).collect(), entangled }, self.versions)
+        (
+            Report { transactions: targets.into_iter().zip(conduct).collect(), entangled, is_one_chain },
+            self.versions,
+        )
     }
 
     /// Wakes a helper if there is work for one. That one will do the same.

@@ -22,6 +22,8 @@ pub struct Roster {
     pub entangled: HashSet<Contract>,
     /// The last transaction that is expected to write each thing.
     writers: HashMap<u64, usize>,
+    /// For each transaction, how many in a row it has to wait for.
+    depths: Vec<usize>,
 }
 
 impl Roster {
@@ -52,6 +54,35 @@ impl Roster {
             }
             sources.extend((!sources.contains(&source)).then_some(source));
         }
+        self.depths.push(sources.iter().map(|source| self.depths[*source] + 1).max().unwrap_or(0));
         (sources, written <= 1)
+    }
+
+    /// Whether most of the transactions that wait do so in one line.
+    pub fn is_one_chain(&self) -> bool {
+        let waiting = self.depths.iter().filter(|depth| **depth > 0).count();
+        self.depths.iter().any(|depth| 3 * depth > 2 * waiting)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writers_of_one_key_are_one_chain_unless_many_only_read_it_or_use_others() {
+        let is_one_chain = |keys: u64, writer_every: u64| {
+            let (mut roster, target) =
+                (Roster::default(), (flotilla_protocol::Chain::new(1).unwrap(), Default::default()));
+            for at in 0..100 {
+                roster.add(
+                    target,
+                    &[Use { hash: at % keys, is_storage: true, writes: at % writer_every == 0 }],
+                    false,
+                );
+            }
+            roster.is_one_chain()
+        };
+        assert_eq!([is_one_chain(1, 1), is_one_chain(2, 1), is_one_chain(1, 3)], [true, false, false]);
     }
 }
