@@ -36,7 +36,7 @@ A gateway cannot batch: a signed transaction does not name its sender, so there 
 ## The batch
 
 A verifier can, because the entry names the signer. It keeps the key behind each address that it has recovered. The equation and the
-argument are in `crates/signatures/src/batch.rs`. A signature adds one point with a 256-bit scalar (less when a sender repeats), one with a
+argument were in `batch.rs`. A signature adds one point with a 256-bit scalar (less when a sender repeats), one with a
 128-bit scalar, and a square root of 4.9 µs. Multi-scalar multiplication, in µs a point:
 
 | Points | arkworks 0.6: 256, 128, 64 bits | halo2curves: 256, 128, 64 bits |
@@ -137,3 +137,35 @@ moved to a random isomorphic curve, each bucket starts at a random point, and th
 happens anyway sends the batch to libsecp256k1. This is an argument, where separate code needed none. Whole replays and `verify` still share nothing with the lanes.
 
 The `replay` example's claims went from 18.2 to 5.8 µs on chain 7, and from 13.3 to 4.0 on the others, in one run each. Processors without IFMA gain nothing.
+
+## Each signature once
+
+In a run of 30 s most senders are new to a verifier, and with 20 million users most always are. Each was recovered and then checked in a batch. Without IFMA that was libsecp256k1, at over a third of a verifier's 96 µs.
+
+**The batch's argument works for recovery itself.** It rested on the lanes never computing with the same numbers twice. Each process now draws a random isomorphic curve and a random offset for the generator's scalar.
+arkworks checks the steps that those do not hide: the square root, and that the digits add up. So two processes cannot reach one wrong key by a slip of arithmetic. A verifier accepts only if its key has the address that the gateway found,
+and libsecp256k1 decides on any other. The batch, its claims and the cache of keys are deleted. Whole replays and `verify` still use libsecp256k1 alone.
+
+What both sides still share is the check of ranges, as they did before, and the few lines that form the two scalars. Tests compare those with libsecp256k1.
+
+**Four lanes in AVX2.** A fused multiply-add gives the high half of a 52-bit product, and a second gives the rest. Rust cannot change the rounding mode, so the halves are those of the product plus 2⁵¹, and one constant takes that out again.
+The formulas and the proof on intervals are the same code.
+
+| µs a signature | libsecp256k1 | IFMA | AVX2 | AVX2, two vectors side by side |
+|---|---|---|---|---|
+| Zen 5, shared | 30 to 33 | 5.4 to 5.7 | 16 to 21 | 15 to 16 |
+| A quiet machine with no AVX-512 | 45 | | 21 to 25 | |
+
+I had estimated 13 from the count of instructions. "Try two AVX2 vectors side by side" gained too little to tell from noise, and made a batch of two 60% slower. Inlining every multiplication gave 17 to 19 beside 20 to 21,
+but its loop would not fit an older core's cache of instructions. Nine limbs of 29 bits take as many instructions, and were not built.
+
+On that quiet machine, at 40,000 tx/s for 30 s, alternately. Gateways had other changes too.
+
+| µs a transaction | b7336cb | b9ae391 |
+|---|---|---|
+| Verifiers | 98.6, 96.6, 94.4 | 81.9, 82.0, 80.8 |
+| Gateways | 144, 136, 133 | 105, 106, 103 |
+
+**The aim of 45 is missed there.** The lanes are still a third, and the rest is flat. With IFMA a verifier took 39 before, and 32 to 42 after, on a busy machine.
+A known sender cost 23 µs in the old batch, so without IFMA a verifier that had met nearly everyone gains nothing. One that is not x86 loses the batch, and pays 45 for every signature.
+Going further needs the sender's key from the gateway, so that a batch can check everyone.

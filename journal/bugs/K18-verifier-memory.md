@@ -22,3 +22,5 @@ The memory test then found that a list of 4,097 entries took more than the formu
 No cluster has run a full slot. One of 1.3 million keys took a verifier 702 bytes for each, so the 4 Mi that now fit would take under 3 GiB.
 
 **Cost.** By those figures a slot holds about 275,000 of that workload's transactions, or 110,000 tx/s. A block that waits for room is unpacked twice. A larger slot that an earlier release built is still verified alone, whatever it takes.
+
+[The formula has since changed](../slot-ceilings.md), which lifted that ceiling.

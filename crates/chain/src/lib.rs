@@ -9,7 +9,7 @@
 //! | It serves | For |
 //! |---|---|
 //! | state and proofs | the newest final slot and at least the [`READ_WINDOW`] before it |
-//! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones. Of a large record, only one copy has them past the least |
+//! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones, though copies [share](second_witness) a large record's |
 //! | blocks | every final slot: recent ones from its disk, and older ones from the log |
 //! | the transaction index | every final slot: recent ones from its database, and older ones from the archive |
 //!

@@ -97,7 +97,7 @@ pub fn rewrite<T: Serialize>(
     slot: Slot,
     fill: impl FnOnce(&mut Draft) -> io::Result<T>,
 ) -> Result<()> {
-    let draft = dir.join("rewritten");
+    let draft = dir.join(format!("rewritten-{:?}", std::thread::current().id()));
     let synced = write_draft(&draft, slot, fill).and_then(|file| file.sync_all());
     synced.and_then(|()| fs::rename(&draft, path_of(dir, slot))).at(&draft)
 }

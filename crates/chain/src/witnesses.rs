@@ -10,7 +10,6 @@ use flotilla_protocol::{
     RecordHash, Shard, Slot,
     rpc::shard::{PIECE_BYTES, Piece, ShardError, WitnessPiece},
 };
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -52,6 +51,7 @@ fn fill<'a>(
 }
 
 /// Adds the witnesses of more shards to a slot's file. With no such file, it makes one only if `may_create`.
+/// If a joining ledger and the node's own do so at once, one's are lost, and are made again when asked for.
 pub fn extend(
     dir: &StoreDir,
     slot: Slot,
@@ -59,9 +59,7 @@ pub fn extend(
     new: &[(Shard, Vec<u8>)],
     may_create: bool,
 ) -> Result<()> {
-    // A node's own ledger and one that is joining it both do this.
-    static EXTENDING: Mutex<()> = Mutex::new(());
-    let (_extending, mut old) = (EXTENDING.lock(), Vec::new());
+    let mut old = Vec::new();
     match SlotFile::open(&dir.witnesses(), slot)? {
         Some(file) => {
             let mut pieces = file.footer::<Footer>()?.pieces;

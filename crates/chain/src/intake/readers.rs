@@ -12,7 +12,7 @@ use std::{collections::HashMap, time::Duration};
 use tokio::time::Instant;
 
 /// A reader has this long after its turn, and a second more for each [`SLOW_RATE`] bytes of the block.
-const PATIENCE: Duration = Duration::from_millis(700);
+const PATIENCE: Duration = Duration::from_secs(1);
 const SLOW_RATE: f64 = 10e6;
 /// How long a reader that was late or silent is not asked, so that it delays few slots.
 const SHUN: Duration = Duration::from_secs(15);
@@ -55,7 +55,11 @@ impl<'a> Readers<'a> {
         readers.rotate_left(first);
         let is_shunned =
             |name| self.shunned_until.lock().get(name).is_some_and(|until| Instant::now() < *until);
-        readers.retain(|reader| reader.name != self.net.name() && !is_shunned(&reader.name));
+        readers.retain(|reader| reader.name != self.net.name());
+        // If all were late, the log may be why, and finality waits for their shard in any case.
+        if !readers.iter().all(|reader| is_shunned(&reader.name)) {
+            readers.retain(|reader| !is_shunned(&reader.name));
+        }
 
         let patience =
             PATIENCE + Duration::from_secs_f64(header.bytes(ChainSet::only(chain)) as f64 / SLOW_RATE);
