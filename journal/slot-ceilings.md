@@ -32,6 +32,6 @@ No cluster has run such a slot. A test of the budget fits a million, and the mem
 
 - A part's table and keys are decoded twice. I hoped that warm caches would pay for that, and could not tell a difference either way on a busy machine.
 - Signatures are no longer checked while the witnesses are on their way.
-- A link is now a hash of each part's own, so that parts can be read in parallel. A slot that an earlier release had half verified at an upgrade is disputed, and a whole replay settles it. That is not tested.
+- A link is now a hash of each part's own, so that parts can be read in parallel. A slot under older rules keeps the old links, at the cost of a third decoding, since an earlier release may have verified half of it.
 - Chain nodes leave out a part that does not decode, while a verifier has by then read only its keys. So no witness would fit, and the record would never be rejected. A verifier now decodes the whole block before it blames every copy.
 - A slot can list a few keys four times as often as before, and chain nodes and gateways hold those listings too. Reaching that takes 8 million writes a second.

@@ -3,7 +3,7 @@
 use crate::{Chain, Part, RecordHash, Slot, codec};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{borrow::Borrow, collections::BTreeMap};
 
 /// Of one part's calls with one chain.
 const USUAL_BYTES: usize = 1024;
@@ -32,9 +32,10 @@ pub struct Links(pub BTreeMap<Chain, B256>);
 
 impl Links {
     /// Commits to every call in some of one chain's parts, with its transaction and that one's place in the order.
-    pub fn of<'a>(block: impl IntoIterator<Item = &'a Part>) -> Self {
+    pub fn of(block: impl IntoIterator<Item: Borrow<Part>>) -> Self {
         let mut messages = BTreeMap::<Chain, Vec<u8>>::new();
         for part in block {
+            let part: &Part = part.borrow();
             for entry in &part.entries {
                 for call in &entry.calls {
                     let peer = if call.from_chain == part.chain { call.to_chain } else { call.from_chain };

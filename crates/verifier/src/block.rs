@@ -9,7 +9,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    Chain, Changes, EncodedPart, EntryKind, Links, Part, Record, Totals, codec::DecodeError,
+    Chain, Changes, EncodedPart, EntryKind, Links, Part, Record, Rules, Totals, codec::DecodeError,
 };
 use flotilla_trie::Accesses;
 use rayon::prelude::*;
@@ -21,6 +21,7 @@ pub struct Block {
     pub accesses: Accesses,
     /// What the header says.
     pub totals: Totals,
+    rules: Rules,
 }
 
 /// A part whose entries are still packed, and not checked.
@@ -96,7 +97,13 @@ impl Block {
         ];
         rules.into_iter().try_for_each(require).map_err(|fault| fault.on(chain))?;
         let accesses = Accesses::new(parts.iter().map(|part| &part.changes));
-        Ok(Self { chain, accesses, parts, totals: record.header.blocks[chain.index()].totals })
+        Ok(Self {
+            chain,
+            accesses,
+            parts,
+            totals: record.header.blocks[chain.index()].totals,
+            rules: record.header.env.rules,
+        })
     }
 
     /// Checks all that needs no replay, and gives its links.
@@ -114,6 +121,9 @@ impl Block {
         summaries.iter().for_each(|summary| totals += summary.totals);
         require((totals == self.totals, "its totals differ from the header's"))
             .map_err(|fault| fault.on(self.chain))?;
+        if self.rules < Rules::V4 {
+            return Ok(crate::legacy::links(&self.parts));
+        }
         Ok(Links::joined(summaries.into_iter().flat_map(|summary| summary.links)))
     }
 }

@@ -14,6 +14,7 @@ mod chain_replay;
 mod export;
 mod fetch;
 mod invalid;
+mod legacy;
 mod node;
 mod record_replay;
 mod report;

@@ -174,6 +174,16 @@ fn a_block_has_the_same_links_however_it_is_verified() {
     }
 }
 
+/// The log may hold their verdicts on the slot's other chains. The protocol's tests pin what `Links::of` gives.
+#[test]
+fn a_block_under_older_rules_has_the_links_that_earlier_releases_gave_it() {
+    let mut record = TRUE.record.clone();
+    Arc::make_mut(&mut record.header).env.rules = flotilla_protocol::Rules::V3;
+    let theirs = flotilla_protocol::Links::of(FIXTURE.parts.iter().filter(|part| part.chain == POOL_CHAIN));
+    assert_eq!(Block::decode(&record, POOL_CHAIN).unwrap().links().as_ref(), Ok(&theirs));
+    assert_ne!(Block::decode(&TRUE.record, POOL_CHAIN).unwrap().links(), Ok(theirs));
+}
+
 #[test]
 fn changed_roots_are_rejected() {
     let before = rejection(|export| export.trusted.roots.get_mut(&POOL_CHAIN).unwrap().before[31] ^= 1);
