@@ -49,6 +49,16 @@ The runs were stopped before `check`. The new build also has other changes to th
 The order book stayed in a schedule, in which its one chain of transactions hops between cores. I did not find out why the ordinary
 calls between stints looked slower still. A schedule that is mostly one chain now counts as lost. That has not been timed.
 
+## Two workloads that it had never seen
+
+Their author had not read the engine. Each one's second phase ran three times with `--cold-keys`, 8,000 transactions and 20,000 users,
+learning included, and every batch equalled serial execution. They have not been timed, and nothing has been tuned to them.
+
+| Share of results | Drafts | Guesses that stood | Rerun on programs | In the machine |
+|---|---|---|---|---|
+| A futures exchange | 36% | 24% | 35% | 6% |
+| A marketplace's flash sale | 50% | 10% | 37% | 3% |
+
 ## Rooflines
 
 The engine and the loop share one thread, so 100,000 a second allows 10 µs for both. These floors are estimates of the serial work alone.

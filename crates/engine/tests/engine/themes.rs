@@ -212,7 +212,7 @@ impl Random {
         let scanned = asm().push(0).then(count).then(counting_down(body));
         let mixed = hashed(scanned.load(PRICE).ops(&[ADD, CALLER, ADD])).ops(&[DUP1]).save(PRICE);
         let stored = mixed.push(5).ops(&[DUP2, MOD]).push(TABLE + 1).ops(&[ADD, SSTORE]);
-        stored.ops(&[MSIZE]).push(100).push(HEAP).ops(&[LOG1])
+        stored.ops(&[MSIZE, RETURNDATASIZE]).push(100).push(HEAP).ops(&[LOG2])
     }
 
     fn following(&mut self) -> Asm {
