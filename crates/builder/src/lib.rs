@@ -153,7 +153,8 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let trials = court.clone().map(|court| {
         let (docket, summons) = (court.docket.clone(), court.summons.clone());
         tasks.spawn(alarm.guard(court.run(tuning.longest_wait, alarm.clone())));
-        let notices = Some(Notices::new(node.clone(), directory.clone()));
+        let notices = Notices::default();
+        tasks.spawn(alarm.guard(notices.clone().connect(node.clone(), directory.clone())));
         Trials { docket, summons, notices, gateways: cluster.with_role(Role::Gateway).count() }
     });
     let chain_ids = cluster.params.chain_ids;

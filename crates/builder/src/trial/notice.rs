@@ -2,25 +2,35 @@
 //!
 //! Gateways name suspects too, but the one that sent a culprit may be gone or have restarted, and its client may then
 //! send it through another, at any later time.
+//!
+//! A notice need only have left this process, so it goes down a tunnel and gets no answer. The tunnel carries
+//! little-endian prints one way, and the other way only bytes which show that the standby is still there.
 
 use super::Docket;
 use alloy_primitives::TxHash;
-use flotilla_net::{Directory, Node, Router};
-use flotilla_protocol::{cluster::Role, request, rpc::builder::Submission};
+use flotilla_net::{Directory, Node, Peer, Router, Tunnel};
+use flotilla_protocol::{cluster::Role, rpc::builder::Submission};
 use foldhash::HashSet;
-use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::{
-    future::ready,
+    io,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::time::timeout;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+    time::{interval, sleep, timeout},
+};
 
-/// How long a batch waits for the standbys' answers. A notice need only have left this process.
+/// How long a batch waits for a tunnel that is full.
 const PATIENCE: Duration = Duration::from_millis(4);
-const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_QUEUED: usize = 1024;
+const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const BEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A tunnel is replaced after this long with no beat.
+const SILENCE: Duration = Duration::from_secs(3);
 /// Longer than a transaction stays in a builder's pool.
 const GENERATION: Duration = Duration::from_secs(10);
 
@@ -31,10 +41,11 @@ fn print(hash: &TxHash) -> Print {
     Print::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
 }
 
-/// The builder has been given these.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Notice(Vec<Print>);
-request!(Notice, "builder.notice", ());
+struct Notice {
+    prints: Vec<u8>,
+    /// Closes once every tunnel has taken them.
+    _left: oneshot::Sender<()>,
+}
 
 /// What another builder was given in its last one or two generations. Only its notices age them.
 #[derive(Default)]
@@ -44,7 +55,7 @@ pub struct Noticed {
 }
 
 impl Noticed {
-    fn extend(&mut self, prints: Vec<Print>, now: Instant) {
+    fn extend(&mut self, prints: impl IntoIterator<Item = Print>, now: Instant) {
         if self.newest_since.is_none_or(|since| now >= since + GENERATION) {
             self.generations.swap(0, 1);
             self.generations[0].clear();
@@ -62,36 +73,98 @@ impl Noticed {
     }
 }
 
-pub struct Notices {
-    node: Node,
-    directory: Directory,
-}
+/// The queue of each open tunnel. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Notices(Arc<Mutex<Vec<mpsc::Sender<Arc<Notice>>>>>);
 
 impl Notices {
-    pub fn new(node: Node, directory: Directory) -> Self {
-        Self { node, directory }
-    }
-
     /// A builder that holds no trials has no docket.
     pub fn serve(router: Router, docket: Option<Arc<Mutex<Docket>>>) -> Router {
-        router.route_role(Role::Builder, move |_, Notice(prints)| {
-            if let Some(docket) = &docket {
-                docket.lock().noticed.extend(prints, Instant::now());
-            }
-            ready(())
+        router.tunnels(Role::Builder, move |(), tunnel| {
+            let docket = docket.clone();
+            async move { _ = listen(tunnel, docket).await }
         })
     }
 
-    /// Returns when the standbys have them, or are late.
-    pub async fn send(&self, batch: &[Submission]) {
-        let notice = Arc::new(Notice(batch.iter().map(|submission| print(&submission.hash)).collect()));
-        let builders = self.directory.with_role(Role::Builder);
-        let calls = builders.iter().filter(|builder| builder.name != self.node.spec.name).map(|standby| {
-            let (peer, notice) = (self.node.net.peer(standby), notice.clone());
-            tokio::spawn(async move { peer.call(&*notice, CALL_TIMEOUT).await })
-        });
-        _ = timeout(PATIENCE, join_all(calls)).await;
+    /// Keeps a tunnel open to each other builder, so that no notice waits for a handshake.
+    pub async fn connect(self, node: Node, directory: Directory) {
+        let (mut tunnels, mut names) = (JoinSet::new(), HashSet::from_iter([node.spec.name.clone()]));
+        loop {
+            while let Some(ended) = tunnels.try_join_next() {
+                let name: String = ended.expect("a tunnel's task has panicked");
+                names.remove(&name);
+            }
+            for builder in
+                directory.with_role(Role::Builder).into_iter().filter(|it| names.insert(it.name.clone()))
+            {
+                let (this, peer) = (self.clone(), node.net.peer(&builder));
+                tunnels.spawn(async move {
+                    _ = this.tell(peer).await;
+                    builder.name
+                });
+            }
+            sleep(CONNECT_INTERVAL).await;
+        }
     }
+
+    async fn tell(self, standby: Peer) -> io::Result<()> {
+        let mut tunnel = standby.tunnel(&()).await?;
+        let ((queue, mut queued), mut notices) = (mpsc::channel(MAX_QUEUED), Vec::new());
+        self.0.lock().retain(|queue| !queue.is_closed());
+        self.0.lock().push(queue);
+        let mut heard = Instant::now();
+        loop {
+            tokio::select! {
+                _ = queued.recv_many(&mut notices, MAX_QUEUED) => {
+                    let prints = Vec::from_iter(notices.iter().map(|notice| &notice.prints[..])).concat();
+                    write(&mut tunnel, &prints).await?;
+                    notices.clear();
+                }
+                beat = timeout(SILENCE.saturating_sub(heard.elapsed()), tunnel.read_u8()) => {
+                    beat??;
+                    heard = Instant::now();
+                }
+            }
+        }
+    }
+
+    /// Returns when they are on their way to the standbys, or are late.
+    pub async fn send(&self, batch: &[Submission]) {
+        let prints = batch.iter().flat_map(|submission| print(&submission.hash).to_le_bytes()).collect();
+        let (_left, has_left) = oneshot::channel();
+        let notice = Arc::new(Notice { prints, _left });
+        self.0.lock().iter().for_each(move |queue| _ = queue.try_send(notice.clone()));
+        _ = timeout(PATIENCE, has_left).await;
+    }
+}
+
+async fn listen(mut tunnel: Tunnel, docket: Option<Arc<Mutex<Docket>>>) -> io::Result<()> {
+    let (mut beats, mut bytes) = (interval(BEAT_INTERVAL), Vec::with_capacity(16 << 10));
+    loop {
+        tokio::select! {
+            // What a builder sent before it died is read before a beat can fail.
+            biased;
+            read = tunnel.read_buf(&mut bytes) => {
+                if read? == 0 {
+                    return Ok(());
+                }
+                let (prints, rest) = bytes.as_chunks();
+                if let Some(docket) = &docket {
+                    docket.lock().noticed.extend(prints.iter().copied().map(Print::from_le_bytes), Instant::now());
+                }
+                bytes.drain(..bytes.len() - rest.len());
+            }
+            _ = beats.tick() => write(&mut tunnel, &[0]).await?,
+        }
+    }
+}
+
+async fn write(tunnel: &mut Tunnel, bytes: &[u8]) -> io::Result<()> {
+    timeout(SILENCE, async {
+        tunnel.write_all(bytes).await?;
+        tunnel.flush().await
+    })
+    .await?
 }
 
 #[cfg(test)]
