@@ -22,6 +22,8 @@ use std::{
 
 /// As many as the engine lets a transaction guess, so that this is no cheaper way to load the shards.
 const KEYS_PER_WAITER: usize = 32;
+/// Fewer slots in a row are probably the fields of one record.
+const LEAST_RUN: usize = 4;
 const MAX_KEYS_PER_FRAME: usize = 1 << 15;
 /// A run is polled at each call and after each 16,000 gas. All of one frame's runs share this many polls.
 const POLLS_PER_FRAME: usize = 96;
@@ -81,6 +83,17 @@ impl Series {
         };
         (self.chain, Key::Storage(self.contract, slot))
     }
+}
+
+/// If a missing slot ends a run of slots in memory, as at the end of an array, about as many again that follow it.
+pub fn after_run(&(chain, key): &ChainKey, state: &impl StateReader) -> Vec<ChainKey> {
+    let Key::Storage(contract, slot) = key else { return Vec::new() };
+    let is_held = |back: &usize| {
+        state.get(chain, &Key::Storage(contract, slot.wrapping_sub(U256::from(*back)))).is_some()
+    };
+    let (run, series) =
+        ((1..=KEYS_PER_WAITER).take_while(is_held).count(), Series { chain, contract, slot, entry: None });
+    (1..=run).filter(|_| run >= LEAST_RUN).map(|ahead| series.key(U256::from(ahead))).collect()
 }
 
 #[derive(Default)]
@@ -194,6 +207,19 @@ mod tests {
         // storage[2^200 + ++storage[0]] = caller
         let (rounds, _) = serve("5f54600101805f55600160c81b01339055");
         assert!(rounds <= 3, "{rounds}");
+    }
+
+    #[test]
+    fn an_array_that_grows_by_single_calls_is_missed_ever_less() {
+        let mut cache = Cache { code: Vec::new(), written: HashMap::new(), fetched: HashSet::new() };
+        let is_missed = |slot: &u64| {
+            let key = Key::Storage(CONTRACT, U256::from(*slot));
+            let is_missed = cache.fetched.insert(key);
+            let ahead = after_run(&(testing::home(0), key), &cache);
+            cache.fetched.extend(ahead.into_iter().filter(|_| is_missed).map(|(_, key)| key));
+            is_missed
+        };
+        assert_eq!(Vec::from_iter((0..100).filter(is_missed)), [0, 1, 2, 3, 4, 9, 19, 39, 72]);
     }
 
     #[test]

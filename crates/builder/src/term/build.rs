@@ -8,7 +8,7 @@ use crate::{
     head::Head,
     pending::Pending,
     pool::{Delay, FRAME_TRANSACTIONS},
-    read_ahead::Crowd,
+    read_ahead::{Crowd, after_run},
     stage::Stage,
 };
 use flotilla_engine::{Limits, Load, Outcome};
@@ -33,6 +33,8 @@ const OVERDUE: Duration = Duration::from_millis(200);
 const LOG_STALL: Duration = Duration::from_millis(400);
 /// A shorter slot lasts up to this long while a long call runs that has lost a result to a seal.
 const HELD_SLOT: Duration = Duration::from_secs(1);
+/// Nothing is read ahead for a transaction that misses more keys than this.
+const FEW_KEYS: usize = 8;
 /// One included transaction in this many has its wait recorded.
 const SAMPLE_EVERY: usize = 61;
 
@@ -257,6 +259,9 @@ impl Term {
                 head.cold.warm(&head.view, keys, now);
                 self.key_failed(waiter);
             } else {
+                for key in keys.iter().filter(|_| keys.len() <= FEW_KEYS) {
+                    head.cold.warm(&head.view, after_run(key, &head.view), now);
+                }
                 keys.into_iter().for_each(|key| head.cold.want(key, Some(waiter), now));
             }
         }
