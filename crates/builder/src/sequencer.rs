@@ -103,6 +103,8 @@ pub struct Sequencer {
     term: Option<Term>,
     /// The branch whose owed keys it reads as a standby.
     reading_keys_of: Option<Branch>,
+    /// One for each slot that was read. The view takes them in before the next step, on its helpers if they are large.
+    prefetched: Vec<Fetched>,
     effects: Vec<Effect>,
 }
 
@@ -119,6 +121,7 @@ impl Sequencer {
             lease: None,
             term: None,
             reading_keys_of: None,
+            prefetched: Vec::new(),
             effects: Vec::new(),
         }
     }
@@ -190,6 +193,7 @@ impl Sequencer {
 
     /// Executes a frame or seals the slot, if either is due.
     pub fn step(&mut self, now: Instant) {
+        self.prefetched.drain(..).for_each(|fetched| _ = self.head.view.install(fetched));
         if let Some(term) = &mut self.term {
             term.step(&mut self.head, &mut self.executor, now, &mut self.effects);
         }
@@ -246,7 +250,14 @@ impl Sequencer {
                 head.cold.hurry();
                 _ = reply.send(Evidence { env: head.tip.env().clone(), values });
             }
-            Input::Prefetched(fetched) => _ = head.view.install(fetched),
+            Input::Prefetched(fetched) => match self.prefetched.iter_mut().find(|it| it.slot == fetched.slot)
+            {
+                Some(earlier) => {
+                    earlier.keys.extend(fetched.keys);
+                    earlier.values.extend(fetched.values);
+                }
+                None => self.prefetched.push(fetched),
+            },
             Input::Requested(keys) => head.cold.requested(keys, now),
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),

@@ -27,6 +27,8 @@ pub(super) struct Deadline {
     /// Whoever has waited since then is past it.
     cutoff: Option<Instant>,
     next_sweep: Option<Instant>,
+    /// No sender's first transaction has waited since before this. While the pool keeps up, that spares most sweeps.
+    oldest: Option<Instant>,
     /// Whoever has waited since one of these times is not refused.
     pub spared: Option<RangeInclusive<Instant>>,
 }
@@ -42,6 +44,10 @@ pub enum Delay {
 }
 
 impl Deadline {
+    pub fn note(&mut self, pending: &Pending) {
+        self.oldest = Some(self.oldest.map_or(pending.since, |oldest| oldest.min(pending.since)));
+    }
+
     pub fn has_passed(&self, pending: &Pending) -> bool {
         let has_grace = |cutoff| pending.is_long && pending.since + self.grace > cutoff;
         self.cutoff.is_some_and(|cutoff| pending.since <= cutoff && !has_grace(cutoff))
@@ -69,10 +75,14 @@ impl Pool {
     pub fn evict_late(&mut self, cutoff: Instant, now: Instant) -> Vec<(Delay, VecDeque<Pending>)> {
         self.deadline.cutoff = Some(cutoff);
         self.deadline.grace = if self.queues.len() <= FEW_SENDERS { GRACE } else { Duration::ZERO };
-        if self.deadline.next_sweep.is_some_and(|next| now < next) {
+        if self.deadline.next_sweep.is_some_and(|next| now < next)
+            || self.deadline.oldest.is_none_or(|oldest| oldest > cutoff)
+        {
             return Vec::new();
         }
         self.deadline.next_sweep = Some(now + SWEEP + SWEEP_PER_SENDER * self.queues.len() as u32);
+        let timed = self.queues.values().filter(|queue| !matches!(queue.wait, Wait::Nonce(_)));
+        self.deadline.oldest = timed.map(|queue| queue.transactions[0].since).min();
         let late = self.choose(|queue| self.deadline.delay(queue, now));
         late.into_iter().map(|(ticket, delay)| (delay, self.evict(ticket))).collect()
     }

@@ -158,6 +158,7 @@ impl Pool {
     pub fn insert(&mut self, mut pending: Pending) -> Result<(), Pending> {
         self.arrivals += 1;
         pending.place = self.arrivals;
+        self.deadline.note(&pending);
         let (sender, bytes) = (pending.sender(), pending.bytes());
         self.lines.arrive(pending.lane, pending.gas_limit.into());
         match self.queues.get_mut(&sender) {
@@ -277,6 +278,7 @@ impl Pool {
 
     fn seat(&mut self, sender: Sender, transactions: VecDeque<Pending>, wait: Wait) -> Ticket {
         self.tickets += 1;
+        self.deadline.note(&transactions[0]);
         self.queues.insert(sender, Queue { transactions, ticket: self.tickets, wait });
         Ticket { number: self.tickets, sender }
     }
