@@ -1,4 +1,4 @@
-//! Long calls and their deadline, with an engine that runs them aside. Its clock counts work, and each of its calls
+//! When calls run, and their deadline. Long ones have an engine that runs them aside. Its clock counts work, and each of its calls
 //! answers one of a run's questions. So a run takes 10 ms for each key that it asks for.
 
 use super::*;
@@ -96,4 +96,21 @@ fn calls_that_steer_each_others_keys_are_served_at_a_hundred_a_second() {
     bench.stream = draws(200).into_iter().map(|(send, _)| send).collect();
     bench.run_for(3.0);
     assert_eq!((bench.executed.len(), bench.refused.len()), (200, 0));
+}
+
+#[test]
+fn a_frame_starts_at_once_unless_the_log_has_yet_to_confirm_a_recent_one() {
+    for (commits, expected) in [(true, [1, 2, 3]), (false, [1, 1, 3])] {
+        let mut bench = Bench { commits, ..idle() };
+        bench.submit([&sign(0, 0, address(2), 1)]);
+        let executed = [(1, 0), (2, 1), (3, 30)].map(|(nonce, ms)| {
+            let now = bench.now + Duration::from_millis(ms);
+            let transactions = vec![Pending::new(sign(0, nonce, address(2), 1), 0, now)];
+            bench.sequencer.handle(Input::Submitted { epoch: 1, transactions }, now);
+            bench.sequencer.step(now);
+            bench.sequencer.take_effects().into_iter().for_each(|effect| bench.perform(effect));
+            bench.executed.len() - 1
+        });
+        assert_eq!(executed, expected);
+    }
 }
