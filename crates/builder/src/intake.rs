@@ -20,7 +20,7 @@ use std::{
 use tokio::{
     sync::{Notify, mpsc, watch},
     task::spawn_blocking,
-    time::{sleep_until, timeout, timeout_at},
+    time::{timeout, timeout_at},
 };
 
 /// A gateway may learn of an epoch before its holder does. Its request waits this long.
@@ -32,10 +32,6 @@ const GREETING_WAIT: Duration = Duration::from_millis(300);
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
 const INLINE_DECODE: usize = 64;
-/// A gateway gathers sends until it has the answer to its last batch. That of a batch which shows it to be busy takes
-/// this long, since each costs both ends packets and wake-ups.
-const LEAST_ANSWER_TIME: Duration = Duration::from_millis(1);
-const BUSY_BATCH: usize = 4;
 /// The most refusals in one answer.
 const MAX_ANSWER: usize = 16_384;
 /// A session that leaves this many refusals uncollected has lost its gateway, and is told no more.
@@ -124,8 +120,6 @@ impl Intake {
             return Ok(());
         }
         let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
-        let answer_at =
-            (transactions.len() >= BUSY_BATCH).then(|| tokio::time::Instant::now() + LEAST_ANSWER_TIME);
         let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
         // A wait for a decoder counts towards the deadline too.
         let arrived = Instant::now();
@@ -166,9 +160,6 @@ impl Intake {
             }
             is_first_copy
         });
-        if let Some(at) = answer_at {
-            sleep_until(at).await;
-        }
         Ok(())
     }
 

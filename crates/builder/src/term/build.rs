@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 const FRAME_TIME: Duration = Duration::from_millis(10);
 /// A frame costs every node much however small it is. So one that is not full waits until the log has confirmed the
 /// others, but only this long after the last began. A slow log stretches that, to keep about so many frames on their way.
-const OVERLAP_AFTER: Duration = Duration::from_millis(5);
-const OVERLAPPING: u32 = 4;
+const OVERLAP_AFTER: Duration = Duration::from_millis(4);
+const OVERLAPPING: u32 = 8;
 /// The pause after an attempt that made no frame.
 pub const RETRY_GAP: Duration = Duration::from_millis(1);
 /// How far the builder runs ahead of the log: so many steps at most, and only a few once the oldest is overdue. A slow
