@@ -75,12 +75,13 @@ impl Pool {
     pub fn evict_late(&mut self, cutoff: Instant, now: Instant) -> Vec<(Delay, VecDeque<Pending>)> {
         self.deadline.cutoff = Some(cutoff);
         self.deadline.grace = if self.queues.len() <= FEW_SENDERS { GRACE } else { Duration::ZERO };
-        if self.deadline.next_sweep.is_some_and(|next| now < next)
-            || self.deadline.oldest.is_none_or(|oldest| oldest > cutoff)
-        {
+        if self.deadline.next_sweep.is_some_and(|next| now < next) {
             return Vec::new();
         }
         self.deadline.next_sweep = Some(now + SWEEP + SWEEP_PER_SENDER * self.queues.len() as u32);
+        if self.deadline.oldest.is_none_or(|oldest| oldest > cutoff) {
+            return Vec::new();
+        }
         let timed = self.queues.values().filter(|queue| !matches!(queue.wait, Wait::Nonce(_)));
         self.deadline.oldest = timed.map(|queue| queue.transactions[0].since).min();
         let late = self.choose(|queue| self.deadline.delay(queue, now));
