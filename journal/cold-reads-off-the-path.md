@@ -21,7 +21,8 @@ Keys are spread by hash over 256 pairs of nodes, each of which gets one every 5.
 - **A reader keeps to one copy and one relay,** so its few connections stay busy. Two stand-ins are kept connected by polls.
 - **Late requests are repeated at most 1,000 times a second.** Those that failed outright are exempt: just after a restore no relay is believed, and a test showed reads failing for want of budget.
 - **Polls ask 128 nodes a second,** where they asked 1,024. A standby gathers its keys for 400 ms instead of 100.
-- **A frame starts once the log has confirmed the last,** or 5 ms after that began, or when it is full.
+- **A frame starts once the log has confirmed the last,** or 4 ms after that began, or when it is full. A slow log stretches that to keep about eight on their way.
+- **The standby's notice gets no answer.** It must only have left the process, and waiting cost every batch a round trip. This has not been timed.
 
 ## Measured
 
@@ -33,7 +34,8 @@ These changes landed together, and were not timed apart. The rehearsal, with 512
 | Chain nodes' cores | 30 | 12.3 |
 | Who waits for keys | Every transaction, for 15 ms, and a tenth again | About half: p50 21 ms, p99 45 |
 
-That wait was then the largest stage, so gathering was cut to 10 ms.
+That wait was then the largest stage, so gathering was cut to 10 ms. The next rehearsal had p50 12 ms and p99 27.
+Both, and the runs below, had 5 ms and four frames, which made a transaction wait 5 ms for its frame to start.
 
 On one 32-core machine with four chain nodes, `1f7c382` against `46f32cc`, in turn. The host withheld 150 to 320 CPU-seconds in each later run, so only the first pair says much.
 

@@ -29,4 +29,5 @@ When a hot hash picks the cold key, each call that runs changes every other call
 | Also stop the engine guessing that contract | **0** |
 
 The first step had the right keys in memory. But workers guess on the state at the frame's start, and the committer believed their missing keys.
-A lane forms a convoy only once a run in order has shown other keys, so ordinary misses still wait for nobody else's.
+A lane forms a convoy only once a run in order has given most of its waiting calls other keys, so ordinary misses still wait for nobody else's.
+At first one such call was enough. A game with a thousand arrays then had 14% refused for cold reads, and twice the pool's cost. We blame convoys, but have not timed it again.

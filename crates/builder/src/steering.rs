@@ -2,7 +2,7 @@
 //!
 //! When a contract's hot state picks its cold keys, the key that a call has missed is of no use once another call has
 //! run. Fetching on demand then serves one call for each round trip. So a lane's calls that keep missing are run one
-//! after another, as if every missing key were absent. If that gives them other keys than they missed, they wait for
+//! after another, as if every missing key were absent. If that gives most other keys than they missed, they wait for
 //! those in a convoy, which keeps the order. Only timing depends on this.
 
 use crate::pool::{Pool, Ticket};
@@ -66,18 +66,20 @@ impl Steering {
             let calls = pool.calls_of(missed.keys().copied(), lane);
 
             let (mut assumed, mut keys) = (Assumed(state, HashMap::default()), BTreeSet::new());
-            let mut is_steered = false;
+            let (mut compared, mut steered) = (0, 0);
             for (ticket, call) in &calls {
                 if self.clock.has_reached(deadline) {
                     break;
                 }
                 let Some(lacking) = self.run(env, &mut assumed, call, deadline) else { continue };
                 // Whatever it assumes of a missing key, a call on the same state reaches the same first one.
-                is_steered |=
-                    missed.remove(ticket).is_some_and(|own| !own.iter().any(|it| lacking.contains(it)));
+                if let Some(own) = missed.remove(ticket) {
+                    compared += 1;
+                    steered += usize::from(!own.iter().any(|it| lacking.contains(it)));
+                }
                 keys.extend(lacking);
             }
-            if is_steered {
+            if 2 * steered > compared {
                 let (leader, first) = calls[0];
                 engine.stop_guessing(first);
                 let own = missing.extract_if(.., |(ticket, _)| is_member(ticket));
