@@ -1,6 +1,6 @@
 # A chain node's CPU
 
-The aims were 22 µs a transaction on one machine, from 44, and 12 cores at full size, from 30. **The first was missed.** 512 nodes with small state took 13 cores at 40,000 tx/s on real machines, after cold reads had changed too. Full-size state is not measured.
+The aims were 22 µs a transaction on one machine, from 44, and 12 cores at full size, from 30. **The first was missed.** 512 nodes with small state took 13 cores at 40,000 tx/s on real machines, after cold reads had changed too, and with the single witness below. Full-size state is not measured.
 
 ## Where it goes
 
@@ -12,10 +12,13 @@ The aims were 22 µs a transaction on one machine, from 44, and 12 cores at full
 
 I had expected the work on slots to dominate with many nodes. It is the wake-ups for 2.6 messages a transaction, which cost about 120 µs each.
 
-## One witness
+## One witness: built, and removed
 
-A shard's copies take turns to make the witness of a record of 8 MiB or more. The other copy skips the keys that are only read. If it is asked, it reads the block again,
-takes its tree back to that slot by hashing the buckets written since, and makes the witness. It can do so for every sealed slot and 16 final ones, also after a restart.
+In "Make a large record's witness on one copy", a shard's copies took turns to make the witness of a record of 8 MiB or more. The other copy skipped the keys that are only read. If asked, it read the block again,
+took its tree back to that slot by hashing the buckets written since, and made the witness. It could do so for every sealed slot and 16 final ones.
+
+**It weakened a promise.** Release 0.3.0 says that a node which copies a shard takes the witnesses of the last few hundred slots. After a lost disk, the other copy had only half of those. I had looked only at the least number, 16.
+No copy can make an older witness again, since it keeps no older state. The gain below is about a hundredth of the network's CPU, so both copies make every witness again.
 
 | Option, not built | Why not |
 |---|---|
@@ -42,5 +45,7 @@ On a quiet 32-core machine with no AVX-512, at 40,000 tx/s for 30 s, alternately
 | Receipt p99, ms | 122, 79, 78 | 49, 54, 48 |
 
 That includes reading warm pages through the map, where each key took a system call. A page that the system has evicted since would now hold up a runtime thread for one read of the disk.
+
+It also includes the single witness, so expect up to 4 µs more without that.
 
 What is left is flat: no function has over 7%. Both copies decode each block, hash the same buckets and index the same rows, and those are what make them independent. Halving the cost needs one of those to go.

@@ -1,11 +1,10 @@
 //! Keeps a ledger up with the log. A task fetches records, a little ahead of the thread that applies them.
 
 use crate::{
-    Ledger, error::Result, in_thread, intake::Intake, keeper::Keeper, ledger::block::Share,
-    second_witness::Lacking, stored::Stored,
+    Ledger, error::Result, in_thread, intake::Intake, keeper::Keeper, ledger::block::Share, stored::Stored,
 };
-use flotilla_log::{Follower, LogError, OtherHistory, RecordReader, Select};
-use flotilla_protocol::{ChainRoots, ChainSet, Event, MAX_CHAINS, RecordHash, RecordHeader, Shard, Slot};
+use flotilla_log::{Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
+use flotilla_protocol::{ChainRoots, ChainSet, Event, MAX_CHAINS, RecordHash, RecordHeader, Slot};
 use flotilla_workers::Workers;
 use std::{
     convert::Infallible,
@@ -16,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, watch},
     time::{sleep, timeout_at},
 };
 
@@ -28,9 +27,7 @@ enum Step {
     /// The log says that this record is final, and the steps so far have reached it.
     Base(Slot, RecordHash),
     CaughtUp,
-    /// With the shards that need no witness.
-    Apply(Arc<RecordHeader>, Vec<Share>, Vec<Shard>),
-    Witness(Lacking, oneshot::Sender<()>),
+    Apply(Arc<RecordHeader>, Vec<Share>),
     Check(Slot, Arc<[ChainRoots]>),
     Finalize,
     Rewind(Slot),
@@ -57,11 +54,11 @@ pub async fn follow<T>(
     let (steps, queue) = mpsc::channel(QUEUED_STEPS);
     let (workers, applied) = (ledger.workers.clone(), Arc::new(AtomicU64::new(ledger.final_slot())));
     let feed = Feed {
-        keeper,
+        log: &keeper.log,
         records: RecordReader::new(keeper.log.clone()),
         intake: Intake::new(keeper, ledger.shards(), workers.clone()),
-        workers: workers.clone(),
-        steps: steps.clone(),
+        workers,
+        steps,
         applied: applied.clone(),
         final_slot: ledger.final_slot(),
         is_live: false,
@@ -70,31 +67,10 @@ pub async fn follow<T>(
     let fed = async {
         tokio::select! {
             never = feed.run() => match never {},
-            failed = witness_when_asked(keeper, &workers, steps) => failed.map(|never| match never {}),
             reason = pause => reason,
         }
     };
     tokio::try_join!(in_thread(move || take_steps(ledger, queue, &applied, &caught_up, &publisher)), fed)
-}
-
-/// Whoever asked does so again after a failure.
-async fn witness_when_asked(
-    keeper: &Keeper,
-    workers: &Workers,
-    steps: mpsc::Sender<Step>,
-) -> Result<Infallible> {
-    loop {
-        let (slot, record) = keeper.witness_requests.next().await;
-        match Lacking::fetch(keeper, workers, slot, record).await {
-            Ok(None) => {}
-            Ok(Some(lacking)) => {
-                let (done, is_done) = oneshot::channel();
-                _ = steps.send(Step::Witness(lacking, done)).await;
-                _ = is_done.await;
-            }
-            Err(failure) => failure.report("cannot make witnesses in place of another copy")?,
-        }
-    }
 }
 
 fn take_steps(
@@ -116,16 +92,12 @@ fn take_steps(
                 tracing::info!(final_slot = ledger.final_slot(), "caught up with the log");
                 caught_up.send_replace(true);
             }
-            Step::Apply(header, shares, unwitnessed) => {
-                ledger.apply_shares(&header, shares, &unwitnessed)?;
+            Step::Apply(header, shares) => {
+                ledger.apply_shares(&header, shares)?;
                 applied.store(header.slot(), Relaxed);
                 publisher.send_modify(|_| {});
                 metrics::gauge!("flotilla_chain_sealed_slot").set(header.slot() as f64);
                 metrics::histogram!("flotilla_chain_apply_seconds").record(started.elapsed());
-            }
-            Step::Witness(lacking, _done) => {
-                ledger.witness(lacking)?;
-                publisher.send_modify(|_| {});
             }
             Step::Check(slot, roots) => ledger.check(slot, &roots)?,
             Step::Finalize => {
@@ -148,7 +120,7 @@ fn take_steps(
 }
 
 struct Feed<'a> {
-    keeper: &'a Keeper,
+    log: &'a LogClient,
     records: RecordReader,
     intake: Intake<'a>,
     workers: Arc<Workers>,
@@ -172,8 +144,7 @@ impl Feed<'_> {
     }
 
     async fn follow(&mut self) -> Result<Infallible, LogError> {
-        let (mut follower, mut next) =
-            (self.keeper.log.follow(Select::Records { after: self.final_slot }), None);
+        let (mut follower, mut next) = (self.log.follow(Select::Records { after: self.final_slot }), None);
         loop {
             let event = match next.take() {
                 Some(event) => event,
@@ -222,10 +193,7 @@ impl Feed<'_> {
             }
             Event::Sealed { record, .. } => {
                 let shares = self.intake.take(&mut self.records, &record, !self.is_live).await?;
-                let (placement, name) =
-                    (self.keeper.placements.borrow().clone(), &self.keeper.node.spec.name);
-                let unwitnessed = self.keeper.witness_requests.left_to_others(&placement, name, &record);
-                self.send(Step::Apply(record, shares, unwitnessed)).await
+                self.send(Step::Apply(record, shares)).await
             }
             Event::Verified { slot, roots } => self.send(Step::Check(slot, roots)).await,
             Event::Final { slot } => {

@@ -9,7 +9,6 @@ use crate::{
     in_thread,
     index::Suspect,
     intake::Offers,
-    second_witness,
     service::Published,
     stored::{Stored, finest},
     transfer::{self, Job},
@@ -48,7 +47,6 @@ pub struct Keeper {
     pub suspect: Suspect,
     pub vetter: Vetter,
     pub offers: Offers,
-    pub witness_requests: second_witness::Requests,
 }
 
 impl Keeper {

@@ -9,7 +9,7 @@
 //! | It serves | For |
 //! |---|---|
 //! | state and proofs | the newest final slot and at least the [`READ_WINDOW`] before it |
-//! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones, though copies [share](second_witness) a large record's |
+//! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones |
 //! | blocks | every final slot: recent ones from its disk, and older ones from the log |
 //! | the transaction index | every final slot: recent ones from its database, and older ones from the archive |
 //!
@@ -41,7 +41,6 @@ mod readiness;
 mod recall;
 mod records;
 mod salvage;
-mod second_witness;
 mod service;
 mod snapshot;
 mod state;
@@ -102,7 +101,6 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let finder = index::Finder::new(log.clone(), budget.recalled_blocks() / 4);
     let (placements, suspect) = (log.placements(), finder.suspect.clone());
     let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads);
-    let witness_requests = service.witness_requests.clone();
     let router = transfer::add_routes(service.clone().router(), service, node.net.alarm.clone());
     let vetter = flotilla_view::Vetter::new(log.clone());
     let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone(), vetter.clone());
@@ -137,7 +135,6 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
         suspect,
         vetter,
         offers,
-        witness_requests,
     };
     let stopped = tokio::select! {
         served = node.serve(with_progress(router)) => served.map_err(Error::from),

@@ -8,7 +8,6 @@ use crate::{
     index::Finder,
     os,
     recall::Recall,
-    second_witness,
     stored::{Answer, Stored},
     witnesses,
 };
@@ -35,8 +34,6 @@ const BURST_SLOTS: Slot = 64;
 const BURST_WAIT: Duration = Duration::from_millis(2500);
 /// How long a request waits for a record that is about to be applied.
 const RECORD_WAIT: Duration = Duration::from_secs(3);
-/// The same for a witness that it has caused to be made.
-const SECOND_WITNESS_WAIT: Duration = Duration::from_secs(15);
 /// A large read is split, so that the disk works on several of its keys at once.
 const KEYS_PER_JOB: usize = 128;
 const READ_THREADS: usize = 32;
@@ -67,7 +64,6 @@ pub struct Service {
     proving: Arc<Semaphore>,
     recall: Arc<Recall>,
     finder: Arc<Finder>,
-    pub witness_requests: second_witness::Requests,
     failures: mpsc::Sender<Error>,
 }
 
@@ -90,7 +86,6 @@ impl Service {
             proving: Semaphore::new(1).into(),
             recall: recall.into(),
             finder: finder.into(),
-            witness_requests: Default::default(),
             failures,
         }
     }
@@ -138,34 +133,26 @@ impl Service {
     }
 
     async fn witness(mut self, request: WitnessPiece) -> Reply<Piece> {
-        let (Witness { shard, slot, record }, asked) = (request.witness, Instant::now());
+        let Witness { shard, slot, .. } = request.witness;
+        let deadline = Instant::now() + RECORD_WAIT;
         loop {
             self.published.mark_unchanged();
             let stored = self.newest()?;
             let (dir, request) = (stored.dir.clone(), request.clone());
-            let read = move || {
-                let is_lacking =
-                    request.number == 0 && !witnesses::lacking(&dir, slot, record, &[shard])?.is_empty();
-                Ok(Ok((is_lacking, witnesses::read(&dir, request)?)))
-            };
-            let wait = if slot <= stored.slot { Duration::ZERO } else { RECORD_WAIT };
-            let (refusal, wait) = match self.on_disk(Lane::Bulk, read).await? {
-                (_, Some(Ok(piece))) => return Ok(piece),
-                (_, Some(Err(refusal))) => (refusal, wait),
-                _ if !stored.shards.iter().any(|held| held.overlaps(shard)) => {
-                    return Err(ShardError::NotHeld);
-                }
-                (true, _) if stored.can_witness(shard, slot) => {
-                    self.witness_requests.add(slot, record, slot <= stored.slot);
-                    (ShardError::Behind, SECOND_WITNESS_WAIT)
-                }
-                _ if slot <= stored.slot => {
-                    (ShardError::Pruned { oldest: stored.oldest_witnessed.max(slot + 1) }, wait)
-                }
-                _ => (ShardError::Behind, wait),
-            };
-            if wait.is_zero()
-                || !matches!(timeout_at(asked + wait, self.published.changed()).await, Ok(Ok(())))
+            let refusal =
+                match self.on_disk(Lane::Bulk, move || witnesses::read(&dir, request).map(Ok)).await? {
+                    Some(Ok(piece)) => return Ok(piece),
+                    Some(Err(refusal)) => refusal,
+                    None if !stored.shards.iter().any(|held| held.overlaps(shard)) => {
+                        return Err(ShardError::NotHeld);
+                    }
+                    None if slot <= stored.slot => {
+                        ShardError::Pruned { oldest: stored.oldest_witnessed.max(slot + 1) }
+                    }
+                    None => ShardError::Behind,
+                };
+            if slot <= stored.slot
+                || !matches!(timeout_at(deadline, self.published.changed()).await, Ok(Ok(())))
             {
                 return Err(refusal);
             }

@@ -104,12 +104,6 @@ impl Stored {
         is_made_of(shard, self.states.keys().copied())
     }
 
-    /// Whether it still makes the witness of a record that it has applied.
-    pub(crate) fn can_witness(&self, shard: Shard, slot: Slot) -> bool {
-        let is_recent = slot > self.slot.saturating_sub(crate::MIN_WITNESS_SLOTS as Slot);
-        is_recent && self.shards.contains(&shard) && self.tablets(shard, self.slot.min(slot - 1)).is_ok()
-    }
-
     pub(crate) fn size_of(&self, shard: Shard) -> Size {
         let share = |state: &State| {
             let (Size { leaves, bytes }, bits) =

@@ -91,13 +91,13 @@ fn write_draft<T: Serialize>(
     Ok(draft.file.into_inner()?)
 }
 
-/// Replaces a slot's file, beside the window's writer. The window counts it once it is opened again.
+/// Replaces a final slot's file, beside the window's writer. The window counts it once it is opened again.
 pub fn rewrite<T: Serialize>(
     dir: &Path,
     slot: Slot,
     fill: impl FnOnce(&mut Draft) -> io::Result<T>,
 ) -> Result<()> {
-    let draft = dir.join(format!("rewritten-{:?}", std::thread::current().id()));
+    let draft = dir.join("rewritten");
     let synced = write_draft(&draft, slot, fill).and_then(|file| file.sync_all());
     synced.and_then(|()| fs::rename(&draft, path_of(dir, slot))).at(&draft)
 }

@@ -1,4 +1,4 @@
-//! Witnesses on disk: a [`Window`] whose file for a slot holds those that the node has made, and a [`Footer`].
+//! Witnesses on disk: a [`Window`] whose file for a slot holds those of all the node's shards, and a [`Footer`].
 
 use crate::{
     error::Result,
@@ -50,8 +50,7 @@ fn fill<'a>(
     Ok(Footer { record, pieces: pieces.collect::<std::io::Result<_>>()? })
 }
 
-/// Adds the witnesses of more shards to a slot's file. With no such file, it makes one only if `may_create`.
-/// If a joining ledger and the node's own do so at once, one's are lost, and are made again when asked for.
+/// Adds the witnesses of new shards to a final slot's file. With no such file, it makes one only if `may_create`.
 pub fn extend(
     dir: &StoreDir,
     slot: Slot,
@@ -74,15 +73,6 @@ pub fn extend(
     let old = old.iter().map(|(shard, piece)| (*shard, &piece[..]));
     let all = old.chain(new.iter().map(|(shard, witness)| (*shard, &witness[..])));
     window::rewrite(&dir.witnesses(), slot, |file| fill(file, record, all))
-}
-
-/// Those of `shards` that have no witness in the record's file, if there is one.
-pub fn lacking(dir: &StoreDir, slot: Slot, record: RecordHash, shards: &[Shard]) -> Result<Vec<Shard>> {
-    let Some(file) = SlotFile::open(&dir.witnesses(), slot)? else { return Ok(Vec::new()) };
-    let footer: Footer = file.footer()?;
-    let is_lacking =
-        |shard: &Shard| footer.record == record && footer.pieces.iter().all(|(has, _)| has != shard);
-    Ok(shards.iter().copied().filter(is_lacking).collect())
 }
 
 /// The record that a slot's file is of, and each shard's witness.

@@ -32,11 +32,6 @@ impl Shard {
         self == Self::of_block(self.chain, self.bits, slot)
     }
 
-    /// Modulo the number of its copies, which of them is first to be asked for its witness in a slot.
-    pub fn witness_turn(self, slot: Slot) -> usize {
-        (slot as usize).wrapping_add(self.chain.index())
-    }
-
     pub fn all(chain: Chain, bits: u8) -> impl Iterator<Item = Self> {
         (0..1u16 << bits).map(move |index| Self { chain, bits, index: index as u8 })
     }

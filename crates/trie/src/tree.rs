@@ -74,26 +74,14 @@ impl Tree {
         if accesses.is_empty() {
             return Ok(Section { root, nodes: Writer::default(), lone_leaf });
         }
-        let witness = Some(Writer::with_capacity(accesses.len() * USUAL_BYTES_PER_KEY));
-        Ok(Section { root, nodes: self.update(accesses, state, witness)?.unwrap_or_default(), lone_leaf })
-    }
-
-    /// The same with no witness, for which the reads can be left out.
-    pub fn write<B: Buckets>(&mut self, accesses: &[Access], state: &mut B) -> Result<(), B::Error> {
-        self.update(accesses, state, None).map(drop)
-    }
-
-    fn update<B: Buckets>(
-        &mut self,
-        accesses: &[Access],
-        state: &mut B,
-        witness: Option<Writer>,
-    ) -> Result<Option<Writer>, B::Error> {
-        let mut update = Update { witness, ..Update::default() };
+        let mut update = Update {
+            witness: Some(Writer::with_capacity(accesses.len() * USUAL_BYTES_PER_KEY)),
+            ..Update::default()
+        };
         update.upper(self, state, 1, accesses)?;
         update.flush(self);
         self.rehash_above(update.written);
-        Ok(update.witness)
+        Ok(Section { root, nodes: update.witness.unwrap_or_default(), lone_leaf })
     }
 
     /// Makes the tree match `state`, from which it differs only in `stale`, an ascending list of buckets.

@@ -15,9 +15,7 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{
-            Locate, PIECE_BYTES, Parts, Piece, Prove, ShardError, Sighting, Sought, StoredPart, Witness,
-        },
+        shard::{Locate, PIECE_BYTES, Parts, Prove, ShardError, Sighting, Sought, StoredPart, Witness},
     },
 };
 use futures::{
@@ -177,7 +175,8 @@ impl Shards {
         let mut tried: Vec<_> = (0..nodes.len()).filter(|id| avoid.contains(&nodes[*id].name)).collect();
         let mut failure = FetchError::NoCopy(request.shard);
         loop {
-            let (first, id) = match shards.first_piece(request, tried.clone()).await {
+            let (first, id) = match shards.ask(request.shard, &request.piece(0), WITNESS, tried.clone()).await
+            {
                 Ok(answer) => answer,
                 Err(error) => return Err(failure.or_later(error)),
             };
@@ -191,23 +190,14 @@ impl Shards {
         }
     }
 
-    async fn first_piece(
-        &self,
-        request: &Witness,
-        tried: Vec<NodeId>,
-    ) -> Result<(Piece, NodeId), FetchError> {
-        let turn = request.shard.witness_turn(request.slot);
-        self.ask_from(turn, request.shard, &request.piece(0), WITNESS, tried).await
-    }
-
     /// About the most that a witness can take.
     pub async fn witness_bytes(&self, request: &Witness) -> Result<usize, FetchError> {
-        let (first, _) = self.newest().first_piece(request, Vec::new()).await?;
+        let (first, _) = self.newest().ask(request.shard, &request.piece(0), WITNESS, Vec::new()).await?;
         Ok(first.bytes.len() + first.count.saturating_sub(1).saturating_mul(PIECE_BYTES))
     }
 
     pub async fn prove(&self, request: &Prove) -> Result<bytes::Bytes, FetchError> {
-        Ok(self.newest().ask(request.shard, request, WITNESS).await?.0)
+        Ok(self.newest().ask(request.shard, request, WITNESS, Vec::new()).await?.0)
     }
 
     pub fn of_chain(&self, chain: Chain) -> impl Iterator<Item = Shard> + use<> {
@@ -224,7 +214,8 @@ impl Shards {
         let shards = self.newest();
         let replicas = shards.replicas.clone();
         let shard = Shard::of(sought.chain, replicas.bits(sought.chain), &sought.hash);
-        let ask = move |batch| async move { Ok(shards.ask(shard, &Locate(batch), SMALL).await?.0) };
+        let ask =
+            move |batch| async move { Ok(shards.ask(shard, &Locate(batch), SMALL, Vec::new()).await?.0) };
         replicas.lines.locate(replicas.holders(shard), sought, ask).await
     }
 
@@ -238,7 +229,7 @@ impl Shards {
         let shards = &self.newest();
         let shard = Shard::of_block(chain, shards.replicas.bits(chain), slot);
         let waits = if frame.is_some() { SMALL } else { BLOCK };
-        let page = |request| async move { Ok(shards.ask(shard, &request, waits).await?.0) };
+        let page = |request| async move { Ok(shards.ask(shard, &request, waits, Vec::new()).await?.0) };
         join_pages(Parts::of(chain, slot, frame), page).await
     }
 
@@ -258,31 +249,21 @@ impl Shards {
         }
     }
 
-    /// Asks the copies of `shard`, and says which one answered.
+    /// Asks the copies of `shard` that are not in `tried`, and says which one answered.
     fn ask<'a, T: Send + 'a, R: Request<Response = Result<T, ShardError>>>(
         &'a self,
-        shard: Shard,
-        request: &'a R,
-        waits: Waits,
-    ) -> BoxFuture<'a, Result<(T, NodeId), FetchError>> {
-        self.ask_from(self.shared.turn.fetch_add(1, Relaxed), shard, request, waits, Vec::new())
-    }
-
-    /// The same for the copies that are not in `tried`, beginning with the one whose `turn` it is.
-    fn ask_from<'a, T: Send + 'a, R: Request<Response = Result<T, ShardError>>>(
-        &'a self,
-        turn: usize,
         shard: Shard,
         request: &'a R,
         waits: Waits,
         mut tried: Vec<NodeId>,
     ) -> BoxFuture<'a, Result<(T, NodeId), FetchError>> {
         Box::pin(async move {
+            let turn = self.shared.turn.fetch_add(1, Relaxed);
             let node =
                 self.replicas.choose(shard, turn, &tried, Instant::now()).ok_or(FetchError::NoCopy(shard))?;
             tried.push(node);
             let first = self.replicas.nodes[node].call(request, waits).map_ok(|answer| (answer, node));
-            self.hedge(node, waits, first, self.ask_from(turn, shard, request, waits, tried)).await
+            self.hedge(node, waits, first, self.ask(shard, request, waits, tried)).await
         })
     }
 

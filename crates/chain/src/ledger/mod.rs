@@ -1,12 +1,12 @@
 //! A node's shards as they move with the log. One thread drives this, and it knows nothing of the network.
 
-mod apply;
 pub(crate) mod block;
 mod checkpoint;
 mod tablet;
 
 use crate::{
-    Settings, blocks,
+    Settings,
+    blocks::{self, Block},
     error::{At, Error, Result},
     files::StoreDir,
     history::{Head, History},
@@ -17,12 +17,11 @@ use crate::{
     witnesses,
 };
 use alloy_primitives::B256;
-use apply::apply_block;
 use block::Share;
 use checkpoint::Checkpoint;
 use flotilla_log::OtherHistory;
-use flotilla_protocol::{ChainRoots, MAX_SHARD_BITS, Record, RecordHash, RecordHeader, Shard, Slot};
-use flotilla_trie::combine;
+use flotilla_protocol::{Chain, ChainRoots, MAX_SHARD_BITS, Record, RecordHash, RecordHeader, Shard, Slot};
+use flotilla_trie::{combine, within, witness};
 use flotilla_workers::Workers;
 use rayon::prelude::*;
 use std::{
@@ -224,16 +223,11 @@ impl Ledger {
         };
         let read_all = || shards.par_chunk_by(|a, b| a.chain == b.chain).map(read).collect::<Result<_>>();
         let shares = self.workers.pool().install(read_all)?;
-        self.apply_shares(&record.header, shares, &[])
+        self.apply_shares(&record.header, shares)
     }
 
-    /// The same, given one share for each of the node's chains. It makes no witness for the `unwitnessed` shards.
-    pub(crate) fn apply_shares(
-        &mut self,
-        header: &Arc<RecordHeader>,
-        mut shares: Vec<Share>,
-        unwitnessed: &[Shard],
-    ) -> Result<()> {
+    /// The same, given one share for each of the node's chains.
+    pub(crate) fn apply_shares(&mut self, header: &Arc<RecordHeader>, mut shares: Vec<Share>) -> Result<()> {
         let (slot, hash) = (header.slot(), header.hash());
         if slot.checked_sub(1).and_then(|parent| self.record_at(parent)) != Some(header.env.parent) {
             return Err(Error::OutOfOrder(slot));
@@ -248,9 +242,7 @@ impl Ledger {
         // The largest block takes longest, so it starts first.
         let mut chains = Vec::from_iter(tablets.into_iter().zip(shares));
         chains.sort_by_key(|(_, share)| Reverse(share.accesses.len()));
-        let witnessed =
-            Vec::from_iter(self.head.shards.iter().copied().filter(|it| !unwitnessed.contains(it)));
-        let (chains, shards) = (chains.into_iter().par_bridge(), &witnessed);
+        let (chains, shards) = (chains.into_iter().par_bridge(), &self.head.shards);
         let mut applied: Vec<_> = self.workers.pool().install(|| {
             chains.map(|(tablets, share)| apply_block(shards, tablets, share)).collect::<Result<_>>()
         })?;
@@ -359,6 +351,40 @@ impl Ledger {
     fn layer_of(&self, slot: Slot) -> Option<usize> {
         Some(slot.checked_sub(self.head.slot + 1)? as usize).filter(|&layer| layer < self.sealed.len())
     }
+}
+
+/// What is left to store of a block that has been applied.
+struct Applied {
+    chain: Chain,
+    witnesses: Vec<(Shard, Vec<u8>)>,
+    stored: Option<Block>,
+    rows: block::Rows,
+}
+
+/// Applies one chain's block to all the node's tablets of that chain.
+fn apply_block(
+    shards: &[Shard],
+    tablets: &mut [Tablet],
+    Share { accesses, stored, rows }: Share,
+) -> Result<Applied> {
+    let (chain, slot) = (rows.chain, rows.slot);
+    let shards = block::of_chain(shards, chain);
+    let sections: Vec<_> =
+        tablets.par_iter_mut().map(|tablet| tablet.apply(slot, &accesses)).collect::<Result<_>>()?;
+    let prove = |&shard: &Shard| {
+        // A shard's tablets are of one size, so they are next to each other.
+        let is_part = |tablet: &Tablet| shard.includes(tablet.shard);
+        let sections = &sections[tablets.iter().position(is_part).unwrap_or(0)..]
+            [..tablets.iter().filter(|tablet| is_part(tablet)).count()];
+        let witness = witness(shard.bits, sections, within(&accesses, shard));
+        let keys = within(&accesses, shard).len();
+        tracing::debug!(%shard, slot, keys, bytes = witness.len(), "built a witness");
+        metrics::counter!("flotilla_chain_keys_total").increment(keys as u64);
+        metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
+        (shard, witness)
+    };
+    let witnesses = shards.iter().map(prove).collect();
+    Ok(Applied { chain, witnesses, stored, rows })
 }
 
 pub(crate) fn shard_root(shard: Shard, tablet_roots: &BTreeMap<Shard, B256>) -> B256 {

@@ -10,10 +10,7 @@ use crate::{
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
 use flotilla_trie::{Access, Leaf, Section, Tree, within};
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 /// A slot that is sealed and not yet final.
 struct Layer {
@@ -81,8 +78,8 @@ impl Tablet {
         if head.roots.get(&shard) == Some(&tablet.tree.root()) { Ok(tablet) } else { Err(corrupt()) }
     }
 
-    /// Adds a layer for the next slot. Gives its section of the witness if it `is_witnessed`.
-    pub fn apply(&mut self, slot: Slot, accesses: &[Access], is_witnessed: bool) -> Result<Option<Section>> {
+    /// Adds a layer for the next slot.
+    pub fn apply(&mut self, slot: Slot, accesses: &[Access]) -> Result<Section> {
         let (accesses, state, before) = (within(accesses, self.shard), self.layered(), self.tree.root());
         let grid = state.table.grid;
         state.table.prefetch(accesses.iter().map(|access| grid.bucket_of(&access.path)));
@@ -91,30 +88,10 @@ impl Tablet {
         let writes = Run::of_slot(self.shard, slot, writes).into();
         let undo =
             Vec::from_iter(grid.written_by([&writes]).into_iter().map(|at| (at, self.tree.bucket_root(at))));
-        let section = match is_witnessed {
-            true => Some(self.tree.apply(accesses, &mut state.newest())?),
-            false => self.tree.write(accesses, &mut state.newest()).map(|()| None)?,
-        };
+        let section = self.tree.apply(accesses, &mut state.newest())?;
         let buckets = undo.iter().map(|(at, _)| self.tree.bucket_root(*at)).collect();
         let hashes = Hashes { before, after: self.tree.root(), grid, buckets };
         self.layers.push_back(Layer { writes, hashes, undo });
-        Ok(section)
-    }
-
-    /// Its section for some `reads` of the state after a readable slot. The tree goes back to that slot meanwhile.
-    pub fn prove(&mut self, slot: Slot, reads: &[Access]) -> Result<Section> {
-        let (reads, state, root) = (within(reads, self.shard), self.layered(), self.tree.root());
-        let (grid, writes) = (state.table.grid, state.runs.iter().flat_map(|run| run.writes()));
-        let later = writes.filter(|write| write.slot > slot).map(|write| grid.bucket_of(write.leaf.path));
-        let stale = Vec::from_iter(BTreeSet::from_iter(later));
-        let newest = Vec::from_iter(stale.iter().map(|&bucket| (bucket, self.tree.bucket_root(bucket))));
-        state
-            .table
-            .prefetch(stale.iter().copied().chain(reads.iter().map(|read| grid.bucket_of(&read.path))));
-        self.tree.refresh(&stale, &mut state.after(slot))?;
-        let section = self.tree.apply(reads, &mut state.after(slot))?;
-        self.tree.set_bucket_roots(newest);
-        assert_eq!(self.tree.root(), root, "a proof changed the tree of {}", self.shard);
         Ok(section)
     }
 

@@ -20,9 +20,12 @@ fn crowded_code() -> Vec<(Key, Value)> {
     keys.filter(|key| key.path()[0] == 0 && key.path()[1] < 64).take(100 * FRAMES).map(code).collect()
 }
 
-impl Rig {
-    async fn advance_with(&mut self, code: &[(Key, Value)], writing: bool) {
-        self.model.grow_with(FRAMES as u32, 10, |part| {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_block_its_witness_and_its_state_are_served_and_copied_in_pieces() {
+    let mut rig = Rig::started(&["left", "right"], 1).await;
+    let code = crowded_code();
+    for writing in [true, false] {
+        rig.model.grow_with(FRAMES as u32, 10, |part| {
             let share =
                 code.chunks(100).nth(part.frame as usize).filter(|_| part.chain == CHAIN).unwrap_or_default();
             match writing {
@@ -30,50 +33,8 @@ impl Rig {
                 false => part.changes.reads.extend(share.iter().map(|(key, _)| *key)),
             }
         });
-        self.seal_newest(|part| part).await;
-        self.post_verdicts(self.model.at(self.model.newest()).roots.clone()).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_large_records_witness_is_made_by_one_copy_and_by_another_when_asked() {
-    let (mut rig, code) = (Rig::started(&["whole"], 1).await, crowded_code());
-    for _ in 2..=3 {
-        rig.advance_with(&code[..400], true).await;
-    }
-    rig.advance(flotilla_chain::MIN_WITNESS_SLOTS as u64 + 1).await;
-    rig.advance_with(&code[400..], true).await;
-    rig.advance(1).await;
-    assert_eq!(rig.wait_for_final("whole").await, 18);
-    rig.stop("whole").await;
-    rig.start("whole", GENESIS).await;
-
-    let bytes =
-        |rig: &Rig, slot| fs::metadata(rig.store("whole").join(format!("witnesses/{slot}"))).unwrap().len();
-    let makes_more = async |rig: &Rig, slot| {
-        let before = bytes(rig, slot);
-        rig.expect_witnesses("whole", slot).await;
-        bytes(rig, slot) > before
-    };
-    assert_eq!(
-        rig.ask("whole", rig.witness(all_shards()[4], 2)).await,
-        Err(ShardError::Pruned { oldest: 3 })
-    );
-    assert!(makes_more(&rig, 3).await && makes_more(&rig, 21).await);
-
-    // Finality waited for the last, so it now makes them all at once.
-    rig.advance_with(&code[..400], true).await;
-    rig.advance(FINALITY_DEPTH).await;
-    rig.expect_everything().await;
-    assert!(!makes_more(&rig, 23).await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_large_block_its_witness_and_its_state_are_served_and_copied_in_pieces() {
-    let mut rig = Rig::started(&["left", "right"], 1).await;
-    let code = crowded_code();
-    for writing in [true, false] {
-        rig.advance_with(&code, writing).await;
+        rig.seal_newest(|part| part).await;
+        rig.post_verdicts(rig.model.at(rig.model.newest()).roots.clone()).await;
     }
     rig.advance(FINALITY_DEPTH).await;
     rig.wait_for_final("left").await;
