@@ -17,6 +17,10 @@ impl Term {
     pub(super) fn follow_redo(&mut self, head: &Head, now: Instant) {
         let (left, tuning) = (self.run.redo.as_ref().map(Redoing::left), self.gauge.tuning);
         let is_drained = left.is_none() && self.pool.runnable() < FRAME_TRANSACTIONS;
+        if is_drained && self.gauge.is_holding {
+            // The last of the backlog must not meet their deadline just as their turn comes.
+            self.spare(now.checked_sub(tuning.calm.deadline), now);
+        }
         let current = &mut self.gauge.forecast;
         current.take_if(|(at, _)| is_drained || Some(*at) != head.reorged_at);
         if let Some(at) = head.reorged_at.filter(|_| left.is_some()) {

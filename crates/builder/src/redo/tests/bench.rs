@@ -11,6 +11,7 @@ pub struct Bench {
     pub ahead: Option<RedoStart>,
     pub taken: Option<RedoStart>,
     pub executed: Vec<TxHash>,
+    pub transactions: Vec<Arc<Transaction>>,
     pub results: Vec<Executed>,
     pub frames: Vec<Arc<Frame>>,
     pub abandoned: Vec<Arc<Frame>>,
@@ -47,6 +48,7 @@ impl Bench {
             ahead: None,
             taken: None,
             executed: Vec::new(),
+            transactions: Vec::new(),
             results: Vec::new(),
             frames: Vec::new(),
             abandoned: Vec::new(),
@@ -75,13 +77,18 @@ impl Bench {
 
     /// A reorg that revokes these frames, whose keys are then read.
     pub fn abandon(&mut self, frames: &[Arc<Frame>]) {
+        self.abandon_for(&[], frames);
+    }
+
+    pub fn abandon_for(&mut self, competing: &[Arc<Transaction>], frames: &[Arc<Frame>]) {
+        let competing = competing.iter().map(|it| RedoSource::Competing(it.raw.clone()));
         let source = |it: &Arc<Frame>| RedoSource::Abandoned {
             frame: it.header.hash(),
             skip: 0,
             count: it.header.transactions().max(1),
         };
         self.abandoned = frames.into();
-        self.reorg_with(frames.iter().map(source).collect());
+        self.reorg_with(competing.chain(frames.iter().map(source)).collect());
         self.read_owed_keys();
     }
 
@@ -149,6 +156,7 @@ impl Bench {
                     Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
             }
             Effect::Publish(Job::Frame { id, batch, redo_cursor, .. }) => {
+                self.transactions.extend(batch.transactions.iter().map(|it| it.transaction.clone()));
                 self.results.extend(batch.transactions.iter().map(|included| included.executed.clone()));
                 self.cursor = redo_cursor;
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));

@@ -65,7 +65,7 @@ fn a_successor_knows_of_reads_that_only_a_redone_frame_lists() {
 }
 
 /// Payments, deployments, factories, delegations and contracts that share state, among few users.
-fn anything(rng: &mut StdRng, bench: &Bench) -> Arc<Transaction> {
+pub fn anything(rng: &mut StdRng, bench: &Bench) -> Arc<Transaction> {
     let [user, other] = [(); 2].map(|()| 2 * rng.random_range(0..60));
     let nonce = |user| bench.value((home(user), Key::Account(address(user)))).as_account().nonce;
     let made = [address(other), address(other).create(0), FACTORY.create(rng.random_range(0..4))];
