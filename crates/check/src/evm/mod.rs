@@ -71,6 +71,7 @@ pub struct Cost {
     pub gas_used: u32,
     /// The accounts, code and storage that it read.
     pub keys: u16,
+    pub uses_precompile: bool,
 }
 
 impl Network {
@@ -127,7 +128,7 @@ impl Network {
             context.journaled_state.warm_coinbase_account(coinbase);
         }
 
-        let (result, mut keys) = (self.transact(home), 0);
+        let (result, mut keys, mut uses_precompile) = (self.transact(home), 0, false);
         let (mut logs, mut flow, mut slot_reads) = (Vec::new(), CoinFlow::default(), SlotReads::default());
         for chain in declared.iter() {
             let context = self.context(chain);
@@ -150,6 +151,9 @@ impl Network {
             keys += accounts
                 .map(|it| 1 + usize::from(!it.info.is_empty_code_hash()) + it.storage.len())
                 .sum::<usize>();
+            let precompiles = Address::with_last_byte(1)..=Address::left_padding_from(&[1, 0]);
+            uses_precompile |=
+                context.journaled_state.state.keys().any(|address| precompiles.contains(address));
             if keeps_changes {
                 chain::commit(context, &mut flow)
             } else {
@@ -177,7 +181,11 @@ impl Network {
         Ok(Outcome {
             executed,
             slot_reads,
-            cost: Some(Cost { gas_used: gas_used as u32, keys: keys.try_into().unwrap_or(u16::MAX) }),
+            cost: Some(Cost {
+                gas_used: gas_used as u32,
+                keys: keys.try_into().unwrap_or(u16::MAX),
+                uses_precompile,
+            }),
             destroyed: if flow.self_destructed { flow.removed - fee } else { U256::ZERO },
         })
     }

@@ -9,8 +9,9 @@ use alloy_primitives::map::{HashMap, HashSet};
 use flotilla_load::history::Micros;
 use flotilla_protocol::Rules;
 
-/// Three times what the slowest precompile takes.
-const SLOWEST_NANOS_PER_GAS: u64 = 100;
+const BUDGET_NANOS: u64 = 2_000_000_000;
+/// Twice what the slowest instruction takes, and three times what the slowest precompile does.
+const SLOWEST_NANOS_PER_GAS: [u64; 2] = [15, 100];
 /// A round may go on a stale guess, and another on keys that new work then moves.
 const WASTED_ROUNDS: u64 = 2;
 /// Before rules 4, no redo dropped a valid transaction sooner than this.
@@ -20,40 +21,55 @@ const PAYMENT_GAS: u64 = 21_000;
 
 pub fn check(case: Case<'_>) {
     check_drops(case);
-    let Case { history, tally, .. } = case;
-    let has_poison = history.faults.iter().any(|fault| fault.kind == "poison");
-    let mut unsure = 0;
+    let Case { history, ledger, tally, .. } = case;
+    let mut poisons = history.faults.iter().filter(|fault| fault.kind == "poison");
+    let (mut unsure, mut excesses, mut costly) = (0, 0, Vec::new());
     for (index, send) in history.sends.iter().enumerate() {
-        let Some(fate) = case.fate(send).filter(|fate| fate.is_failed_entry()) else { continue };
+        let Some(fate) = case.fate(send).filter(|fate| fate.revisions > 0) else { continue };
         // With no earlier receipt, it gets the least that any transaction is allowed.
         let old_gas = old_gas(history, index).filter(|gas| *gas > 0).min().unwrap_or(PAYMENT_GAS);
-        let is_cheap = fate.cost.is_some_and(|cost| !has_poison && !may_exceed_allowance(cost, old_gas));
-        if was_payment(history, index) || is_cheap {
-            let (hash, cost) = (send.hash, fate.cost);
-            report!(tally, WrongDrop, "{hash} has a failed entry at {cost:?}, after using {old_gas} gas");
-        } else if fate.cost.is_some_and(|cost| u64::from(cost.gas_used) <= allowed_gas(old_gas)) {
-            unsure += 1;
+        let (hash, excess) = (send.hash, fate.cost.map(|cost| greatest_excess(cost, old_gas)));
+        excesses += excess.unwrap_or(0);
+        if !fate.is_failed_entry() {
+            continue;
         }
+        if was_payment(history, index) || (excess == Some(0) && poisons.next().is_none()) {
+            report!(
+                tally,
+                WrongDrop,
+                "{hash} has a failed entry at {:?}, after using {old_gas} gas",
+                fate.cost
+            );
+        } else {
+            unsure += 1;
+            costly.extend((excess > Some(0)).then_some(hash));
+        }
+    }
+    // What spent the budget may be unseen: in another share or generator's history, or on a branch that was abandoned.
+    let is_replayed = ledger.fates.all.iter().all(|fate| fate.cost.is_some() || fate.is_failed_entry());
+    let sees_all = is_replayed && history.complete && ledger.fates.all.iter().all(|fate| fate.revisions <= 1);
+    for hash in costly.into_iter().filter(|_| sees_all && excesses < BUDGET_NANOS) {
+        report!(tally, WrongDrop, "{hash} has a failed entry, though the redo cannot have spent its budget");
     }
     if unsure > 0 {
         tally.skip(format!(
-            "whether {unsure} failed entries took as much time, or as many rounds of reads, as they could"
+            "the cause of {unsure} failed entries that were invalid, or may have been too costly"
         ));
     }
 }
 
-fn allowed_gas(old_gas: u64) -> u64 {
-    2 * old_gas + 200_000
-}
-
-/// By "After a reorg" in `docs/design/promises.md`, if all its gas was of the slowest kind, and each key took a round.
-fn may_exceed_allowance(Cost { gas_used, keys }: Cost, old_gas: u64) -> bool {
+/// The most nanoseconds that it can have taken from the budget, by "After a reorg" in `docs/design/promises.md`.
+fn greatest_excess(Cost { gas_used, keys, uses_precompile }: Cost, old_gas: u64) -> u64 {
     // Refunds hide up to a fifth.
     let spent = (u64::from(gas_used) * 5 / 4).saturating_sub(PAYMENT_GAS);
-    let rounds = (old_gas.saturating_sub(PAYMENT_GAS) / 2_100 + 8).min(64);
-    spent > allowed_gas(old_gas)
-        || spent * SLOWEST_NANOS_PER_GAS > (10 * old_gas).max(20_000_000)
-        || u64::from(keys) + WASTED_ROUNDS > rounds
+    let time = spent * SLOWEST_NANOS_PER_GAS[usize::from(uses_precompile)];
+    let (rounds, allowed_rounds) =
+        (u64::from(keys) + WASTED_ROUNDS, (old_gas.saturating_sub(PAYMENT_GAS) / 2_100 + 8).min(64));
+    // It runs again after each round, and 5 ms of each run is free.
+    let time = time + rounds * time.saturating_sub(5_000_000);
+    4 * spent.saturating_sub(2 * old_gas + 200_000)
+        + time.saturating_sub((10 * old_gas).max(20_000_000))
+        + 10_000_000 * rounds.saturating_sub(allowed_rounds)
 }
 
 fn first_reorg(history: &History) -> Option<Micros> {

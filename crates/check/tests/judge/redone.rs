@@ -124,10 +124,15 @@ fn a_result_changes_only_after_a_competitor_or_a_read_of_randomness() {
 
 #[test]
 fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
-    const SPIN: Fields =
-        |blank| TxEip1559 { gas_limit: 1_000_000, input: [JUMPDEST, PUSH0, JUMP].into(), ..DRAW(blank) };
-    const DRAW_AND_SPIN: Fields =
-        |blank| TxEip1559 { input: [JUMPDEST, DIFFICULTY, POP, PUSH0, JUMP].into(), ..SPIN(blank) };
+    const SPIN: Fields = |blank| TxEip1559 {
+        gas_limit: 16_000_000,
+        input: [JUMPDEST, PUSH1, 1, BALANCE, POP, PUSH0, JUMP].into(),
+        ..DRAW(blank)
+    };
+    const DRAW_AND_SPIN: Fields = |blank| TxEip1559 {
+        input: [JUMPDEST, PUSH1, 1, BALANCE, DIFFICULTY, POP, POP, PUSH0, JUMP].into(),
+        ..SPIN(blank)
+    };
     let failed = |fields, has_competitor: bool| {
         judge(Rules::V4, [fields], |run, [revoked]| {
             has_competitor.then(|| compete(run));
@@ -139,6 +144,7 @@ fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
     assert_finds(&failed(SPIN, true), &[]);
     assert_finds(&failed(DRAW_AND_SPIN, false), &[]);
     assert_finds(&failed(SPIN, false), &[ReceiptChanged]);
+    assert_finds(&failed(|blank| TxEip1559 { gas_limit: 1_000_000, ..SPIN(blank) }, true), &[WrongDrop]);
     assert_finds(&failed(COUNT, true), &[WrongDrop]);
     assert_finds(&failed(DRAW, false), &[WrongDrop]);
     assert_finds(&failed(PAY, true), &[WrongDrop]);

@@ -32,6 +32,16 @@ fn known_k33_a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds
     assert!(bench.now - start <= Duration::from_secs(10), "K33: it took {:?}", bench.now - start);
 }
 
+#[test]
+#[should_panic(expected = "K37:")]
+fn known_k37_a_resend_of_a_revoked_transaction_has_its_receipt_in_ten_seconds() {
+    let owed = many_draws();
+    let mut bench = redo(&owed);
+    bench.submit([&owed[719].0]);
+    bench.run_for(10.0);
+    assert!(bench.executed.contains(&owed[719].0.hash), "K37: it was only told that it awaits the redo");
+}
+
 /// One of its causes. No rate can be shown in the bench's time.
 #[test]
 #[should_panic(expected = "K39:")]
