@@ -5,7 +5,7 @@ It changes the budget of [ordered-redo.md](ordered-redo.md).
 ## The problem
 
 Allowances counted gas. A hundred calls that burned 2.2 million gas each in no time, and then spent twice that on a precompile, held a redo for 18.6 s.
-The aim is 2 s, plus 10 ns for each unit of old gas: 4.2 s here. But P-256 takes 30 ns, and a call that was always that slow must not fail.
+The aim is 2 s, plus 10 ns for each unit of old gas: 4.2 s here. But P-256 then took 30 ns, and a call that was always that slow must not fail.
 Gas alone cannot tell the two apart.
 
 | How to know the old cost | Verdict |
@@ -18,6 +18,7 @@ Gas alone cannot tell the two apart.
 A transaction may take 10 ns for each unit of old gas, four times its old time, or 20 ms. Only a dry run, timed by its thread's CPU clock, can find that it took longer.
 
 The budget used to run by the wall clock, so a busy machine spent it sooner. It now pays for CPU time, and fixed prices for gas and rounds of reads.
+Those prices alone spent it in 0.5 s where rounds are quick, so it also lasts at least 2 s from the start of the redo.
 
 | Those hundred calls, on P-256, at a load average of 460 | Redo |
 |---|---|

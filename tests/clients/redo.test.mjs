@@ -12,9 +12,6 @@ await useOwnCluster("--chains", "2", "--slot-ms", "2000");
 const { calldata, eventually, newCounter, newUser, reached, rpc, socketUrl } = await import("./support.mjs");
 const { paused, reorg, skip } = await import("./tools/operator.mjs");
 
-/** The curve's base point, which serves as a public key. */
-const P256 = ["6b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c296", "4fe342e2fe1a7f9b8ee7eb4a7c0f9e162bce33576b315ececbb6406837bf51f5"];
-
 /** The receipt that a redo gives in place of this one. @param {any} old */
 const redone = (old) =>
   eventually(async () => {
@@ -88,11 +85,13 @@ test("while a redo waits for chain nodes in a slot that has grown old, a strange
 test("a hundred calls that burned their gas at once, and now spin, hold a redo for only a few seconds", { skip }, async () => {
   const [alice, bob, flag] = [await newUser(1), await newUser(1), "0x000000000000000000000000000000000000f1a9"];
   await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
-  // It wastes 2.2 million gas on a call that fails. Once the flag has been paid, it checks signatures until its gas runs out.
-  const spin = `5b600160205260016040527f${P256[0]}6060527f${P256[1]}6080525b5f5f60a05f6101005afa50606656`;
+  // It wastes 2.2 million gas on a call that fails. Once the flag has been paid, it multiplies points until its gas runs out.
+  const spin = "5b60015f5260026020525f196040526001606052" + "5b5f5f60805f60075afa50602756";
   const [turning, slow] = ["61f1a931", "62000001"].map((isSlow) => `0x${isSlow}6013575f5f5f5f6009622191c0fa00${spin}`);
   const calls = [...Array(100).fill(turning), slow];
-  const sends = await Promise.all(calls.map((data, nonce) => alice.sign(nonce, { to: undefined, data, gas: 4_500_000n })));
+  // The first half spend the budget on any machine. The rest stay within their gas, so only their time can fail them.
+  const gas = (/** @type {number} */ nonce) => (nonce < 50 ? 16_000_000n : 4_500_000n);
+  const sends = await Promise.all(calls.map((data, nonce) => alice.sign(nonce, { to: undefined, data, gas: gas(nonce) })));
   const receipts = /** @type {any[]} */ ([]);
   for (const raw of sends) receipts.push(await rpc(1, "eth_sendRawTransactionSync", raw));
 

@@ -4,14 +4,14 @@
 //! everyone's. So each has an allowance of gas, CPU time and reads, which follows from what it cost before. All excesses
 //! come from one budget, and once that is spent a transaction that exceeds its own allowance fails.
 //!
-//! Nothing here reads the wall clock, so a busy or paused machine and a slow shard cost nobody anything.
+//! No charge follows the wall clock, so a busy or paused machine and a slow shard cost nobody anything.
 
 use crate::pool::MAX_FETCH_ROUNDS;
 use flotilla_engine::LeftOut;
 use flotilla_protocol::{Rules, TX_GAS_CAP};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// What each builder of a redo spends on transactions that exceed their allowances.
 pub const TIME_BUDGET: Duration = Duration::from_secs(2);
@@ -137,14 +137,26 @@ impl Cost {
     }
 }
 
-pub struct TimeBudget(pub Duration);
+pub struct TimeBudget {
+    left: Duration,
+    /// Its prices are those of slow machines. So that fast ones fail nothing early, it lasts at least until then.
+    lasts_until: Option<Instant>,
+}
 
 impl TimeBudget {
+    pub fn new(left: Duration, now: Instant) -> Self {
+        Self { left, lasts_until: Some(now + left) }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.lasts_until.take_if(|until| now >= *until);
+    }
+
     pub fn is_spent(&self) -> bool {
-        self.0.is_zero()
+        self.left.is_zero() && self.lasts_until.is_none()
     }
 
     pub fn pay(&mut self, charge: Duration) {
-        self.0 = self.0.saturating_sub(charge);
+        self.left = self.left.saturating_sub(charge);
     }
 }

@@ -78,7 +78,7 @@ pub struct Progress {
 }
 
 impl RedoQueue {
-    pub fn new(start: &RedoStart, budget: Duration) -> Self {
+    pub fn new(start: &RedoStart, budget: Duration, now: Instant) -> Self {
         let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
         Self {
             total: start.redo.transactions(),
@@ -89,7 +89,7 @@ impl RedoQueue {
             highest_gas_limit: 0,
             items: VecDeque::new(),
             offer_size: FRAME_TRANSACTIONS,
-            budget: TimeBudget(budget),
+            budget: TimeBudget::new(budget, now),
             reviewer: Reviewer::default(),
         }
     }
@@ -149,6 +149,7 @@ impl RedoQueue {
         mut setting: Setting,
         execute: impl FnOnce(&[Arc<Transaction>]) -> (Outcome, LongRuns),
     ) -> Progress {
+        self.budget.tick(setting.now);
         let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
         if progress.places == 0 && can_next_run {
             let next = self.items.iter().take(self.fitting(self.offer_size, setting.end));

@@ -46,7 +46,7 @@ pub struct Redoing {
 impl Redoing {
     pub fn new(start: &RedoStart, head: &Head, now: Instant) -> Self {
         Self {
-            queue: RedoQueue::new(start, head.redo_budget),
+            queue: RedoQueue::new(start, head.redo_budget, now),
             slots: Slots::of(&start.redo),
             after_invalid_record: start.redo.after_invalid_record,
             turn_began: None,

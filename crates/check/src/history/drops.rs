@@ -6,7 +6,7 @@
 use super::{Case, History, SECOND, index::Attempt};
 use crate::{evm::Cost, findings::report};
 use alloy_primitives::map::{HashMap, HashSet};
-use flotilla_load::history::Micros;
+use flotilla_load::history::{FaultNote, Micros, NEVER};
 use flotilla_protocol::Rules;
 
 const BUDGET_NANOS: u64 = 2_000_000_000;
@@ -33,7 +33,12 @@ pub fn check(case: Case<'_>) {
         if !fate.is_failed_entry() {
             continue;
         }
-        if was_payment(history, index) || (excess == Some(0) && poisons.next().is_none()) {
+        // A reorg's note ends once it is applied, and another fault's may cause one at any later time.
+        let may_have_revoked = |it: &&FaultNote| it.reorgs && (it.kind != "reorg" || send.sent <= it.applied);
+        let reorg = history.faults.iter().filter(may_have_revoked).map(|fault| fault.start).min();
+        let earliest = reorg.map_or(NEVER, |reorg| send.sent.max(reorg) + BUDGET_NANOS / 1_000);
+        let is_early = send.receipted().unwrap_or(NEVER) <= earliest;
+        if is_early || was_payment(history, index) || (excess == Some(0) && poisons.next().is_none()) {
             report!(
                 tally,
                 WrongDrop,

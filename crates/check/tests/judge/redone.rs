@@ -19,6 +19,11 @@ type Fields = fn(TxEip1559) -> TxEip1559;
 const PAY: Fields = |blank| blank;
 const COUNT: Fields = |blank| TxEip1559 { to: COUNTER.into(), ..blank };
 const DRAW: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [DIFFICULTY].into(), ..blank };
+const SPIN: Fields = |blank| TxEip1559 {
+    gas_limit: 16_000_000,
+    input: [JUMPDEST, PUSH1, 1, BALANCE, POP, PUSH0, JUMP].into(),
+    ..DRAW(blank)
+};
 const LOOK_BACK: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [PUSH0, BLOCKHASH].into(), ..blank };
 
 /// Each of these has a signer of its own and a receipt, which a reorg revokes. `then` plays the redo.
@@ -124,11 +129,6 @@ fn a_result_changes_only_after_a_competitor_or_a_read_of_randomness() {
 
 #[test]
 fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
-    const SPIN: Fields = |blank| TxEip1559 {
-        gas_limit: 16_000_000,
-        input: [JUMPDEST, PUSH1, 1, BALANCE, POP, PUSH0, JUMP].into(),
-        ..DRAW(blank)
-    };
     const DRAW_AND_SPIN: Fields = |blank| TxEip1559 {
         input: [JUMPDEST, PUSH1, 1, BALANCE, DIFFICULTY, POP, POP, PUSH0, JUMP].into(),
         ..SPIN(blank)
@@ -164,6 +164,24 @@ fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_readin
     assert_finds(&sent_late(Rules::V4, READ_TIME, true), &[WrongTimestamp]);
     assert_finds(&sent_late(Rules::V4, PAY, false), &[WrongTimestamp]);
     assert_finds(&sent_late(Rules::V3, PAY, true), &[WrongTimestamp]);
+}
+
+#[test]
+fn a_failed_entry_needs_the_time_to_have_spent_the_budget_since_its_own_reorg() {
+    let findings = judge(Rules::V4, [], |run, []| {
+        run.seal(1);
+        let (fork, spin) =
+            (run.network.clone(), Signer(0).sign(SPIN(run.network.blank(Signer(0), chain(1)))));
+        let (id, receipt) = (run.note_send(&spin, Other), run.execute(&spin));
+        run.answer(id, receipt);
+        run.now += 3 * SECOND;
+        run.reorg(fork);
+        compete(run);
+        run.now += SECOND;
+        fail(run, &(id, spin));
+        run.transact(0, Other);
+    });
+    assert_finds(&findings, &[WrongDrop]);
 }
 
 #[test]

@@ -21,6 +21,8 @@ fn redo_frames(bench: Bench, frames: &[Arc<Frame>]) -> Bench {
     let mut bench = Bench { commits: true, state: slow, ..bench };
     bench.take_over();
     bench.abandon(frames);
+    // Running takes none of the bench's time.
+    bench.wait(2);
     bench.load_all();
     bench
 }
