@@ -25,7 +25,7 @@ use std::{
 };
 use tokio::{
     task::JoinHandle,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// The least size at which a body goes in thirds. It takes nearly 5 ms to cross a slow link whole.
@@ -75,7 +75,12 @@ fn ids(stores: &[Arc<Store>]) -> Vec<StoreId> {
 impl Upload<'_> {
     /// Returns the body's holders once enough have synced it. The last copy goes on being sent.
     pub async fn run(&self, large: usize, patch: Option<Patch>) -> Result<Vec<StoreId>, String> {
-        let holders = self.choice.choose(COPIES, |_| false);
+        let mut holders = self.choice.choose(COPIES, |_| false);
+        // A body that merely has to wait for its turn must not use up the budget.
+        while !self.choice.is_safe(&ids(&holders)) && holders.len() < COPIES {
+            sleep(RETRY_PAUSE).await;
+            holders = self.choice.choose(COPIES, |_| false);
+        }
         let patched = self.send_patch(&holders, patch).await;
         let (started, mut progress) = (Instant::now(), Progress::default());
         self.send(&mut progress, &holders, patched, large);
