@@ -39,6 +39,7 @@ impl Unconfirmed {
             }
         }
         if !receipts.is_empty() {
+            metrics::counter!("flotilla_gateway_unconfirmed_frames_total").increment(1);
             self.frames.lock().push(receipts);
             self.added.notify_one();
         }

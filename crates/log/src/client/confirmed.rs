@@ -9,7 +9,7 @@ use flotilla_protocol::Branch;
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep};
 
-const READING_INTERVAL: Duration = Duration::from_millis(250);
+const READING_INTERVAL: Duration = Duration::from_millis(100);
 /// Readings older than this are not used.
 const LONGEST_SPAN: Duration = Duration::from_secs(1);
 /// How far two monotonic clocks may differ in rate. The leader's lease allows about as much.
@@ -56,6 +56,7 @@ impl Confirmations {
 
 impl LogClient {
     /// As of the newest push to a follower of frames. That is noted before the follower gives the push's events.
+    /// Builders have no use for it, and get `None`.
     pub fn confirmed(&self) -> Option<Confirmed> {
         // A time that has yet to come shows that one of the clocks has jumped.
         self.0.confirmations.lock().newest().filter(|confirmed| confirmed.as_of <= Instant::now())

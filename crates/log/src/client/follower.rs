@@ -82,7 +82,7 @@ impl Follower {
             tokio::select! {
                 biased;
                 () = feed.events.closed() => {}
-                never = feed.log.read_leaders_clock(), if feed.with_frames => match never {},
+                never = feed.log.read_leaders_clock(), if feed.with_frames && !feed.log.0.is_builder => match never {},
                 other = feed.run(select) => drop(feed.log.0.other_history.set(other)),
                 () = feed.listen(), if feed.with_frames => {}
             }

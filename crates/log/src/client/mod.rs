@@ -88,6 +88,7 @@ pub(crate) struct Inner {
     next_read: parking_lot::Mutex<Option<SharedRead>>,
     /// Turns for such reads.
     reading: Semaphore,
+    is_builder: bool,
     confirmations: parking_lot::Mutex<confirmed::Confirmations>,
     pushed_status: tokio::sync::watch::Sender<Option<Status>>,
     other_history: SetOnce<OtherHistory>,
@@ -119,6 +120,7 @@ impl LogClient {
             cores: own.map_or(1, |node| node.threads as u16),
             next_read: None.into(),
             reading: Semaphore::new(READS_AT_ONCE),
+            is_builder: builder.is_some(),
             confirmations: Default::default(),
             pushed_status: Default::default(),
             other_history: SetOnce::new(),
