@@ -218,7 +218,7 @@ impl Disk for SlowDisk {
         Box::pin(ok(Vec::new()))
     }
 
-    fn append(&self, _: String, data: Vec<Bytes>) -> Io<()> {
+    fn write(&self, _: String, _: u64, data: Vec<Bytes>) -> Io<()> {
         let time = SYNC + time_for(data.iter().map(Bytes::len).sum(), DISK_RATE);
         Box::pin(sleep(time).map(Ok))
     }

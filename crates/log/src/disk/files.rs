@@ -4,8 +4,9 @@ use super::{Disk, Io};
 use bytes::Bytes;
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Read, Seek, SeekFrom, Write},
+    io::{self, Read, Seek, SeekFrom},
     ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -66,13 +67,14 @@ impl Disk for FileDisk {
         })
     }
 
-    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()> {
+    fn write(&self, file: String, offset: u64, data: Vec<Bytes>) -> Io<()> {
         self.run(file, move |path, directory| {
-            let mut file = File::options().append(true).create(true).open(path)?;
-            let is_new = file.metadata()?.len() == 0;
-            data.iter().try_for_each(|bytes| file.write_all(bytes))?;
+            let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            data.iter().try_fold(offset, |at, bytes| {
+                file.write_all_at(bytes, at).map(|()| at + bytes.len() as u64)
+            })?;
             file.sync_data()?;
-            if is_new { directory.sync_all() } else { Ok(()) }
+            if offset == 0 { directory.sync_all() } else { Ok(()) }
         })
     }
 

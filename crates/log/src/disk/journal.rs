@@ -9,9 +9,11 @@
 //! version `2` have no head and a salt of zero. They are read, and never added to.
 //!
 //! A batch is synced before the next is written. So damage in the last batch is taken for a write that power
-//! loss cut short, and is dropped. Damage anywhere before it is corruption, and an error.
+//! loss cut short, and is dropped. Damage anywhere before it is corruption, and an error. Only the newest segment may
+//! end in [zeros](writer).
 
 mod salvage;
+mod writer;
 
 use super::Disk;
 use crate::server::{Error, Halt};
@@ -19,10 +21,7 @@ use alloy_primitives::B256;
 use bytes::{Buf, BufMut, Bytes};
 use flotilla_protocol::Slot;
 use std::{io, ops::Range, sync::Arc};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::Instant,
-};
+use tokio::sync::{mpsc, oneshot};
 
 const MAGIC: &[u8] = b"FLJ";
 /// An ASCII digit. It covers what the records mean too, such as how the state roots in them were hashed.
@@ -76,6 +75,10 @@ fn salted_checksum(salt: u32, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(salt);
     hasher.update(bytes);
     hasher.finalize()
+}
+
+fn is_zeros(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0)
 }
 
 /// Where the next batch goes.
@@ -345,7 +348,7 @@ impl Files {
                 None => offset + 1,
             };
         }
-        if end < length {
+        if !is_zeros(&bytes[end as usize..]) {
             tracing::warn!(file = self.file(segment), bytes = length - end, "dropping an unfinished write");
         }
         self.disk.truncate(self.file(segment), end).await?;
@@ -353,38 +356,5 @@ impl Files {
             VERSION => Tail { segment, end, salt: format.salt },
             _ => Tail::empty(segment + 1),
         })
-    }
-
-    async fn write_batches(
-        self,
-        mut queue: mpsc::Receiver<Write>,
-        mut tail: Tail,
-        segment_bytes: u64,
-    ) -> io::Result<()> {
-        let sync_time = metrics::histogram!("flotilla_log_sync_seconds", "journal" => self.name);
-        let mut writes = Vec::new();
-        while queue.recv_many(&mut writes, MAX_BATCH).await > 0 {
-            if tail.end >= segment_bytes || writes.iter().any(|write| write.new_segment) {
-                tail = Tail::empty(tail.segment + 1);
-            }
-            if tail.end == 0 {
-                self.disk.append(self.file(tail.segment), vec![tail.head()]).await?;
-                tail.end = PREFIX_BYTES;
-            }
-            let Tail { segment, ref mut end, salt } = tail;
-            let (batch, mut chunks, mut waiting) = (*end, Vec::new(), Vec::new());
-            for Write { label, data, done, .. } in writes.drain(..) {
-                let (length, checksum) = (data.len() as u32, crc32fast::hash(&data));
-                let place = Place { segment, offset: *end + PREFIX_BYTES, length, checksum };
-                chunks.extend([Prefix { batch, label, place }.encode(salt), data]);
-                waiting.push((done, place));
-                *end = place.end();
-            }
-            let started = Instant::now();
-            self.disk.append(self.file(segment), chunks).await?;
-            sync_time.record(started.elapsed());
-            waiting.into_iter().for_each(|(done, place)| done(place));
-        }
-        Ok(())
     }
 }

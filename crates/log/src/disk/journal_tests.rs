@@ -74,6 +74,32 @@ proptest! {
     }
 }
 
+fn small_records() -> Vec<Vec<u8>> {
+    (1..=200).map(|byte| vec![byte; 100]).collect()
+}
+
+#[test]
+fn small_batches_overwrite_zeros_which_no_closed_segment_keeps() {
+    let dir = tempfile::tempdir().unwrap();
+    reopen(dir.path(), 20_000, &small_records()).unwrap();
+    let last_byte = |file| fs::read(dir.path().join(file)).unwrap().pop();
+    assert!(last_byte(FIRST_SEGMENT) > Some(0) && last_byte("test-0000000001") == Some(0));
+    assert_eq!(reopen(dir.path(), 20_000, &[]).unwrap(), small_records());
+}
+
+#[test]
+fn a_segment_that_ends_in_zeros_is_salvaged_without_its_head() {
+    let dir = tempfile::tempdir().unwrap();
+    reopen(dir.path(), u64::MAX, &small_records()).unwrap();
+    let mut bytes = fs::read(dir.path().join(FIRST_SEGMENT)).unwrap();
+    bytes[20] ^= 1;
+    fs::write(dir.path().join(FIRST_SEGMENT), bytes).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let disk = Arc::new(FileDisk::open(dir.path()).await.unwrap());
+        assert_eq!(Journal::salvage(disk, "test").await.unwrap().1.len(), 200);
+    });
+}
+
 /// A prefix as anyone can make it who does not know the salt.
 fn unsalted_prefix(version: u8, batch: u64, data: &[u8]) -> Vec<u8> {
     let lengths = [data.len() as u32, crc32fast::hash(data)].map(u32::to_le_bytes).concat();
@@ -151,8 +177,8 @@ impl Disk for Cached {
         self.disk.list()
     }
 
-    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()> {
-        self.disk.append(file, data)
+    fn write(&self, file: String, offset: u64, data: Vec<Bytes>) -> Io<()> {
+        self.disk.write(file, offset, data)
     }
 
     fn truncate(&self, file: String, length: u64) -> Io<()> {

@@ -15,12 +15,13 @@ use std::{io, ops::Range};
 
 pub type Io<T> = BoxFuture<'static, io::Result<T>>;
 
-/// A flat directory of append-only files. Every change is durable once its future completes.
+/// A flat directory of files. Every change is durable once its future completes.
 pub trait Disk: Send + Sync + 'static {
     /// Each file's name and length.
     fn list(&self) -> Io<Vec<(String, u64)>>;
     /// Creates the file if need be. After a crash before completion, any of the new bytes may be garbage.
-    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()>;
+    /// `offset` is at most the file's length.
+    fn write(&self, file: String, offset: u64, data: Vec<Bytes>) -> Io<()>;
     /// Ranges that pass the end of the file come back short.
     fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<Bytes>>;
     /// Makes later reads give what the disk has. After a failed sync, a cache may keep bytes that never reached it.

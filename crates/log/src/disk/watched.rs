@@ -62,8 +62,8 @@ impl Disk for Watched {
         self.hangs.time(self.disk.list())
     }
 
-    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()> {
-        self.hangs.time(self.disk.append(file, data))
+    fn write(&self, file: String, offset: u64, data: Vec<Bytes>) -> Io<()> {
+        self.hangs.time(self.disk.write(file, offset, data))
     }
 
     fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<Bytes>> {

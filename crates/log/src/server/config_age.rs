@@ -27,6 +27,6 @@ impl ConfigAge {
     }
 
     pub async fn set(&self, version: u64) -> io::Result<()> {
-        self.disk.append(format!("{}{version}", self.prefix), Vec::new()).await
+        self.disk.write(format!("{}{version}", self.prefix), 0, Vec::new()).await
     }
 }

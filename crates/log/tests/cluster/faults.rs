@@ -350,11 +350,11 @@ struct SmallDisk {
 const PANICS: u64 = u64::MAX - 1;
 
 impl Disk for SmallDisk {
-    fn append(&self, file: String, data: Vec<bytes::Bytes>) -> Io<()> {
+    fn write(&self, file: String, offset: u64, data: Vec<bytes::Bytes>) -> Io<()> {
         match *self.free.borrow() {
             0 => Box::pin(async { Err(io::ErrorKind::StorageFull.into()) }),
             PANICS if file.starts_with("bodies") => Box::pin(async { panic!("a bug") }),
-            _ => self.disk.append(file, data),
+            _ => self.disk.write(file, offset, data),
         }
     }
 

@@ -12,8 +12,8 @@ pub type Files = BTreeMap<String, Vec<u8>>;
 #[derive(Default)]
 pub struct Platter {
     pub files: Files,
-    /// Appends that have begun and not finished.
-    writing: BTreeMap<String, Vec<u8>>,
+    /// Writes that have begun and not finished, with their offsets.
+    writing: BTreeMap<String, (u64, Vec<u8>)>,
     /// Counts power losses. Operations begun before the last one never finish.
     boot: u64,
     /// The longest that a write takes.
@@ -26,7 +26,7 @@ pub struct Platter {
 impl Platter {
     pub fn lose_power(&mut self, dice: &Dice) {
         self.boot += 1;
-        for (file, mut bytes) in std::mem::take(&mut self.writing) {
+        for (file, (offset, mut bytes)) in std::mem::take(&mut self.writing) {
             if dice.chance(0.5) {
                 bytes.truncate(dice.index(bytes.len() + 1));
             }
@@ -35,8 +35,13 @@ impl Platter {
                 let end = start + dice.index(bytes.len() - start);
                 bytes[start..end].fill(0);
             }
-            self.files.entry(file).or_default().extend(bytes);
+            self.store(file, offset, bytes);
         }
+    }
+
+    fn store(&mut self, file: String, offset: u64, bytes: Vec<u8>) {
+        let (file, start) = (self.files.entry(file).or_default(), offset as usize);
+        file.splice(start..file.len().min(start + bytes.len()), bytes);
     }
 }
 
@@ -86,14 +91,14 @@ impl Disk for SimDisk {
         })
     }
 
-    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()> {
+    fn write(&self, file: String, offset: u64, data: Vec<Bytes>) -> Io<()> {
         let mut platter = self.platter.lock();
         if platter.boot == self.boot {
-            platter.writing.insert(file.clone(), data.concat());
+            platter.writing.insert(file.clone(), (offset, data.concat()));
         }
         self.after_exactly(platter.lag_ms + self.dice.below(platter.sync_ms + 1), move |disk| {
-            let bytes = disk.writing.remove(&file)?;
-            disk.files.entry(file).or_default().extend(bytes);
+            let (offset, bytes) = disk.writing.remove(&file)?;
+            disk.store(file, offset, bytes);
             Some(())
         })
     }

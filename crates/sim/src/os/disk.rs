@@ -1,6 +1,7 @@
 //! Files are real. What is simulated is the time that `fsync` takes, and the loss of what it has not covered.
 //!
-//! Only a file's tail can be lost. Changes to directories, and writes within the synced length, last at once.
+//! Only a file's tail can be lost, which includes what replaces zeros that were written ahead.
+//! Changes to directories, and other writes within the synced length, last at once.
 
 use super::{Answer, Nanos, interpose::real, kernel, scheduler};
 use libc::c_int;
@@ -41,10 +42,36 @@ impl Disks {
     }
 }
 
-pub fn sync(file: c_int) -> Answer {
+fn status(file: c_int) -> Result<libc::stat, c_int> {
     // SAFETY: `fstat` fills in this plain struct.
     let mut status: libc::stat = unsafe { std::mem::zeroed() };
     unsafe { real(libc::SYS_fstat, [file as usize, &raw mut status as usize, 0, 0, 0, 0]) }?;
+    Ok(status)
+}
+
+/// Comes before a write at `offset`.
+pub fn overwrite(file: c_int, offset: u64) {
+    let mut old = [0u8; SECTOR_BYTES as usize];
+    // SAFETY: `pread` fills in at most that buffer.
+    let read = unsafe {
+        real(libc::SYS_pread64, [file as usize, old.as_mut_ptr() as usize, old.len(), offset as usize, 0, 0])
+    };
+    if read.is_ok()
+        && old.iter().all(|byte| *byte == 0)
+        && let Ok(status) = status(file)
+    {
+        kernel(|kernel| {
+            _ = kernel
+                .disks
+                .synced_lengths
+                .entry(status.st_ino)
+                .and_modify(|synced| *synced = offset.min(*synced))
+        });
+    }
+}
+
+pub fn sync(file: c_int) -> Answer {
+    let status = status(file)?;
     scheduler::sleep_until(kernel(|kernel| {
         let most = kernel.hardware().sync.as_nanos() as Nanos;
         kernel.now + kernel.random.random_range(most / 4..=most)

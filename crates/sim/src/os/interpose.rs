@@ -122,6 +122,7 @@ wrappers! {
     listen(a, b) = SYS_listen,
     open64(a, b, c) = SYS_open,
     poll(a, b, c) = SYS_poll,
+    pwrite64(a, b, c, d) = SYS_pwrite64,
     read(a, b, c) = SYS_read,
     recv(a, b, c, d) = SYS_recvfrom,
     sched_yield() = SYS_sched_yield,

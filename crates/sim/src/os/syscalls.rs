@@ -59,6 +59,10 @@ pub unsafe fn simulate(number: c_long, arguments: Arguments) -> Answer {
         SYS_epoll_create1 => return Ok(kernel(|kernel| kernel.open(Kind::Epoll(Default::default())))),
         SYS_poll => return descriptors::poll(unsafe { from_raw_parts_mut(a as *mut pollfd, b) }, millis(c)),
         SYS_fsync | SYS_fdatasync => return disk::sync(a as c_int),
+        SYS_pwrite64 => {
+            disk::overwrite(a as c_int, d as u64);
+            return unsafe { real(number, arguments) };
+        }
         SYS_sched_getaffinity => {
             let mask = unsafe { from_raw_parts_mut(c as *mut u8, b) };
             (0..kernel(|kernel| kernel.hardware().cores)).for_each(|core| mask[core / 8] |= 1 << (core % 8));

@@ -1,6 +1,6 @@
 //! Reads what is left of a journal that is corrupt.
 
-use super::{Files, Format, Journal, Label, MAGIC, PREFIX_BYTES, Place, Prefix};
+use super::{Files, Format, Journal, Label, MAGIC, PREFIX_BYTES, Place, Prefix, is_zeros};
 use crate::{disk::Disk, server::Error};
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -34,7 +34,7 @@ impl Journal {
     }
 }
 
-/// The format of a segment whose head is corrupt, from the record that ends it. Users' data can hold what looks like
+/// The format of a segment whose head is corrupt, from its last record. Users' data can hold what looks like
 /// such a record, but only after the true one's prefix.
 fn format_of_last(bytes: &[u8]) -> Option<Format> {
     (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(MAGIC)).find_map(|offset| {
@@ -43,7 +43,8 @@ fn format_of_last(bytes: &[u8]) -> Option<Format> {
         let format =
             Format { version: prefix[MAGIC.len()], salt: salt_of(covered, u32::from_le_bytes(*checksum)) };
         let Prefix { place, .. } = Prefix::decode(prefix, format, 0, 0)?;
-        (place.length as usize == data.len() && place.checksum == crc32fast::hash(data)).then_some(format)
+        let (data, rest) = data.split_at_checked(place.length as usize)?;
+        (is_zeros(rest) && place.checksum == crc32fast::hash(data)).then_some(format)
     })
 }
 
