@@ -1,5 +1,7 @@
 # Moving frames: transport, striping and reads
 
+[Relayed bodies and pushed commits](relays-and-pushes.md) has what later replaced the uploads and polls described here.
+
 ## The problem
 
 An earlier spike measured small machines: one TCP connection carries 30-47 MB/s, one pair of machines 35-96 MB/s, and one machine
