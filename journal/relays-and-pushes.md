@@ -19,7 +19,7 @@ All figures in this section are from `examples/append -- links`: five voters, 15
 | Thirds that are pushed, with a budget | 15 / 19 | 20 / 56 | 45 / 92 | 1.16 | 52 / 93 |
 | One relay, with a budget | 19 / 23 | 23 / 53 | 40 / 88 | 1.14 | 43 / 95 |
 
-The plan was to switch on the released thirds first. On rough links most of them fell back to whole bodies, so the budget matters more than the cut.
+The plan was to switch on the released thirds first. On rough links most of them fell back to whole bodies, so the rule for resending matters more than the cut. That rule has a budget, and a wait that follows the median; the two were not timed apart.
 
 | With the changes below, and fewer readers | Calm | Mild | Rough | Builder's output | Copying |
 |---|---|---|---|---|---|
@@ -62,3 +62,19 @@ The last row of the second table is the most that overlapping could gain. No saf
 - **A second entry says that the body is safe.** That is the present design with one more entry.
 - **A voter takes the entry only once it has the body.** This is safe. But either all five get every body, which doubles the copying, or Raft loses its choice of the fastest three. A full disk would also stop seals. It would save two or three hops of seven.
 - **Holders answer the leader, which has the proposal waiting.** Safe, and saves one hop: about 1.4 of the 24 ms that a commit took on real machines. Not built.
+
+## Syncs and CPU
+
+A write and its sync, on an ext4 with no journal. Cells are the p50 in ms and the CPU in µs, for two runs of 300.
+
+| | 4 KB | 96 KB |
+|---|---|---|
+| Appended | 0.38, 0.31; 104, 86 | 0.33, 0.32; 117, 113 |
+| Direct, into `fallocate`d space | 0.26, 0.22; 61, 67 | 0.28, 0.29; 81, 95 |
+| **Over zeros** | 0.16, 0.13; 40, 36 | 0.19, 0.23; 70, 86 |
+| Direct, over zeros | 0.15, 0.12; 43, 31 | 0.16, 0.20; 39, 75 |
+
+So the gain is in overwriting, not in direct writes. Recycling segments would need an archive, since nothing is deleted without one. Instead a journal writes zeros ahead of small batches, which covers Raft at any rate and bodies at low ones. That was not timed in a cluster.
+
+Before it, one run at 1,000 tx/s on a busy machine, with all roles' changes, had a receipt p50 of 5.4 ms, against 14 at 02d2c3d. An upload took 1.0 ms and ordering 1.1. But the log still used 1.8 cores, for 440 frames a second instead of 165.
+About a third of that is waking and switching threads, 14% syncs, and 7% openraft. Fewer hand-offs between threads are what is left to try.
