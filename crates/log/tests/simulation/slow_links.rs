@@ -197,6 +197,20 @@ fn followers_that_cannot_reach_each_other_are_not_ready() {
 }
 
 #[test]
+fn voters_whose_syncs_all_take_over_a_second_elect_a_leader_and_keep_it() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (mut world, leader) = led(dice.clone()).await;
+        let lag_ms = dice.pick(&[1200, 2000]);
+        world.disks.values().for_each(|disk| disk.lock().lag_ms = lag_ms);
+        sleep(Duration::from_secs(3)).await;
+        world.cut_power(&leader);
+        let elected = world.wait_for("a leader", |_| true).await;
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(world.wait_for("the leader", |_| true).await.leader, elected.leader);
+    });
+}
+
+#[test]
 fn a_header_is_found_while_slow_disks_store_a_burst_of_final_slots() {
     for_seeds(0..4, async |dice| {
         let (world, _) = led(dice).await;
