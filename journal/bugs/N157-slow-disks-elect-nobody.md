@@ -1,5 +1,7 @@
 # N157: with one slow disk, the log never elected a leader
 
+**Closed,** for syncs of up to 2 s: see [health](../health.md).
+
 **Found by** a model tester of the core. One follower's syncs took 300 ms. When the leader died, the two others elected nobody.
 
 **Cause.** A round takes several syncs, and the timeout was fixed at about 225 ms. So each round was cut off by the next.

@@ -1,5 +1,7 @@
 # N158: a stuck verifier slowed finality with short slots (fixed in part)
 
+**Closed** by [leases](../health.md).
+
 **Found by** a model tester of the core. With slots of 500 ms and one verifier cut off from the chain nodes, the window filled and two thirds of sends were refused.
 
 **Cause.** It kept its share, which others take over after 2 s. They worked on three records at once, so at most three were verified in 2 s.

@@ -1,5 +1,7 @@
 # N295: a chain or log node that was cut off or far behind stayed ready
 
+**What was left is closed** by [named conditions](../health.md), apart from a lag while finality stands still.
+
 **Found by** two model testers, of the core and of the operator's tools. After 40 s every node was ready. Taking the next one away on that word, as the manual says, stopped the network.
 
 **Cause.** Both roles judged readiness only at their start.

@@ -1,4 +1,6 @@
-# N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)
+# N313 to N315: a log leader that is badly placed, but alive, keeps its office
+
+**Closed** by [one model of health](../health.md).
 
 **Found by** a model tester of the core.
 

@@ -1,5 +1,7 @@
 # N321, N322: what testers of the log's leader left open
 
+**N322 is closed** by [named conditions](../health.md).
+
 **Found by** model testers of its fixes. No fix was tried for N322.
 
 | Id | What happened | Cause | To try |

@@ -1,5 +1,7 @@
 # N392: `shards replace` waited for finality beside a copy that was cut off from the log
 
+**N428 is closed:** the command now asks the verifiers which witnesses they lack.
+
 **Found by** a model tester of the core. One holder was dead, and the other answered but could not reach the log. N58's fix was incomplete.
 
 **Cause.** Any holder that answered counted as a copy that is up, so the command waited for a read window that could not fill.

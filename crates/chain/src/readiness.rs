@@ -114,3 +114,30 @@ async fn watch_shards(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_log::testing::TestLog;
+    use flotilla_net::{Router, testing::specs};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_node_is_not_ready_until_it_can_be_called() {
+        let log = TestLog::start(Default::default(), specs(Role::Chain, 1)).await;
+        let node = log.nodes.node("chain-0");
+        let [callable] = node.ready.require(["callable"]);
+        let listen_late = async {
+            while !node.ready.reason().expect("it was ready too soon").contains("no voter can call it") {
+                sleep(REBUILD_POLL).await;
+            }
+            tokio::select! {
+                stopped = node.serve(Router::new()) => panic!("{stopped:?}"),
+                () = node.ready.wait() => {}
+            }
+        };
+        tokio::select! {
+            _ = watch_callers(&callable, &node) => {}
+            done = timeout(Duration::from_secs(60), listen_late) => done.unwrap(),
+        }
+    }
+}

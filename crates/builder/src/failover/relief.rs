@@ -61,7 +61,7 @@ impl Relief {
                 self.log.compare_builders(lease.epoch, own.clone()).await.ok().flatten().unwrap_or_default();
             let now = Instant::now();
             to_log = now - asked;
-            if now >= next_probes {
+            if now >= next_probes || !holder.late().0.is_empty() {
                 links.probe(&gateways, &placement.holders, &own.0.keys().chain(holder.0.keys()).collect());
                 next_probes = now + PROBE_INTERVAL;
             }
