@@ -174,8 +174,14 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let followed = log.clone();
     let router = directory.add_routes(router(&intake, &faults, cluster.fault_injection), &node);
     let router = Notices::serve(router, docket);
-    let relief =
-        Relief { node: node.clone(), directory, log: log.clone(), placement, standing: standing.clone() };
+    let relief = Relief {
+        node: node.clone(),
+        directory,
+        log: log.clone(),
+        shards: shards.clone(),
+        placement,
+        standing: standing.clone(),
+    };
     let router = log.serve_bodies(router);
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
     let encoders = spec.threads.div_ceil(3).max(1);

@@ -13,7 +13,7 @@ use flotilla_protocol::{
     ChainSet, MAX_SLOT_BYTES, MAX_SLOT_FOOTPRINT, RecordHash, UnknownRules, cluster::Role,
 };
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -75,8 +75,8 @@ async fn take_work(
 ) -> UnknownRules {
     let slot = Duration::from_millis(node.cluster.params.slot_ms);
     let verifiers = node.cluster.with_role(Role::Verifier).filter(|spec| spec.name != node.spec.name);
-    let peers: HashMap<&str, Peer> = verifiers.map(|spec| (&*spec.name, node.net.peer(spec))).collect();
-    let mut jobs = HashMap::<RecordHash, Job>::new();
+    let peers: BTreeMap<&str, Peer> = verifiers.map(|spec| (&*spec.name, node.net.peer(spec))).collect();
+    let mut jobs = BTreeMap::<RecordHash, Job>::new();
     let mut last: Option<Work> = None;
     let [has_log] = node.ready.require(["log"]);
     let (mut stuck, mut last_finished) = (Stuck::default(), None);
@@ -136,7 +136,7 @@ async fn take_work(
 struct Stuck(Option<Instant>);
 
 impl Stuck {
-    fn is_stuck(&mut self, jobs: &HashMap<RecordHash, Job>, now: Instant) -> bool {
+    fn is_stuck(&mut self, jobs: &BTreeMap<RecordHash, Job>, now: Instant) -> bool {
         if jobs.values().any(|job| job.obstacles.lacks_a_shard()) {
             self.0 = Some(now);
         }
@@ -199,7 +199,7 @@ mod tests {
         let (mut job, chain) = (Job::default(), Chain::new(1).unwrap());
         job.tasks.spawn(std::future::pending());
         let (obstacles, shard) = (job.obstacles.clone(), Shard::of_block(chain, 0, 1));
-        let jobs = HashMap::from([(RecordHash::ZERO, job)]);
+        let jobs = BTreeMap::from([(RecordHash::ZERO, job)]);
         let (mut stuck, now) = (Stuck::default(), Instant::now());
         assert!(!stuck.is_stuck(&jobs, now));
         obstacles

@@ -238,6 +238,16 @@ impl Shards {
         self.shared.were_all_reached.load(Relaxed)
     }
 
+    /// The shards whose every copy has just been slow or failed.
+    pub fn failing(&self) -> Vec<Shard> {
+        let (replicas, now) = (self.newest().replicas, tokio::time::Instant::now());
+        let is_shunned = |id: &usize| replicas.nodes[*id].reluctance(now).1 > now;
+        let of_shunned = (0..replicas.nodes.len())
+            .filter(is_shunned)
+            .flat_map(|id| &replicas.placement.holders[id].shards);
+        of_shunned.copied().filter(|shard| replicas.holders(*shard).iter().all(is_shunned)).collect()
+    }
+
     pub(crate) fn note_reach(&self, were_all_reached: bool) {
         self.shared.were_all_reached.store(were_all_reached, Relaxed);
     }

@@ -11,6 +11,7 @@ use flotilla_protocol::{
     Holder,
     cluster::{NodeSpec, Role},
 };
+use flotilla_view::Shards;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -25,6 +26,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Links {
     node: Node,
+    /// Its failed reads show where to probe first.
+    shards: Shards,
     round_trips: BTreeMap<String, RoundTrip>,
     probes: JoinSet<()>,
     round: usize,
@@ -32,9 +35,10 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(node: Node) -> Self {
+    pub fn new(node: Node, shards: Shards) -> Self {
         Self {
             node,
+            shards,
             round_trips: BTreeMap::new(),
             probes: JoinSet::new(),
             round: 0,
@@ -62,8 +66,10 @@ impl Links {
             doubted.contains(&GATEWAY) || gateways.iter().take(GATEWAYS_IN_ROUND).all(|it| is_late(&it.name));
         let gateways = gateways.iter().take(if asks_all { usize::MAX } else { GATEWAYS_IN_ROUND });
 
-        let at_risk =
-            BTreeSet::from_iter(holders.iter().filter(|it| is_late(&it.name)).flat_map(|it| &it.shards));
+        let failing = self.shards.failing();
+        let at_risk = BTreeSet::from_iter(
+            holders.iter().filter(|it| is_late(&it.name)).flat_map(|it| &it.shards).chain(&failing),
+        );
         let partners =
             Vec::from_iter(holders.iter().filter(|it| it.shards.iter().any(|shard| at_risk.contains(shard))));
         let mut due = Vec::from_iter(

@@ -11,6 +11,7 @@ use flotilla_net::{
     health::{Contest, Delays, Need, Stalls},
 };
 use flotilla_protocol::{Placement, cluster::Role};
+use flotilla_view::Shards;
 use std::{
     convert::Infallible,
     sync::Arc,
@@ -27,6 +28,7 @@ pub struct Relief {
     pub node: Node,
     pub directory: Directory,
     pub log: LogClient,
+    pub shards: Shards,
     pub placement: watch::Receiver<Arc<Placement>>,
     pub standing: watch::Receiver<Standing>,
 }
@@ -42,7 +44,8 @@ impl Relief {
     }
 
     async fn compare(&self, stalls: &Stalls) -> Infallible {
-        let (mut links, mut contest) = (Links::new(self.node.clone()), Contest::new(PATIENCE));
+        let (mut links, mut contest) =
+            (Links::new(self.node.clone(), self.shards.clone()), Contest::new(PATIENCE));
         let (mut to_log, mut next_probes) = (Duration::ZERO, Instant::now());
         let mut while_building = None::<Delays>;
         loop {
