@@ -10,3 +10,4 @@ With a directory for an archive and `cache_mib = 96`, a model tester's log nodes
 |---|---|---|
 | Before | 203, 193, 203 | 285, 291, 319 |
 | The archive's reads | 131, 131, 131 | 131, 133, 201 |
+| The log's own reads too | 121, 127, 123 | 127, 131, 123 |

@@ -79,7 +79,9 @@ pub(in crate::server) async fn allow_elections(
         }
         let doubled = |doublings: u32| SECOND_ROUND * (1 << doublings.min(MAX_DOUBLINGS));
         let backoff = rounds.checked_sub(2).map_or(Duration::ZERO, doubled);
-        let time = slowest.saturating_mul(SYNCS_IN_ROUND).clamp(backoff, LONGEST_ROUND);
+        // One slow sync says little, so it counts in full only as rounds go on failing.
+        let longest = LONGEST_ROUND * rounds.clamp(1, SYNCS_IN_ROUND);
+        let time = slowest.saturating_mul(SYNCS_IN_ROUND).clamp(backoff, longest);
         // Voters differ, so that they do not all stand at once.
         let is_due = began.elapsed() >= time.mul_f64(1.0 + id as f64 / 8.0);
         raft.runtime_config().elect(is_due && !succession.is_open(applied));
