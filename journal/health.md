@@ -43,5 +43,5 @@ One run each, on a busy machine. The old figures are the tester's, of 0.3.0.
 
 - **N285.** openraft takes no write without its lease, which is `election_timeout_max` and is fixed at its start. Followers refuse votes for that same time. So round trips of over 225 ms among all voters need a longer timeout that all agree on, and slower elections.
 - **N275.** Its remaining seeds are takeovers during a second fault, or on machines that are hundreds of times slower. No better node exists there. It showed in 3 of 128 seeds.
-- N157: a round takes five syncs but got at most 4.8 s, so 2 of 6 seeds with syncs of 1.2 or 2 s elected nobody. That limit now grows with each failed round. In one seed before that change a leader was elected but nothing more was committed, which was not traced.
+- N157: a round takes five syncs but got at most 4.8 s, so 2 of 6 seeds with syncs of 1.2 or 2 s elected nobody. That limit now grows with each failed round, and 2 of 30 still take over 30 s (`known_n157_…`). In one seed before that change a leader was elected but nothing more was committed, which was not traced.
 - A builder whose every link is narrow looks like a loaded one, and keeps its epoch while its heartbeats pass (`known_h1_…`).

@@ -1,6 +1,6 @@
 # N157: with one slow disk, the log never elected a leader
 
-**Closed,** for syncs of up to 2 s: see [health](../health.md).
+**Still open** for syncs of 2 s: see [health](../health.md).
 
 **Found by** a model tester of the core. One follower's syncs took 300 ms. When the leader died, the two others elected nobody.
 
