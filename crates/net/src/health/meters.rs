@@ -2,7 +2,6 @@
 
 use super::{TOLERANCE, UNSERVED};
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -82,7 +81,7 @@ fn stall(squared_stalls: f64, window: Duration, cpu: Duration) -> Duration {
 
 /// User and system time of the whole process.
 pub(crate) fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    cpu_time::ProcessTime::now().as_duration()
 }
 
 #[cfg(test)]
