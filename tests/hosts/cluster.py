@@ -79,5 +79,7 @@ class Cluster:
                 if status["active_builder"] and all(node["state"] == "ready" for node in status["nodes"]):
                     return status
             if time.monotonic() > deadline:
+                for node in self.host_of:
+                    print(node, *(self.root / f"{node}.log").read_text().splitlines()[-8:], sep="\n  ", flush=True)
                 raise TimeoutError(f"not every node was ready in {patience_s} s: {answer.stdout}{answer.stderr}")
             time.sleep(0.2)
