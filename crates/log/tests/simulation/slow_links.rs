@@ -1,6 +1,7 @@
 //! Round trips between voters that are as long as the leader's lease, or longer.
 
 use crate::{cut, dice::Dice, for_seeds, network::Name, seeds, world::World};
+use rayon::prelude::*;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -198,25 +199,36 @@ fn followers_that_cannot_reach_each_other_are_not_ready() {
 
 #[test]
 fn voters_whose_syncs_all_take_over_a_second_elect_a_leader_and_keep_it() {
-    elect_a_leader_and_keep_it(1200, seeds(0..6));
+    for_seeds(seeds(0..6), async |dice| elect_a_leader_and_keep_it(1200, dice).await);
 }
 
 #[test]
-#[should_panic(expected = "failed seeds")]
+#[should_panic(expected = "N157:")]
 fn known_n157_voters_whose_syncs_all_take_two_seconds_elect_a_leader_and_keep_it() {
-    elect_a_leader_and_keep_it(2000, 0..48);
+    let fails = |seed: &u64| {
+        let run = || crate::simulate(*seed, async |dice| elect_a_leader_and_keep_it(2000, dice).await);
+        let Err(panic) = std::panic::catch_unwind(run) else { return false };
+        let cause = panic.downcast_ref::<String>().expect("a failure of another kind");
+        assert!(
+            ["never saw a leader", "never saw the leader", "it was replaced"]
+                .iter()
+                .any(|it| cause.contains(it)),
+            "{cause}"
+        );
+        true
+    };
+    let failed = (0..48).into_par_iter().filter(fails).count();
+    assert_eq!(failed, 0, "N157: seeds with no lasting leader");
 }
 
-fn elect_a_leader_and_keep_it(lag_ms: u64, seeds: std::ops::Range<u64>) {
-    for_seeds(seeds, async |dice| {
-        let (mut world, leader) = led(dice).await;
-        world.disks.values().for_each(|disk| disk.lock().lag_ms = lag_ms);
-        sleep(Duration::from_secs(3)).await;
-        world.cut_power(&leader);
-        let elected = world.wait_for("a leader", |_| true).await;
-        sleep(Duration::from_secs(20)).await;
-        assert_eq!(world.wait_for("the leader", |_| true).await.leader, elected.leader);
-    });
+async fn elect_a_leader_and_keep_it(lag_ms: u64, dice: Dice) {
+    let (mut world, leader) = led(dice).await;
+    world.disks.values().for_each(|disk| disk.lock().lag_ms = lag_ms);
+    sleep(Duration::from_secs(3)).await;
+    world.cut_power(&leader);
+    let elected = world.wait_for("a leader", |_| true).await;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(world.wait_for("the leader", |_| true).await.leader, elected.leader, "it was replaced");
 }
 
 #[test]
