@@ -13,6 +13,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Replaying one chain from the journal](per-chain-journal.md)
 - [Fewer bytes a transaction](record-bytes.md)
 - [Budgets for frames and slots](budgets.md)
+- [How many transactions a slot can hold](slot-ceilings.md)
+- [Messages that can evolve](tagged-messages.md)
 - [Changing the execution rules of a running network](execution-rules.md)
 - [Whose clock sets the timestamp](timestamps.md). Partly superseded by the next entry.
 - [The voters count the time](network-time.md)
@@ -30,13 +32,16 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
 - [Scheduling by real conflicts](scheduling.md)
 - [Forecasting counters](forecasts.md)
+- [Joins, sums and postponed reverts](any-contract.md)
 - [Long transactions](long-transactions.md)
+- [A valid transaction gets through an idle cluster](idle-cluster.md)
 - [Real workloads, and keys that come from a counter](real-workloads.md)
 - [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md). Superseded by [executing once](executing-once.md). Its reserve of memory is removed.
 - [The builder's threads](builder-threads.md)
 - [The view, and cold reads](view-and-cold-reads.md)
 - [A builder's first second](cold-start.md)
-- [Relayed reads](relayed-reads.md)
+- [Relayed reads](relayed-reads.md). Partly superseded by the next entry.
+- [Cold reads off the common path](cold-reads-off-the-path.md)
 
 ## Load and refusals
 
@@ -51,8 +56,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [Builder failover](failover.md). Partly superseded: gateways now [name the suspects first](naming-suspects.md).
 - [Naming suspects first](naming-suspects.md)
+- [One model of health](health.md)
 - [Redoing a reorg](redo.md). Partly superseded by the next entry.
 - [A redo keeps its order](ordered-redo.md)
+- [Bounding a redo's time](redo-time.md)
+- [Waiting for a redo, reuse and patches](redo-reuse.md)
 - [The redo of a rejected record](checked-redo.md)
 - [A transaction that is cheap at first and costly in a redo](costly-redos.md). Superseded by [the ordered redo](ordered-redo.md).
 - [Getting new receipts after a reorg](receipts-after-a-reorg.md)
@@ -61,7 +69,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## The log
 
 - [The log's rules, and how followers and standbys learn of them](log-rules.md)
-- [Moving frames: transport, striping and reads](log-transport.md)
+- [Moving frames: transport, striping and reads](log-transport.md). Partly superseded by the next entry.
+- [Relayed bodies and pushed commits](relays-and-pushes.md)
+- [Why log nodes outgrew their cache](log-memory.md)
 - [Voters that come back with an empty or old disk](log-old-disks.md)
 - [Keeping what is final when the disks are gone](restore.md). Partly superseded by the next entry.
 - [Named histories, and a restore that never guesses](histories.md)
@@ -76,6 +86,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The state store: rows, buckets, or neither](state-store.md). Partly superseded: its one file for each shard, by [tablets](full-size-state.md#checkpoints-tablets).
 - [Chain nodes at full size](full-size-state.md). Partly superseded: its copying of shards and its growing index, by [moving shards](moving-shards.md).
 - [Proving that a transaction is unknown](proved-null.md)
+- [Each shard's holder gets only its own keys](extracts.md)
+- [A chain node's CPU](seal-work.md)
 - [Witness design](witness-design.md)
 - [Verifying the largest slot](large-slots.md)
 - [What a signature costs, and paying less](signatures.md)
@@ -87,7 +99,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [The RPC transport, and what a gateway costs](rpc-transport.md). Partly superseded: how gateways follow frames, by the next two entries.
 - [Making gateways scale](gateway-costs.md)
-- [Gateways that only send](sending-gateways.md)
+- [Gateways that only send](sending-gateways.md). Partly superseded by the next entry.
+- [A sending gateway gets only its own entries](own-entries.md)
+- [A sending gateway's clients share its tunnels](shared-tunnels.md)
+- [When a gateway forwards a send](send-path-pacing.md)
+- [Compression for clients](compression-for-clients.md)
 - [Sharing a gateway among its clients](sharing-a-gateway.md)
 - [One cursor for all feeds](one-feed-cursor.md)
 - [A status page that tells the truth](status-page.md)
@@ -112,6 +128,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Refusals below capacity, and a frame's timeline](refusing-below-capacity.md)
 - [Seventy thousand on two sets](seventy-thousand.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
+- [The capped rehearsal](capped-rehearsal.md)
+- [Runtime threads, and cores of their own](runtime-threads.md)
 - [Staying flat for thirty minutes](soak.md)
 - [The judge](the-judge.md). Partly superseded: its rules for rates and waits, by the next entry.
 - [Limits near faults](limits-near-faults.md)

@@ -13,7 +13,7 @@ At 200 tx/s, with the generator's sampled reads, the gateways already took 1.2 c
 |---|---|---|
 | Two timers | 3.3 ms | 137 µs at 25,000 tx/s |
 | Gather only until the builder replies: commit "Gather sends only while the builder has the last batch" | **7.5 ms** | **175 µs** at 20,000, in a build whose frames were also more frequent |
-| A gap of 1.5 ms between chunks, only with over 16 sends pending, and eight batches in flight | Not yet measured | Not yet measured |
+| A gap of 1.5 ms between chunks, only with over 16 sends pending, and eight batches in flight | 3.3 to 4.1 ms | Not timed alone |
 
 The second rule lost both ways. The reply measures the link, and not how busy the builder is. So it came too late between machines, and too soon on loopback. The third is a timer again, but only one, and a quiet gateway never meets it.
 
