@@ -129,6 +129,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Seventy thousand on two sets](seventy-thousand.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
 - [The capped rehearsal](capped-rehearsal.md)
+- [One machine, before and after the redesign](redesign-on-one-machine.md)
 - [Runtime threads, and cores of their own](runtime-threads.md)
 - [Staying flat for thirty minutes](soak.md)
 - [The judge](the-judge.md). Partly superseded: its rules for rates and waits, by the next entry.

@@ -90,4 +90,4 @@ No tier could be deleted. Scouts and the cheapest commits need whole programs, `
 - **A constant that was already in its join's register was never loaded.** The default seeds passed. Two of 200 networks with scans did not.
 - **A target marked futile while it was being learned stayed so.** Workers skipped it, the committer ran it and was throttled, and that renewed the mark.
 - Postponed reruns that were merely late counted against their targets, which turned postponing off for over half of the reverts.
-- **Forecasts that were often wrong went on.** They stopped only at 80% in vain, and any new streak started them again. `order-book.toml` in a cluster fell to 20,000 to 40,000 a second. They now stop at 30% and rest for 64 calls, which gave 42,000 to 57,000. `mint.toml` gave 50,000 to 61,000 before and 50,000 to 64,000 after. These are 2 s samples from a few 9 s runs. Capping a forecast at three times its rehearsal's cost did not help (20,000 to 36,000). The later figures were taken with that cap, which was then dropped. No test covers the new threshold.
+- **Forecasts that were often wrong went on.** They stopped only at 80% in vain, and any new streak started them again. `order-book.toml` in a cluster fell to 20,000 to 40,000 a second. They now stop at 30% and rest for 64 calls, which gave 42,000 to 57,000. `mint.toml` gave 50,000 to 61,000 before and 50,000 to 64,000 after. These are 2 s samples from a few 9 s runs. Capping a forecast at three times its rehearsal's cost did not help (20,000 to 36,000). The later figures were taken with that cap, which was then dropped. Without it, one run each on a quiet machine gave 47,000 to 53,000, against 19,000 to 30,000 before the fix and 41,000 to 46,000 for 0.3.0. Schedules, lookahead and convoys were wrong guesses at the cause. No test covers the new threshold.
