@@ -24,8 +24,8 @@ pub type Block = Vec<(u32, StoredPart)>;
 type List = Vec<(u32, Totals, Extent)>;
 type Footer = BTreeMap<Chain, Extent>;
 
-pub fn open(dir: &StoreDir, bytes: u64, final_slot: Slot) -> Result<Window> {
-    Window::open(dir.blocks(), Limits { slots: 1..=MAX_BLOCK_SLOTS, bytes }, final_slot)
+pub fn open(dir: &StoreDir, limits: Limits, final_slot: Slot) -> Result<Window> {
+    Window::open(dir.blocks(), limits, final_slot)
 }
 
 pub fn write(window: &Window, slot: Slot, blocks: &[(Chain, Block)]) -> Result<()> {

@@ -107,7 +107,10 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let (stores, offers) = (published.clone(), intake::Offers::default());
     let router = offers.clone().add_route(router);
     let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));
-    let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
+    let unarchived_lag =
+        node.cluster.archives.is_empty().then_some(node.cluster.params.max_unfinal_slots as usize);
+    let settings =
+        Settings { index_slots, unarchived_lag, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
     let (started_at, disk) = in_thread(move || {
@@ -215,6 +218,9 @@ pub struct Settings {
     shards: Vec<Shard>,
     threads: usize,
     block_bytes: u64,
+    /// With no archive, how many final slots one node can be ahead of every copy of another shard. A restore can bring
+    /// their state to one slot only if all nodes have their blocks of those slots.
+    unarchived_lag: Option<usize>,
     read_window: u64,
     index_slots: u64,
     budget: Budget,
@@ -229,11 +235,17 @@ impl Settings {
             data_dir,
             threads: spec.threads.max(1),
             block_bytes: spec.blocks_mib.unwrap_or(DEFAULT_BLOCKS_MIB).saturating_mul(1 << 20),
+            unarchived_lag: None,
             read_window: spec.state_slots.unwrap_or(READ_WINDOW),
             budget: Budget::new(spec.cache_mib, shards.len()),
             index_slots: INDEX_SLOTS,
             shards,
         }
+    }
+
+    fn block_limits(&self) -> window::Limits {
+        let least = 1 + self.unarchived_lag.unwrap_or(0);
+        window::Limits { slots: least..=blocks::MAX_BLOCK_SLOTS, bytes: self.block_bytes }
     }
 
     fn for_shards(self, shards: Vec<Shard>) -> Self {

@@ -18,10 +18,10 @@ const BLOCK_BYTES_EACH: u64 = 2;
 
 type Footer = (Arc<RecordHeader>, Option<Arc<[ChainRoots]>>);
 
-pub fn open(dir: &StoreDir, block_bytes: u64, final_slot: Slot) -> Result<Window> {
+pub fn open(dir: &StoreDir, of_blocks: Limits, final_slot: Slot) -> Result<Window> {
     // Stores of earlier releases have no such folder.
     fs::create_dir_all(dir.records()).at(&dir.records())?;
-    let limits = Limits { slots: 1..=crate::blocks::MAX_BLOCK_SLOTS, bytes: block_bytes / BLOCK_BYTES_EACH };
+    let limits = Limits { bytes: of_blocks.bytes / BLOCK_BYTES_EACH, ..of_blocks };
     Window::open(dir.records(), limits, final_slot)
 }
 

@@ -150,12 +150,17 @@ impl Window {
         fs::remove_file(path_of(&self.dir, slot)).at(&self.dir)
     }
 
-    /// Makes a slot's file durable, and removes those that leave the window.
-    pub fn keep(&mut self, slot: Slot) -> Result<()> {
+    /// Makes a slot's file durable.
+    pub fn sync(&self, slot: Slot) -> Result<File> {
         let path = path_of(&self.dir, slot);
         let file = File::open(&path).at(&path)?;
         file.sync_all().at(&path)?;
-        files::sync(&self.dir)?;
+        files::sync(&self.dir).map(|()| file)
+    }
+
+    /// Makes a slot's file durable, and removes those that leave the window.
+    pub fn keep(&mut self, slot: Slot) -> Result<()> {
+        let (path, file) = (path_of(&self.dir, slot), self.sync(slot)?);
         // It is seldom read from now on, and the state has a better use for the page cache.
         os::write_back(&file);
         let size = file.metadata().at(&path)?.len();

@@ -52,8 +52,8 @@ impl Standing {
         let dir = StoreDir::of(&settings.data_dir);
         Ok(Self::Own {
             witnesses: witnesses::open(&dir, slot)?,
-            blocks: blocks::open(&dir, settings.block_bytes, slot)?,
-            records: records::open(&dir, settings.block_bytes, slot)?.into(),
+            blocks: blocks::open(&dir, settings.block_limits(), slot)?,
+            records: records::open(&dir, settings.block_limits(), slot)?.into(),
         })
     }
 
@@ -254,11 +254,16 @@ impl Ledger {
             proofs.extend(block.witnesses);
         }
         if let Standing::Own { witnesses, blocks, records } = &self.standing {
-            let (proved, kept) = self.workers.pool().join(
-                || witnesses::write(witnesses, slot, hash, &proofs),
-                || blocks::write(blocks, slot, &stored).and_then(|()| records::write(records, header, None)),
-            );
-            proved.and(kept)?;
+            let prove = || witnesses::write(witnesses, slot, hash, &proofs);
+            let keep =
+                || blocks::write(blocks, slot, &stored).and_then(|()| records::write(records, header, None));
+            if self.settings.unarchived_lag.is_some() {
+                // A witness lets other nodes store the slot as final, and then a restore needs these blocks.
+                keep().and_then(|()| blocks.sync(slot)).and_then(|_| prove())?;
+            } else {
+                let (proved, kept) = self.workers.pool().join(prove, keep);
+                proved.and(kept)?;
+            }
         } else {
             witnesses::extend(&StoreDir::of(&self.settings.data_dir), slot, hash, &proofs, false)?;
         }

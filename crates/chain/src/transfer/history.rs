@@ -118,8 +118,11 @@ struct Windows {
 
 impl Windows {
     fn emptied(job: &Job<'_>) -> crate::error::Result<Self> {
-        let bytes = job.settings.block_bytes;
-        Ok(Self { blocks: blocks::open(&job.dir, bytes, 0)?, records: records::open(&job.dir, bytes, 0)? })
+        let limits = || job.settings.block_limits();
+        Ok(Self {
+            blocks: blocks::open(&job.dir, limits(), 0)?,
+            records: records::open(&job.dir, limits(), 0)?,
+        })
     }
 }
 

@@ -386,10 +386,10 @@ async fn catches_up_from_an_old_disk_that_slept_through_a_reorg() {
 async fn serves_from_the_log_the_blocks_that_it_has_no_room_for() {
     let mut rig = Rig::with(Some(0), None).await;
     rig.start("whole", GENESIS).await;
-    rig.advance(12).await;
+    rig.advance(12 + params().max_unfinal_slots).await;
     rig.expect_everything().await;
     let files = fs::read_dir(rig.store("whole").join("blocks")).unwrap().count() as u64;
-    assert_eq!(files, 1 + FINALITY_DEPTH);
+    assert_eq!(files, 1 + params().max_unfinal_slots + FINALITY_DEPTH, "it has no archive");
 
     rig.start("left", Filled(0)).await;
     rig.start("right", Filled(0)).await;

@@ -172,9 +172,7 @@ fn a_restored_log_knows_of_earlier_splits_and_moves() {
     exits(0, flotilla(&["verify"]).arg(&out));
 }
 
-#[test]
-#[should_panic(expected = "K4:")]
-fn known_k4_with_no_archive_old_records_outlive_the_logs_disks() {
+fn with_no_archive_and_no_room_for_blocks() -> Network {
     let mut network = Network::up(&[]);
     assert!(network.cluster.stop());
     network.do_without_archive();
@@ -187,12 +185,46 @@ fn known_k4_with_no_archive_old_records_outlive_the_logs_disks() {
     {
         node.as_table_mut().unwrap().insert("blocks_mib".into(), 0.into());
     }
+    config["params"]["max_unfinal_slots"] = 12.into();
     fs::write(network.path("config.toml"), config.to_string()).unwrap();
     network.lose(&CHAIN_NODES);
     network.lose_voters();
     fs::remove_dir_all(network.path("run")).unwrap();
     network.cluster.resume(&[]);
     network.go_on();
+    network
+}
+
+#[test]
+fn with_no_archive_the_state_survives_chain_nodes_that_stopped_at_different_slots() {
+    let mut network = with_no_archive_and_no_room_for_blocks();
+    let config: toml::Table = fs::read_to_string(network.path("config.toml")).unwrap().parse().unwrap();
+    let nodes = config["nodes"].as_array().unwrap();
+    let first_shard = |node: &toml::Value| node.get("shards")?.get(0).cloned();
+    let shard = nodes.iter().find_map(first_shard);
+    for node in nodes.iter().filter(|node| first_shard(node) == shard) {
+        network.cluster.node(node["name"].as_str().unwrap()).kill();
+    }
+    // The slots that were verified still become final.
+    until("finality has stopped", || {
+        let status = network.cluster.status();
+        (status["sealed_slot"].as_u64()? > status["final_slot"].as_u64()? + 8).then_some(())
+    });
+    assert!(network.cluster.stop());
+    network.lose_voters();
+    let printed = network.restore(0, &["--force"]);
+    assert!(!printed.contains("were final"), "{printed}");
+    network.cluster.resume(&[]);
+    let (gateway, signed) = (network.cluster.gateway(0), trade(0, 1, 1));
+    gateway.send(&signed);
+    gateway.reaches("final", &signed);
+    assert_eq!(fees_paid(&gateway, "finalized"), 2);
+}
+
+#[test]
+#[should_panic(expected = "K4:")]
+fn known_k4_with_no_archive_old_records_outlive_the_logs_disks() {
+    let mut network = with_no_archive_and_no_room_for_blocks();
     let kept = |node: &&str| network.path(&format!("data/{node}/store/records/1")).exists();
     until("slot 1 has left the chain nodes", || (!CHAIN_NODES.iter().any(kept)).then_some(()));
     assert!(network.cluster.stop());
