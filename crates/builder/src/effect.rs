@@ -1,7 +1,7 @@
 //! What the sequencer asks of the world.
 
 use crate::{assembler::Submitters, outbox::StepId, pending::Pending, redo::RedoStart};
-use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Slot, Tip, rpc::builder::Pressure};
+use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Settings, Slot, Tip, rpc::builder::Pressure};
 use flotilla_view::ChainKey;
 use std::ops::RangeInclusive;
 
@@ -37,5 +37,5 @@ pub struct RunStart {
 
 pub enum Job {
     Frame { id: StepId, batch: Batch, submitters: Submitters, redo_cursor: u64 },
-    Seal { id: StepId, next_timestamp: u64, verified: Slot },
+    Seal { id: StepId, next_timestamp: u64, verified: Slot, settings: Option<Settings> },
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
-    Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, Slot, SlotEnv, Tip,
+    Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, Settings, Slot, SlotEnv, Tip,
 };
 use flotilla_view::View;
 use std::{
@@ -24,6 +24,8 @@ pub struct Head {
     pub pace: Pace,
     /// As committed.
     pub tip: Tip,
+    /// The operator's newest.
+    pub settings: Option<Settings>,
     /// The newest verified slot of the tip's branch.
     pub verified: Slot,
     /// When the tip's slot was seen to open.
@@ -57,6 +59,7 @@ impl Head {
             tuning: Tuning::default(),
             pace: Pace::new(Tuning::default()),
             tip,
+            settings: None,
             verified: 0,
             opened: now,
             clock: Clock { time: Duration::ZERO, read_at: now },
@@ -68,6 +71,10 @@ impl Head {
             reorged_at: None,
             redo_budget: TIME_BUDGET,
         }
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.settings.is_some_and(|settings| settings.paused)
     }
 
     /// Takes the view back to the committed tip.
@@ -103,6 +110,7 @@ impl Head {
             Event::RedoneAhead(places) => {
                 return self.redo.iter_mut().for_each(|redo| Arc::make_mut(redo).mark_done(places));
             }
+            Event::Configured(settings) => return self.settings = Some(*settings),
             Event::Frame(frame) => self.extend(&frame.header),
             Event::Sealed { record, next } => {
                 self.pace.sealed(

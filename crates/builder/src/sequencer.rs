@@ -301,6 +301,7 @@ impl Sequencer {
             | Event::Heartbeat
             | Event::RedoneAhead(_)
             | Event::Origins(_)
+            | Event::Configured(_)
             | Event::Extract(_)
             | Event::Verified { .. }
             | Event::Final { .. } => {}

@@ -208,6 +208,7 @@ impl Feed<'_> {
             | Event::Frame(_)
             | Event::RedoneAhead(_)
             | Event::Origins(_)
+            | Event::Configured(_)
             | Event::Extract(_) => {}
         }
         Ok(())

@@ -54,7 +54,11 @@ pub struct Listed {
 pub fn check_link(parent: &RecordHeader, header: &RecordHeader, params: &Params, tally: &Tally) {
     let (slot, env) = (parent.slot() + 1, &header.env);
     if *env
-        != parent.child(env.branch.max(parent.env.branch), env.timestamp).upgraded(env.rules).salted(env.salt)
+        != parent
+            .child(env.branch.max(parent.env.branch), env.timestamp)
+            .upgraded(env.rules)
+            .configured(env.settings)
+            .salted(env.salt)
     {
         report!(tally, BrokenRecord, "slot {slot} does not extend record {}", parent.hash());
     }
@@ -62,7 +66,7 @@ pub fn check_link(parent: &RecordHeader, header: &RecordHeader, params: &Params,
         report!(tally, BrokenRecord, "slot {slot} shows the state root of slot {}", header.sealing.verified);
     }
     let gas = header.blocks.iter().fold(0u64, |sum, block| sum.saturating_add(block.totals.gas_used));
-    if gas > params.slot_gas_limit {
+    if gas > params.settings_in(env).slot_gas_limit {
         report!(tally, BrokenRecord, "slot {slot} uses {gas} gas, which is over the limit");
     }
 }

@@ -47,6 +47,12 @@ enum Command {
     Status(status::Args),
     /// Show, move and split shards, and add, drain and replace chain nodes
     Shards(shards::Args),
+    /// Change the base fee, its recipient or the gas limit of a running network
+    Params(params::Args),
+    /// Refuse new transactions. Reads, redos and finality go on
+    Pause(cluster_dir::ClusterDir),
+    /// Take new transactions again after `pause`
+    Resume(cluster_dir::ClusterDir),
     /// Drop the newest sealed records and the open slot
     Reorg(reorg::Args),
     /// Shut a node's key or the operator's out of a running cluster, and reissue it
@@ -87,6 +93,9 @@ fn main() {
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Shards(args) => block_on(shards::run(args)),
+        Command::Params(args) => block_on(params::run(args)),
+        Command::Pause(dir) => block_on(params::set_paused(dir, true)),
+        Command::Resume(dir) => block_on(params::set_paused(dir, false)),
         Command::Reorg(args) => block_on(reorg::run(args)),
         Command::Revoke(args) => block_on(revoke::run(args)),
         Command::Vouch(args) => block_on(vouch::run(args)),

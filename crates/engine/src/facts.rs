@@ -69,7 +69,7 @@ impl<'a> Facts<'a> {
                 intrinsic_gas,
                 floor_gas,
                 gas_price,
-                tip,
+                tip: if env.burns_base_fee { tip } else { gas_price },
                 max_cost,
             },
             context: TxContext {

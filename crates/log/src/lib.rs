@@ -19,7 +19,8 @@ mod time;
 
 pub use body::MAX_FRAME_BYTES;
 pub use client::{
-    AppendError, Appender, Confirmed, Follower, LogClient, LogError, OtherHistory, RecordReader, Select,
+    AppendError, Appender, Change, Confirmed, Follower, LogClient, LogError, OtherHistory, RecordReader,
+    Select,
 };
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};

@@ -7,7 +7,7 @@ use flotilla_log::{
 };
 use flotilla_protocol::{
     Chain, Event, ExtendError, FrameHeader, Params, RecordHeader, RedoSource, Reorg, Rules, Seal, Sealing,
-    Slot, Tip, Totals, Verdict, codec,
+    Settings, Slot, Tip, Totals, Verdict, codec,
 };
 use proptest::prelude::*;
 use std::sync::Arc;
@@ -274,7 +274,7 @@ fn a_redo_names_each_later_slot_up_to_its_last_transaction_through_a_second_reor
     }
     let slots = |reorg: &Reorg| {
         let slot = |(place, source)| match source {
-            RedoSource::Slot { slot, timestamp } => Some((place, slot, timestamp)),
+            RedoSource::Slot { slot, timestamp, .. } => Some((place, slot, timestamp)),
             _ => None,
         };
         let open = (0, reorg.open.slot, reorg.open.timestamp);
@@ -348,7 +348,7 @@ fn a_reorg_inside_a_redo_keeps_the_rest_and_bodies_stay_until_it_is_final() {
         RedoSource::Competing("b".into()),
         RedoSource::Abandoned { frame: redone, skip: 0, count: 3 },
         RedoSource::Abandoned { frame: partly, skip: 2, count: 1 },
-        RedoSource::Slot { slot: 2, timestamp: first.sources[2].timestamp().unwrap() },
+        RedoSource::Slot { slot: 2, timestamp: first.sources[2].timestamp().unwrap(), settings: None },
         first.sources[3].clone(),
     ];
     assert_eq!(second.sources, expected);
@@ -464,7 +464,6 @@ fn the_rules_change_at_a_seal_and_never_go_back() {
 fn a_placement_must_follow_the_last_and_leave_no_shard_unheld_and_outlives_a_snapshot() {
     use flotilla_protocol::{Holder, Placement, Shard, Split};
     let mut bench = Bench::new();
-    assert_eq!(bench.ledger.encode(), codec::encode(&bench.ledger), "the released format, until a change");
     let chains = bench.ledger.params().all_chains();
     let placed = |version, bits| {
         let shards = Vec::from_iter(chains.iter().flat_map(|chain| Shard::all(chain, bits)));
@@ -499,4 +498,36 @@ fn revocations_only_grow_by_small_steps_and_survive_a_snapshot() {
     assert!(revoke("operator", u64::MAX).is_err());
     let ledger = Ledger::decode(&bench.ledger.encode()).unwrap();
     assert_eq!(["a", "b", "operator"].map(|name| ledger.revocations().least(name)), [2, 1, 0]);
+}
+
+#[test]
+fn settings_are_only_the_operators_and_a_reorg_gives_each_slot_its_old_ones() {
+    let mut bench = Bench::new();
+    let first = Settings { version: 1, base_fee: 7, ..bench.ledger.params().settings(None) };
+    let second = Settings { version: 2, slot_gas_limit: 1 << 30, ..first };
+    assert!(Bench::under(Rules::V3).apply("operator", Command::Configure(first)).is_err());
+    let unchosen = Item::Seal(Seal { settings: Some(first), ..bench.tip.plain_seal(0) });
+    assert!(matches!(bench.append(&[unchosen]), (0, Some(Rejection::Invalid(_)))));
+    for bad in [second, Settings { slot_gas_limit: 5, ..first }] {
+        assert!(bench.apply("operator", Command::Configure(bad)).is_err());
+    }
+    assert_eq!(bench.ledger.settings(), None);
+
+    for settings in [first, first, second] {
+        bench.apply("operator", Command::Configure(settings)).unwrap();
+        let items =
+            [bench.seal_with(Seal { settings: Some(settings), ..bench.tip.plain_seal(0) }), bench.frame(0)];
+        assert_eq!(bench.append(&items), (2, None));
+    }
+    let over_the_first_limit = [(); 8].map(|()| bench.frame(0));
+    assert_eq!(bench.append(&over_the_first_limit), (8, None));
+
+    let reorg = bench.reorg(2, "rival");
+    let later = reorg.redo.sources.iter().filter_map(|source| match source {
+        RedoSource::Slot { settings, .. } => *settings,
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(reorg.open.settings.into_iter().chain(later)), [first, first, second]);
+    assert_eq!(Ledger::decode(&bench.ledger.encode()).unwrap(), bench.ledger);
+    assert!(bench.ledger.replay(false).contains(&Notice::Other(Event::Configured(second))));
 }

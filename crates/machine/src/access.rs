@@ -24,7 +24,7 @@ pub struct Touch {
     pub after: Option<Value>,
 }
 
-/// A priority fee.
+/// The part of a fee that is not burned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tip {
     pub chain: Chain,

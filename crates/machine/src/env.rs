@@ -14,6 +14,8 @@ pub struct Env {
     pub prevrandao: B256,
     pub coinbase: Address,
     pub base_fee: u64,
+    /// Otherwise the coinbase is paid it.
+    pub burns_base_fee: bool,
     pub gas_limit: u64,
     pub chain_ids: ChainIds,
     /// Charges tips under any rules, as Ethereum does. Only comparisons with Ethereum need it.
@@ -31,16 +33,17 @@ impl Env {
         if let Err(unknown) = slot.rules.check() {
             panic!("slot {}: {unknown}", slot.slot);
         }
-        let history = slot.clone();
+        let (history, settings) = (slot.clone(), params.settings_in(slot));
         Self {
             chains: params.all_chains(),
             slot: slot.slot,
             rules: slot.rules,
             timestamp: slot.timestamp,
             prevrandao: slot.seed(),
-            coinbase: params.coinbase,
-            base_fee: params.base_fee,
-            gas_limit: params.slot_gas_limit,
+            coinbase: params.coinbase_in(slot),
+            base_fee: settings.base_fee,
+            burns_base_fee: settings.fee_recipient.is_none(),
+            gas_limit: settings.slot_gas_limit,
             chain_ids: params.chain_ids,
             always_tips: false,
             ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),

@@ -153,7 +153,8 @@ impl Run<'_> {
             state.balance(sender).saturating_add(price(tx.gas_limit - gas_used, gas_price)),
         );
 
-        let amount = price(gas_used, gas_price - u128::from(tx.base_fee));
+        let burned = if self.world.env.burns_base_fee { tx.base_fee } else { 0 };
+        let amount = price(gas_used, gas_price - u128::from(burned));
         let tip = Tip { chain: tx.home, coinbase: self.world.env.coinbase, amount };
         // An account that self-destructs goes at the very end, taking its tip with it.
         if amount.is_zero()

@@ -2,7 +2,7 @@
 //!
 //! A reader skips the fields that it does not know, and gives those that are missing their `#[serde(default)]`. So a
 //! release may add or drop a field that older ones can do without. Any other change needs a new [version](crate::VERSIONS).
-//! Nothing is hashed or stored in this encoding: that is [`flotilla_protocol::codec`]'s job.
+//! No record is hashed or stored in this encoding: that is [`flotilla_protocol::codec`]'s job.
 
 use bytes::Bytes;
 use flotilla_protocol::codec::DecodeError;

@@ -1,6 +1,6 @@
 //! Which nodes a cluster has, where they listen, and what each holds.
 
-use crate::{Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, Shard, TX_GAS_CAP, UnknownRules};
+use crate::{Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, SLOT_GAS_LIMITS, Shard, UnknownRules};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, fmt};
 
@@ -111,7 +111,7 @@ impl Cluster {
         let ranges = [
             ("chains", chains.into(), 1..=MAX_CHAINS.into()),
             ("slot_ms", slot_ms, 100..=60_000),
-            ("slot_gas_limit", slot_gas_limit, TX_GAS_CAP..=1 << 50),
+            ("slot_gas_limit", slot_gas_limit, SLOT_GAS_LIMITS),
             ("max_unfinal_slots", max_unfinal_slots, 8..=1024),
         ];
         if let Some((key, _, range)) = ranges.iter().find(|(_, value, range)| !range.contains(value)) {

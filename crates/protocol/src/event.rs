@@ -1,7 +1,7 @@
 //! What a follower of the settlement log sees, in the order committed.
 
 use crate::{
-    ChainRoots, Epoch, Extract, Frame, FrameHash, Origins, RecordHash, RecordHeader, Slot, SlotEnv,
+    ChainRoots, Epoch, Extract, Frame, FrameHash, Origins, RecordHash, RecordHeader, Settings, Slot, SlotEnv,
     UnknownRules,
 };
 use alloy_primitives::Bytes;
@@ -51,6 +51,8 @@ pub enum Event {
     Origins(Arc<Origins>),
     /// In place of a frame, for a gateway that only sends.
     Extract(Arc<Extract>),
+    /// The operator's newest settings. A pause holds at once, and the rest from the next seal that is not a redo's.
+    Configured(Settings),
 }
 
 /// Places in a redo, ascending.
@@ -109,7 +111,7 @@ pub enum RedoSource {
     /// Before rules 4: what follows ran under this later timestamp. It takes no place.
     Time(u64),
     /// What follows ran in this slot. It takes no place.
-    Slot { slot: Slot, timestamp: u64 },
+    Slot { slot: Slot, timestamp: u64, settings: Option<Settings> },
 }
 
 impl RedoSource {

@@ -44,6 +44,8 @@ pub enum Overload {
     ColdReads,
     /// It would have to wait for a reorg's redo, which is not moving or is taking too long.
     RedoStalled,
+    /// The operator has paused the network.
+    Paused,
 }
 
 impl Overload {
@@ -73,6 +75,7 @@ impl Overload {
             Self::ShardUnavailable => "shard_unavailable",
             Self::ColdReads => "cold_reads",
             Self::RedoStalled => "redo_stalled",
+            Self::Paused => "paused",
         }
     }
 }

@@ -29,11 +29,11 @@ pub struct Params {
     pub slot_ms: u64,
     /// When the network was planned, in seconds since the Unix epoch. It tells networks apart.
     pub timestamp: u64,
-    /// In wei. It never changes, and is burned as on Ethereum.
+    /// The first of the [settings](Self::settings_in) of that name.
     pub base_fee: u64,
-    /// Receives priority fees, on each transaction's home chain.
+    /// [The coinbase](Self::coinbase_in) while there is no fee recipient.
     pub coinbase: Address,
-    /// The most gas that one slot may use on all chains together. Also every block's gas limit.
+    /// The first of the [settings](Self::settings_in) of that name.
     pub slot_gas_limit: u64,
     /// The log takes no more frames while this many sealed slots are not yet final.
     pub max_unfinal_slots: u64,

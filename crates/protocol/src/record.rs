@@ -1,6 +1,8 @@
 //! Records: one sealed slot, holding a block for every chain.
 
-use crate::{Branch, Chain, ChainSet, EncodedPart, Params, PartInfo, Rules, Slot, Totals, block_hash, codec};
+use crate::{
+    Branch, Chain, ChainSet, EncodedPart, Params, PartInfo, Rules, Settings, Slot, Totals, block_hash, codec,
+};
 use alloy_primitives::B256;
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -13,6 +15,9 @@ pub type RecordHash = B256;
 
 /// How far back the BLOCKHASH opcode sees.
 pub const BLOCK_HASH_WINDOW: usize = 256;
+
+/// Set in the binary form of a slot's number if it has settings. Slots without them keep their bytes.
+const HAS_SETTINGS: u64 = 1 << 47;
 
 /// What is fixed when a slot opens, and so all that execution can know of its block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,15 +36,20 @@ pub struct SlotEnv {
     pub ancestors: Arc<[B256]>,
     /// What gives the hashes of the parent's blocks. Before [`Rules::V4`] it is the last of `ancestors`.
     pub parent_source: B256,
+    /// `None` until the operator first changes them. Never older than the parent's.
+    pub settings: Option<Settings>,
 }
 
 impl Serialize for SlotEnv {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { slot, rules, branch, timestamp, parent, salt, ancestors, parent_source } = self;
+        let Self { slot, rules, branch, timestamp, parent, salt, ancestors, parent_source, settings } = self;
         // What later rules added ends the list, so that slots under earlier ones keep their bytes.
         let added = [(*rules >= Rules::V4).then_some(parent_source), (*rules >= Rules::V3).then_some(salt)];
-        let list = Vec::from_iter(ancestors.iter().chain(added.into_iter().flatten()));
-        (rules.pack(*slot), branch, timestamp, parent, list).serialize(serializer)
+        let words = settings.map(Settings::to_words);
+        let list =
+            Vec::from_iter(ancestors.iter().chain(added.into_iter().flatten()).chain(words.iter().flatten()));
+        (rules.pack(slot | settings.map_or(0, |_| HAS_SETTINGS)), branch, timestamp, parent, list)
+            .serialize(serializer)
     }
 }
 
@@ -47,12 +57,28 @@ impl<'de> Deserialize<'de> for SlotEnv {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (packed, branch, timestamp, parent, mut list): (_, _, _, _, Vec<B256>) =
             Deserialize::deserialize(deserializer)?;
-        let (rules, slot) = Rules::unpack(packed);
+        let (rules, flagged) = Rules::unpack(packed);
+        let slot = flagged & !HAS_SETTINGS;
         let mut pop = |field| list.pop().ok_or_else(|| Error::missing_field(field));
+        let mut settings = None;
+        if slot != flagged {
+            let recipient = pop("settings")?;
+            settings = Some(Settings::from_words([pop("settings")?, recipient]));
+        }
         let salt = if rules >= Rules::V3 { pop("salt")? } else { B256::ZERO };
         let parent_source =
             if rules >= Rules::V4 { pop("parent_source")? } else { list.last().copied().unwrap_or_default() };
-        Ok(Self { slot, rules, branch, timestamp, parent, salt, ancestors: list.into(), parent_source })
+        Ok(Self {
+            slot,
+            rules,
+            branch,
+            timestamp,
+            parent,
+            salt,
+            ancestors: list.into(),
+            parent_source,
+            settings,
+        })
     }
 }
 
@@ -60,6 +86,11 @@ impl SlotEnv {
     /// The same slot under `rules`, unless it has newer ones.
     pub fn upgraded(self, rules: Rules) -> Self {
         Self { rules: self.rules.max(rules), ..self }
+    }
+
+    /// The same slot with `settings`, unless it has newer ones.
+    pub fn configured(self, settings: Option<Settings>) -> Self {
+        Self { settings: self.settings.max(settings), ..self }
     }
 
     /// The same slot with `salt`, if its rules have one.
@@ -208,6 +239,7 @@ impl RecordHeader {
             salt: B256::ZERO,
             ancestors: [].into(),
             parent_source: B256::ZERO,
+            settings: None,
         };
         Self::empty(env, params.chains)
     }
@@ -248,7 +280,7 @@ impl RecordHeader {
         self.blocks.iter().fold(0, |sum, block| sum.saturating_add(block.totals.gas_used))
     }
 
-    /// The slot that opens on top of this record, under the same rules.
+    /// The slot that opens on top of this record, under the same rules and settings.
     pub fn child(&self, branch: Branch, timestamp: u64) -> SlotEnv {
         let kept = &self.env.ancestors[self.env.ancestors.len().saturating_sub(BLOCK_HASH_WINDOW - 1)..];
         let parent = self.hash();
@@ -261,6 +293,7 @@ impl RecordHeader {
             salt: B256::ZERO,
             ancestors: kept.iter().copied().chain([self.evm_source(parent)]).collect(),
             parent_source: self.env.hash_source(),
+            settings: self.env.settings,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The end of the canonical chain. Builders, the log and its followers all advance it with this code.
 
-use crate::{FrameHeader, Position, RecordHeader, Rules, Sealing, SlotEnv};
+use crate::{FrameHeader, Position, RecordHeader, Rules, Sealing, Settings, SlotEnv};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Seal {
     pub rules: Rules,
     /// Its salt is the next slot's too.
     pub sealing: Sealing,
+    /// The next slot's, if they are newer.
+    pub settings: Option<Settings>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -72,13 +74,14 @@ impl Tip {
         Ok(())
     }
 
-    /// A seal for this tip that keeps the rules, has no salt, and names only genesis as verified.
+    /// A seal for this tip that keeps the rules and settings, has no salt, and names only genesis as verified.
     pub fn plain_seal(&self, next_timestamp: u64) -> Seal {
         Seal {
             position: self.position(),
             next_timestamp,
             rules: self.open.env.rules,
             sealing: Sealing::default(),
+            settings: None,
         }
     }
 
@@ -88,12 +91,20 @@ impl Tip {
     }
 
     /// Turns the open slot into a record, and opens the next.
-    pub fn apply_seal(&mut self, Seal { position, next_timestamp, rules, sealing }: Seal) -> RecordHeader {
+    pub fn apply_seal(
+        &mut self,
+        Seal { position, next_timestamp, rules, sealing, settings }: Seal,
+    ) -> RecordHeader {
         assert_eq!(position, self.position(), "the seal is for another tip");
         if self.open.env.rules >= Rules::V4 {
             self.open.sealing = sealing;
         }
-        let next = self.open.child(position.branch, next_timestamp).upgraded(rules).salted(sealing.salt);
+        let next = self
+            .open
+            .child(position.branch, next_timestamp)
+            .upgraded(rules)
+            .configured(settings)
+            .salted(sealing.salt);
         let chains = self.open.blocks.len() as u8;
         std::mem::replace(self, Self::open(next, chains)).open
     }

@@ -189,6 +189,7 @@ async fn new_log(
     ledger.set_final_branches(branches_of(&path));
     let pauses = path.pauses(cluster.params.slot_ms, times.into_iter().chain([ledger.latest_timestamp()]));
     ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger), pauses.into_iter());
+    ledger.keep_settings_of(ledgers.iter().map(|last| &last.ledger));
     Ok((ledger, pieces, redone))
 }
 

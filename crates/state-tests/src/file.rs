@@ -147,6 +147,7 @@ impl Block {
             prevrandao: self.current_random,
             coinbase: self.current_coinbase,
             base_fee: self.current_base_fee.to(),
+            burns_base_fee: true,
             gas_limit: self.current_gas_limit.to(),
             chain_ids: ChainIds { base: 0 },
             always_tips: true,

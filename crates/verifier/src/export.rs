@@ -149,7 +149,7 @@ impl Export {
         if !counted || !roots.keys().eq(&chains) || self.record.blocks.len() > chains.len() {
             return Err(ExportError::Chains);
         }
-        if header.gas_used() > params.slot_gas_limit {
+        if header.gas_used() > params.settings_in(&header.env).slot_gas_limit {
             return Err(ExportError::Gas);
         }
         Ok(chains

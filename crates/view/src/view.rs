@@ -132,6 +132,7 @@ impl View {
             | Event::Heartbeat
             | Event::RedoneAhead(_)
             | Event::Origins(_)
+            | Event::Configured(_)
             | Event::Extract(_)
             | Event::Frame(_)
             | Event::Verified { .. } => {}

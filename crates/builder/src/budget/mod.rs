@@ -10,7 +10,7 @@ use flotilla_protocol::{
     Batch, Chain, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, LEAST_GAS_PER_KEY, MAX_BLOCK_BYTES,
     MAX_CODE_BYTES_PER_GAS, MAX_FRAME_GAS, MAX_FRAME_OVERHEAD, MAX_SLOT_BYTES, MAX_SLOT_CODE_BYTES,
     MAX_SLOT_FOOTPRINT, MAX_SLOT_WEIGHT, MAX_TX_CHAIN_WEIGHT, MAX_TX_CODE_BYTES, MAX_TX_KEYS, MAX_TX_WEIGHT,
-    MAX_WEIGHT_PER_GAS, Params, RecordHeader, Slot, StateReader, weight,
+    MAX_WEIGHT_PER_GAS, Params, RecordHeader, Settings, Slot, StateReader, weight,
 };
 use foldhash::HashSet;
 use seen::Seen;
@@ -28,6 +28,7 @@ const FEW_LISTINGS: u64 = 1 << 17;
 #[derive(Default)]
 pub struct Budget {
     slot: Slot,
+    settings: Option<Settings>,
     gas: u64,
     load: Load,
     /// Counts a key once for each frame that lists it.
@@ -56,12 +57,23 @@ impl Budget {
     pub fn in_redo(committed: &RecordHeader) -> Self {
         let load = Load { weight: u64::from(committed.frames) * weight::FRAME, code_bytes: 0 };
         let weights = vec![0; committed.frames as usize];
-        Self { slot: committed.slot(), gas: committed.gas_used(), load, weights, ..Self::default() }
+        Self {
+            slot: committed.slot(),
+            settings: committed.env.settings,
+            gas: committed.gas_used(),
+            load,
+            weights,
+            ..Self::default()
+        }
     }
 
-    pub fn next_slot(&mut self) {
-        *self =
-            Self { slot: self.slot + 1, seen: std::mem::take(&mut self.seen).emptied(), ..Self::default() };
+    pub fn next_slot(&mut self, settings: Option<Settings>) {
+        *self = Self {
+            slot: self.slot + 1,
+            settings: self.settings.max(settings),
+            seen: std::mem::take(&mut self.seen).emptied(),
+            ..Self::default()
+        };
     }
 
     /// Whether any transaction could start a frame, however early in the slot.
@@ -98,7 +110,7 @@ impl Budget {
             code_bytes: FRAME_CODE_BYTES.min(each).min(code),
         };
         (load.weight > 0 && load.code_bytes > 0).then(|| Limits {
-            gas: params.slot_gas_limit.saturating_sub(self.gas).min(MAX_FRAME_GAS),
+            gas: params.settings(self.settings).slot_gas_limit.saturating_sub(self.gas).min(MAX_FRAME_GAS),
             transaction_gas: if fits_any { u64::MAX } else { LIGHT_GAS },
             load,
             time: Duration::MAX,

@@ -134,7 +134,7 @@ fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
         limits(budget, &committed, SLOT - Duration::from_millis(millis)).map(|limits| limits.transaction_gas)
     };
     assert_eq!([1, 200].map(|millis| gas_after(&budget, millis)), [Some(LIGHT_GAS), Some(u64::MAX)]);
-    budget.next_slot();
+    budget.next_slot(None);
     assert_eq!(gas_after(&budget, 0), Some(u64::MAX));
 }
 

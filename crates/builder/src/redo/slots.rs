@@ -1,6 +1,6 @@
-//! The slot numbers and timestamps that a redo's transactions ran under, which they get again. No I/O.
+//! The slot numbers, timestamps and settings that a redo's transactions ran under, which they get again. No I/O.
 
-use flotilla_protocol::{Redo, RedoSource, Slot, SlotEnv};
+use flotilla_protocol::{Redo, RedoSource, Settings, Slot, SlotEnv};
 use std::ops::Range;
 
 pub struct Slots {
@@ -13,13 +13,16 @@ struct Start {
     place: u64,
     slot: Slot,
     timestamp: u64,
+    settings: Option<Settings>,
 }
 
 impl Slots {
     pub fn of(redo: &Redo) -> Self {
         let start = |(Range { start: place, .. }, source): (_, &RedoSource)| match *source {
-            RedoSource::Slot { slot, timestamp } => Some(Start { place, slot, timestamp }),
-            RedoSource::Time(timestamp) => Some(Start { place, slot: 0, timestamp }),
+            RedoSource::Slot { slot, timestamp, settings } => {
+                Some(Start { place, slot, timestamp, settings })
+            }
+            RedoSource::Time(timestamp) => Some(Start { place, slot: 0, timestamp, settings: None }),
             _ => None,
         };
         Self { starts: redo.placed().filter_map(start).collect(), places: redo.transactions() }
@@ -38,12 +41,18 @@ impl Slots {
 
     /// Whether the slot of this place has come. It has gone by only if the redo has overfilled an earlier one.
     pub fn has_come(&self, place: u64, open: &SlotEnv) -> bool {
-        self.split(place).0.iter().all(|start| open.slot >= start.slot && open.timestamp >= start.timestamp)
+        self.split(place).0.iter().all(|start| {
+            open.slot >= start.slot && open.timestamp >= start.timestamp && open.settings >= start.settings
+        })
     }
 
-    /// The timestamp for `slot`, if that opens when the redo is at this place. A seal raises it to the parent's.
-    pub fn timestamp(&self, place: u64, slot: Slot) -> u64 {
+    /// The timestamp and settings for `slot`, if that opens when the redo is at this place. A seal raises them to the parent's.
+    pub fn opening(&self, place: u64, slot: Slot) -> (u64, Option<Settings>) {
         let reached = self.split(place).0;
-        reached.iter().find(|start| start.slot == slot).or(reached.last()).map_or(0, |it| it.timestamp)
+        reached
+            .iter()
+            .find(|start| start.slot == slot)
+            .or(reached.last())
+            .map_or((0, None), |it| (it.timestamp, it.settings))
     }
 }

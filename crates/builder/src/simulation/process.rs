@@ -207,12 +207,17 @@ impl Run {
                 log.bodies.insert(header.hash(), frame.into());
                 Item::Frame { header, holders: vec![0] }
             }
-            Job::Seal { id, next_timestamp, verified } => {
+            Job::Seal { id, next_timestamp, verified, settings } => {
                 self.lister.next_slot();
                 let position = self.linker.tip.position();
                 let sealing = Sealing { salt: position.previous, verified };
-                let seal =
-                    Seal { position, next_timestamp, rules: flotilla_protocol::Rules::NEWEST, sealing };
+                let seal = Seal {
+                    position,
+                    next_timestamp,
+                    rules: flotilla_protocol::Rules::NEWEST,
+                    sealing,
+                    settings,
+                };
                 self.linker.tip.apply_seal(seal);
                 let next = self.linker.tip.env().clone();
                 id.set(seal_id(&next)).unwrap();

@@ -108,7 +108,13 @@ impl Term {
         let is_closed = self.is_closed(head);
         let blocks_all = is_stalled && (is_closed || self.is_blocked_by_redo());
         self.admission.tick(is_closed || blocks_all, now);
-        if is_stalled {
+        if head.is_paused() {
+            let refusal = Overload::Paused.retry_in(super::SHED_RETRY);
+            self.pool
+                .evict_all()
+                .into_iter()
+                .for_each(|pending| self.outbox.refuse(pending, refusal.clone()));
+        } else if is_stalled {
             let evicted =
                 if blocks_all { self.pool.evict_all_but_early() } else { self.pool.evict_behind_redo() };
             self.shed(evicted, Overload::RedoStalled);
@@ -166,13 +172,15 @@ impl Term {
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
         head.view.seal();
         self.run.env = None;
-        self.run.budget.next_slot();
+        let (next_timestamp, settings) = self.next_slot(head, now);
+        self.run.budget.next_slot(settings);
         // Slots keep to the clock, but one that follows a long stall is not cut short by much.
         let slot = Duration::from_millis(head.params.slot_ms);
         self.run.seal_at = (self.run.seal_at.min(now) + slot).max(now + slot * 9 / 10);
         effects.push(Effect::Publish(Job::Seal {
             id: self.outbox.issue(Vec::new(), now),
-            next_timestamp: self.next_timestamp(head, now),
+            next_timestamp,
+            settings,
             verified: head.verified,
         }));
     }

@@ -137,7 +137,7 @@ impl Term {
     pub fn submit(&mut self, head: &mut Head, mut transactions: Vec<Pending>, now: Instant) {
         self.gauge.submitted(&transactions, now);
         transactions.iter_mut().for_each(|pending| self.excuse(pending, now));
-        let (closed, gas_limit) = (self.is_closed(head), head.params.slot_gas_limit);
+        let (closed, gas_limit) = (self.is_closed(head), head.params.settings(head.settings).slot_gas_limit);
         transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));
         self.run.retry_at = None;
     }
@@ -224,7 +224,11 @@ impl Term {
             if pending.is_set_aside {
                 self.set_aside(pending, refusal)
             } else {
-                self.consider(pending, self.is_closed(head), head.params.slot_gas_limit)
+                self.consider(
+                    pending,
+                    self.is_closed(head),
+                    head.params.settings(head.settings).slot_gas_limit,
+                )
             }
         }
     }

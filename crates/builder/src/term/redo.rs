@@ -13,7 +13,7 @@ use crate::{
 };
 use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
-use flotilla_protocol::{Refusal, Slot, SlotEnv, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{Refusal, Settings, Slot, SlotEnv, TX_GAS_CAP, Transaction};
 use flotilla_view::View;
 use std::{
     sync::Arc,
@@ -80,8 +80,8 @@ impl Redoing {
     }
 
     /// For a slot that opens now.
-    pub fn timestamp(&self, slot: Slot) -> u64 {
-        self.slots.timestamp(self.queue.cursor(), slot)
+    pub fn opening(&self, slot: Slot) -> (u64, Option<Settings>) {
+        self.slots.opening(self.queue.cursor(), slot)
     }
 
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {

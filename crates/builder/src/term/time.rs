@@ -1,11 +1,11 @@
-//! Which timestamp a slot gets, and when that ends it. No I/O.
+//! Which timestamp and settings a slot gets, and when that ends it. No I/O.
 //!
 //! New transactions need a recent timestamp, and a redo's need the ones that they had. When both cannot be had, the
 //! redo's win, and new ones run only if they do not read it.
 
 use super::Term;
 use crate::head::Head;
-use flotilla_protocol::SlotEnv;
+use flotilla_protocol::{Settings, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How much older than usual a timestamp may be for new transactions, while a redo keeps its old ones.
@@ -21,15 +21,16 @@ impl Term {
     pub(super) fn slot_ends(&self, head: &Head, env: &SlotEnv, now: Instant) -> Option<Instant> {
         let is_spent = match &self.run.redo {
             Some(redo) => return (!redo.needs_slot(env)).then_some(now),
+            None if env.settings < head.settings => true,
             None if self.pool.has_work() => !self.is_recent(head, env, now),
             None => head.clock.is_overdue(env, Duration::from_millis(head.params.slot_ms), now),
         };
         Some(if is_spent { now } else { self.run.seal_at })
     }
 
-    /// For the slot after the log's open one.
-    pub(super) fn next_timestamp(&self, head: &Head, now: Instant) -> u64 {
-        let old = self.run.redo.as_ref().map(|redo| redo.timestamp(head.tip.env().slot + 1));
-        old.unwrap_or_else(|| head.clock.timestamp(now))
+    /// The timestamp and the settings for the slot after the log's open one.
+    pub(super) fn next_slot(&self, head: &Head, now: Instant) -> (u64, Option<Settings>) {
+        let old = self.run.redo.as_ref().map(|redo| redo.opening(head.tip.env().slot + 1));
+        old.unwrap_or_else(|| (head.clock.timestamp(now), head.settings))
     }
 }

@@ -30,7 +30,7 @@ impl Network {
         let nonce = transaction.nonce().checked_add(1).filter(|next| *next > sender.nonce);
         let nonce = nonce.ok_or("its nonce is used")?;
         state.set(Key::Account(signer), Value::account(Account { nonce, ..sender }));
-        let (declared, gas_price) = (self.declaration(transaction), self.params.base_fee.into());
+        let (declared, gas_price) = (self.declaration(transaction), self.settings.base_fee.into());
         let executed = Executed {
             context: TxContext { hash, signer, home, declared, gas_price, success: false },
             gas_used: 0,

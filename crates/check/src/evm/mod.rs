@@ -18,8 +18,8 @@ use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::{Address, Bytes, U256};
 use chain::{ChainContext, ChainEvm, CoinFlow, Common, SharedJournal};
 use flotilla_protocol::{
-    Chain, ChainSet, Executed, Key, Log, Params, Rules, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext,
-    codec,
+    Chain, ChainSet, Executed, Key, Log, Params, Rules, SYSTEM_ADDRESS, Settings, SlotEnv, Transaction,
+    TxContext, codec,
 };
 use revm::{
     context::{
@@ -40,6 +40,7 @@ type Invalid = EVMError<Infallible>;
 pub struct Network {
     params: Params,
     rules: Rules,
+    settings: Settings,
     chains: Vec<ChainEvm>,
     journal: SharedJournal,
     /// Interpreters to use again.
@@ -59,7 +60,7 @@ pub struct Network {
 
 pub struct Outcome {
     pub executed: Executed,
-    /// Native coin that `SELFDESTRUCT` burned.
+    /// Native coin that was burned, as its fee or by `SELFDESTRUCT`.
     pub destroyed: U256,
     pub slot_reads: SlotReads,
     /// For a failed entry, what running it would have cost. `None` if it could not have run.
@@ -77,12 +78,13 @@ pub struct Cost {
 impl Network {
     /// Takes the state of each chain, in order.
     pub fn new(params: &Params, slot: &SlotEnv, states: impl Iterator<Item = ChainState>) -> Self {
+        let settings = params.settings_in(slot);
         let block = BlockEnv {
             number: U256::from(slot.slot),
             timestamp: U256::from(slot.timestamp),
-            beneficiary: params.coinbase,
-            gas_limit: params.slot_gas_limit,
-            basefee: params.base_fee,
+            beneficiary: settings.fee_recipient.unwrap_or(params.coinbase),
+            gas_limit: settings.slot_gas_limit,
+            basefee: settings.base_fee,
             prevrandao: Some(slot.seed()),
             ..BlockEnv::default()
         };
@@ -90,6 +92,7 @@ impl Network {
         Self {
             params: params.clone(),
             rules: slot.rules,
+            settings,
             chains: states
                 .map(|state| {
                     chain::new_evm(state, slot.clone(), block.clone(), common.clone(), params.chain_ids)
@@ -119,8 +122,8 @@ impl Network {
         let Transaction { hash, signer, home, .. } = *transaction;
         self.recorded_declaration = self.declaration(transaction);
         let declared = self.recorded_declaration.union(self.standing_declaration(home, signer));
-        let (tx, coinbase) = (tx_env(self.rules, transaction), self.params.coinbase);
-        let gas_price = revm::context::Transaction::effective_gas_price(&tx, self.params.base_fee.into());
+        let (tx, coinbase) = (tx_env(self.rules, transaction), self.context(home).block.beneficiary);
+        let gas_price = revm::context::Transaction::effective_gas_price(&tx, self.settings.base_fee.into());
         (self.signer, self.declared, self.origin_chain, self.undeclared) = (signer, declared, home, None);
         for chain in declared.iter() {
             let context = self.context(chain);
@@ -163,7 +166,7 @@ impl Network {
 
         let result = result.map_err(|invalid| invalid.to_string())?;
         let (success, gas_used) = (result.is_success(), result.tx_gas_used());
-        let fee = U256::from(gas_used) * U256::from(self.params.base_fee);
+        let burned_fee = if self.settings.fee_recipient.is_none() { self.fee(gas_used) } else { U256::ZERO };
         let executed = Executed {
             context: TxContext {
                 hash,
@@ -186,7 +189,7 @@ impl Network {
                 keys: keys.try_into().unwrap_or(u16::MAX),
                 uses_precompile,
             }),
-            destroyed: if flow.self_destructed { flow.removed - fee } else { U256::ZERO },
+            destroyed: if flow.self_destructed { flow.removed } else { burned_fee },
         })
     }
 
@@ -221,7 +224,15 @@ impl Network {
         }
         revm.last_frame_result(evm, &mut result, &mut gas)?;
         let gas = revm.post_execution(evm, &mut result, intrinsic, refund as i64)?;
-        revm.execution_result(evm, result, gas)
+        if let Some(recipient) = self.settings.fee_recipient {
+            let fee = self.fee(gas.tx_gas_used());
+            let Ok(()) = self.context(home).journaled_state.balance_incr(recipient, fee);
+        }
+        revm.execution_result(&mut self.chains[home.index()], result, gas)
+    }
+
+    fn fee(&self, gas_used: u64) -> U256 {
+        U256::from(gas_used) * U256::from(self.settings.base_fee)
     }
 
     fn declaration(&self, Transaction { envelope, home, .. }: &Transaction) -> ChainSet {

@@ -74,7 +74,7 @@ impl Replay<'_> {
         frame: &PublishedFrame,
         tally: &Tally,
     ) -> Option<BTreeMap<Chain, Vec<(Key, Value)>>> {
-        let (number, base_fee) = (frame.number, U256::from(self.evidence.params.base_fee));
+        let number = frame.number;
         // Wrapping arithmetic: the sum is zero exactly if coin was only moved or burned.
         let mut created = U256::ZERO;
         for published in &frame.transactions {
@@ -91,7 +91,7 @@ impl Replay<'_> {
             ) {
                 Ok(Outcome { executed, destroyed, slot_reads, cost }) => {
                     *published.replayed.lock() = Some((slot_reads, cost));
-                    created += U256::from(executed.gas_used) * base_fee + destroyed;
+                    created += destroyed;
                     compare::transaction(published, &executed, place, tally);
                 }
                 Err(cause) => report!(tally, InvalidTransaction, "{place}: {cause}"),

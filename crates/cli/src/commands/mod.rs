@@ -8,6 +8,7 @@ pub mod export;
 pub mod load;
 pub mod mark;
 pub mod node;
+pub mod params;
 pub mod plan;
 pub mod reorg;
 pub mod report;

@@ -319,7 +319,7 @@ impl Gateway {
         despite_a_rare_stall(send).unwrap_or_else(|error| panic!("eth_sendRawTransaction: {error}"))
     }
 
-    fn try_send(&self, signed: &Signed) -> Result<Value, RpcFailure> {
+    pub fn try_send(&self, signed: &Signed) -> Result<Value, RpcFailure> {
         self.0.call(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw]))
     }
 

@@ -25,6 +25,7 @@ mod resends;
 mod restore;
 mod segments;
 mod sending;
+mod settings;
 mod shards;
 mod signers;
 mod stalls;

@@ -162,7 +162,7 @@ impl Api {
         })
     }
 
-    /// The base fee never changes. Order is first come, first served, so the reward worth paying is zero.
+    /// Order is first come, first served, so the reward worth paying is zero.
     pub(super) async fn fee_history(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (count, newest) = (fee_history_count(params)?, params.required(1)?);
         let percentiles: Vec<f64> = params.or_default(2)?;
@@ -183,18 +183,24 @@ impl Api {
         let ratio = |slot| async move {
             let header = self.mirror.header(slot).await?.filter(|header| header.stage != Stage::Open);
             let header = header.ok_or(RpcError::Superseded)?;
-            Ok::<_, RpcError>(header.totals(chain).gas_used as f64 / network.slot_gas_limit as f64)
+            let settings = network.settings_in(&header.record.env);
+            let ratio = header.totals(chain).gas_used as f64 / settings.slot_gas_limit as f64;
+            Ok::<_, RpcError>((ratio, U64::from(settings.base_fee)))
         };
         let at_once = headers_at_once(count) as usize;
         hold(at_once * HEADER_BYTES)?;
         let ratios = stream::iter(oldest..=newest).map(ratio).buffered(at_once);
-        let ratios: Vec<f64> = ratios.try_collect().await?;
-        let base_fee = U64::from(network.base_fee);
+        let (ratios, mut base_fees): (Vec<f64>, Vec<U64>) = ratios.try_collect().await?;
+        // Clients take the last one for what a new transaction must offer.
+        base_fees.push(U64::from(match self.mirror.header(newest + 1).await? {
+            Some(next) if next.stage != Stage::Open => network.settings_in(&next.record.env).base_fee,
+            _ => self.mirror.gas_price()?,
+        }));
         let render = move || {
             let rewards = vec![U64::ZERO; percentiles.len()];
             Ok(Json::of(&FeeHistory {
                 oldest_block: U64::from(oldest),
-                base_fee_per_gas: vec![base_fee; ratios.len() + 1],
+                base_fee_per_gas: base_fees,
                 reward: (!rewards.is_empty()).then(|| vec![&rewards[..]; ratios.len()]),
                 gas_used_ratio: ratios,
             }))

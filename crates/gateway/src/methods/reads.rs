@@ -274,11 +274,11 @@ impl Api {
             "eth_chainId" => Ok(Json::quantity(chain?.id(self.chain_ids()))),
             "eth_syncing" => self.mirror.catch_up().await.map(|()| Json::of(&false)),
             "eth_mining" => Ok(Json::of(&false)),
-            "eth_coinbase" => Ok(Json::of(&self.mirror.params.coinbase)),
+            "eth_coinbase" => Ok(Json::of(&self.mirror.params.coinbase_in(self.mirror.ledger()?.open_env()))),
             "eth_accounts" => Ok(Json::array([])),
             "eth_sendTransaction" | "eth_signTransaction" | "eth_sign" => Err(RpcError::NoKeys),
 
-            "eth_gasPrice" => Ok(Json::quantity(self.mirror.params.base_fee)),
+            "eth_gasPrice" => Ok(Json::quantity(self.mirror.gas_price()?)),
             "eth_blobBaseFee" => Ok(Json::quantity(1u8)),
             "eth_feeHistory" => self.fee_history(chain?, params).await,
 

@@ -67,6 +67,8 @@ pub struct Mirror {
 struct Head {
     ledger: Ledger,
     lease: Lease,
+    /// The operator's newest.
+    settings: Option<flotilla_protocol::Settings>,
     caught_up: bool,
     progress: Progress,
 }
@@ -101,6 +103,7 @@ impl Mirror {
             head: RwLock::new(Head {
                 ledger,
                 lease: Lease::default(),
+                settings: None,
                 caught_up: false,
                 progress: Progress::new(Instant::now()),
             }),
@@ -173,6 +176,7 @@ impl Mirror {
             }
             Event::CaughtUp { lease, .. } => (head.lease, head.caught_up) = (lease.clone(), true),
             Event::Epoch(lease) => head.lease = lease.clone(),
+            Event::Configured(settings) => head.settings = Some(*settings),
             Event::Sealed { record, next } => head.ledger.seal(record.clone(), next.clone()),
             Event::Verified { slot, roots } => head.ledger.verify(*slot, roots.clone()),
             Event::Final { slot } => evicted = head.ledger.finalize(*slot),
@@ -229,6 +233,12 @@ impl Mirror {
 
     pub fn lease(&self) -> Lease {
         self.head.read().lease.clone()
+    }
+
+    /// Enough for a new transaction in the open slot, and in the next that has the operator's newest settings.
+    pub fn gas_price(&self) -> Result<u64, RpcError> {
+        let open = self.params.settings_in(self.ledger()?.open_env()).base_fee;
+        Ok(open.max(self.params.settings(self.head.read().settings).base_fee))
     }
 
     /// Waits while `slot` is the open one.

@@ -17,6 +17,7 @@ mod placement;
 mod read;
 mod records;
 mod safety;
+mod settings;
 mod stores;
 mod time;
 mod upload;
@@ -28,6 +29,7 @@ pub use lineage::OtherHistory;
 pub(crate) use read::ask_for_body;
 pub use records::RecordReader;
 pub(crate) use safety::Safety;
+pub use settings::Change;
 
 use crate::{
     cache::BodyCache,

@@ -75,7 +75,7 @@ impl Ledger {
             }
             Item::SealV3 { position, next_timestamp, rules, salt } => {
                 let sealing = Sealing { salt, verified: 0 };
-                self.seal(Seal { position, next_timestamp, rules, sealing }, out)
+                self.seal(Seal { position, next_timestamp, rules, sealing, settings: None }, out)
             }
         }
     }
@@ -86,6 +86,9 @@ impl Ledger {
         let named = seal.sealing.verified;
         if named > self.verified && self.listing(named).is_none_or(|listing| listing.info.roots.is_none()) {
             return Err(Rejection::Invalid(format!("the seal names slot {named}, which is not verified")));
+        }
+        if seal.settings.is_some_and(|settings| !self.has_chosen(settings)) {
+            return Err(Rejection::Invalid("the seal has settings that the operator did not choose".into()));
         }
         let record = Arc::new(self.tip.apply_seal(seal));
         self.sealed.push_back(Sealed::new(record.clone(), std::mem::take(&mut self.open_frames)));
@@ -129,7 +132,9 @@ impl Ledger {
         if !ahead.iter().flat_map(|places| [places.start, places.end]).is_sorted() {
             return Err(Rejection::Invalid("the frame's places in the redo are not ascending".into()));
         }
-        if self.tip.gas_used().saturating_add(header.gas_used()) > self.params.slot_gas_limit {
+        if self.tip.gas_used().saturating_add(header.gas_used())
+            > self.params.settings_in(self.tip.env()).slot_gas_limit
+        {
             return Err(Rejection::GasLimit);
         }
         if !self.has_room() {

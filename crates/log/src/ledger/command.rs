@@ -70,6 +70,8 @@ pub enum Command {
     Begin(Clearings),
     /// Only the leader proposes it.
     JumpTime(super::TimeJump),
+    /// Replaces the settings of the version before.
+    Configure(flotilla_protocol::Settings),
 }
 
 impl Command {

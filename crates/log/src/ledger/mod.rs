@@ -7,11 +7,14 @@ mod append;
 mod branches;
 mod command;
 mod history;
+mod legacy;
 mod operator;
 mod placement;
 mod reorg;
 mod restore;
 mod review;
+mod settings;
+mod snapshot;
 mod time;
 
 pub use branches::FinalBranches;
@@ -26,7 +29,7 @@ pub use time::{MAX_TIME_GAP, TimeJump};
 use flotilla_net::Revocations;
 use flotilla_protocol::{
     ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement, RecordHash,
-    RecordHeader, Rules, Slot, Tip, cluster::NodeSpec, codec,
+    RecordHeader, Rules, Settings, Slot, Tip, cluster::NodeSpec, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -146,17 +149,13 @@ pub struct Ledger {
     changed: LogIndex,
     /// Grows whenever verifiers have something new to do.
     work_version: u64,
-    /// See [`Self::encode`].
-    #[serde(skip)]
     placement: Option<Arc<Placement>>,
-    #[serde(skip)]
     revocations: Revocations,
-    #[serde(skip)]
     time_jump: TimeJump,
-    #[serde(skip)]
     lineage: history::Lineage,
-    #[serde(skip)]
     final_branches: FinalBranches,
+    /// The operator's latest, oldest first.
+    settings: VecDeque<Settings>,
 }
 
 impl Ledger {
@@ -183,6 +182,7 @@ impl Ledger {
             time_jump: TimeJump::default(),
             lineage: Default::default(),
             final_branches: FinalBranches::default(),
+            settings: VecDeque::new(),
         }
     }
 
@@ -202,6 +202,7 @@ impl Ledger {
             Command::Reopen(branch) => self.reopen(branch, out),
             Command::Begin(cleared) => self.begin_history(&cleared, out),
             Command::JumpTime(jump) => self.note_time_jump(jump),
+            Command::Configure(settings) => self.configure(settings, out),
         };
         self.advance_verified(out);
         self.advance_final(out);
@@ -331,6 +332,7 @@ impl Ledger {
             index: self.changed,
             placement: self.placement_version(),
             revocations: self.revocations.version(),
+            settings: self.settings(),
         }
     }
 
@@ -373,6 +375,7 @@ impl Ledger {
             notices.extend(info.roots.clone().map(|roots| Notice::Other(Event::Verified { slot, roots })));
         }
         notices.extend(frames(&self.open_frames));
+        notices.extend(self.settings().map(|settings| Notice::Other(Event::Configured(settings))));
         notices.push(Notice::Other(Event::CaughtUp {
             lease: self.lease.clone(),
             redo: self.recovery.unfinished(),
@@ -401,4 +404,6 @@ pub struct Status {
     /// Their versions.
     pub placement: u64,
     pub revocations: u64,
+    /// The operator's newest.
+    pub settings: Option<Settings>,
 }

@@ -4,7 +4,7 @@ use super::{
     Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection, Sealed, restore::restored_through,
 };
 use alloy_primitives::Bytes;
-use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Rules, Slot, SlotEnv, Tip};
+use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Rules, Settings, Slot, SlotEnv, Tip};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
@@ -38,6 +38,14 @@ impl Recovery {
 
     pub fn unfinished(&self) -> Option<Arc<Redo>> {
         self.reorg.as_ref().filter(|_| self.cursor < self.total).map(|(reorg, _)| reorg.redo.clone())
+    }
+
+    /// Those of the slots that the redo returns to.
+    pub fn settings(&self) -> impl Iterator<Item = Settings> {
+        self.reorg.iter().flat_map(|(reorg, _)| &reorg.redo.sources).filter_map(|source| match source {
+            RedoSource::Slot { settings, .. } => *settings,
+            _ => None,
+        })
     }
 
     pub fn note_frame(&mut self, slot: Slot, cursor: u64) {
@@ -120,6 +128,9 @@ impl Ledger {
         let time_of =
             |sealed: &Sealed| if rules >= Rules::V2 { sealed.header().env.timestamp } else { latest };
         let timestamp = dropped.front().map_or(latest, time_of);
+        let envs = dropped.iter().map(|sealed| &sealed.header().env).chain([self.tip.env()]);
+        let settings = Vec::from_iter(envs.map(|env| env.settings));
+        let settings_in = |slot: Slot| settings[(slot - fork - 1) as usize];
 
         let open_frames = std::mem::take(&mut self.open_frames);
         let slots = dropped.iter().map(|sealed| (time_of(sealed), &sealed.listing.frames[..]));
@@ -129,7 +140,7 @@ impl Ledger {
         for (slot, (ran_at, listed)) in (fork + 1..).zip(slots.chain([(latest, &open_frames[..])])) {
             if rules >= Rules::V4 && slot > fork + 1 {
                 time = ran_at;
-                sources.push(RedoSource::Slot { slot, timestamp: ran_at });
+                sources.push(RedoSource::Slot { slot, timestamp: ran_at, settings: settings_in(slot) });
             }
             for frame in listed.iter().filter(|frame| !frame.chains.is_empty()) {
                 sources.extend(
@@ -153,7 +164,11 @@ impl Ledger {
             Arc::new(Redo { sources, after_invalid_record: nonce.is_none() || earlier.after_invalid_record });
 
         let fork_header = self.sealed[place].header().clone();
-        let open = fork_header.child(branch, timestamp).upgraded(rules).salted(salt);
+        let open = fork_header
+            .child(branch, timestamp)
+            .upgraded(rules)
+            .configured(settings_in(fork + 1))
+            .salted(salt);
         self.tip = Tip::open(open.clone(), self.params.chains);
         self.verified = self.verified.min(fork);
         self.work_version += 1;

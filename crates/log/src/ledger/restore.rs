@@ -51,8 +51,10 @@ impl Ledger {
         let finalized = newest.info.header.slot();
         let last = &unfinal.last().unwrap_or(&newest).info.header;
         let fresh = last.slot() * RESTORE_STRIDE;
-        let SlotEnv { timestamp, rules, .. } = *owed.as_ref().map_or(&last.env, |(reorg, _)| &reorg.open);
-        let tip = Tip::open(last.child(fresh, timestamp).upgraded(rules), self.params.chains);
+        let SlotEnv { timestamp, rules, settings, .. } =
+            *owed.as_ref().map_or(&last.env, |(reorg, _)| &reorg.open);
+        let tip =
+            Tip::open(last.child(fresh, timestamp).upgraded(rules).configured(settings), self.params.chains);
         let seal = |listing: Listing| Sealed {
             listing: listing.clone(),
             ..Sealed::new(listing.info.header, Vec::new())

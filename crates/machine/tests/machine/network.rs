@@ -93,6 +93,7 @@ impl Network {
             salt: B256::repeat_byte(3),
             ancestors,
             parent_source: B256::repeat_byte(1),
+            settings: None,
         };
         let mut network =
             Self { env: Env::new(&params, &slot), state: MemoryState::default(), machine: Machine::new() };

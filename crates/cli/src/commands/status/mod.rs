@@ -100,6 +100,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "history": status.history.to_string(),
             "branch": status.branch,
             "rules": releases.rules,
+            "settings": cluster.params.settings(status.settings),
             "sealed_slot": status.sealed,
             "verified_slot": status.verified,
             "final_slot": status.finalized,
@@ -135,6 +136,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     }
     println!("history     {}", status.history);
     println!("branch      {}", status.branch);
+    super::params::print(&cluster.params.settings(status.settings));
     releases::print(&releases);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));

@@ -47,7 +47,7 @@ fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
         Command::Verdicts(_) | Command::Share(_) | Command::Reject { .. } => {
             caller.role == Some(Role::Verifier)
         }
-        Command::Reorg { .. } | Command::Place(_) => caller.is_operator(),
+        Command::Reorg { .. } | Command::Place(_) | Command::Configure(_) => caller.is_operator(),
         Command::Revoke(_) => {
             caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)
         }

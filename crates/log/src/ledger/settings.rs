@@ -1,0 +1,45 @@
+//! The operator's settings, and which of them a seal may name.
+
+use super::{Applied, Effects, Ledger, Notice, Outcome, Rejection};
+use flotilla_protocol::{Event, Rules, Settings};
+
+/// A builder that is further behind than so many changes has its seal refused, and gives its epoch up.
+const KEPT: usize = 32;
+
+impl Ledger {
+    /// The operator's newest, which the open slot may not have yet.
+    pub fn settings(&self) -> Option<Settings> {
+        self.settings.back().copied()
+    }
+
+    pub(super) fn configure(&mut self, settings: Settings, out: &mut Effects) -> Outcome {
+        if self.settings.contains(&settings) {
+            return Ok(Applied::Done);
+        }
+        if self.rules() < Rules::V4 {
+            return Err(Rejection::Invalid("the network has not yet moved to version 4 of the rules".into()));
+        }
+        let current = self.params.settings(self.settings());
+        if settings.version != current.version + 1 {
+            return Err(Rejection::Invalid("the settings have been changed meanwhile".into()));
+        }
+        settings.check(&current).map_err(|bad| Rejection::Invalid(bad.to_string()))?;
+        self.settings.push_back(settings);
+        self.settings.drain(..self.settings.len().saturating_sub(KEPT));
+        self.emit(Notice::Other(Event::Configured(settings)), out);
+        Ok(Applied::Done)
+    }
+
+    /// So a builder cannot choose a fee or its recipient.
+    pub(super) fn has_chosen(&self, settings: Settings) -> bool {
+        self.settings.contains(&settings)
+            || self.tip.env().settings == Some(settings)
+            || self.recovery.settings().any(|redone| redone == settings)
+    }
+
+    /// For a restored ledger: the newest settings that its slots or the `earlier` ledgers have.
+    pub fn keep_settings_of<'a>(&mut self, earlier: impl Iterator<Item = &'a Self>) {
+        let known = earlier.filter_map(Self::settings).chain(self.tip.env().settings);
+        self.settings = known.chain(self.recovery.settings()).max().into_iter().collect();
+    }
+}

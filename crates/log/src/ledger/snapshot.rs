@@ -1,0 +1,23 @@
+//! The ledger as Raft's snapshots hold it: one byte that names the format, and then [tagged] fields.
+//!
+//! A new field needs `#[serde(default)]`, and must keep that value until the network has moved to its release's rules.
+//! Until then the release before reads the snapshot too, and loses nothing.
+
+use super::{Ledger, legacy};
+use flotilla_net::tagged;
+use flotilla_protocol::codec::DecodeError;
+
+const TAGGED: u8 = 2;
+
+impl Ledger {
+    pub fn encode(&self) -> Vec<u8> {
+        [&[TAGGED], &tagged::encode(self)[..]].concat()
+    }
+
+    pub fn decode(snapshot: &[u8]) -> Result<Self, DecodeError> {
+        match snapshot {
+            [TAGGED, fields @ ..] => tagged::decode(fields),
+            _ => legacy::decode(snapshot),
+        }
+    }
+}
