@@ -6,6 +6,7 @@
 use crate::{
     error::{Error, Result},
     files::StoreDir,
+    records,
     window::{Draft, Extent, Limits, SlotFile, Window},
 };
 use flotilla_protocol::{
@@ -42,8 +43,15 @@ pub fn write(window: &Window, slot: Slot, blocks: &[(Chain, Block)]) -> Result<(
 /// A page of a final block. `None` if the node does not have it.
 pub fn read(dir: &StoreDir, Parts { chain, slot, frames }: &Parts) -> Result<Option<Page>> {
     let Some(file) = SlotFile::open(&dir.blocks(), *slot)? else { return Ok(None) };
-    let Some(list) = file.footer::<Footer>()?.remove(chain) else { return Ok(None) };
+    let (mut footer, is_own) = file.footer_and_is_own::<Footer>()?;
+    let Some(list) = footer.remove(chain) else { return Ok(None) };
     let list = read_list(&file, &list)?;
+    if !is_own {
+        let Ok(Some(info)) = records::read(dir, *slot, *slot) else { return Ok(None) };
+        if !info.header.blocks[chain.index()].commits_to(&read_parts(&file, &list)?) {
+            return Ok(None);
+        }
+    }
     let (taken, next) = page(&list, frames, PIECE_BYTES, |(frame, _, extent)| (*frame, extent.bytes));
     let part = |(_, before, extent): &(_, Totals, _)| {
         Ok(StoredPart { before: *before, part: EncodedPart(file.read(extent)?) })
@@ -54,12 +62,12 @@ pub fn read(dir: &StoreDir, Parts { chain, slot, frames }: &Parts) -> Result<Opt
 /// Every block in a slot's file, whether or not the slot is final.
 pub fn read_all(dir: &StoreDir, slot: Slot) -> Result<Vec<(Chain, Vec<EncodedPart>)>> {
     let Some(file) = SlotFile::open(&dir.blocks(), slot)? else { return Ok(Vec::new()) };
-    let block = |(chain, list)| {
-        let list = read_list(&file, &list)?;
-        let parts = list.iter().map(|(_, _, extent)| file.read(extent).map(EncodedPart));
-        Ok((chain, parts.collect::<Result<_>>()?))
-    };
+    let block = |(chain, list)| Ok((chain, read_parts(&file, &read_list(&file, &list)?)?));
     file.footer::<Footer>()?.into_iter().map(block).collect()
+}
+
+fn read_parts(file: &SlotFile, list: &List) -> Result<Vec<EncodedPart>> {
+    list.iter().map(|(_, _, extent)| file.read(extent).map(EncodedPart)).collect()
 }
 
 fn read_list(file: &SlotFile, list: &Extent) -> Result<List> {

@@ -185,10 +185,15 @@ pub fn write_footer_of(
 }
 
 pub fn read_footer<T: DeserializeOwned>(file: &File, path: &Path) -> Result<T> {
-    read_footer_of(None, file, path)
+    read_footer_of(None, file, path).map(|(footer, _)| footer)
 }
 
-pub fn read_footer_of<T: DeserializeOwned>(slot: Option<Slot>, file: &File, path: &Path) -> Result<T> {
+/// Also says whether the checksum shows that the file is that slot's.
+pub fn read_footer_of<T: DeserializeOwned>(
+    slot: Option<Slot>,
+    file: &File,
+    path: &Path,
+) -> Result<(T, bool)> {
     let corrupt = || Error::corrupt(path);
     let end = file.metadata().at(path)?.len().checked_sub(TRAILER_BYTES as u64).ok_or_else(corrupt)?;
     let mut trailer = [0; TRAILER_BYTES];
@@ -205,5 +210,5 @@ pub fn read_footer_of<T: DeserializeOwned>(slot: Option<Slot>, file: &File, path
     if xxh3_64_with_seed(&footer, seed).to_le_bytes() != checksum {
         return Err(corrupt());
     }
-    codec::decode(&footer).map_err(|_| corrupt())
+    Ok((codec::decode(&footer).map_err(|_| corrupt())?, version == SLOT_FOOTER_VERSION))
 }

@@ -33,7 +33,7 @@ pub fn write(window: &Window, header: &RecordHeader, roots: Option<&[ChainRoots]
 pub fn read(dir: &StoreDir, slot: Slot, final_slot: Slot) -> Result<Option<SlotInfo>> {
     let Some(file) = SlotFile::open(&dir.records(), slot)? else { return Ok(None) };
     let (header, roots): Footer = file.footer()?;
-    Ok(Some(SlotInfo { header, roots, is_final: slot <= final_slot }))
+    Ok((header.slot() == slot).then_some(SlotInfo { header, roots, is_final: slot <= final_slot }))
 }
 
 /// A final slot's, if the node has it undamaged.

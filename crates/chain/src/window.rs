@@ -56,6 +56,11 @@ impl SlotFile {
     }
 
     pub fn footer<T: DeserializeOwned>(&self) -> Result<T> {
+        self.footer_and_is_own().map(|(footer, _)| footer)
+    }
+
+    /// Also says whether the file is known to be its slot's. An earlier release's could be any slot's.
+    pub fn footer_and_is_own<T: DeserializeOwned>(&self) -> Result<(T, bool)> {
         files::read_footer_of(Some(self.slot), &self.file, &self.path)
     }
 

@@ -2,11 +2,24 @@
 
 use super::*;
 
-/// A slot's file as releases before 0.4.0 wrote it, with a good checksum that does not depend on the slot.
-fn for_any_slot(mut bytes: Vec<u8>) -> Vec<u8> {
+/// A file with a good checksum for `slot`. With none it is as releases before 0.4.0 wrote it, and good for any.
+fn for_slot(slot: Option<Slot>, mut bytes: Vec<u8>) -> Vec<u8> {
     let trailer = bytes.split_off(bytes.len() - 17);
     let footer = u64::from_le_bytes(*trailer.first_chunk().unwrap()) as usize;
-    [&bytes, &trailer[..8], &xxhash_rust::xxh3::xxh3_64(&bytes[footer..]).to_le_bytes(), &[4]].concat()
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&bytes[footer..], slot.unwrap_or(0));
+    [&bytes, &trailer[..8], &checksum.to_le_bytes(), &[if slot.is_some() { 5 } else { 4 }]].concat()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_releases_file_is_not_served_as_another_slots() {
+    let rig = Rig::started(&["left", "right"], 6).await;
+    let ask = || rig.ask("right", Parts::of(CHAINS[1].0, 2, None));
+    let right = ask().await.unwrap();
+    for folder in ["blocks", "records"] {
+        let file = |slot: Slot| rig.store("right").join(format!("{folder}/{slot}"));
+        fs::write(file(2), for_slot(None, fs::read(file(1)).unwrap())).unwrap();
+        assert!(ask().await.unwrap() == right, "with slot 1's {folder}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,7 +78,7 @@ async fn a_wiped_node_rejects_a_wrong_witness() {
     let mut bytes = fs::read(file(3)).unwrap();
     let record = bytes.windows(32).rposition(|hash| hash == rig.records[3]).unwrap();
     bytes[record..][..32].copy_from_slice(rig.records[2].as_slice());
-    fs::write(file(2), for_any_slot(bytes)).unwrap();
+    fs::write(file(2), for_slot(Some(2), bytes)).unwrap();
     assert!(rig.ask("right", rig.witness(all_shards()[4], 2)).await.is_ok());
 
     rig.start("whole", GENESIS).await;
@@ -138,7 +151,7 @@ async fn a_wiped_node_rejects_a_wrong_block() {
     let mut rig = Rig::started(&["left", "right"], 6).await;
     // Another slot's block, under good checksums.
     let file = |slot: Slot| rig.store("right").join(format!("blocks/{slot}"));
-    fs::write(file(2), for_any_slot(fs::read(file(1)).unwrap())).unwrap();
+    fs::write(file(2), for_slot(Some(2), fs::read(file(1)).unwrap())).unwrap();
     assert!(rig.ask("right", Parts::of(CHAINS[1].0, 2, None)).await.is_ok());
 
     rig.start("whole", GENESIS).await;
