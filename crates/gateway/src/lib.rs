@@ -118,9 +118,10 @@ async fn serve(
 
     tokio::select! {
         result = node.serve(router) => Ok(result?),
-        result = rpc::serve(address, clients, api) => result.map_err(|cause| Error::Listen { address, cause }),
+        result = rpc::serve(address, clients, api.clone()) => result.map_err(|cause| Error::Listen { address, cause }),
         result = follow::follow(events, mirror, sender.clone(), node.spec.threads) => result,
         other = followed.other_history() => Err(other.into()),
+        never = api.run() => match never {},
         never = sender.run() => match never {},
     }
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-/// Open HTTP and WebSocket connections together.
-pub const CONNECTIONS: usize = 16_384;
+/// Open HTTP and WebSocket connections together, if the process may open enough files.
+pub const CONNECTIONS: usize = 1 << 16;
 /// All that connections may have the gateway hold: their requests, work in progress and unwritten replies.
+/// What an idle connection or subscription takes is bounded by their number instead.
 pub const CLIENTS_BYTES: usize = 1 << 30;
-/// What a connection's buffers, and a call's bookkeeping, count as at least.
-pub const CONNECTION_BYTES: usize = 24 << 10;
+/// What a call's bookkeeping counts as at least.
 pub const CALL_BYTES: usize = 2 << 10;
 /// A new connection that says nothing for this long is closed. So is one between requests, or in the middle of a body.
 pub const FIRST_BYTE_WAIT: Duration = Duration::from_secs(10);
@@ -37,7 +37,11 @@ pub const UNWRITTEN_BYTES: usize = 16 << 20;
 /// A connection that takes no data for this long is closed.
 pub const WRITE_STALL: Duration = Duration::from_secs(30);
 pub const SOCKET_SUBSCRIPTIONS: usize = 256;
-pub const SUBSCRIPTIONS: usize = 8_192;
+pub const SUBSCRIPTIONS: usize = 1 << 18;
+/// Logs that wait for one subscription to send them. Past this it reads on by itself, at its socket's pace.
+pub const QUEUED_LOG_BYTES: usize = 4 << 20;
+/// How often a subscription gets a checkpoint. Other gateways must still hold the slot that its last one names.
+pub const CHECKPOINT_SLOTS: u64 = 8;
 /// A subscription that cannot get its next event for this long, or cannot tell that there is none, ends.
 pub const FEED_STALL: Duration = Duration::from_secs(10);
 
@@ -89,7 +93,7 @@ pub const POLL_REPLY_BYTES: usize = 10_000_000;
 pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
 /// Addresses and topics in one log query, filter or subscription.
 pub const FILTER_TERMS: usize = 10_000;
-/// What a filter or a subscription counts as before its terms.
+/// What a filter counts as before its terms.
 pub const WATCH_BYTES: usize = 8 << 10;
 pub const FILTERS_BYTES: usize = 64 << 20;
 /// A poll that has searched for this long gives what it has found.

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Memory that is counted against a connection until this is dropped.
 pub struct Charge {
-    pub(super) connection: Connection,
+    pub connection: Connection,
     bytes: usize,
 }
 
@@ -92,6 +92,11 @@ impl Connection {
         Some(Charge { connection: self.clone(), bytes })
     }
 
+    /// For work that can wait instead. It evicts nobody, and leaves the connection [within its share](Self::is_within_share).
+    pub fn charge_within_share(&self, bytes: usize) -> Option<Charge> {
+        (2 * bytes < self.share_left()).then(|| self.charge(bytes))
+    }
+
     pub fn outgoing<T>(&self, bytes: usize, reply: T) -> Outgoing<T> {
         self.0.holdings.unwritten.fetch_add(bytes, Relaxed);
         Outgoing { reply, _unwritten: Unwritten(self.charge(bytes)) }
@@ -119,8 +124,12 @@ impl Connection {
     /// Whether it holds less than is free. So the fuller the gateway is, the sooner each connection has to wait,
     /// and some room is always left for a newcomer.
     pub fn is_within_share(&self) -> bool {
+        self.share_left() > 0
+    }
+
+    fn share_left(&self) -> usize {
         let Open { clients, holdings, .. } = &*self.0;
-        holdings.bytes.load(Relaxed) + clients.bytes.load(Relaxed) < clients.capacity.bytes
+        clients.capacity.bytes.saturating_sub(holdings.bytes.load(Relaxed) + clients.bytes.load(Relaxed))
     }
 
     pub fn has_room_for_replies(&self) -> bool {

@@ -74,8 +74,8 @@ struct Open {
     request: AtomicU64,
 }
 
-/// A subscription's place.
-pub struct Subscription(Connection);
+/// A subscription's places.
+pub struct Subscription(Connection, usize);
 
 impl Clients {
     pub fn new(capacity: Capacity) -> Arc<Self> {
@@ -180,17 +180,17 @@ impl Connection {
     }
 
     /// `None` if the gateway has no place left, and this connection has the most.
-    pub fn subscribe(&self) -> Option<Subscription> {
+    pub fn subscribe(&self, places: usize) -> Option<Subscription> {
         let Open { id, clients, holdings, .. } = &*self.0;
         let (most, held) = (clients.capacity.subscriptions, |of: &Holdings| of.subscriptions.load(Relaxed));
-        if clients.subscriptions.load(Relaxed) >= most
-            && !clients.make_room("subscriptions", most, held, *id, 1)
+        if clients.subscriptions.load(Relaxed) + places > most
+            && !clients.make_room("subscriptions", most, held, *id, places)
         {
             return None;
         }
-        clients.subscriptions.fetch_add(1, Relaxed);
-        holdings.subscriptions.fetch_add(1, Relaxed);
-        Some(Subscription(self.clone()))
+        clients.subscriptions.fetch_add(places, Relaxed);
+        holdings.subscriptions.fetch_add(places, Relaxed);
+        Some(Subscription(self.clone(), places))
     }
 }
 
@@ -203,7 +203,7 @@ impl Drop for Open {
 impl Drop for Subscription {
     fn drop(&mut self) {
         let Open { clients, holdings, .. } = &*self.0.0;
-        clients.subscriptions.fetch_sub(1, Relaxed);
-        holdings.subscriptions.fetch_sub(1, Relaxed);
+        clients.subscriptions.fetch_sub(self.1, Relaxed);
+        holdings.subscriptions.fetch_sub(self.1, Relaxed);
     }
 }

@@ -90,7 +90,7 @@ impl AsyncRead for Tcp {
         *unanswered = limits::HEADER_BYTES.min(*unanswered + buffer.filled().len() - before);
         if let Some(buffers) = buffers {
             // Its buffer doubles, and never shrinks.
-            buffers.resize(buffers.bytes().max(limits::CONNECTION_BYTES + 2 * *unanswered));
+            buffers.resize(buffers.bytes().max(2 * *unanswered));
         }
         read
     }

@@ -73,10 +73,10 @@ fn a_full_gateway_takes_a_connection_from_the_address_that_has_most() {
 fn subscriptions_are_refused_to_the_socket_that_has_most() {
     let clients = Clients::new(SMALL);
     let [greedy, modest] = [1; 2].map(|host| connect(&clients, host));
-    let places: Vec<_> = (0..10).map_while(|_| greedy.subscribe()).collect();
+    let places: Vec<_> = (0..10).map_while(|_| greedy.subscribe(1)).collect();
     assert_eq!(places.len(), 6);
 
-    assert!(modest.subscribe().is_some());
+    assert!(modest.subscribe(1).is_some());
 
     assert_eq!(evicted([&greedy, &modest]), [true, false]);
 }

@@ -8,15 +8,16 @@ use crate::{
     block::SlotHeader,
     clients::{Charge, hold},
     error::RpcError,
-    ledger::{Cursor, Next, Offset, Step},
+    ledger::{Cursor, Next, Offset, Reach, Step},
     limits,
+    mirror::Mirror,
     render::Json,
 };
 use alloy_eips::BlockNumberOrTag;
 use flotilla_protocol::{ChainSet, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 /// Stored slots are fetched this many at a time, or as many as fit these bytes, and at least one.
 const SLOTS_AT_ONCE: u64 = 64;
@@ -58,6 +59,26 @@ pub struct SlotChanges {
 impl Changes {
     pub fn into_items(self) -> impl Iterator<Item = Json> {
         self.slots.into_iter().flat_map(|slot| slot.items)
+    }
+}
+
+impl Step {
+    /// Where a cursor that is at or within it goes on. A step back begins at the end of the slot before the cursor's.
+    pub(super) fn offset_of(&self, cursor: Cursor) -> Offset {
+        if cursor.slot == self.from.slot { cursor.offset } else { self.from.offset }
+    }
+
+    /// The cursor that has yet to pass its `rest`.
+    pub(super) fn cursor_at(&self, rest: Option<Offset>) -> Cursor {
+        rest.map_or(self.to, |offset| self.from.with(offset))
+    }
+}
+
+/// Marked changed whenever a cursor of this reach may have more to pass.
+pub fn news(mirror: &Mirror, reach: Reach) -> watch::Receiver<()> {
+    match reach {
+        Reach::Sealed => mirror.watch_sealed(),
+        Reach::Executed => mirror.watch_executed(),
     }
 }
 
@@ -138,10 +159,9 @@ impl Feed {
         if self.cursor == step.to {
             return Ok(None);
         }
-        // A step back begins at the end of the slot before the cursor's.
-        let offset = if self.cursor.slot == step.from.slot { self.cursor.offset } else { step.from.offset };
+        let offset = step.offset_of(self.cursor);
         let (items, rest) = api.page(&self.watch, self.chains, step.clone(), offset).await?;
-        self.cursor = rest.map_or(step.to, |offset| step.from.with(offset));
+        self.cursor = step.cursor_at(rest);
         Ok(Some(items))
     }
 

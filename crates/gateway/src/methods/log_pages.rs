@@ -5,7 +5,8 @@ use crate::{
     block::{BlockRef, LogPlace, PlacedPart},
     error::RpcError,
     ledger::{BlockPart, Offset, Step},
-    limits, render,
+    limits,
+    render::{self, Json},
 };
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterSet};
@@ -20,7 +21,7 @@ pub struct RankedLog {
     /// Its transaction's frame and rank.
     order: (u32, u32),
     place: LogPlace,
-    log: Log,
+    pub log: Log,
 }
 
 pub struct LogQuery {
@@ -56,6 +57,19 @@ impl LogQuery {
             && self.filter.get_block_hash().is_none_or(|hash| hash == block.hash)
     }
 
+    pub fn matches(&self, RankedLog { place, log, .. }: &RankedLog) -> bool {
+        self.covers(&place.transaction.block)
+            && self.filter.matches_address(log.address)
+            && self.filter.matches_topics(&log.topics)
+    }
+
+    pub fn render(&self, RankedLog { order, place, log }: &RankedLog, removed: bool) -> Json {
+        match self.is_extended {
+            true => render::executed_log(place, log, *order, removed),
+            false => render::log(place, log, removed),
+        }
+    }
+
     pub fn page(
         &self,
         cache: &PartLogs,
@@ -63,32 +77,43 @@ impl LogQuery {
         from: Offset,
         mut items: Items,
     ) -> Result<Page, RpcError> {
-        let (is_wanted, removed) = (matcher(&self.filter), step.removed);
-        for group in step.groups_from(from) {
-            let cached =
-                |part: &BlockPart| cache.get_or_insert_with(&(part.block.hash, part.nth), || logs_of(part));
-            let parts = group.parts.iter().map(cached).collect::<Result<Vec<_>, _>>()?;
-            let mut logs = Vec::from_iter(parts.iter().flat_map(|(logs, _)| logs.iter()));
-            logs.sort_by_key(|it| it.order);
-            let whole = if removed { logs.len() } else { 0 };
-            let mut passed = if group.index == from.group { from.logs.min(logs.len()) } else { whole };
-            while passed != logs.len() - whole {
-                if items.is_full() {
-                    return Ok((items, Some(Offset { group: group.index, logs: passed })));
-                }
-                let next = if removed { passed - 1 } else { passed + 1 };
-                let RankedLog { order, place, log } = logs[passed.min(next)];
-                if is_wanted(log) {
-                    items.push(match self.is_extended {
-                        true => render::executed_log(place, log, *order, removed),
-                        false => render::log(place, log, removed),
-                    })?;
-                }
-                passed = next;
+        let may_match = quick_test(&self.filter);
+        let rest = walk(cache, step, from, |log| {
+            if may_match(&log.log) && self.matches(log) {
+                items.push(self.render(log, step.removed))?;
             }
-        }
-        Ok((items, None))
+            Ok(!items.is_full())
+        })?;
+        Ok((items, rest))
     }
+}
+
+/// Shows `visit` a step's logs while it has room for more. Returns where the rest begin, if there are any.
+pub fn walk(
+    cache: &PartLogs,
+    step: &Step,
+    from: Offset,
+    mut visit: impl FnMut(&RankedLog) -> Result<bool, RpcError>,
+) -> Result<Option<Offset>, RpcError> {
+    let mut has_room = true;
+    for group in step.groups_from(from) {
+        let cached =
+            |part: &BlockPart| cache.get_or_insert_with(&(part.block.hash, part.nth), || logs_of(part));
+        let parts = group.parts.iter().map(cached).collect::<Result<Vec<_>, _>>()?;
+        let mut logs = Vec::from_iter(parts.iter().flat_map(|(logs, _)| logs.iter()));
+        logs.sort_by_key(|it| it.order);
+        let whole = if step.removed { logs.len() } else { 0 };
+        let mut passed = if group.index == from.group { from.logs.min(logs.len()) } else { whole };
+        while passed != logs.len() - whole {
+            if !has_room {
+                return Ok(Some(Offset { group: group.index, logs: passed }));
+            }
+            let next = if step.removed { passed - 1 } else { passed + 1 };
+            has_room = visit(logs[passed.min(next)])?;
+            passed = next;
+        }
+    }
+    Ok(None)
 }
 
 /// With their size.
@@ -109,8 +134,8 @@ fn logs_of(part: &BlockPart) -> Result<(Arc<[RankedLog]>, usize), DecodeError> {
     Ok((logs.into(), bytes))
 }
 
-/// Tests a log's address and topics. Most criteria have one value, and comparing is far quicker than hashing.
-fn matcher(filter: &Filter) -> impl Fn(&Log) -> bool {
+/// Tests the criteria that have one value. Most do, and comparing is far quicker than hashing.
+fn quick_test(filter: &Filter) -> impl Fn(&Log) -> bool {
     fn only<T: Eq + Hash + Copy>(set: &FilterSet<T>) -> Option<T> {
         set.iter().next().copied().filter(|_| set.len() == 1)
     }
@@ -121,7 +146,5 @@ fn matcher(filter: &Filter) -> impl Fn(&Log) -> bool {
                 .iter()
                 .enumerate()
                 .all(|(at, topic)| topic.is_none() || topic.as_ref() == log.topics.get(at))
-            && filter.matches_address(log.address)
-            && filter.matches_topics(&log.topics)
     }
 }

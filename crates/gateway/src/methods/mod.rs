@@ -5,6 +5,7 @@ mod activity;
 mod blocks;
 mod calls;
 mod evidence;
+mod fanout;
 mod feed;
 mod filters;
 mod log_pages;
@@ -31,6 +32,7 @@ pub use subscriptions::Subscriptions;
 use crate::{
     clients::{Connection, Delivery, Tcp},
     error::RpcError,
+    ledger::Reach,
     message::{Call, Params},
     mirror::Mirror,
     render::Json,
@@ -40,10 +42,14 @@ use crate::{
 };
 use flotilla_protocol::{Chain, ChainIds, ChainSet, Refusal};
 use flotilla_view::sized_cache;
+use futures::future::select_all;
 use memchr::memmem::Finder;
-use std::sync::{
-    Arc, LazyLock,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 const RENDERED_BYTES: u64 = 64 << 20;
@@ -68,6 +74,8 @@ pub struct Api {
     polls: polls::Polls,
     rendered: Arc<blocks::Rendered>,
     part_logs: Arc<log_pages::PartLogs>,
+    /// By [`Reach`].
+    fanouts: [Arc<fanout::Fanout>; 2],
     frame_revisions: Arc<revisions::FrameRevisions>,
     fetched: Arc<logs::Fetched>,
 }
@@ -211,6 +219,7 @@ impl Api {
         workers: Workers,
         genesis: Option<GenesisFiles>,
     ) -> Self {
+        let part_logs = Arc::new(sized_cache(PART_LOGS_BYTES));
         Self {
             mirror,
             sender,
@@ -223,10 +232,17 @@ impl Api {
             filters: filters::Filters::default(),
             polls: polls::Polls::default(),
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),
-            part_logs: Arc::new(sized_cache(PART_LOGS_BYTES)),
+            fanouts: [Reach::Sealed, Reach::Executed]
+                .map(|reach| fanout::Fanout::new(reach, part_logs.clone())),
+            part_logs,
             frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
             fetched: Arc::new(sized_cache(FETCHED_BYTES)),
         }
+    }
+
+    /// Gives subscriptions their logs.
+    pub async fn run(&self) -> Infallible {
+        select_all(self.fanouts.iter().map(|fanout| Box::pin(fanout.run(&self.mirror)))).await.0
     }
 
     pub fn chain_ids(&self) -> ChainIds {

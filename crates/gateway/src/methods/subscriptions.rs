@@ -3,13 +3,19 @@
 //! It has its place in the log from the call on, but sends nothing until the client has its id.
 
 use super::{
-    Api, Client, Origin, Reply, feed::Feed, filters::random_id, log_pages::LogQuery, logs::ends,
-    revisions::RevisionFilter, watch::Watch,
+    Api, Client, Origin, Reply,
+    fanout::{Member, Message},
+    feed::{Feed, news},
+    filters::random_id,
+    log_pages::LogQuery,
+    logs::ends,
+    revisions::RevisionFilter,
+    watch::Watch,
 };
 use crate::{
     clients::{Charge, Connection, Delivery, Push},
     error::RpcError,
-    ledger::Reach,
+    ledger::{Offset, Reach},
     limits,
     message::{Params, notification},
     mirror::Upheaval,
@@ -21,6 +27,7 @@ use alloy_rpc_types_eth::Filter;
 use flotilla_protocol::{Chain, Slot};
 use futures::FutureExt;
 use parking_lot::Mutex;
+use serde::Deserialize;
 use serde_json::json;
 use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
@@ -29,8 +36,6 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-/// A subscription that wakes at every frame counts as this many.
-const BY_FRAME_PLACES: usize = 8;
 /// By this call a gateway that only sends says that its client has a subscription's id.
 pub const START: &str = "flotilla_startSubscription";
 /// A feed that failed tries again at its next event, or after this long.
@@ -89,6 +94,15 @@ struct Subscriber {
     /// As JSON.
     id: String,
     socket: mpsc::Sender<Push>,
+    wants_checkpoints: bool,
+    terms: Arc<Charge>,
+}
+
+/// What `flotilla_executedLogs` takes after its filter.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct LogOptions {
+    checkpoints: bool,
 }
 
 impl Subscriptions {
@@ -107,24 +121,31 @@ impl Subscriptions {
         let (id, mut charge) = (random_id(), connection.charge(0));
         let reorgs = api.mirror.watch_reorgs();
         let feed = api.subscription_feed(chain, params, &mut charge).await?;
-        let by_frame = feed.as_ref().is_some_and(|feed| feed.watch.reach() == Reach::Executed);
+        let watch = feed.as_ref().map(|feed| &feed.watch);
+        let places = watch.map_or(1, Watch::places);
+        let wants_checkpoints = matches!(watch, Some(Watch::Logs(_, Reach::Executed)))
+            && params.or_default::<LogOptions>(2)?.checkpoints;
         let (socket, turn) = (self.socket.clone(), self.turn.clone());
-        let subscriber =
-            Subscriber { connection: connection.clone(), turn, id: Json::of(&id).to_string(), socket };
+        let subscriber = Subscriber {
+            connection: connection.clone(),
+            turn,
+            id: Json::of(&id).to_string(),
+            socket,
+            wants_checkpoints,
+            terms: charge.into(),
+        };
         let feed = match feed {
             Some(feed) => subscriber.follow(api.clone(), feed).boxed(),
             None => subscriber.follow_reorgs(reorgs).boxed(),
         };
         let mut tasks = self.tasks.lock();
         tasks.retain(|_, task| !task.handle.is_finished());
-        let places = (0..if by_frame { BY_FRAME_PLACES } else { 1 }).map(|_| connection.subscribe());
-        let place = (tasks.len() < limits::SOCKET_SUBSCRIPTIONS)
-            .then(|| places.collect::<Option<Vec<_>>>())
-            .flatten();
+        let place =
+            (tasks.len() < limits::SOCKET_SUBSCRIPTIONS).then(|| connection.subscribe(places)).flatten();
         let place = place.ok_or_else(|| RpcError::Limit("too many subscriptions".into()))?;
         let ((start, started), api, socket) = (oneshot::channel(), api.clone(), self.socket.clone());
         let run = async move {
-            let _held = (place, charge);
+            let _place = place;
             let Ok(()) = started.await else { return };
             let Err(reason) = tokio::select! {
                 ended = feed => ended,
@@ -181,7 +202,7 @@ impl Api {
                         "this subscription takes only `fromBlock`, `address` and `topics`",
                     ));
                 }
-                (Some(Watch::Logs(LogQuery::extended(filter)?, Reach::Executed)), 2, from)
+                (Some(Watch::Logs(LogQuery::extended(filter)?, Reach::Executed)), 3, from)
             }
             "flotilla_revisions" => {
                 let mut filter: RevisionFilter = params.or_default(1)?;
@@ -201,7 +222,7 @@ impl Api {
         if watch.as_ref().is_some_and(|watch| watch.reach() == Reach::Sealed) && url.is_none() {
             return Err(RpcError::NoChain);
         }
-        charge.try_grow(watch.as_ref().map_or(limits::WATCH_BYTES, Watch::bytes))?;
+        charge.try_grow(watch.as_ref().map_or(0, Watch::subscribed_bytes))?;
         let (mut chains, mut cursor) = (self.chains_at(url), self.first_cursor(from).await?);
         if let Some(Watch::Revisions(_, restarts)) = &mut watch {
             // Only its entry at home shows that a transaction was redone.
@@ -215,14 +236,37 @@ impl Api {
 
 impl Subscriber {
     async fn follow(self, api: Arc<Api>, mut feed: Feed) -> Result<Infallible, Ended> {
-        let mut stall = Stall::default();
-        let mut news = match feed.watch.reach() {
-            Reach::Sealed => api.mirror.watch_sealed(),
-            Reach::Executed => api.mirror.watch_executed(),
-        };
+        let (mut stall, mut news) = (Stall::default(), news(&api.mirror, feed.watch.reach()));
         loop {
+            self.follow_with_others(&api, &mut feed).await;
             self.connection.room_for_replies().await;
-            stall.after(self.connection.scope(self.send_next(&api, &mut feed)).await, &mut news).await?;
+            // Boxed, since most subscriptions never come here.
+            let step = Box::pin(self.connection.scope(self.send_next(&api, &mut feed))).await;
+            stall.after(step, &mut news).await?;
+        }
+    }
+
+    /// Joins a cohort if the feed can, and returns once it has had to leave that.
+    async fn follow_with_others(&self, api: &Api, feed: &mut Feed) {
+        let (Watch::Logs(query, reach), Offset::START) = (&feed.watch, feed.cursor.offset) else { return };
+        let ledger = api.mirror.ledger().ok().filter(|ledger| feed.cursor.slot > ledger.stored_through());
+        let Some(open) = ledger.map(|ledger| ledger.open_env().slot) else { return };
+        let (member, mut messages) = Member::new(query.clone(), self.terms.clone(), self.wants_checkpoints);
+        api.fanouts[*reach as usize].join(member, feed.chains, feed.cursor, open);
+        loop {
+            match messages.recv().await {
+                Some(Message::Logs(logs, _held)) => {
+                    for log in logs {
+                        self.notify(Arc::unwrap_or_clone(log)).await;
+                    }
+                }
+                Some(Message::Checkpoint(slot)) => {
+                    self.notify(Json::of(&json!({ "resumeFrom": U64::from(slot) }))).await;
+                }
+                Some(Message::Left(cursor)) => break feed.cursor = *cursor,
+                // The gateway is stopping.
+                None => std::future::pending().await,
+            }
         }
     }
 

@@ -50,14 +50,31 @@ impl Watch {
         }
     }
 
-    /// What it takes to keep one, with its cursor and its task or entry.
+    /// What it takes to keep a filter, with its cursor and its entry.
     pub fn bytes(&self) -> usize {
-        limits::WATCH_BYTES
-            + match self {
-                Self::Logs(query, _) => query.terms() * 2 * size_of::<B256>(),
-                Self::Revisions(filter, _) => filter.bytes(),
-                _ => 0,
-            }
+        limits::WATCH_BYTES + self.term_bytes(2 * size_of::<B256>())
+    }
+
+    /// What a subscription's terms take, with their place in an index.
+    pub fn subscribed_bytes(&self) -> usize {
+        self.term_bytes(8 * size_of::<B256>())
+    }
+
+    fn term_bytes(&self, each: usize) -> usize {
+        match self {
+            Self::Logs(query, _) => query.terms() * each,
+            Self::Revisions(filter, _) => filter.bytes(),
+            _ => 0,
+        }
+    }
+
+    /// How many subscriptions it counts as. These two read every frame or block by themselves.
+    pub fn places(&self) -> usize {
+        match self {
+            Self::Revisions(..) => 256,
+            Self::Transactions { .. } => 32,
+            _ => 1,
+        }
     }
 
     pub fn reach(&self) -> Reach {

@@ -58,7 +58,7 @@ pub(super) async fn converse(stream: TcpStream, connection: &Connection, router:
     SockRef::from(&stream).set_tcp_notsent_lowat(limits::UNSENT_BYTES)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(limits::WRITE_STALL))?;
     timeout(limits::FIRST_BYTE_WAIT, first_byte(&stream)).await??;
-    let stream = Tcp::new(stream, Some(connection.charge(limits::CONNECTION_BYTES)));
+    let stream = Tcp::new(stream, Some(connection.charge(0)));
     let extensions = (Extension(connection.clone()), Extension(Links::default()), Extension(stream.clone()));
     let service = TowerToHyperService::new(extensions.layer(router));
     let served = http1::Builder::new()

@@ -81,7 +81,7 @@ async fn a_client_that_has_closed_its_sending_half_gets_its_reply() {
 
 #[tokio::test]
 async fn unfinished_headers_count_as_memory() {
-    let mut stream = TcpStream::connect(serve_within(2 * limits::HEADER_BYTES)).await.unwrap();
+    let mut stream = TcpStream::connect(serve_within(104 << 10)).await.unwrap();
     stream.write_all(format!("GET / HTTP/1.1\r\nx: {:a<60000}", "").as_bytes()).await.unwrap();
     assert!(timeout(limits::HTTP_IDLE / 4, stream.read_u8()).await.is_ok_and(|read| read.is_err()));
 }

@@ -37,6 +37,7 @@ use axum::{
 use backlog::Kind;
 use flotilla_protocol::{Chain, cluster::Role};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
+use rustix::process::{Resource, getrlimit};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::time::timeout;
 use tower_http::{cors::CorsLayer, decompression::RequestDecompressionLayer};
@@ -48,8 +49,10 @@ type ChainPath = Option<Path<String>>;
 
 /// The gateway's connections, of which there are none yet.
 pub fn clients() -> Arc<Clients> {
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
     Clients::new(Capacity {
-        connections: limits::CONNECTIONS,
+        // The rest are for other nodes, and for connections that are being refused.
+        connections: limits::CONNECTIONS.min(files - files / 8),
         bytes: limits::CLIENTS_BYTES,
         subscriptions: limits::SUBSCRIPTIONS,
     })

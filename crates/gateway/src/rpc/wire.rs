@@ -90,7 +90,7 @@ impl Wire {
             .read_buffer_size(READ_BUFFER_BYTES);
         let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
         let compressor = compresses.then(|| Compressor::new(connection.clone()));
-        let buffers = connection.charge(limits::CONNECTION_BYTES);
+        let buffers = connection.charge(0);
         let (writer, pings) = (
             Writer { socket, compressor, rest: Unsent::default(), tells_lengths: false },
             every(limits::PING_INTERVAL),
@@ -113,7 +113,7 @@ impl Wire {
             }
             let message = self.writer.socket.poll_next_unpin(cx);
             let inflow = self.writer.socket.get_mut();
-            self.buffers.resize(limits::CONNECTION_BYTES + inflow.room(limits::REQUEST_BYTES));
+            self.buffers.resize(inflow.room(limits::REQUEST_BYTES));
             let Poll::Ready(message) = message else { break };
             self.quiet = 0;
             match message.ok_or(Ended)?? {
