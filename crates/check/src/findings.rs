@@ -47,6 +47,8 @@ violations! {
     3 WrongWrite "wrong-write": "A frame wrote a value other than the replay's.",
     3 WrongRoot "wrong-root": "A published state root is not the replay's.",
     3 WrongRead "wrong-read": "A read returned a value that the key did not hold.",
+    3 FeedGap "feed-gap": "A subscription skipped a log.",
+    3 WrongFeed "wrong-feed": "A subscription gave a log twice, out of order or changed, or did not remove it after a reorg.",
     4 Unverified "unverified": "A final record has no verified roots.",
     5 WrongJournal "wrong-journal": "A cross-chain call, or what it read or wrote, is not the replay's.",
     5 TornSnapshot "torn-snapshot": "One call over several chains saw a sum that no single snapshot has.",
@@ -193,6 +195,10 @@ impl Findings {
     /// Breaches of promises 1 to 14.
     pub fn violations(&self) -> u64 {
         self.count(|promise| promise != REAL_TIME_PROMISE)
+    }
+
+    pub fn missed_logs(&self) -> u64 {
+        self.found.get(&Violation::FeedGap).map_or(0, |seen| seen.count)
     }
 
     /// Breaches of promise 15.

@@ -4,6 +4,7 @@
 //! each chain, joined by a second implementation of the crossing rules. `docs/design/promises.md` lists the checks.
 
 mod evm;
+mod feeds;
 mod findings;
 mod history;
 mod ledger;
@@ -105,6 +106,7 @@ pub fn check(
             ledger.fates.index(&tally);
             let history = history::History::read(path, &ledger, &tally)?;
             signers::recover(evidence, &ledger, &history.unvouched, &tally)?;
+            feeds::check(evidence, &ledger, &history.followed, &tally)?;
             ledger.writes.trace(history.keys_read(), &origins)?;
             history::judge(&history, &ledger, evidence, &tally);
             Ok::<_, Error>(())

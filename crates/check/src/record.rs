@@ -1,8 +1,10 @@
 //! Unpacks a record into frames of transactions, checking its structure.
 
 use crate::{
+    Error, Evidence,
     evm::{Cost, SlotReads},
     findings::{Tally, report},
+    ledger::Ledger,
 };
 use alloy_primitives::{Bytes, TxHash};
 use flotilla_protocol::{
@@ -91,6 +93,21 @@ pub fn unpack(record: &Record, params: &Params, tally: &Tally) -> Vec<PublishedF
     }
     let frames: Vec<_> = frames.into_iter().collect();
     frames.into_par_iter().map(|(number, parts)| assemble(slot, number, parts, tally)).collect()
+}
+
+/// The frames of a slot that the replay has been through. `None` if its record has changed since.
+pub fn fetch_again(
+    evidence: &Evidence<'_>,
+    ledger: &Ledger,
+    slot: Slot,
+    tally: &Tally,
+) -> Result<Option<Vec<PublishedFrame>>, Error> {
+    let record = evidence.source.fetch(slot)?.record;
+    if record.header.hash() != ledger.slots[slot as usize].hash {
+        report!(tally, FinalChanged, "the record of slot {slot} changed during the check");
+        return Ok(None);
+    }
+    Ok(Some(unpack(&record, evidence.params, &Tally::default())))
 }
 
 /// A record's writes alone, as one frame. Whatever does not decode is left out, for a full unpacking to report.

@@ -45,12 +45,7 @@ pub fn recover(
     let fates = &ledger.fates;
     for in_slot in unvouched.chunk_by(|one, other| fates[*one].slot == fates[*other].slot) {
         let slot = fates[in_slot[0]].slot;
-        let record = evidence.source.fetch(slot)?.record;
-        if record.header.hash() != ledger.slots[slot as usize].hash {
-            report!(tally, FinalChanged, "the record of slot {slot} changed during the check");
-            continue;
-        }
-        let frames = record::unpack(&record, evidence.params, &Tally::default());
+        let Some(frames) = record::fetch_again(evidence, ledger, slot, tally)? else { continue };
         let start = ledger.slots[slot as usize - 1].end;
         in_slot.par_iter().map(|id| &fates[*id]).for_each(|fate| {
             let frame = frames.get((fate.before - start) as usize);

@@ -14,6 +14,7 @@ sol! {
     function run(Leg[] legs) returns (bytes[] results);
 
     function transfer(address to, uint256 amount) returns (bool);
+    function balanceOf(address owner) returns (uint256);
     function approve(address spender, uint256 amount) returns (bool);
 
     function swapExactTokensForTokens(uint256 amountIn, uint256 minOut, address[] path, address to, uint256 deadline);

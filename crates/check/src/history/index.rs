@@ -13,9 +13,9 @@ use alloy_primitives::{
     map::{HashMap, HashSet},
 };
 use flotilla_load::history::{
-    self, Answer, Asked, Class, FaultNote, Finality, GatewayId, Head, InDoubt, Item, Lapse, Micros, NEVER,
-    Outcome, Overload, Places, Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent,
-    StateRead, StatusPoll, Wait,
+    self, Answer, Asked, Class, FaultNote, Finality, Followed, GatewayId, Head, InDoubt, Item, Lapse, Micros,
+    NEVER, Outcome, Overload, Places, Plan, ProbeRead, Query, Reader, ReaderNote, Receipt, ReorgNotice,
+    Resend, SendId, Sent, StateRead, StatusPoll, Wait,
 };
 use flotilla_protocol::{Branch, Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
@@ -117,6 +117,7 @@ pub struct History {
     /// By attempt.
     pub in_doubt: HashMap<usize, InDoubt>,
     pub reads: Vec<StateRead>,
+    pub followed: Vec<Followed>,
     pub faults: Vec<FaultNote>,
     /// By [`GatewayId`]. Empty if the generators differ.
     pub gateways: Vec<String>,
@@ -167,7 +168,8 @@ impl Loader<'_> {
             Item::Fault(fault) => self.history.faults.push(fault),
             Item::End { .. } => ended = true,
             item @ (Item::Status(_) | Item::Probe(_) | Item::Resend(_)) => about_sends.push(item),
-            Item::Heavy(_) | Item::Redone { .. } => {}
+            Item::Reader(ReaderNote::Followed(followed)) => self.history.followed.push(followed),
+            Item::Heavy(_) | Item::Redone { .. } | Item::Reader(_) => {}
         })?;
         if let Some(id) = unknown {
             return Err(Error::UnknownSend(id));
@@ -439,7 +441,7 @@ fn widen(mut item: Item, error: Micros) -> Item {
             earlier(start);
             [since, end].into_iter().for_each(later);
         }
-        Item::End { .. } | Item::Heavy(_) | Item::Redone { .. } | Item::Branch(_) => {}
+        Item::End { .. } | Item::Heavy(_) | Item::Redone { .. } | Item::Branch(_) | Item::Reader(_) => {}
     }
     item
 }

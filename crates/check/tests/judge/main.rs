@@ -1,6 +1,7 @@
 //! The judge is given true records and histories, which it must pass, and planted faults, which it must name.
 
 mod crossing;
+mod feeds;
 mod histories;
 mod network;
 mod outcomes;
@@ -29,6 +30,7 @@ fn every_violation_is_documented_and_planted() {
     let docs = include_str!("../../../../docs/design/promises.md");
     let planted = [
         include_str!("records.rs"),
+        include_str!("feeds.rs"),
         include_str!("histories.rs"),
         include_str!("outcomes.rs"),
         include_str!("signers.rs"),

@@ -107,5 +107,6 @@ pub async fn measure(dir: &ClusterDir, workload: Workload) -> Result<(Report, Fi
     );
     let findings = check::judge(dir).await?;
     report.violations = Some(findings.violations());
+    report.readers.iter_mut().for_each(|readers| readers.missed = Some(findings.missed_logs()));
     Ok((report, findings))
 }

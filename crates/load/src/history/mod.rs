@@ -10,11 +10,13 @@
 mod file;
 mod overload;
 mod places;
+mod readers;
 mod waits;
 
 pub use file::{HistoryError, Reader, Writer, file_of, files};
 pub use overload::Overload;
 pub use places::Places;
+pub use readers::{FeedDigest, FeedLog, Followed, ReaderNote, push_sample};
 pub use waits::Wait;
 
 use alloy_primitives::{Address, B256, TxHash, U256};
@@ -73,6 +75,7 @@ pub enum Item {
     Branch(Branch),
     InDoubt(InDoubt),
     Lapse(Lapse),
+    Reader(ReaderNote),
 }
 
 pub const HEAVY_GAS: u64 = 1_000_000;

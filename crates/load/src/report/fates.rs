@@ -1,6 +1,6 @@
 //! Folds a history into what became of each send.
 
-use super::WINDOW;
+use super::{WINDOW, readers::Samples};
 use crate::history::{
     self, Answer, Class, FaultNote, GatewayId, HistoryError, Item, Micros, NEVER, Outcome, Overload, Places,
     Plan, Reader, SendId, Wait,
@@ -76,6 +76,7 @@ pub struct Fates {
     /// When each reorg began at the log, and when its redo had ended.
     pub redos: Vec<(Micros, Micros)>,
     pub marks_heavy_sends: bool,
+    pub readers: Samples,
 }
 
 /// Enough of a block's hash to tell it from every other in a run.
@@ -101,6 +102,7 @@ impl Fates {
         self.revocations.extend(other.revocations);
         self.faults.extend(other.faults);
         self.redos.extend(other.redos);
+        self.readers.merge(other.readers);
         self.marks_heavy_sends &= other.marks_heavy_sends;
         for (window, lag) in other.verifier_lag {
             self.note_lag(window, lag);
@@ -126,6 +128,7 @@ impl Fates {
         let mut final_blocks = HashMap::<u64, Micros>::default();
         reader.stream(Some, |item| match item {
             Item::Sent(sent) if sent.class != Class::Probe => {
+                fates.readers.add(&item);
                 places.insert(sent.id, fates.sends.len());
                 fates.sends.push(Fate {
                     class: sent.class,
@@ -159,6 +162,7 @@ impl Fates {
                 places.get(id).into_iter().for_each(|place| fates.sends[place].is_heavy = true)
             }
             Item::Redone { began, at } => fates.redos.push((began, at)),
+            Item::Reader(_) => fates.readers.add(&item),
             Item::Fault(note) => fates.faults.push(note),
             _ => {}
         })?;

@@ -5,11 +5,13 @@
 mod chart;
 mod fates;
 mod outcomes;
+mod readers;
 mod recovery;
 mod series;
 mod summary;
 
 pub use outcomes::Bystanders;
+pub use readers::ReadersReport;
 pub use recovery::FaultReport;
 pub use series::{ClassWindow, Second, SlowRequest, Window};
 
@@ -75,6 +77,7 @@ pub struct Report {
     pub send_lag_ms: Percentiles,
     pub verifier_lag_slots_max: u64,
     pub faults: Vec<FaultReport>,
+    pub readers: Option<ReadersReport>,
     pub record_bytes_per_tx: Option<f64>,
     pub witness_bytes_per_tx: Option<f64>,
     pub cpu_us_per_tx: BTreeMap<String, f64>,
@@ -207,6 +210,7 @@ impl Report {
             send_lag_ms: Percentiles::of_send_lag(sends),
             verifier_lag_slots_max: fates.verifier_lag.values().copied().max().unwrap_or(0),
             faults: recovery::reports(&fates),
+            readers: fates.readers.report(seconds),
             record_bytes_per_tx: per_tx(costs.record_bytes as f64),
             witness_bytes_per_tx: costs.witness_bytes_per_tx,
             cpu_us_per_tx: cpu.collect(),
@@ -240,6 +244,11 @@ impl Report {
                 "service did not recover from a fault",
             ),
             (self.unfinal > 0, "some receipts did not become final"),
+            (
+                calm && self.readers.is_some_and(|it| it.push_ms.p99.max(it.read_ms.p99) > WAIT_LIMIT_MS),
+                "p99 wait of readers is over 100 ms",
+            ),
+            (self.readers.is_some_and(|it| it.unfinished_sockets > 0), "some feeds did not reach the end"),
             (reverts >= REVERT_LIMIT, "unplanned reverts are 1% or more"),
             (self.violations.is_some_and(|violations| violations > 0), "a promise was broken"),
         ];

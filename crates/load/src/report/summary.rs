@@ -1,6 +1,6 @@
 //! The report for a reader. The headline comes last.
 
-use super::{Bystanders, Percentiles, Report, SlowRequest, Window};
+use super::{Bystanders, Percentiles, ReadersReport, Report, SlowRequest, Window};
 use std::{
     collections::BTreeMap,
     fmt::{self, Display, Formatter},
@@ -71,6 +71,11 @@ impl Display for Report {
         writeln!(f, "outcome     {}", self.outcome_ms)?;
         if let Some(Bystanders { sent, worst_window_p99_ms, refused }) = self.bystanders {
             writeln!(f, "bystanders  {sent}: {refused} refused, worst p99 {}", Millis(worst_window_p99_ms))?;
+        }
+        if let Some(readers) = self.readers {
+            let ReadersReport { reads_per_s, read_ms, push_ms, sockets, unfinished_sockets, .. } = readers;
+            writeln!(f, "reads       {reads_per_s:.0} a second, {read_ms}")?;
+            writeln!(f, "feeds       {sockets} sockets, {unfinished_sockets} unfinished, {push_ms}")?;
         }
         writeln!(f, "send lag    {}", self.send_lag_ms)?;
         writeln!(f, "receipt     {}", self.receipt_ms)?;

@@ -2,6 +2,7 @@
 
 use super::Shared;
 use crate::history::{GatewayId, Micros};
+use flotilla_protocol::Chain;
 use flotilla_websocket::{Inflater, Inflow, OFFER};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
@@ -34,9 +35,18 @@ pub enum LinkEvent {
 
 pub type Events = mpsc::Sender<(GatewayId, LinkEvent)>;
 
-pub async fn maintain(shared: Arc<Shared>, gateway: GatewayId, events: Events) {
+pub fn url(shared: &Shared, gateway: GatewayId, chain: Option<Chain>) -> String {
     let base = shared.header.gateways[usize::from(gateway)].replacen("http", "ws", 1);
-    let url = format!("{}/any", base.trim_end_matches('/'));
+    let path = chain.map_or("any".into(), |chain| format!("chain/{chain}"));
+    format!("{}/{path}", base.trim_end_matches('/'))
+}
+
+pub async fn maintain(shared: Arc<Shared>, gateway: GatewayId, events: Events) {
+    maintain_at(shared.clone(), url(&shared, gateway, None), gateway, events).await;
+}
+
+/// `gateway` only labels the events.
+pub async fn maintain_at(shared: Arc<Shared>, url: String, gateway: GatewayId, events: Events) {
     while !events.is_closed() {
         converse(&shared, &url, gateway, &events).await;
         let _ = events.send((gateway, LinkEvent::Down)).await;

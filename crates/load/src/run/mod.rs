@@ -10,6 +10,7 @@ mod lane;
 mod link;
 mod prepare;
 mod probes;
+mod readers;
 mod reads;
 mod receipts;
 mod resends;
@@ -130,6 +131,7 @@ pub async fn run(
     options.validate()?;
     let faults = if options.generator == 0 { crate::faults::expand(&traffic.workload) } else { Vec::new() };
     Operator::check_can_inject(options.operator.as_ref(), &faults)?;
+    let readers = readers::Share::new(&traffic.workload.readers, &options)?;
 
     let (urls, places, for_lanes) = (options.gateways.clone(), options.lanes(&traffic), traffic.clone());
     let generator = options.generator;
@@ -140,7 +142,7 @@ pub async fn run(
     })
     .await?;
 
-    let origin = options.start_at.unwrap_or_else(|| SystemTime::now() + LEAD_TIME);
+    let origin = options.start_at.unwrap_or_else(|| SystemTime::now() + LEAD_TIME + readers.lead_time());
     let lead = origin.duration_since(SystemTime::now());
     let lead =
         lead.map_err(|late| RunError::Options(format!("the start time passed {:.1?} ago", late.duration())))?;
@@ -186,7 +188,8 @@ pub async fn run(
         outcome
     };
     let measure = async { Ok(costs::measure(operator, &shared).await) };
-    let (_, _, costs) = tokio::try_join!(load, async { Ok(observers.await?) }, measure)?;
+    let (_, _, (), costs) =
+        tokio::try_join!(load, async { Ok(observers.await?) }, readers.read(&shared), measure)?;
     shared.history.write(&[Item::End { at: shared.now() }])?;
     Ok(costs)
 }

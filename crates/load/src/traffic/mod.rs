@@ -17,11 +17,12 @@ pub use unsigned::{Signed, Unsigned};
 use crate::{
     history::{Class, Micros, Plan, SendId},
     keys::{Signer, Wallet},
-    population::{Population, Users},
+    population::{Population, User, Users},
     workload::{Mistake, Workload},
 };
 use flotilla_protocol::Chain;
 use nonces::Nonces;
+use rand::{Rng, distr::Distribution};
 use schedule::{PhasePlan, Schedule, Turn};
 use std::{iter::Peekable, sync::Arc};
 
@@ -71,6 +72,12 @@ impl Traffic {
             nonces: Nonces::default(),
             signer: Signer::new((self.workload.seed, index, count)),
         }
+    }
+
+    /// A user who is drawn as the senders at this time are.
+    pub fn sender_at(&self, at: Micros, random: &mut impl Rng) -> User {
+        let plan = self.phases.iter().rfind(|plan| plan.start <= at).expect("the first phase starts at 0");
+        self.users.all[plan.senders.sample(random) as usize - 1]
     }
 
     /// The account of each transaction that a lane will send, repeats included.

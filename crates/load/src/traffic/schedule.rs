@@ -22,7 +22,7 @@ pub type Random = Xoshiro256PlusPlus;
 
 /// A phase's distributions.
 pub struct PhasePlan {
-    start: Micros,
+    pub start: Micros,
     first_id: SendId,
     pub senders: Zipf<f64>,
     pub recipients: Zipf<f64>,

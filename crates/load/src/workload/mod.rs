@@ -12,7 +12,10 @@ pub use own::{Call, OwnContract, Setup};
 pub use validate::Mistake;
 pub(crate) use validate::{each, require, within};
 
-use crate::{history::Micros, population::Deployment};
+use crate::{
+    history::{GatewayId, Micros},
+    population::Deployment,
+};
 use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -31,6 +34,8 @@ pub struct Workload {
     pub early_plain_sends: bool,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
+    #[serde(default)]
+    pub readers: Readers,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
     #[serde(default, rename = "contract")]
@@ -40,6 +45,17 @@ pub struct Workload {
     /// `contracts` and `setup`, with their artifacts read.
     #[serde(skip)]
     pub deployment: Deployment,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Readers {
+    /// Each follows one user's own logs.
+    pub sockets: u32,
+    /// Reads a second.
+    pub rate: f64,
+    /// The gateways that they use. Empty for all.
+    pub gateways: Vec<GatewayId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -215,10 +231,12 @@ impl Workload {
         self.phases.iter().map(|phase| phase.rate).fold(0.0, f64::max)
     }
 
-    /// Multiplies rates and users.
+    /// Multiplies rates, users and sockets.
     pub fn scale(&mut self, factor: f64) {
         self.users = (f64::from(self.users) * factor).ceil() as u32;
         self.phases.iter_mut().for_each(|phase| phase.rate *= factor);
+        self.readers.sockets = (f64::from(self.readers.sockets) * factor).ceil() as u32;
+        self.readers.rate *= factor;
     }
 
     /// Gives the fastest phase this rate, and the others theirs in proportion.

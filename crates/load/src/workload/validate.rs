@@ -61,6 +61,8 @@ impl Workload {
         within("chains", self.chains, 1..=MAX_CHAINS)?;
         within("users", self.users, 1..=MAX_USERS)?;
         within("cold_keys", self.cold_keys.unwrap_or(0), 0..=MAX_COLD_KEYS)?;
+        within("readers.sockets", self.readers.sockets, 0..=self.users)?;
+        within("readers.rate", self.readers.rate, 0.0..=1e7)?;
         require(!self.phases.is_empty(), "phase", "there must be at least one")?;
         self.deployment.validate(self.chains)?;
         each("phase", &self.phases, |phase| self.validate_phase(phase))?;
