@@ -73,10 +73,12 @@ test("logs, transactions and fees reconcile every balance after 64 payments in o
 });
 
 test("Ponder sees each of 64 payments in one run, with its amount", async (t) => {
-  const { user, payee, funding } = await payEverywhere();
+  const { user, payee, funding, paid } = await payEverywhere();
   const chains = Object.fromEntries(CHAINS.map((chain) => [`chain${chain}`, { id: Number(ids[chain - 1]), rpc: httpUrl(chain) }]));
-  await reached("latest", funding.blockNumber);
-  const { rows } = await startPonder(t, "ponder-deposits", { CHAINS: JSON.stringify(chains), PAYEE: payee, START_BLOCK: `${funding.blockNumber}` });
+  // Ponder cannot follow 160 blocks a second on a busy machine, so it is given a range that it counts as final.
+  await reached("latest", paid.blockNumber + 31n);
+  const range = { START_BLOCK: `${funding.blockNumber}`, END_BLOCK: `${paid.blockNumber}` };
+  const { rows } = await startPonder(t, "ponder-deposits", { CHAINS: JSON.stringify(chains), PAYEE: payee, ...range });
 
   const seen = await eventually(async () => rows().then((all) => (all.length >= CHAINS.length ? all : undefined)));
   assert.deepEqual(seen.map(({ chainId, from, amount }) => [chainId, from, amount]), CHAINS.map((chain) => [Number(ids[chain - 1]), user.address.toLowerCase(), chain]));

@@ -1,5 +1,6 @@
 // @ts-check
 
+import assert from "node:assert/strict";
 import { join } from "node:path";
 import { PACKAGES, project, start } from "./process.mjs";
 
@@ -15,7 +16,12 @@ export async function startPonder(t, folder, env) {
   const ponder = start([...command, ...own], { cwd: project(folder), env: { ...env, PONDER_TELEMETRY_DISABLED: "true" } });
   t.after(ponder.stop);
   const [, port] = await ponder.printed(/"port":(\d+)/);
-  await ponder.printed(/Started live indexing/);
-  // A busy Ponder may close an idle connection just as a request arrives on it, so none is used twice.
-  return { rows: async () => (await fetch(`http://127.0.0.1:${port}/seen`, { headers: { connection: "close" } })).json() };
+  await ponder.printed(/Started live indexing|Completed indexing across all chains/);
+  const rows = async () => {
+    // A busy Ponder may close an idle connection just as a request arrives on it, so none is used twice.
+    const response = await fetch(`http://127.0.0.1:${port}/seen`, { headers: { connection: "close" } });
+    assert.equal(response.status, 200, `Ponder's own server answered ${response.status}`);
+    return response.json();
+  };
+  return { rows };
 }

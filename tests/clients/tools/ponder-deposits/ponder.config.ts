@@ -1,7 +1,7 @@
 import { createConfig } from "ponder";
 import { parseAbi } from "viem";
 
-const { CHAINS, PAYEE, START_BLOCK } = process.env;
+const { CHAINS, PAYEE, START_BLOCK, END_BLOCK } = process.env;
 const chains: Record<string, { id: number; rpc: string }> = JSON.parse(CHAINS ?? "");
 
 export default createConfig({
@@ -13,6 +13,7 @@ export default createConfig({
       address: "0xfffffffffffffffffffffffffffffffffffffffe",
       filter: { event: "Transfer", args: { to: PAYEE as `0x${string}` } },
       startBlock: Number(START_BLOCK),
+      endBlock: Number(END_BLOCK),
     },
   },
 });
