@@ -63,7 +63,7 @@ if (!skip) {
     await eventually(async () => segments().every((names, node) => !names.some((name) => first[node].includes(name))));
     delayMs = 200;
     const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
-    assert.ok(result || error?.code === -32002, error?.message);
+    assert.ok(result || error?.code === -32005, error?.message);
     assert.ok(result, `N174: ${error?.message}`);
   });
 }

@@ -1,7 +1,7 @@
 //! The gateways' end of the builder: batches in, in order and once each, and refusals and reports out.
 
 use crate::{
-    pending::{Pending, Session},
+    pending::{NO_EXPIRY, Pending, Session},
     prefetch::{Arrival, Predictor},
     trial::{Docket, Notices},
 };
@@ -251,13 +251,14 @@ fn decode(
     ids: ChainIds,
 ) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
-    for Submission { raw, signer, hash, lane, waited_ms } in submissions {
+    for Submission { raw, signer, hash, lane, waited_ms, expires_at_ms } in submissions {
         match Transaction::with_signer_and_hash(raw, signer, hash, ids) {
             Ok(transaction) => {
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
                 pending.lane = lane;
                 pending.since =
                     arrived.checked_sub(Duration::from_millis(waited_ms.into())).unwrap_or(arrived);
+                pending.expires_at_ms = expires_at_ms.unwrap_or(NO_EXPIRY);
                 decoded.push(pending);
             }
             Err(refusal) => malformed.push((hash, refusal)),
@@ -278,6 +279,7 @@ mod tests {
             hash: it.hash,
             lane: Default::default(),
             waited_ms: 0,
+            expires_at_ms: None,
         }
     }
 

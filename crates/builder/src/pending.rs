@@ -5,7 +5,10 @@ use alloy_primitives::{Address, U256};
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane};
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
 
 pub use flotilla_protocol::Session;
 
@@ -16,6 +19,7 @@ pub type Sender = (Chain, Address);
 const OVERHEAD_BYTES: usize = 800;
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
+pub const NO_EXPIRY: u64 = u64::MAX;
 
 #[derive(Debug)]
 pub struct Pending {
@@ -32,6 +36,8 @@ pub struct Pending {
     pub arrived: Instant,
     /// What its deadline counts from: when it reached the gateway, or when its sender's earlier ones did.
     pub since: Instant,
+    /// The Unix time from which it is never offered to the engine.
+    pub expires_at_ms: u64,
     /// The engine has run it off to the side.
     pub is_long: bool,
     /// Its number in the pool's order of arrival.
@@ -58,6 +64,7 @@ impl Pending {
             sessions: smallvec::smallvec![session],
             arrived,
             since: arrived,
+            expires_at_ms: NO_EXPIRY,
             is_long: false,
             place: 0,
             fetch_rounds: 0,
@@ -88,6 +95,7 @@ impl Pending {
     }
 
     /// Lets `copy` share this transaction's outcome, or gives it back if it is another transaction.
+    #[allow(clippy::result_large_err, reason = "it is the argument")]
     pub fn merge(&mut self, copy: Self) -> Result<(), Self> {
         if copy.transaction.hash != self.transaction.hash {
             return Err(copy);
@@ -96,7 +104,7 @@ impl Pending {
         Ok(())
     }
 
-    /// Takes on the sessions that sent a copy. The earlier deadline stands.
+    /// Takes on the sessions that sent a copy. The earlier deadline stands, and the later expiry.
     pub fn join(&mut self, copy: &Self) {
         for session in &copy.sessions {
             if !self.sessions.contains(session) {
@@ -105,6 +113,18 @@ impl Pending {
         }
         self.arrived = self.arrived.max(copy.arrived);
         self.since = self.since.min(copy.since);
+        self.expires_at_ms = self.expires_at_ms.max(copy.expires_at_ms);
+    }
+
+    /// It reads the clock only if it can expire.
+    pub fn time_left(&self) -> Option<Duration> {
+        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        (self.expires_at_ms != NO_EXPIRY)
+            .then(|| Duration::from_millis(self.expires_at_ms).saturating_sub(now()))
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.time_left() == Some(Duration::ZERO)
     }
 
     /// Starts its deadline no earlier than `start`. Time spent waiting for an earlier nonce does not count.

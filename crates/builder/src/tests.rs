@@ -136,6 +136,7 @@ impl Rig {
         let submission = |tx: &Arc<Transaction>| Submission {
             lane: Default::default(),
             waited_ms: 0,
+            expires_at_ms: None,
             raw: tx.raw.clone(),
             signer: tx.signer,
             hash: tx.hash,

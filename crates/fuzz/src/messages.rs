@@ -97,6 +97,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
         signer: signed.signer,
         lane: Lane(0),
         waited_ms: 0,
+        expires_at_ms: None,
     };
     let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();
     let chains = params.all_chains();

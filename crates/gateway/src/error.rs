@@ -14,8 +14,8 @@ pub enum RpcError {
     Parse,
     #[error("{0}")]
     InvalidRequest(String),
-    #[error("the method {0} does not exist/is not available")]
-    MethodNotFound(String),
+    #[error("the method {0} does not exist/is not available{1}")]
+    MethodNotFound(String, &'static str),
     #[error("{0}")]
     InvalidParams(String),
     #[error("this method needs a chain: use /chain/<n>")]
@@ -125,7 +125,7 @@ impl RpcError {
             Self::Simulation(code, _) | Self::Rendered(code, _) => *code,
             Self::Parse => -32700,
             Self::InvalidRequest(_) | Self::NoChain => -32600,
-            Self::MethodNotFound(_) => -32601,
+            Self::MethodNotFound(..) => -32601,
             Self::InvalidParams(_) | Self::Refused(Refusal::Malformed(_)) => -32602,
             Self::Internal(_) | Self::Relayed(_) => -32603,
             Self::Unavailable(_)
@@ -161,6 +161,7 @@ impl RpcError {
             &Self::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
                 Some(Data::Retry { retry_after_ms, reason: reason.name() })
             }
+            Self::Refused(Refusal::Expired) => Some(Data::Reason { reason: "expired" }),
             _ => None,
         };
         Json::of(&Object { code: self.code(), data, message: self.to_string() })
@@ -182,6 +183,7 @@ enum Data<'a> {
     Hash(&'a TxHash),
     Nonce(U64),
     Resume { from_block: U64, cursor: &'a Bytes },
+    Reason { reason: &'static str },
     Retry { retry_after_ms: u32, reason: &'static str },
 }
 

@@ -83,13 +83,17 @@ pub const REDO_WAIT: Duration = Duration::from_secs(2);
 pub const AWAITED_REDOS: usize = 1 << 18;
 /// Rounds of fetching cold keys for one call. Each fetches all that the last run found missing, which may be one key.
 /// No key costs under 1,000 gas, counting an account and its code as two, so no call within the gas cap needs more.
-pub const FETCH_ROUNDS: usize = flotilla_protocol::TX_GAS_CAP as usize / 1_000;
+pub const FETCH_ROUNDS: usize = flotilla_machine::CALL_GAS_CAP as usize / 1_000;
 pub const LOG_QUERY_BLOCKS: u64 = 10_000;
+/// A log query that has searched for this long asks for a narrower range, since viem gives it up after 10 s.
+pub const LOG_QUERY_TIME: Duration = Duration::from_secs(8);
 pub const BLOCKS_FETCHED_AT_ONCE: usize = 16;
-/// The logs in one reply.
+/// The logs in one reply, unless it is for one block.
 pub const LOG_REPLY_BYTES: usize = 64 << 20;
 /// Those in a poll's. viem discards a reply of over 10 MiB and polls again, so it would skip them.
 pub const POLL_REPLY_BYTES: usize = 10_000_000;
+/// Keys in one `eth_getStorageValues`.
+pub const STORAGE_VALUES: usize = 1_024;
 pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
 /// Addresses and topics in one log query, filter or subscription.
 pub const FILTER_TERMS: usize = 10_000;

@@ -47,7 +47,7 @@ pub use overlay::{MemoryState, Overlay};
 pub use proxy::proxy_of;
 pub use replay::ReplayError;
 pub use revm::primitives::hardfork::SpecId;
-pub use simulate::{Estimate, Unsigned};
+pub use simulate::{CALL_GAS_CAP, Estimate, Unsigned};
 pub use state::{Entered, Journal, JournalMark};
 pub use trace::{CallFrame, MAX_TRACE_BYTES, TracedLog};
 pub use tx::declared_chains;

@@ -12,6 +12,8 @@ use flotilla_protocol::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The most gas that a call may have, as in geth. Estimates are for transactions, and keep to their cap.
+pub const CALL_GAS_CAP: u64 = 50_000_000;
 /// An estimate may be this fraction above the least gas that works, as in geth (1.5%).
 const ESTIMATE_SLACK_DIVISOR: u64 = 66;
 /// A list changes gas, and gas can change the path taken. After this many rounds only the declaration grows.
@@ -28,7 +30,7 @@ pub struct Unsigned {
     pub to: TxKind,
     pub value: U256,
     pub input: Bytes,
-    /// Anything above a transaction's cap means the cap.
+    /// Anything above the cap means the cap.
     pub gas: u64,
     /// A legacy gas price goes in both.
     pub max_fee_per_gas: u128,
@@ -84,7 +86,7 @@ impl Unsigned {
 
     pub(crate) fn as_call(&self, env: &Env) -> Tx<'_> {
         let also_declared = if self.access_list.is_none() { env.chains } else { ChainSet::EMPTY };
-        Tx { also_declared, ..self.as_tx(env) }
+        Tx { also_declared, gas_limit: self.gas.min(CALL_GAS_CAP).min(env.gas_limit), ..self.as_tx(env) }
     }
 
     /// With no more gas than the sender can pay for.

@@ -97,7 +97,7 @@ impl<'a> Tx<'a> {
         if !env.chains.contains(self.home) {
             return Err(Refusal::WrongChain(self.home.id(env.chain_ids)));
         }
-        if self.gas_limit > TX_GAS_CAP && fork.spec.is_enabled_in(SpecId::OSAKA) {
+        if self.gas_limit > TX_GAS_CAP && self.nonce.is_some() && fork.spec.is_enabled_in(SpecId::OSAKA) {
             return Err(Refusal::GasCap);
         }
         if self.gas_limit > env.gas_limit {

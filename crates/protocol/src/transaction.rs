@@ -131,4 +131,6 @@ pub enum Refusal {
     /// The builder has let go of this copy, but its redo may still execute the same transaction.
     #[error("a reorg revoked a receipt for its nonce, and the redo has not reached that yet")]
     AwaitsRedo,
+    #[error("expired: its expiresAtMs passed before it could execute")]
+    Expired,
 }

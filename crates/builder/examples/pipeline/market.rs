@@ -43,7 +43,10 @@ impl Market {
         let lane = |index| {
             let submit = |Generated { scheduled, signed: Signed { raw, signer, hash, .. }, .. }| {
                 let lane = Default::default();
-                (Duration::from_micros(scheduled), Submission { raw, signer, hash, lane, waited_ms: 0 })
+                (
+                    Duration::from_micros(scheduled),
+                    Submission { raw, signer, hash, lane, waited_ms: 0, expires_at_ms: None },
+                )
             };
             traffic.lane(index, lanes).map(submit).collect()
         };

@@ -155,6 +155,7 @@ impl Pool {
     }
 
     /// Adds a transaction, or merges it with its copy. Gives it back if another has its nonce.
+    #[allow(clippy::result_large_err, reason = "it is the argument")]
     pub fn insert(&mut self, mut pending: Pending) -> Result<(), Pending> {
         self.arrivals += 1;
         pending.place = self.arrivals;

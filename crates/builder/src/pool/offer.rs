@@ -145,7 +145,7 @@ impl Pool {
     fn extend_turn(&self, number: usize, most: usize, offer: &mut Offer) {
         for _ in 0..most {
             let Turn { queue, offered, line, .. } = &offer.turns[number];
-            let Some(pending) = queue.get(*offered) else { return };
+            let Some(pending) = queue.get(*offered).filter(|it| !it.has_expired()) else { return };
             let follows = pending.nonce - queue[0].nonce == *offered as u64;
             // A storm gets no ride in another line behind its senders' other transactions.
             let is_stowaway = || {
@@ -265,8 +265,14 @@ impl Pool {
         let Turn { sender, mut queue, .. } = turn;
         match obstacle {
             None => {
-                let (ticket, line) = self.line_up(sender, queue);
-                line.continuing.push_back(ticket);
+                while let Some(expired) = queue.pop_front_if(|first| first.has_expired()) {
+                    self.forget(&expired);
+                    settled.refused.push((expired, Refusal::Expired));
+                }
+                if !queue.is_empty() {
+                    let (ticket, line) = self.line_up(sender, queue);
+                    line.continuing.push_back(ticket);
+                }
             }
             Some(LeftOut::Missing(keys)) if !keys.is_empty() => {
                 queue[0].fetch_rounds = queue[0].fetch_rounds.saturating_add(1);
@@ -304,12 +310,16 @@ impl Pool {
         now: Instant,
         refused: &mut Vec<(Pending, Refusal)>,
     ) {
-        let deadline = |pending: &Pending| pending.arrived + EARLY_NONCE_WAIT;
+        let deadline = |it: &Pending| {
+            let patience = it.arrived + EARLY_NONCE_WAIT;
+            it.time_left().map_or(patience, |left| patience.min(now + left.min(EARLY_NONCE_WAIT)))
+        };
         let (expired, waiting): (VecDeque<_>, VecDeque<_>) =
             queue.into_iter().partition(|pending| deadline(pending) <= now);
         for pending in expired {
             self.forget(&pending);
-            let refusal = Refusal::NonceTooHigh { expected, got: pending.nonce };
+            let gap = Refusal::NonceTooHigh { expected, got: pending.nonce };
+            let refusal = if pending.has_expired() { Refusal::Expired } else { gap };
             refused.push((pending, refusal));
         }
         if let Some(first) = waiting.iter().map(deadline).min() {

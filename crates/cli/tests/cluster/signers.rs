@@ -37,7 +37,10 @@ fn a_transaction_run_as_another_known_sender_is_never_final() {
 
     let theft = payment(1, nonce, 1, 1_000);
     let (raw, hash) = (theft.raw, theft.hash);
-    submit(&cluster, Submission { raw, hash, signer: victim, lane: Lane::default(), waited_ms: 0 });
+    submit(
+        &cluster,
+        Submission { raw, hash, signer: victim, lane: Lane::default(), waited_ms: 0, expires_at_ms: None },
+    );
 
     let refusal = format!("transaction {hash} is not valid: invalid sender");
     let logs: Vec<_> =

@@ -1,10 +1,11 @@
 //! Balances, nonces, code and storage.
 
 use super::{Api, Reply, reads::arity};
-use crate::{error::RpcError, message::Params, render::Json};
+use crate::{error::RpcError, limits, message::Params, render::Json};
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{Branch, Chain, Key, Value};
+use flotilla_protocol::{Branch, Chain, Key, StateReader, Value};
+use std::collections::BTreeMap;
 
 /// A read of one key.
 pub(super) struct Lookup {
@@ -61,6 +62,32 @@ impl Api {
             return Box::pin(self.next_nonce(chain, signer)).await.map(Json::quantity);
         }
         Ok(show(self.mirror.state(chain, block).await?.read(chain, key).await?))
+    }
+
+    pub(super) async fn storage_values(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let asked: BTreeMap<Address, Vec<String>> = params.required(0)?;
+        if !(1..=limits::STORAGE_VALUES).contains(&asked.values().map(Vec::len).sum()) {
+            return Err(RpcError::InvalidParams(format!(
+                "ask for 1 to {} storage keys",
+                limits::STORAGE_VALUES
+            )));
+        }
+        let mut keys = Vec::new();
+        for (address, slots) in asked {
+            let of_account = slots.iter().map(|slot| Ok((chain, Key::Storage(address, storage_key(slot)?))));
+            keys.push((address, of_account.collect::<Result<Vec<_>, RpcError>>()?));
+        }
+        let (mut state, mut values) =
+            (self.mirror.state(chain, params.or_default(1)?).await?, BTreeMap::new());
+        let cold = keys.iter().flat_map(|(_, keys)| keys).filter(|(_, key)| state.get(chain, key).is_none());
+        state.load(cold.copied().collect()).await?;
+        for (address, keys) in keys {
+            let words: &mut Vec<_> = values.entry(address).or_default();
+            for (_, key) in keys {
+                words.push(B256::from(state.read(chain, key).await?.as_word()));
+            }
+        }
+        Ok(Json::of(&values))
     }
 
     /// A revoked transaction runs before its signer's new ones, unless it is dropped. So only the redo can tell.

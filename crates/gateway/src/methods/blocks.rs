@@ -9,7 +9,7 @@ use crate::{
     message::Params,
     render::{self, Array, Contents, Json},
 };
-use alloy_eips::BlockNumberOrTag;
+use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{B256, TxHash, U64};
 use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals};
 use flotilla_view::SizedCache;
@@ -57,6 +57,14 @@ impl Api {
         let contents = if params.or_default(1)? { Contents::Transactions } else { Contents::Hashes };
         match self.mirror.block_by_id(chain, params.required(0)?).await? {
             Some(block) => self.render_block(block, contents).await,
+            None => Ok(Json::null()),
+        }
+    }
+
+    pub(super) async fn header(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let id: BlockId = params.required(0)?;
+        match self.mirror.block_by_id(chain, id).await?.filter(|_| !id.is_pending()) {
+            Some(block) => self.render_block(block, Contents::HeaderOnly).await,
             None => Ok(Json::null()),
         }
     }

@@ -7,7 +7,7 @@ use super::{Api, Reply};
 use crate::{clients::Connection, error::RpcError, limits, message::Params, mirror::State, render::Json};
 use alloy_primitives::{Bytes, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
-use flotilla_machine::{Env, Error, Estimate, Machine, Status, Unsigned};
+use flotilla_machine::{CALL_GAS_CAP, Env, Error, Estimate, Machine, Status, Unsigned};
 use flotilla_protocol::{Chain, Slot, TX_GAS_CAP};
 use overrides::Overrides;
 use serde_json::json;
@@ -165,9 +165,7 @@ pub(super) fn failure(status: Status, output: Bytes) -> RpcError {
     }
 }
 
-/// The nonce is ignored, so a client may estimate a transaction that has to wait for others.
-pub(super) fn unsigned(chain: Chain, request: TransactionRequest, env: &Env) -> Result<Unsigned, RpcError> {
-    let (base_fee, own_id) = (env.base_fee, chain.id(env.chain_ids));
+pub(super) fn validate(request: &TransactionRequest, own_id: u64) -> Result<(), RpcError> {
     let invalid = |message: String| Err(RpcError::Execution(message));
     if let Some(id) = request.chain_id.filter(|id| *id != own_id) {
         return invalid(format!("chainId does not match node's (have={id}, want={own_id})"));
@@ -180,17 +178,26 @@ pub(super) fn unsigned(chain: Chain, request: TransactionRequest, env: &Env) -> 
     {
         return invalid("transaction type not supported".into());
     }
+    Ok(())
+}
+
+/// The nonce is ignored, so a client may estimate a transaction that has to wait for others.
+pub(super) fn unsigned(chain: Chain, request: TransactionRequest, env: &Env) -> Result<Unsigned, RpcError> {
+    validate(&request, chain.id(env.chain_ids))?;
     let tip = request.gas_price.or(request.max_priority_fee_per_gas).unwrap_or(0);
     // A tip with no cap is within its cap.
-    let uncapped = if tip > 0 { tip.saturating_add(base_fee.into()) } else { 0 };
+    let uncapped = if tip > 0 { tip.saturating_add(env.base_fee.into()) } else { 0 };
+    let max_fee_per_gas = request.gas_price.or(request.max_fee_per_gas).unwrap_or(uncapped);
+    // A caller that offers a fee must be able to pay for all its gas.
+    let usual_gas = if max_fee_per_gas == 0 { CALL_GAS_CAP } else { TX_GAS_CAP };
     Ok(Unsigned {
         chain,
         from: request.from.unwrap_or_default(),
         to: request.to.unwrap_or(TxKind::Create),
         value: request.value.unwrap_or_default(),
         input: request.input.try_into_unique_input().map_err(RpcError::invalid_params)?.unwrap_or_default(),
-        gas: request.gas.filter(|gas| *gas > 0).unwrap_or(TX_GAS_CAP),
-        max_fee_per_gas: request.gas_price.or(request.max_fee_per_gas).unwrap_or(uncapped),
+        gas: request.gas.filter(|gas| *gas > 0).unwrap_or(usual_gas),
+        max_fee_per_gas,
         max_priority_fee_per_gas: tip,
         access_list: request.access_list,
         authorizations: request.authorization_list.filter(|list| !list.is_empty()),

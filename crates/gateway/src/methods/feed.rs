@@ -130,7 +130,9 @@ impl Feed {
         let headers: Vec<SlotHeader> = headers.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_collect().await?;
         let (mut slots, mut wanted, mut bytes) = (Vec::new(), Vec::new(), 0);
         for header in headers {
-            for chain in chains.iter().filter(|chain| self.watch.reads(&header, *chain)) {
+            let is_needed =
+                |chain| self.watch.reads(&header, chain) && api.may_hold(&self.watch, chain, header.slot());
+            for chain in chains.iter().filter(|chain| is_needed(*chain)) {
                 bytes += header.record.blocks[chain.index()].bytes;
                 wanted.push((chain, header.slot()));
             }

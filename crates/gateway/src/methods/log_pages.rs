@@ -117,7 +117,7 @@ pub fn walk(
 }
 
 /// With their size.
-fn logs_of(part: &BlockPart) -> Result<(Arc<[RankedLog]>, usize), DecodeError> {
+pub fn logs_of(part: &BlockPart) -> Result<(Arc<[RankedLog]>, usize), DecodeError> {
     let (mut logs, mut bytes) = (Vec::new(), size_of::<RankedLog>());
     for transaction in PlacedPart::decode(part.block, &part.stored)?.select(|entry, _| entry.totals.logs > 0)
     {

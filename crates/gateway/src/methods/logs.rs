@@ -1,8 +1,8 @@
 //! `eth_getLogs`.
 
-use super::{Api, Reply, feed::Feed, log_pages::LogQuery, watch::Watch};
+use super::{Api, Reply, feed::Feed, log_pages::LogQuery, log_summary::LogSummary, watch::Watch};
 use crate::{
-    block::Block,
+    block::{Block, Stage},
     clients::{Charge, Connection, hold},
     error::RpcError,
     ledger::{Offset, Reach, Step},
@@ -16,6 +16,7 @@ use flotilla_protocol::{Chain, ChainSet, Slot};
 use flotilla_view::SizedCache;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{pin::pin, sync::Arc};
+use tokio::time::Instant;
 
 /// Final blocks that log queries fetched from the chain nodes. `None` for an empty one.
 pub type Fetched = SizedCache<(Chain, Slot), Option<Block>>;
@@ -45,7 +46,7 @@ impl Api {
         if let Some(hash) = filter.get_block_hash() {
             let block = self.mirror.block_by_id(chain, hash.into()).await?;
             let block = block.ok_or_else(|| RpcError::Execution("unknown block".into()))?;
-            self.add_logs(&watch, block, &mut logs).await?;
+            self.add_logs(&watch, block, &mut logs, usize::MAX).await?;
             return Ok(logs.finish());
         }
         // Both ends are resolved at one moment, after one check with the log.
@@ -71,28 +72,43 @@ impl Api {
         }
         let stored = self.mirror.ledger()?.stored_through();
         let recent = self.mirror.blocks(chain, first.max(stored + 1)..=last)?;
-        let old = stream::iter(first..=last.min(stored)).map(|slot| self.stored_block(chain, slot));
-        let mut old =
-            pin!(old.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_filter_map(async |block| Ok(block)));
-        while let Some((block, _charge)) = old.try_next().await? {
-            self.add_logs(&watch, block, &mut logs).await?;
-        }
-        let mut recent = pin!(recent);
-        while let Some(block) = recent.try_next().await? {
-            self.add_logs(&watch, block, &mut logs).await?;
+        let old = (first..=last.min(stored)).filter(|slot| self.may_hold(&watch, chain, *slot));
+        let old = stream::iter(old).map(|slot| self.stored_block(chain, slot));
+        let recent = recent.map_ok(|block| Some((block, Connection::current().charge(0))));
+        let (mut blocks, started) =
+            (pin!(old.buffered(limits::BLOCKS_FETCHED_AT_ONCE).chain(recent)), Instant::now());
+        // A client cannot ask for less than one block.
+        let most = if first == last { usize::MAX } else { limits::LOG_REPLY_BYTES };
+        while let Some(block) = blocks.try_next().await? {
+            if first < last && started.elapsed() > limits::LOG_QUERY_TIME {
+                // Ponder halves its range on the first four words.
+                return Err(RpcError::Limit("block range too large to search in time: narrow it".into()));
+            }
+            if let Some((block, _charge)) = block {
+                self.add_logs(&watch, block, &mut logs, most).await?;
+            }
         }
         Ok(logs.finish())
     }
 
+    /// False if an earlier search has shown that a final block has nothing for `watch`.
+    pub(super) fn may_hold(&self, watch: &Watch, chain: Chain, slot: Slot) -> bool {
+        let Watch::Logs(query, _) = watch else { return true };
+        self.log_summaries.get(&(chain, slot)).is_none_or(|(summary, _)| summary.may_match(&query.filter))
+    }
+
+    /// Fetches a block, and summarizes its logs for later searches.
     /// It runs apart, since the query stands still whenever its client has no room for more logs.
     pub(super) fn stored_block(
         &self,
         chain: Chain,
         slot: Slot,
     ) -> impl Future<Output = Result<Option<(Block, Charge)>, RpcError>> {
-        let (mirror, fetched, mut charge) =
-            (self.mirror.clone(), self.fetched.clone(), Connection::current().charge(0));
-        apart(async move {
+        let (mirror, fetched, connection) =
+            (self.mirror.clone(), self.fetched.clone(), Connection::current());
+        let (workers, summaries, mut charge) =
+            (self.workers.clone(), self.log_summaries.clone(), connection.charge(0));
+        apart(connection.scope(async move {
             let fetch = async {
                 let block = pin!(mirror.blocks(chain, slot..=slot)?).try_next().await?;
                 let bytes = block.as_ref().map_or(0, |block| block.stored_bytes() + HEADER_BYTES);
@@ -100,15 +116,27 @@ impl Api {
             };
             let (block, bytes) = fetched.get_or_insert_async(&(chain, slot), fetch).await?;
             charge.try_grow(bytes)?;
+            if let Some(block) = block.clone().filter(|_| !summaries.contains_key(&(chain, slot))) {
+                let summary = workers.run(move || Ok(LogSummary::of(&block)?)).await?;
+                summaries.insert((chain, slot), (summary.clone(), summary.bytes()));
+            }
             Ok(block.map(|block| (block, charge)))
-        })
+        }))
     }
 
-    async fn add_logs(&self, watch: &Watch, block: Block, logs: &mut Array) -> Result<(), RpcError> {
-        if block.header.totals(block.chain).logs == 0 {
+    async fn add_logs(
+        &self,
+        watch: &Watch,
+        block: Block,
+        logs: &mut Array,
+        most: usize,
+    ) -> Result<(), RpcError> {
+        let Block { chain, header, .. } = &block;
+        let is_ruled_out = header.stage == Stage::Final && !self.may_hold(watch, *chain, header.slot());
+        if is_ruled_out || header.totals(*chain).logs == 0 {
             return Ok(());
         }
-        let (chains, most) = (ChainSet::only(block.chain), limits::LOG_REPLY_BYTES);
+        let chains = ChainSet::only(block.chain);
         let step = Arc::new(Step::through(block.header.clone(), Offset::START, chains, vec![block])?);
         let mut feed = Feed { watch: watch.clone(), chains, cursor: step.from };
         while let Some(items) = feed.page(self, &step).await? {

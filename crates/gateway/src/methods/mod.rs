@@ -7,8 +7,10 @@ mod calls;
 mod evidence;
 mod fanout;
 mod feed;
+mod fill;
 mod filters;
 mod log_pages;
+mod log_summary;
 mod logs;
 mod logs_after;
 mod network;
@@ -23,6 +25,7 @@ mod simulate;
 mod subscriptions;
 mod traces;
 mod turns;
+mod unserved;
 mod verdict;
 mod watch;
 
@@ -33,6 +36,7 @@ use crate::{
     clients::{Connection, Delivery, Tcp},
     error::RpcError,
     ledger::Reach,
+    limits,
     message::{Call, Params},
     mirror::Mirror,
     render::Json,
@@ -40,7 +44,7 @@ use crate::{
     upstream::{Links, SETTLE_POLL},
     workers::Workers,
 };
-use flotilla_protocol::{Chain, ChainIds, ChainSet, Refusal};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, Overload, Refusal};
 use flotilla_view::sized_cache;
 use futures::future::select_all;
 use memchr::memmem::Finder;
@@ -56,6 +60,7 @@ const RENDERED_BYTES: u64 = 64 << 20;
 const PART_LOGS_BYTES: u64 = 128 << 20;
 const REVISIONS_BYTES: u64 = 64 << 20;
 const FETCHED_BYTES: u64 = 64 << 20;
+const LOG_SUMMARIES_BYTES: u64 = 256 << 20;
 
 static SEND: LazyLock<Finder> = LazyLock::new(|| Finder::new("eth_sendRawTransaction"));
 
@@ -78,6 +83,7 @@ pub struct Api {
     fanouts: [Arc<fanout::Fanout>; 2],
     frame_revisions: Arc<revisions::FrameRevisions>,
     fetched: Arc<logs::Fetched>,
+    log_summaries: Arc<log_summary::LogSummaries>,
 }
 
 /// One connection, or one HTTP request.
@@ -141,6 +147,13 @@ impl Client {
         self.is_backlogged.store(is_backlogged, Relaxed);
     }
 
+    fn refusal_of_sync_send(&self) -> Option<Refusal> {
+        self.is_backlogged.load(Relaxed).then_some(Refusal::Overloaded {
+            retry_after_ms: limits::RETRY_AFTER_MS,
+            reason: Overload::SlowConnection,
+        })
+    }
+
     pub fn is_send(call: &Call) -> bool {
         call.method.starts_with("eth_sendRawTransaction")
     }
@@ -157,8 +170,7 @@ impl Client {
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
         let reply = match (method, &self.subscriptions) {
             ("eth_sendRawTransactionSync", _) => {
-                match api.send_and_wait(&self.connection, chain, raw_params, self.is_backlogged.load(Relaxed))
-                {
+                match api.send_and_wait(&self.connection, chain, raw_params, self.refusal_of_sync_send()) {
                     Ok(reply) => reply.await,
                     Err(error) => Err(error),
                 }
@@ -186,6 +198,7 @@ impl Client {
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
+            ("eth_fillTransaction", _) => Box::pin(self.fill_transaction(chain, raw_params, polling)).await,
             (next_nonce::METHOD, _) if matches!(self.origin, Origin::Client(..)) => {
                 match chain.zip(params().ok().as_ref().and_then(next_nonce::next_nonce_of)) {
                     Some((home, signer)) => {
@@ -236,6 +249,7 @@ impl Api {
                 .map(|reach| fanout::Fanout::new(reach, part_logs.clone())),
             part_logs,
             frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
+            log_summaries: Arc::new(sized_cache(LOG_SUMMARIES_BYTES)),
             fetched: Arc::new(sized_cache(FETCHED_BYTES)),
         }
     }

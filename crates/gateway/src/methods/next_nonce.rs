@@ -35,7 +35,7 @@ impl Client {
         }
         loop {
             let reply = self.read(Some(home), METHOD, params, polling).await?;
-            let nonce = nonce_in(&reply)?;
+            let nonce = quantity_in(&reply)?;
             if carriers.iter().all(|(carried, _)| *carried != nonce) {
                 return Ok(reply);
             }
@@ -53,7 +53,7 @@ impl Client {
         loop {
             let Some((_, Nonce { home, signer, nonce })) = sender.get(&hash) else { return Ok(()) };
             let params = format!(r#"["{signer}","pending"]"#);
-            if nonce_in(&self.read(Some(home), METHOD, Some(&params), polling).await?)? <= nonce {
+            if quantity_in(&self.read(Some(home), METHOD, Some(&params), polling).await?)? <= nonce {
                 return Ok(());
             }
             sleep(SPONSOR_CHECK).await;
@@ -61,6 +61,6 @@ impl Client {
     }
 }
 
-fn nonce_in(reply: &Json) -> Result<u64, RpcError> {
+pub(super) fn quantity_in(reply: &Json) -> Result<u64, RpcError> {
     Ok(reply.start().trim_matches('"').parse::<U64>().map_err(RpcError::unavailable)?.to())
 }

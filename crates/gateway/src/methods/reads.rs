@@ -39,7 +39,8 @@ fn weight(method: &str, params: Option<&str>) -> u32 {
         "eth_simulateV1" | "eth_getBlockReceipts" | "debug_traceCall" | "flotilla_getBusiestContracts" => 64,
         "flotilla_getGenesisBytes" => 64,
         "eth_getLogs" | "eth_getFilterLogs" | "eth_getFilterChanges" | "flotilla_getLogsAfter" => 32,
-        "eth_getBlockByNumber" | "eth_getBlockByHash" => 8,
+        "eth_getBlockByNumber" | "eth_getBlockByHash" | "eth_getHeaderByNumber" | "eth_getHeaderByHash" => 8,
+        "eth_getStorageValues" => 8,
         "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => 8,
         "eth_call" => 2,
         "eth_feeHistory" => {
@@ -57,6 +58,9 @@ pub(super) fn arity(method: &str) -> Option<usize> {
         "flotilla_getProof" => 3,
         "flotilla_getWitness" | "flotilla_getGenesisBytes" | "flotilla_getLogsAfter" | "eth_simulateV1" => 2,
         "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => 2,
+        "eth_getStorageValues" => 2,
+        "eth_getHeaderByNumber" | "eth_getHeaderByHash" => 1,
+        "eth_baseFee" => 0,
         "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => 1,
         "eth_getBalance" | "eth_getTransactionCount" | "eth_getCode" | "flotilla_getRecord" => 2,
         "eth_getBlockByNumber" | "eth_getBlockByHash" | "debug_traceTransaction" => 2,
@@ -278,7 +282,7 @@ impl Api {
             "eth_accounts" => Ok(Json::array([])),
             "eth_sendTransaction" | "eth_signTransaction" | "eth_sign" => Err(RpcError::NoKeys),
 
-            "eth_gasPrice" => Ok(Json::quantity(self.mirror.gas_price()?)),
+            "eth_gasPrice" | "eth_baseFee" => Ok(Json::quantity(self.mirror.gas_price()?)),
             "eth_blobBaseFee" => Ok(Json::quantity(1u8)),
             "eth_feeHistory" => self.fee_history(chain?, params).await,
 
@@ -286,6 +290,7 @@ impl Api {
             "eth_getTransactionCount" => self.look_up(chain?, Lookup::nonce(params)?).await,
             "eth_getCode" => self.code(chain?, params).await,
             "eth_getStorageAt" => self.look_up(chain?, Lookup::storage(params)?).await,
+            "eth_getStorageValues" => self.storage_values(chain?, params).await,
             "eth_call" => self.call(chain?, params).await,
             "eth_estimateGas" => self.estimate_gas(chain?, params).await,
             "eth_createAccessList" => self.create_access_list(chain?, params).await,
@@ -296,6 +301,7 @@ impl Api {
 
             "eth_blockNumber" => self.block_number().await,
             "eth_getBlockByNumber" | "eth_getBlockByHash" => self.block(chain?, params).await,
+            "eth_getHeaderByNumber" | "eth_getHeaderByHash" => self.header(chain?, params).await,
             "eth_getBlockReceipts" => self.block_receipts(chain?, params).await,
             "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
                 self.count_in_block(chain?, params, |totals| totals.listed).await
@@ -334,7 +340,7 @@ impl Api {
             "flotilla_getTransactionStatus" => self.transaction_status(url, params).await,
             "flotilla_getLogsAfter" => self.logs_after(url, params).await,
             "flotilla_getJournal" => self.journal(url, params).await,
-            _ => Err(RpcError::MethodNotFound(method.chars().take(64).collect())),
+            _ => Err(super::unserved::not_found(method)),
         }
     }
 }

@@ -14,13 +14,20 @@ use crate::{
     limits,
     message::{Call, Params, only_bytes},
     render::Json,
-    send::{Origin, Outcome, Sent},
+    send::{Origin, Outcome, Sent, Terms},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
+use serde::Deserialize;
 use std::time::Duration;
 use tokio::time::timeout;
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct SendOptions {
+    expires_at_ms: Option<U64>,
+}
 
 impl Client {
     /// The answer to a send that is given up at any point.
@@ -42,23 +49,22 @@ impl Api {
         connection: &'a Connection,
         url: Option<Chain>,
         params: Option<&str>,
-        is_backlogged: bool,
+        refusal: Option<Refusal>,
     ) -> Result<impl Future<Output = Reply> + use<'a>, RpcError> {
-        let (raw, wait) = match only_bytes(params) {
-            Some(raw) => (raw, limits::SEND_TIMEOUT),
+        let (raw, wait, SendOptions { expires_at_ms }) = match only_bytes(params) {
+            Some(raw) => (raw, limits::SEND_TIMEOUT, SendOptions::default()),
             None => {
                 let params = Params::parse(params)?;
-                (params.at_most(2).and(params.required(0))?, sync_timeout(&params))
+                (params.at_most(3).and(params.required(0))?, sync_timeout(&params), params.or_default(2)?)
             }
         };
         let transaction = self.decode(url, raw)?;
-        let hash = transaction.hash;
+        let (hash, terms) =
+            (transaction.hash, Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) });
         let fail = move |failure| self.fail(Method::Sync, hash, failure);
         let entry = match self.sender.has_likely_executed(&hash) {
-            true => Box::pin(self.find_or_send(connection, transaction, is_backlogged)).left_future(),
-            false => {
-                self.send_for_entry(connection, transaction, is_backlogged).map_err(fail)?.right_future()
-            }
+            true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
+            false => self.send_for_entry(connection, transaction, terms).map_err(fail)?.right_future(),
         };
         Ok(timeout(wait, entry).then(move |entry| match entry.unwrap_or_else(|_| Err(timed_out(wait))) {
             Ok(entry) => self
@@ -90,11 +96,11 @@ impl Api {
         &self,
         connection: &Connection,
         transaction: Transaction,
-        is_backlogged: bool,
+        terms: Terms,
     ) -> Result<Placed, Failure> {
         match self.find(connection, &transaction).await? {
             Some(entry) => Ok(entry),
-            None => self.send_for_entry(connection, transaction, is_backlogged)?.await,
+            None => self.send_for_entry(connection, transaction, terms)?.await,
         }
     }
 
@@ -102,9 +108,9 @@ impl Api {
         &'a self,
         connection: &'a Connection,
         transaction: Transaction,
-        is_backlogged: bool,
+        terms: Terms,
     ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
-        let sent = self.sender.send(transaction, is_backlogged).map_err(Failure::Refused)?;
+        let sent = self.sender.send(transaction, terms).map_err(Failure::Refused)?;
         Ok(self.await_entry(connection, sent).map_ok(|(entry, _)| entry))
     }
 
@@ -160,7 +166,7 @@ impl Api {
                 return Ok(false);
             }
         }
-        let sent = self.sender.send(transaction, false).map_err(Failure::Refused)?;
+        let sent = self.sender.send(transaction, Terms::default()).map_err(Failure::Refused)?;
         if sent.is_repeat {
             return Ok(false);
         }

@@ -149,6 +149,7 @@ impl Api {
         let nonce = state.account(home, call.from).await?.nonce;
         if validates {
             call.access_list.get_or_insert_default();
+            call.gas = call.gas.min(TX_GAS_CAP);
             match claimed.unwrap_or(nonce) {
                 got if got < nonce => return Err(refused(Refusal::NonceTooLow { expected: nonce, got })),
                 got if got > nonce => return Err(refused(Refusal::NonceTooHigh { expected: nonce, got })),

@@ -55,7 +55,9 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
         _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown,
         Failure::Unknown(cause) => return unknown(&cause),
         // The gateway held it when this copy came, so only the first is told that a wait ran out.
-        Failure::JoinedRefused(refusal @ (Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. })) => {
+        Failure::JoinedRefused(
+            refusal @ (Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. } | Refusal::Expired),
+        ) => {
             return unknown(&format!("it was already pending, and that send was refused: {refusal}"));
         }
         Failure::JoinedRefused(refusal) => refusal.into(),

@@ -34,7 +34,7 @@ use confirm::Unconfirmed;
 use flotilla_lanes::{Recent, Tuning};
 use flotilla_log::LogClient;
 use flotilla_net::{Directory, Node, health::Condition};
-use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Session, Transaction};
+use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Refusal, Session, Transaction};
 use label::Marks;
 use lag::Lag;
 use parking_lot::Mutex;
@@ -90,6 +90,14 @@ pub struct Sender {
     waits: Mutex<[Duration; 4]>,
 }
 
+/// What applies to one send. A copy of a pending transaction ignores it.
+#[derive(Default)]
+pub struct Terms {
+    /// Why its client may add no transaction now.
+    pub refusal: Option<Refusal>,
+    pub expires_at_ms: Option<u64>,
+}
+
 pub struct Sent {
     pub outcome: oneshot::Receiver<Outcome>,
     /// It was pending here already.
@@ -139,8 +147,7 @@ impl Sender {
     }
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
-    /// `is_backlogged` says that the connection has no room for its receipt.
-    pub fn send(self: &Arc<Self>, transaction: Transaction, is_backlogged: bool) -> Result<Sent, RpcError> {
+    pub fn send(self: &Arc<Self>, transaction: Transaction, terms: Terms) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending();
         let was_known = pending.may_have_executed(&hash);
@@ -149,10 +156,11 @@ impl Sender {
             return Ok(Sent { outcome, is_repeat: true, was_known });
         }
         self.check_service(hash)?;
-        if is_backlogged {
-            return Err(RpcError::overloaded(Overload::SlowConnection));
+        if let Some(refusal) = terms.refusal {
+            return Err(refusal.into());
         }
         let outcome = pending.admit(transaction, &marks, Instant::now()).map_err(RpcError::overloaded)?;
+        terms.expires_at_ms.into_iter().for_each(|at| pending.set_expiry(&hash, at));
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);

@@ -26,7 +26,8 @@ pub fn apart<T: Send + 'static>(
     AbortOnDropHandle::new(tokio::spawn(work)).map(|ended| ended?)
 }
 
-/// The threads end when this is dropped.
+/// The threads end when its last clone is dropped.
+#[derive(Clone)]
 pub struct Workers {
     jobs: Arc<Mutex<FairJobs<Job>>>,
     wake: flume::Sender<()>,

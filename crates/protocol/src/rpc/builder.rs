@@ -57,6 +57,8 @@ pub struct Submission {
     pub lane: Lane,
     /// How much of its deadline has passed, with earlier builders too.
     pub waited_ms: u16,
+    /// A Unix time. From then on, by the builder's clock, it is refused.
+    pub expires_at_ms: Option<u64>,
 }
 
 /// Stands for the contract that a transaction mainly calls. Gateways work it out from the signed bytes. It decides

@@ -20,7 +20,7 @@ use tokio::{
     time::timeout,
 };
 
-/// What such a call counts as: a machine, and the memory of all the frames that the gas cap can buy.
+/// What such a call counts as: a machine, and the memory of all the frames that a transaction's gas can buy.
 const BYTES: usize = 32 << 20;
 
 /// The calls that are suspended. Each holds a clone, and notifies it as it ends.

@@ -30,11 +30,19 @@ impl Pending {
         }
     }
 
+    /// Has builders refuse it from this Unix time on.
+    pub fn set_expiry(&mut self, hash: &TxHash, at_ms: u64) {
+        self.waiting.entry(*hash).and_modify(|waiting| waiting.expires_at_ms = Some(at_ms));
+    }
+
     /// Takes a builder's refusal. Returns the nonce if this very transaction may have used it: the caller must
     /// then search the history, and call [`Self::settle`].
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal) -> Option<Nonce> {
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
-        if waiting.may_be_in_history || matches!(refusal, Refusal::NonceTooLow { .. } | Refusal::NonceTaken) {
+        // The builder does not look at the nonce of one that has expired.
+        let may_be_used =
+            matches!(refusal, Refusal::NonceTooLow { .. } | Refusal::NonceTaken | Refusal::Expired);
+        if waiting.may_be_in_history || may_be_used {
             waiting.stage = Stage::Suspended;
             return Some(waiting.nonce);
         }

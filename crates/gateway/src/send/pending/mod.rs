@@ -93,6 +93,7 @@ struct Waiting {
     stage: Stage,
     since: Instant,
     deadline: Instant,
+    expires_at_ms: Option<u64>,
     /// The last epoch in which it was forwarded.
     forwarded_in: Option<Epoch>,
     /// The follower has skipped frames since it was forwarded, so only the history can show that it has not executed.
@@ -168,6 +169,7 @@ impl Pending {
             stage: Stage::Recovering,
             since: now,
             deadline,
+            expires_at_ms: None,
             forwarded_in: None,
             may_be_in_history: false,
             waiters,
@@ -247,7 +249,8 @@ impl Pending {
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
             let waited_ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
-            batch.push(Submission { raw, signer, hash, lane: waiting.lane, waited_ms });
+            let Waiting { lane, expires_at_ms, .. } = *waiting;
+            batch.push(Submission { raw, signer, hash, lane, waited_ms, expires_at_ms });
             bytes < most_bytes
         });
         self.backed_up_since.take_if(|_| self.outbox.is_empty());

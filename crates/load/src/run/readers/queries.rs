@@ -86,7 +86,7 @@ impl Asker {
 
     /// Gives the chain, the method, its arguments, and what it reads if the judge is to see that.
     fn compose(&mut self, id: u64) -> (Chain, &'static str, String, Option<Query>) {
-        if id % 4 == 0
+        if id.is_multiple_of(4)
             && let Some((_, sent)) = self.shared.samples.pick(self.random.random())
         {
             return (sent.home, "eth_getTransactionReceipt", format!(r#""{}""#, sent.hash), None);
@@ -103,7 +103,7 @@ impl Asker {
             2 => ("eth_getTransactionCount", format!(r#""{owner:#x}""#), Query::Nonce(owner)),
             _ => ("eth_getBalance", format!(r#""{owner:#x}""#), Query::Balance(owner)),
         };
-        (user.home, method, first + r#","latest""#, (id % JUDGED_PERIOD == 0).then_some(query))
+        (user.home, method, first + r#","latest""#, id.is_multiple_of(JUDGED_PERIOD).then_some(query))
     }
 
     /// It goes to any gateway that is connected.
@@ -147,7 +147,7 @@ impl Asker {
 
     fn end(&mut self, id: u64, at: Micros) {
         self.served += u64::from(at != NEVER);
-        if id % TIMED_PERIOD == 0 {
+        if id.is_multiple_of(TIMED_PERIOD) {
             self.waits.push(if at == NEVER { NEVER } else { at.saturating_sub(self.due(id)) });
         }
         if self.waits.len() == BURST {

@@ -1,0 +1,98 @@
+//! `eth_fillTransaction`. Without it viem downloads the latest block before each send, to learn the base fee.
+
+use super::{Client, Polling, Reply, next_nonce::quantity_in};
+use crate::{
+    clients::Charge,
+    error::RpcError,
+    message::{Params, parsed_bytes},
+    render::Json,
+};
+use alloy_consensus::{SignableTransaction, TxEnvelope, TxType};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Bytes, Signature, TxKind, U256};
+use alloy_rpc_types_eth::{TransactionInput, TransactionRequest};
+use flotilla_protocol::{Chain, MAX_TX_BYTES, Refusal};
+use serde_json::json;
+
+impl Client {
+    /// It makes the reads that a wallet would, so it counts this gateway's pending sends.
+    pub(super) async fn fill_transaction(
+        &self,
+        url: Option<Chain>,
+        params: Option<&str>,
+        polling: Polling,
+    ) -> Reply {
+        let chain = url.ok_or(RpcError::NoChain)?;
+        let (mut request, _charge) = self.request_in(params)?;
+        super::calls::validate(&request, chain.id(self.api.chain_ids()))?;
+        let kind = type_of(&request)?;
+        fill_defaults(&mut request, kind, self.api.mirror.gas_price()?.into())?;
+        request.chain_id = Some(chain.id(self.api.chain_ids()));
+        if request.gas.is_none() {
+            let call = Json::of(&[&request]).to_string();
+            request.gas = Some(quantity_in(&self.read(url, "eth_estimateGas", Some(&call), polling).await?)?);
+        }
+        if request.nonce.is_none() {
+            let from = request.from.unwrap_or_default();
+            let account = format!(r#"["{from}","pending"]"#);
+            request.nonce = Some(quantity_in(&self.next_nonce(chain, from, Some(&account), polling).await?)?);
+        }
+        let unsigned = request.clone().build_typed_tx().or(Err(Refusal::UnsupportedType))?;
+        let blank = Signature::new(U256::ZERO, U256::ZERO, false);
+        let raw = Bytes::from(TxEnvelope::from(unsigned.into_signed(blank)).encoded_2718());
+        Ok(Json::of(&json!({ "raw": raw, "tx": request })))
+    }
+
+    fn request_in(&self, params: Option<&str>) -> Result<(TransactionRequest, Charge), RpcError> {
+        // Hex doubles it, and some clients give both `data` and `input`.
+        if params.is_some_and(|text| text.len() > 5 * MAX_TX_BYTES) {
+            return Err(Refusal::Oversized.into());
+        }
+        let mut charge = self.connection.charge(0);
+        charge.try_grow(params.map_or(0, parsed_bytes))?;
+        let params = Params::parse(params)?;
+        Ok((params.at_most(1).and(params.required(0))?, charge))
+    }
+}
+
+/// The type that its fields need, which must be the one that it names, if any.
+fn type_of(request: &TransactionRequest) -> Result<TxType, RpcError> {
+    let named = request.transaction_type;
+    let has_one_price =
+        request.gas_price.is_some() || (matches!(named, Some(0 | 1)) && !request.has_eip1559_fields());
+    let needed = match (has_one_price, request.authorization_list.is_some()) {
+        (false, true) => TxType::Eip7702,
+        (false, false) => TxType::Eip1559,
+        (true, true) => {
+            return Err(RpcError::invalid_params("both gasPrice and authorizationList specified"));
+        }
+        (true, false) if request.access_list.is_some() || named == Some(1) => TxType::Eip2930,
+        (true, false) => TxType::Legacy,
+    };
+    match named.filter(|named| *named != needed as u8) {
+        Some(named) => {
+            Err(RpcError::InvalidParams(format!("the fields do not fit transaction type {named}")))
+        }
+        None => Ok(needed),
+    }
+}
+
+/// The fee is the least that is taken now. Wallets add their own margin.
+fn fill_defaults(request: &mut TransactionRequest, kind: TxType, base_fee: u128) -> Result<(), RpcError> {
+    let input =
+        std::mem::take(&mut request.input).try_into_unique_input().map_err(RpcError::invalid_params)?;
+    (request.input, request.transaction_type) =
+        (TransactionInput::new(input.unwrap_or_default()), Some(kind as u8));
+    request.to.get_or_insert(TxKind::Create);
+    request.value.get_or_insert_default();
+    if kind != TxType::Legacy {
+        request.access_list.get_or_insert_default();
+    }
+    if matches!(kind, TxType::Legacy | TxType::Eip2930) {
+        request.gas_price.get_or_insert(base_fee);
+    } else {
+        let tip = *request.max_priority_fee_per_gas.get_or_insert(0);
+        request.max_fee_per_gas.get_or_insert(base_fee.saturating_add(tip));
+    }
+    Ok(())
+}

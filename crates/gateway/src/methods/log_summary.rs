@@ -1,0 +1,74 @@
+//! What a final block's logs mention, so that later searches skip the blocks in which they would find nothing. No I/O.
+
+use super::log_pages::logs_of;
+use crate::{block::Block, ledger::BlockPart};
+use alloy_primitives::B256;
+use alloy_rpc_types_eth::Filter;
+use flotilla_protocol::{Chain, Slot, codec::DecodeError};
+use flotilla_view::SizedCache;
+use foldhash::quality::FixedState;
+use std::{hash::BuildHasher, iter::once, sync::Arc};
+
+pub type LogSummaries = SizedCache<(Chain, Slot), LogSummary>;
+
+/// What a summary takes beside its keys.
+const ENTRY_BYTES: usize = 128;
+
+/// A key for each distinct address and topic, in ascending order.
+#[derive(Clone, Default)]
+pub struct LogSummary(Arc<[u32]>);
+
+/// Field 0 is the address, and the topics follow. A collision costs only a needless fetch.
+fn key(field: usize, value: B256) -> u32 {
+    FixedState::default().hash_one((field, value)) as u32
+}
+
+impl LogSummary {
+    pub fn of(block: &Block) -> Result<Self, DecodeError> {
+        let (mut keys, reference) = (Vec::new(), block.header.block(block.chain));
+        for (nth, stored) in (0..).zip(&block.parts) {
+            for ranked in logs_of(&BlockPart { block: reference, nth, stored: stored.clone() })?.0.iter() {
+                let values = once(ranked.log.address.into_word()).chain(ranked.log.topics.iter().copied());
+                keys.extend(values.enumerate().map(|(field, value)| key(field, value)));
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(Self(keys.into()))
+    }
+
+    pub fn bytes(&self) -> usize {
+        ENTRY_BYTES + size_of_val(&*self.0)
+    }
+
+    pub fn may_match(&self, filter: &Filter) -> bool {
+        let has = |field, value| self.0.binary_search(&key(field, value)).is_ok();
+        !self.0.is_empty()
+            && (filter.address.is_empty() || filter.address.iter().any(|address| has(0, address.into_word())))
+            && (1..)
+                .zip(&filter.topics)
+                .all(|(field, any)| any.is_empty() || any.iter().any(|it| has(field, *it)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{HOME, SIGNER, Story, TARGET, crossing};
+
+    #[test]
+    fn it_rules_out_only_filters_that_the_block_cannot_match() {
+        let mut story = Story::new(1 << 20);
+        story.execute(vec![crossing(0, true)]);
+        let summary = LogSummary::of(&story.ledger.block(HOME, 1).unwrap()).unwrap();
+        let (any, [logged, other]) = (Filter::new, [1, 2].map(B256::repeat_byte));
+        for filter in [any(), any().address(vec![SIGNER, TARGET]).event_signature(vec![other, logged])] {
+            assert!(summary.may_match(&filter) && !LogSummary::default().may_match(&filter));
+        }
+        for filter in
+            [any().address(SIGNER), any().address(TARGET).event_signature(other), any().topic1(logged)]
+        {
+            assert!(!summary.may_match(&filter));
+        }
+    }
+}

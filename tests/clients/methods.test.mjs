@@ -1,0 +1,67 @@
+// The newer standard methods, and the options of calls and sends.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { http, keccak256, pad, parseTransaction, toHex } from "viem";
+import { FAUCET, calldata, connect, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
+
+test("a stock viem send takes two requests, and fetches no block", async () => {
+  const [{ account }, to, methods] = [await newUser(1), await newCounter(1), /** @type {string[]} */ ([])];
+  const client = connect(1, account, http(httpUrl(1), { onFetchRequest: (_, { body }) => void methods.push(JSON.parse(`${body}`).method) }));
+  for (const type of /** @type {any[]} */ ([undefined, "legacy", "eip2930"])) {
+    const receipt = await client.sendTransactionSync({ to, data: calldata("add", 1n), type });
+    assert.deepEqual([receipt.type, methods.splice(0)], [type ?? "eip1559", ["eth_fillTransaction", "eth_sendRawTransactionSync"]]);
+  }
+});
+
+test("a filled transaction keeps what was given, and fails as its estimate would", async () => {
+  const { address: from, client } = await newUser(1);
+  await client.sendTransactionSync({ to: from });
+  const [{ raw, tx }, fee] = [await rpc(1, "eth_fillTransaction", { from, to: from, maxPriorityFeePerGas: "0x2" }), await rpc(1, "eth_baseFee")];
+  assert.deepEqual([tx.nonce, tx.gas, tx.maxFeePerGas, parseTransaction(raw).nonce], ["0x1", toHex(21_000), toHex(BigInt(fee) + 2n), 1]);
+  const given = { from, nonce: "0x9", gas: "0x1", gasPrice: "0x3", value: "0x4", input: "0xfe" };
+  assert.deepEqual((await rpc(1, "eth_fillTransaction", given)).tx, { ...given, from: from.toLowerCase(), to: null, type: "0x0", chainId: tx.chainId });
+  for (const [fields, code] of [[{ data: "0x5f5ffd" }, 3], [{ chainId: "0x1" }, -32000], [{ type: "0x3" }, -32602]]) {
+    assert.equal((await failure(1, "eth_fillTransaction", { from, ...Object(fields) })).code, code);
+  }
+});
+
+test("a call may use more gas than a transaction, and an estimate may not", async () => {
+  // It returns the gas that it has, unless that is under 2^24.
+  const to = `0x${"77".repeat(20)}`;
+  const params = [{ to }, "latest", { [to]: { code: "0x5a805f5260181c600b57fe5b60205ff3" } }];
+  assert.equal(Number(await rpc(1, "eth_call", ...params)), 50_000_000 - 21_002);
+  assert.match((await failure(1, "eth_estimateGas", ...params)).message, /invalid opcode/);
+});
+
+test("headers and storage values agree with the older methods, and absent methods say why", async () => {
+  const to = await newCounter(1);
+  const { blockHash, blockNumber } = await connect(1, FAUCET).sendTransactionSync({ to, data: calldata("add", 5n) });
+  const { transactions, uncles, withdrawals, ...header } = await rpc(1, "eth_getBlockByHash", blockHash, false);
+  assert.deepEqual([await rpc(1, "eth_getHeaderByHash", blockHash), await rpc(1, "eth_getHeaderByNumber", toHex(blockNumber))], [header, header]);
+  assert.equal(await rpc(1, "eth_getHeaderByNumber", "pending"), null);
+  assert.deepEqual(await rpc(1, "eth_getStorageValues", { [to]: ["0x7", "0x0"] }), { [to]: [pad("0x0"), pad("0x5")] });
+  assert.equal((await failure(1, "eth_getStorageValues", { [to]: [] })).code, -32602);
+  assert.match((await failure(1, "eth_getProof", to, [], "latest")).message, /does not exist.*flotilla_getProof/);
+});
+
+test("an order that expires behind a gap never executes, and frees its nonce", async () => {
+  const { sign } = await newUser(1);
+  const [stale, first, fresh] = [await sign(1, { value: 1n }), await sign(0), await sign(1, { value: 2n })];
+  const expiresAtMs = Date.now() + 300;
+  const { code, data } = await failure(1, "eth_sendRawTransactionSync", stale, null, { expiresAtMs });
+  assert.deepEqual([code, data, Date.now() >= expiresAtMs], [-32000, { reason: "expired" }, true]);
+  assert.equal((await failure(1, "eth_sendRawTransactionSync", first, null, { expiresAtMs })).data.reason, "expired");
+  for (const raw of [first, fresh]) await rpc(1, "eth_sendRawTransactionSync", raw, null, { expiresAtMs: Date.now() + 60_000 });
+  assert.equal(await rpc(1, "eth_getTransactionReceipt", keccak256(stale)), null);
+  assert.equal((await failure(1, "eth_sendRawTransactionSync", first, null, { expires: 1 })).code, -32602);
+});
+
+test("a resend gets its old receipt, however long ago it expired", async () => {
+  const raw = await (await newUser(1)).sign(0);
+  const receipt = await rpc(1, "eth_sendRawTransactionSync", raw);
+  // By then the gateway no longer holds its slot.
+  await reached("finalized", BigInt(receipt.blockNumber) + 17n);
+  assert.deepEqual(await rpc(1, "eth_sendRawTransactionSync", raw, null, { expiresAtMs: 1 }), receipt);
+});
