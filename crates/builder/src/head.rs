@@ -3,7 +3,7 @@
 use crate::{
     clock::Clock,
     cold::ColdKeys,
-    redo::{RUN_AHEAD, RedoStart, TIME_BUDGET},
+    redo::{AbandonedTapes, RUN_AHEAD, RedoStart, TIME_BUDGET, Tapes},
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
@@ -46,6 +46,9 @@ pub struct Head {
     pub reorged_at: Option<Instant>,
     /// See [`TIME_BUDGET`].
     pub redo_budget: Duration,
+    pub tapes: Tapes,
+    /// Until the redo's first frame.
+    abandoned: AbandonedTapes,
 }
 
 impl Head {
@@ -70,6 +73,8 @@ impl Head {
             redo_casualties: 0,
             reorged_at: None,
             redo_budget: TIME_BUDGET,
+            tapes: Tapes::default(),
+            abandoned: Arc::default(),
         }
     }
 
@@ -97,10 +102,12 @@ impl Head {
         match event {
             Event::Start { base, open } => {
                 self.verified = base.slot();
+                self.tapes = Tapes::default();
                 self.branch(open, None, now)
             }
             Event::Reorg(reorg) => {
                 self.reorged_at = Some(now);
+                self.abandoned = self.tapes.abandon_after(reorg.fork.slot());
                 self.verified = self.verified.min(reorg.fork.slot());
                 self.branch(&reorg.open, Some(&reorg.redo), now)
             }
@@ -125,13 +132,13 @@ impl Head {
                 self.verified = *slot;
                 return self.pace.verified(*slot, now);
             }
-            Event::Epoch(_)
-            | Event::Heartbeat
-            | Event::Origins(_)
-            | Event::Extract(_)
-            | Event::Final { .. } => return,
+            Event::Final { slot } => return self.tapes.finalize(*slot),
+            Event::Epoch(_) | Event::Heartbeat | Event::Origins(_) | Event::Extract(_) => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
+        if self.redo.as_ref().is_none_or(|redo| self.redo_cursor > 0 || redo.after_invalid_record) {
+            self.abandoned = Arc::default();
+        }
         if !was_redoing {
             self.redo_casualties = matches!(event, Event::CaughtUp { .. }).into();
         }
@@ -146,6 +153,7 @@ impl Head {
             suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
             is_thorough: self.redo_casualties > 1,
             cursor: self.redo_cursor,
+            tapes: self.abandoned.clone(),
             redo,
         })
     }

@@ -26,7 +26,7 @@ use tokio::{
 };
 
 /// How many chunks of a redo wait for the sequencer to want them.
-const LOADED: usize = 16;
+const LOADED: usize = 2;
 /// How many frames are encoded at once.
 const ENCODING: usize = 6;
 

@@ -101,7 +101,7 @@ impl<'a> Facts<'a> {
             Input::Prepaid => self.terms.fee(self.terms.gas_limit),
             Input::Timestamp => U256::from(self.env.timestamp),
             Input::Number => U256::from(self.env.slot),
-            Input::Prevrandao => self.env.prevrandao.into(),
+            Input::Prevrandao => self.env.randomness_for(&self.context.hash).prevrandao.into(),
         }
     }
 

@@ -26,6 +26,7 @@ mod roll;
 mod routine;
 mod scout;
 mod serial;
+mod tape;
 mod trace;
 mod walk;
 
@@ -39,9 +40,10 @@ pub use load::Load;
 pub use options::{Options, Scheduling, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use scout::Scout;
+pub use tape::{Fingerprint, Tape, Use};
 
-use alloy_primitives::{TxHash, map::B256Map};
-use flotilla_machine::{Env, Machine};
+use alloy_primitives::{B256, TxHash, map::B256Map};
+use flotilla_machine::{Env, Machine, RandomReaders};
 use flotilla_protocol::{Chain, Key, Params, SlotEnv, StateReader, Transaction};
 use parallel::Parallel;
 use plain::{Plain, Stopped};
@@ -57,6 +59,8 @@ pub struct Engine {
     pulse: Pulse,
     /// Those of a serial engine's last call.
     long_runs: LongRuns,
+    /// Those of the slot that has this seed. A long transaction's run may span many calls.
+    random_readers: (B256, Arc<RandomReaders>),
 }
 
 enum Kind {
@@ -88,6 +92,7 @@ impl Engine {
             clock: Clock::default(),
             pulse: Pulse::default(),
             long_runs: LongRuns::default(),
+            random_readers: Default::default(),
         }
     }
 
@@ -111,7 +116,12 @@ impl Engine {
         transactions: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
-        self.execute_in(&Env::new(&self.params, slot), state, transactions, limits)
+        let mut env = Env::new(&self.params, slot);
+        if self.random_readers.0 != env.prevrandao {
+            self.random_readers = (env.prevrandao, Arc::default());
+        }
+        env.random_readers = Some(self.random_readers.1.clone());
+        self.execute_in(&env, state, transactions, limits)
     }
 
     /// The same in any block environment, such as one from Ethereum's tests.
@@ -123,7 +133,7 @@ impl Engine {
         limits: Limits,
     ) -> Outcome {
         let plain = Plain { env, clock: &self.clock, pulse: &self.pulse };
-        match &mut self.kind {
+        let mut outcome = match &mut self.kind {
             Kind::Serial(machine, stale) => serial::execute(
                 machine,
                 stale.as_ref(),
@@ -134,7 +144,9 @@ impl Engine {
                 &mut self.long_runs,
             ),
             Kind::Parallel(parallel) => parallel.execute(plain, state, transactions, limits),
-        }
+        };
+        outcome.tape.finish(&outcome.batch, &outcome.left_out, env.random_readers.as_deref());
+        outcome
     }
 
     /// Gives a function that runs a transaction on the calling thread, only for the keys that it misses, in ascending order.

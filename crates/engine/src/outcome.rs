@@ -1,6 +1,6 @@
 //! What a caller asks of one call to the engine, and what it gets back.
 
-use crate::Load;
+use crate::{Load, Tape};
 use alloy_primitives::Address;
 use flotilla_protocol::{Batch, Chain, Key, Refusal};
 use std::time::Duration;
@@ -49,6 +49,7 @@ pub struct Outcome {
     /// Every transaction that is not in the batch, by its place in the offer, ascending.
     pub left_out: Vec<(usize, LeftOut)>,
     pub load: Load,
+    pub tape: Tape,
 }
 
 /// Why a transaction is not in the batch. It has had no effect.

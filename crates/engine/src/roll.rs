@@ -1,6 +1,6 @@
 //! Who gets a turn in one call: its limits, and the order among transactions that wait.
 
-use crate::{Clock, LeftOut, Limits, Load, Order, Outcome};
+use crate::{Clock, LeftOut, Limits, Load, Order, Outcome, Tape};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use flotilla_protocol::{Batch, Chain, TX_GAS_CAP, Transaction};
@@ -45,6 +45,7 @@ pub struct Roll {
     /// Senders that have a transaction waiting.
     waiting: HashSet<(Option<Chain>, Address)>,
     pub left_out: Vec<(usize, LeftOut)>,
+    pub tape: Tape,
     /// Of the included transactions' entries.
     weight: u64,
     /// Of their keys.
@@ -66,6 +67,7 @@ impl Roll {
             },
             waiting: HashSet::default(),
             left_out: Vec::new(),
+            tape: Tape::default(),
             weight: 0,
             keys: Load::default(),
         }
@@ -126,7 +128,7 @@ impl Roll {
     }
 
     pub fn into_outcome(self, batch: Batch) -> Outcome {
-        Outcome { batch, load: self.load(), left_out: self.left_out }
+        Outcome { batch, load: self.load(), left_out: self.left_out, tape: self.tape }
     }
 
     fn line(&self, (home, signer): (Chain, Address)) -> (Option<Chain>, Address) {

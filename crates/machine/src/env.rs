@@ -1,6 +1,7 @@
 //! What execution knows of its slot.
 
-use alloy_primitives::{Address, B256, U256};
+use crate::RandomReaders;
+use alloy_primitives::{Address, B256, TxHash, U256};
 use flotilla_protocol::{Chain, ChainIds, ChainSet, Params, Rules, Slot, SlotEnv};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -23,6 +24,8 @@ pub struct Env {
     pub ancestor_hash: Arc<dyn Fn(Chain, Slot) -> B256 + Send + Sync>,
     /// Accounts whose code a simulation has replaced. That code runs even in place of a precompile or the system contract.
     pub overridden_code: BTreeSet<(Chain, Address)>,
+    /// If given, it learns who reads `prevrandao` or `ancestor_hash`.
+    pub random_readers: Option<Arc<RandomReaders>>,
 }
 
 impl Env {
@@ -48,7 +51,14 @@ impl Env {
             always_tips: false,
             ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),
             overridden_code: BTreeSet::new(),
+            random_readers: None,
         }
+    }
+
+    /// Execution must reach `prevrandao` and `ancestor_hash` through this, or a redo could keep a result that has changed.
+    pub fn randomness_for(&self, reader: &TxHash) -> &Self {
+        self.random_readers.iter().for_each(|readers| readers.insert(reader));
+        self
     }
 
     /// The chain of this network that has this id.

@@ -1,9 +1,9 @@
 //! A part, read only as far as executing its transactions again takes.
 //!
-//! Most of a full decode goes on hashes that the part leaves out, and on results that a reorg has made void.
+//! Most of a full decode goes on hashes that the part leaves out, and on results. Those stay as they are stored.
 
 use crate::{
-    Chain, Changes, EncodedPart,
+    Chain, Changes, EncodedPart, StoredEntries,
     codec::DecodeError,
     packing::{Table, decompress},
     recover_signer,
@@ -21,6 +21,7 @@ pub struct SignedPart {
     /// Those whose home this chain is.
     pub transactions: Vec<SignedEntry>,
     pub dropped: Vec<TxHash>,
+    pub stored: StoredEntries,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,11 +52,14 @@ pub struct ListedPart {
 impl EncodedPart {
     pub fn decode_signed(&self) -> Result<SignedPart, DecodeError> {
         let packed = decompress(&self.0)?;
-        let (table, rest) = Table::read(&packed)?;
+        let mut mappings = Vec::new();
+        let (table, rest) = Table::read_with(&packed, |places| mappings.push(places))?;
         let mut reader = table.reader(rest);
-        let (changes, transactions) = (reader.changes()?, reader.signed_entries()?);
-        let part = SignedPart { chain: table.chain, changes, transactions, dropped: reader.dropped()? };
-        reader.finish().map(|()| part)
+        let (changes, (transactions, entries)) = (reader.changes()?, reader.signed_entries()?);
+        let (chain, dropped) = (table.chain, reader.dropped()?);
+        reader.finish()?;
+        let stored = StoredEntries { table, mappings, packed, entries };
+        Ok(SignedPart { chain, changes, transactions, dropped, stored })
     }
 
     pub fn decode_listed(&self) -> Result<ListedPart, DecodeError> {

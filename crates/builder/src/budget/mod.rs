@@ -137,7 +137,7 @@ impl Budget {
 
     /// Counts a frame. `state` must have its changes.
     pub fn spend(&mut self, batch: &Batch, load: Load, state: &impl StateReader) {
-        self.gas += batch.transactions.iter().map(|included| included.executed.gas_used).sum::<u64>();
+        self.gas += batch.gas_used();
         self.weights.push(self.load.weight);
         self.load.weight += load.weight + weight::frame(batch.dropped.len());
 

@@ -114,7 +114,7 @@ impl Checker {
 /// The runs as one outcome of the whole offer, apart from its changes.
 fn join(runs: impl Iterator<Item = Run>, offered: usize) -> Outcome {
     let (mut joined, mut end) = (Outcome::default(), 0);
-    for Run { places, offered, outcome: Outcome { mut batch, left_out, load }, .. } in runs {
+    for Run { places, offered, outcome: Outcome { mut batch, left_out, load, .. }, .. } in runs {
         // What waited in the run before was offered again.
         joined.left_out.retain(|(place, _)| *place < places.start);
         joined.left_out.extend(left_out.into_iter().map(|(place, why)| (places.start + place, why)));

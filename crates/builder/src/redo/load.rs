@@ -1,6 +1,9 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, OwedKeys, RedoStart, Slots, Source, chunk::Content, owed::Listing};
+use super::{
+    AbandonedTapes, Chunk, OwedKeys, RedoStart, Slots, Source, chunk::Content, owed::Listing,
+    queue::REUSED_TRANSACTIONS,
+};
 use crate::{
     digest::Digest,
     offload::offload,
@@ -11,17 +14,19 @@ use alloy_primitives::{
     map::{B256Map, B256Set},
 };
 use flotilla_log::LogClient;
-use flotilla_protocol::{ChainIds, Frame, FrameHash, RedoSource};
+use flotilla_protocol::{ChainIds, FRAME_WEIGHT, Frame, FrameHash, RedoSource};
 use flotilla_view::{Census, ChainKey};
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::sleep};
 
 /// Frames are decoded and handed over in groups of about this many transactions, however small each is.
-const GROUP: u64 = 1024;
+const GROUP: u64 = 2048;
 /// How many groups are fetched and decoded at once.
 const LOADING: usize = 6;
 const RELOAD_PAUSE: Duration = Duration::from_millis(100);
+
+type Group = Vec<(u64, RedoSource)>;
 
 #[derive(Clone)]
 pub struct Loader {
@@ -36,15 +41,18 @@ impl Loader {
     pub async fn load(self, start: RedoStart, chunks: mpsc::Sender<Chunk>) {
         let (census, recover_signers) = (self.census.clone(), start.redo.after_invalid_record);
         let (trusted_from, ids) = (start.cursor + start.suspects, self.chain_ids);
-        let mut loaded = pin!(self.read(start.sources().collect(), move |sources| {
+        let (tapes, court) = (start.tapes.clone(), self.court.clone());
+        let mut loaded = pin!(self.read(groups(start.sources(), &tapes), move |sources| {
             let is_suspect = sources[0].start < trusted_from;
-            let mut chunk = Chunk::of(&sources, ids);
+            let mut chunk = Chunk::of(&sources, ids, &tapes);
             if recover_signers {
                 chunk.correct_signers();
             }
-            // Only a trial needs to be told of the keys that the view has.
-            if !is_suspect {
-                chunk.keys = census.missing(&chunk.keys);
+            let missing = census.missing(&chunk.keys);
+            match court.as_ref().filter(|_| is_suspect) {
+                // A trial needs to be told of the keys that the view has too.
+                Some(court) => court.warm(missing),
+                None => chunk.keys = missing,
             }
             chunk
         }));
@@ -69,8 +77,8 @@ impl Loader {
         let mut all = OwedKeys::with_room_for(start.redo.transactions() as usize);
         let (slots, ids) = (Slots::of(&start.redo), self.chain_ids);
         let list = move |sources: Vec<Source>| Vec::from_iter(sources.iter().map(|it| Listing::of(it, ids)));
-        let mut groups = pin!(self.read(start.key_sources().collect(), list));
-        while let Some(group) = groups.next().await {
+        let mut listed = pin!(self.read(groups(start.key_sources(), &start.tapes), list));
+        while let Some(group) = listed.next().await {
             group.into_iter().for_each(|listing| all.add(listing, &slots));
         }
         all
@@ -89,24 +97,23 @@ impl Loader {
                 parts.flat_map(|(chain, changes)| changes.reads.into_iter().map(move |key| (chain, key))),
             )
         };
-        self.read(redone.collect(), reads).concat().await
+        self.read(groups(redone, &start.tapes), reads).concat().await
     }
 
     /// Decodes groups of sources on other threads, and gives the results in order.
     fn read<T: Send + 'static>(
         &self,
-        sources: Vec<(u64, RedoSource)>,
+        groups: Vec<Group>,
         decode: impl Fn(Vec<Source>) -> T + Clone + Send + 'static,
     ) -> impl Stream<Item = T> {
-        let groups = sources.chunk_by(share_a_group);
-        let read = move |group: Vec<(u64, RedoSource)>| {
+        let read = move |group: Group| {
             let decode = decode.clone();
             self.sources(group).then(|sources| offload(move || decode(sources)))
         };
-        stream::iter(Vec::from_iter(groups.map(<[_]>::to_vec))).map(read).buffered(LOADING)
+        stream::iter(groups).map(read).buffered(LOADING)
     }
 
-    async fn sources(&self, group: Vec<(u64, RedoSource)>) -> Vec<Source> {
+    async fn sources(&self, group: Group) -> Vec<Source> {
         let hashes = B256Set::from_iter(group.iter().filter_map(|(_, source)| frame_of(source)));
         let frames = join_all(hashes.into_iter().map(async |hash| (hash, self.frame(hash).await))).await;
         let frames = B256Map::from_iter(frames);
@@ -143,10 +150,23 @@ async fn try_out(sitting: &mut Sitting, chunk: &Chunk, hints: Vec<ChainKey>) -> 
     guilty
 }
 
-/// Nothing passes a competing transaction, so its trial must not wait for that of the revoked ones after it.
-fn share_a_group(earlier: &(u64, RedoSource), later: &(u64, RedoSource)) -> bool {
-    let is_competing = |source| matches!(source, &RedoSource::Competing(_));
-    earlier.0 / GROUP == later.0 / GROUP && is_competing(&earlier.1) == is_competing(&later.1)
+/// A group of frames that have tapes may become one frame, so it must fit in one, with room for its reruns.
+pub(super) fn groups(sources: impl Iterator<Item = (u64, RedoSource)>, tapes: &AbandonedTapes) -> Vec<Group> {
+    let (mut groups, mut last_kind, mut places, mut weight) = (Vec::<Group>::new(), None, 0, 0);
+    for (place, source) in sources {
+        let taped = frame_of(&source).map(|frame| tapes.get(&frame));
+        // Nothing passes a competing transaction, so its trial must not wait for that of the revoked ones after it.
+        let kind = taped.map(|taped| taped.map(|it| it.conditions));
+        let (most, its_weight) =
+            taped.flatten().map_or((GROUP, 0), |it| (REUSED_TRANSACTIONS, it.load.weight));
+        (places, weight) = (places + source.transactions(), weight + its_weight);
+        if last_kind.replace(kind) != Some(kind) || places > most || weight > FRAME_WEIGHT / 2 {
+            (places, weight) = (source.transactions(), its_weight);
+            groups.push(Vec::new());
+        }
+        groups.last_mut().expect("the first source starts one").push((place, source));
+    }
+    groups
 }
 
 #[cfg(test)]
@@ -157,7 +177,7 @@ mod tests {
     fn competing_transactions_are_tried_apart_from_revoked_ones() {
         let competing = RedoSource::Competing(Default::default());
         let revoked = RedoSource::Abandoned { frame: Default::default(), skip: 0, count: 1 };
-        let sources = Vec::from_iter((0..).zip([competing.clone(), competing, revoked.clone(), revoked]));
-        assert!(sources.chunk_by(share_a_group).map(<[_]>::len).eq([2, 2]));
+        let sources = (0..).zip([competing.clone(), competing, revoked.clone(), revoked]);
+        assert!(groups(sources, &Default::default()).iter().map(Vec::len).eq([2, 2]));
     }
 }

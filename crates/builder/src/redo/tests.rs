@@ -356,7 +356,8 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
 #[test]
 fn a_false_signer_is_corrected() {
     let right = [0, 2, 4].map(|user| sign(user, 0, address(1), 1));
-    let mut chunk = Chunk::of(&right.map(|transaction| source(&transaction)), ChainIds::TEST);
+    let mut chunk =
+        Chunk::of(&right.map(|transaction| source(&transaction)), ChainIds::TEST, &Arc::default());
     chunk.items[0].transaction = None;
     Arc::make_mut(chunk.items[2].transaction.as_mut().unwrap()).signer = address(9);
     chunk.correct_signers();

@@ -11,7 +11,7 @@ use crate::{
     read_ahead::{Crowd, after_run},
     stage::Stage,
 };
-use flotilla_engine::{Limits, Load, Outcome};
+use flotilla_engine::{Limits, Load, Outcome, Tape};
 use flotilla_machine::Env;
 use flotilla_protocol::{Batch, Chain, Changes, Overload, Rules, SlotEnv};
 use std::time::{Duration, Instant};
@@ -230,7 +230,7 @@ impl Term {
         (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
-        let Outcome { batch, left_out, load } = outcome;
+        let Outcome { batch, left_out, load, tape } = outcome;
         let settle = || self.pool.settle(offer, left_out, now);
         let mut settled = if batch.transactions.is_empty() {
             settle()
@@ -249,7 +249,7 @@ impl Term {
             let used = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
             head.pace.spend(asked, used);
             self.pool.note_gas(&settled.included, &batch);
-            self.issue(head, (batch, load), settled.included, now, effects);
+            self.issue(head, (batch, load, tape), settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {
             self.outbox.refuse(pending, refusal);
@@ -295,8 +295,8 @@ impl Term {
     /// The view must have the batch's changes.
     pub(super) fn issue(
         &mut self,
-        head: &Head,
-        (batch, load): (Batch, Load),
+        head: &mut Head,
+        (batch, load, tape): (Batch, Load, Tape),
         included: Vec<Pending>,
         now: Instant,
         effects: &mut Vec<Effect>,
@@ -306,6 +306,7 @@ impl Term {
         let submitters = Submitters::of(&included);
         self.run.frame_began = now;
         let id = self.outbox.issue(included, now);
+        head.tapes.push(id.clone(), self.run.env.as_ref().expect("a slot is open"), tape, load);
         effects.push(Effect::Publish(Job::Frame {
             id,
             batch,

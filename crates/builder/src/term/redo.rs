@@ -9,11 +9,11 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
+    redo::{Chunk, Conditions, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
 };
 use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
-use flotilla_protocol::{Refusal, Settings, Slot, SlotEnv, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{FRAME_WEIGHT, Refusal, Settings, Slot, SlotEnv, TX_GAS_CAP, Transaction};
 use flotilla_view::View;
 use std::{
     sync::Arc,
@@ -21,7 +21,7 @@ use std::{
 };
 
 /// How long one of a redo's frames may execute.
-const FRAME_TIME: Duration = Duration::from_millis(25);
+const FRAME_TIME: Duration = Duration::from_millis(50);
 /// A redo that has work to do gets this long between two frames of new transactions, which take a third of that.
 const TURN: Duration = Duration::from_millis(30);
 /// The same while sends queue and none will be refused for its wait. Many that try to pass must then run again after the redo.
@@ -179,8 +179,11 @@ impl Term {
         let Some(redo) = &mut self.run.redo else { return };
         redo.turn_began.get_or_insert(now);
         redo.retry_at = Some(now + RETRY_GAP);
-        let Progress { places, batch, load, lacks_room, garbage } =
-            match self.run.budget.limits(&head.params, head.tip.record(), Duration::ZERO) {
+        // Once the log has caught up there will be room for a whole frame, which can reuse results.
+        let is_worth_it = |limits: &Limits| limits.load.weight >= FRAME_WEIGHT || self.outbox.steps() == 0;
+        let Progress { places, batch, load, tape, lacks_room, garbage } =
+            match self.run.budget.limits(&head.params, head.tip.record(), Duration::ZERO).filter(is_worth_it)
+            {
                 None => Progress { lacks_room: true, ..Progress::default() },
                 Some(limits) => {
                     let limits = Limits { time: FRAME_TIME, order: Order::Strict, ..limits };
@@ -188,6 +191,8 @@ impl Term {
                     let (end, is_checked) = (redo.slot_end(), redo.after_invalid_record);
                     let setting = Setting {
                         env: &Env::new(&head.params, env),
+                        conditions: Conditions::of(env),
+                        limits,
                         view,
                         cold,
                         owed,
@@ -196,8 +201,8 @@ impl Term {
                         pulse: executor.pulse(),
                         clock: executor.clock.clone(),
                     };
-                    redo.queue.attempt(setting, |offer| {
-                        (executor.execute(view, env, offer, limits, is_checked), executor.long_runs())
+                    redo.queue.attempt(setting, |state, offer, limits| {
+                        (executor.execute(state, env, offer, limits, is_checked), executor.long_runs())
                     })
                 }
             };
@@ -217,7 +222,7 @@ impl Term {
         self.pool.redo_reached(self.run.redo_cursor);
         metrics::counter!("flotilla_builder_redone_total").increment(places as u64);
         head.view.apply(changes(&batch));
-        self.issue(head, (batch, load), Vec::new(), now, effects);
+        self.issue(head, (batch, load, tape), Vec::new(), now, effects);
         if is_finished {
             tracing::info!(transactions = self.run.redo_cursor, "redone");
             (self.run.redo, self.trusted) = (None, None);

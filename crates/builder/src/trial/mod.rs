@@ -127,6 +127,11 @@ impl Court {
         evidence.await.ok()
     }
 
+    /// Has the builder fetch keys that a later round will ask for.
+    pub fn warm(&self, keys: Vec<ChainKey>) {
+        _ = self.inquiries.try_send(Input::Inquiry { keys, reply: oneshot::channel().0 });
+    }
+
     fn convict(&self, hash: TxHash) {
         tracing::error!(transaction = %hash, "setting aside a transaction that stops the builder");
         metrics::counter!("flotilla_builder_poisonous_total").increment(1);

@@ -13,7 +13,7 @@ pub use table::{CellId, Table};
 pub use trail::{Shift, Trail};
 
 use crate::{
-    Load,
+    Load, Use,
     found::{Found, Kind},
     mark::Mark,
     program::Field,
@@ -179,7 +179,10 @@ impl<'c> Cells<'c> {
                 cell
             }
         };
-        (0..count).for_each(|read| _ = cell(self, read));
+        for read in 0..count {
+            let cell = cell(self, read);
+            self.table.tape.note(self.table.mark(cell), Use::Read);
+        }
         for (read, value) in writes {
             let cell = cell(self, read);
             self.set(cell, &value);
@@ -201,15 +204,17 @@ impl<'c> Cells<'c> {
 
     /// `before` is the coinbase's account from before the call.
     pub fn open_coinbase(&mut self, tip: &Tip, before: &Value) {
-        let cell = self.open(tip.chain, &tip.key(), before);
-        self.table.set(cell, Field::Balance, self.field(cell, Field::Balance));
+        let (chain, key) = (tip.chain, &tip.key());
+        let cell = self.open_marked(Mark::new(chain, key), || Found::new(chain, key, before));
         self.coinbases[tip.chain.index()] = Some(cell);
     }
 
     #[inline]
     pub fn credit(&mut self, tip: &Tip) {
         let cell = self.coinbases[tip.chain.index()].expect("it has been opened");
-        self.table.set(cell, Field::Balance, self.field(cell, Field::Balance).saturating_add(tip.amount));
+        let balance = self.field(cell, Field::Balance).saturating_add(tip.amount);
+        self.table.set_as(Use::Credit, cell, Field::Balance, balance);
+        self.table.tape.note_tip(tip.amount);
     }
 
     /// Code that a program stands for has no cell, but the changes list it.
@@ -229,7 +234,12 @@ impl<'c> Cells<'c> {
         self.table.set(cell, Field::Nonce, U256::ONE);
         self.table.set(cell, Field::CodeHash, hash.into());
         let cell = self.open(self.table.mark(cell).chain(), &Key::Code(hash), &Value::Absent);
-        self.codes.insert(cell, code.into());
+        self.set_code(cell, code.into());
+    }
+
+    fn set_code(&mut self, cell: CellId, code: Bytes) {
+        self.table.tape.note(self.table.mark(cell), Use::Write);
+        self.codes.insert(cell, code);
     }
 
     #[inline]
@@ -257,7 +267,7 @@ impl<'c> Cells<'c> {
     fn set(&mut self, cell: CellId, value: &Value) {
         match value {
             Value::Word(word) => self.table.set(cell, Field::Word, *word),
-            Value::Code(code) => drop(self.codes.insert(cell, code.clone())),
+            Value::Code(code) => self.set_code(cell, code.clone()),
             _ if self.first(cell).kind == Kind::Storage => self.table.set(cell, Field::Word, U256::ZERO),
             account => {
                 for field in [Field::Balance, Field::Nonce] {
@@ -272,13 +282,15 @@ impl<'c> Cells<'c> {
     }
 
     fn open(&mut self, chain: Chain, key: &Key, first: &Value) -> CellId {
-        self.open_marked(Mark::new(chain, key), || Found::new(chain, key, first))
+        let mark = Mark::new(chain, key);
+        self.table.tape.note(mark, Use::Read);
+        self.open_marked(mark, || Found::new(chain, key, first))
     }
 
     #[inline]
     fn open_marked(&mut self, mark: Mark, first: impl FnOnce() -> Found) -> CellId {
         let known = self.table.len();
-        let cell = self.table.open(mark, OWN + self.own.len() as u32);
+        let cell = self.table.open_unread(mark, OWN + self.own.len() as u32);
         if cell == known {
             self.own.push(first());
         }
