@@ -6,8 +6,10 @@ use crate::{
     fetch::Fetcher,
     intake::Intake,
     offload::offload,
+    overlap::Inbox,
     run::{KeyReading, Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
+    stage::Stage,
 };
 use flotilla_engine::Pulse;
 use flotilla_protocol::Slot;
@@ -29,6 +31,8 @@ const TICK: Duration = Duration::from_millis(20);
 const INPUT_TIME: Duration = Duration::from_millis(5);
 /// How many lists of transactions are freed together. Each frame leaves two.
 const GARBAGE_LISTS: usize = 8;
+/// Shorter turns of the loop are many, and are not recorded.
+const NOTABLE_TURN: Duration = Duration::from_micros(500);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Driver {
@@ -42,7 +46,7 @@ pub struct Driver {
     pub window: watch::Sender<RangeInclusive<Slot>>,
     /// From the follower. The thread ends when this closes.
     pub events: mpsc::Receiver<Input>,
-    pub submissions: mpsc::Receiver<Input>,
+    pub submissions: Inbox,
     pub answers: mpsc::Receiver<Input>,
     pub garbage: Vec<Box<dyn Send>>,
 }
@@ -71,12 +75,16 @@ impl Driver {
             self.perform();
 
             let fed = Instant::now();
-            self.sequencer.step(fed);
+            self.sequencer.step_beside(&mut self.submissions, fed);
             let now = Instant::now();
             self.sequencer.fetch(now);
             self.perform();
             on_inputs.increment((fed - awake).as_micros() as u64);
             on_steps.increment((now - fed).as_micros() as u64);
+            if now - awake >= NOTABLE_TURN {
+                Stage::Turn.record(now - awake);
+                Stage::Inputs.record(fed - awake);
+            }
             if now >= reported + REPORT_INTERVAL {
                 self.sequencer.report();
                 reported = now;
@@ -116,7 +124,7 @@ impl Driver {
             Some(answer) = self.answers.recv(), if wants_answers => answer,
             Some(event) = self.events.recv() => event,
             Some(chunk) = redo, if wants_redo => Input::Run(RunNews::Redo(chunk)),
-            Some(batch) = self.submissions.recv(), if wants_transactions => batch,
+            Some(batch) = self.submissions.next(), if wants_transactions => batch,
         }
     }
 
@@ -228,7 +236,7 @@ mod tests {
             window: watch::Sender::new(sequencer.window()),
             sequencer,
             events,
-            submissions,
+            submissions: Inbox::new(submissions),
             answers,
             garbage: Vec::new(),
         };
@@ -240,6 +248,6 @@ mod tests {
             unconstrained(async { driver.feed() }).await;
             assert!(!driver.answers.is_empty());
         }
-        assert!(driver.events.is_empty() && driver.submissions.is_empty());
+        assert!(driver.events.is_empty() && gateway.capacity() == ANSWERS);
     }
 }

@@ -3,13 +3,14 @@
 use crate::{
     clock::Clock,
     cold::ColdKeys,
+    overlap::Overlap,
     redo::{AbandonedTapes, RUN_AHEAD, RedoStart, TIME_BUDGET, Tapes},
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
     Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, Settings, Slot, SlotEnv, Tip,
 };
-use flotilla_view::View;
+use flotilla_view::{Fetched, View};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -19,6 +20,9 @@ pub struct Head {
     pub params: Params,
     /// Runs ahead of `tip` by the frames and seals that this builder has issued.
     pub view: View,
+    /// What the view has yet to take in.
+    pub prefetched: Vec<Fetched>,
+    pub overlap: Overlap,
     pub cold: ColdKeys,
     pub tuning: Tuning,
     pub pace: Pace,
@@ -58,6 +62,8 @@ impl Head {
         Self {
             params,
             view,
+            prefetched: Vec::new(),
+            overlap: Overlap::default(),
             cold,
             tuning: Tuning::default(),
             pace: Pace::new(Tuning::default()),

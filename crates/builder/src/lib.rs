@@ -8,7 +8,7 @@
 //!
 //! The `sequencer` decides everything and does no I/O. It keeps the `head` (the committed tip and the view),
 //! and while it holds the epoch a `term` (the `pool`, `admission`, the `redo` and the `outbox`). The `driver`
-//! runs it on its own thread. Decoding, encoding and waiting all happen elsewhere.
+//! runs it on its own thread, and the engine and the view `overlap` with that. Decoding, encoding and waiting all happen elsewhere.
 
 mod admission;
 mod assembler;
@@ -30,6 +30,7 @@ mod head;
 mod intake;
 mod offload;
 mod outbox;
+mod overlap;
 mod pending;
 mod pool;
 mod prefetch;
@@ -58,6 +59,7 @@ use crate::{
     fetch::Fetcher,
     follow::Following,
     intake::{Intake, Trials},
+    overlap::{Inbox, STACK_BYTES},
     prefetch::{Predictor, Prefetcher},
     redo::Loader,
     run::Runner,
@@ -82,7 +84,7 @@ use tokio::{
 
 /// The length of each of the execution thread's queues, in events, batches or answers.
 const QUEUE: usize = 256;
-const THREADS_FOR_VIEW_HELPERS: usize = 4;
+const THREADS_FOR_HELPERS: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -123,7 +125,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let mut sequencer =
         Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
     sequencer.tune(tuning);
-    if spec.threads >= THREADS_FOR_VIEW_HELPERS {
+    if spec.threads >= THREADS_FOR_HELPERS {
         sequencer.start_helpers()?;
     }
 
@@ -195,7 +197,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         standing: standing_sender,
         window: window_sender,
         events,
-        submissions,
+        submissions: Inbox::new(submissions),
         answers,
         garbage: Vec::new(),
     })?;
@@ -229,9 +231,6 @@ fn spawn_execution_thread(driver: Driver) -> std::io::Result<oneshot::Receiver<(
     })?;
     Ok(stopped)
 }
-
-/// The engine runs on this stack.
-const STACK_BYTES: usize = 64 << 20;
 
 fn router(intake: &Arc<Intake>, faults: &Arc<Faults>, fault_injection: bool) -> Router {
     let (submissions, refusals, faults) = (intake.clone(), intake.clone(), faults.clone());

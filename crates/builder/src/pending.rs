@@ -40,7 +40,7 @@ pub struct Pending {
     pub expires_at_ms: u64,
     /// The engine has run it off to the side.
     pub is_long: bool,
-    /// Its number in the pool's order of arrival.
+    /// Its number in the pool's order of arrival, or zero until it has one.
     pub place: u64,
     /// The rounds of fetching that it has waited for after a turn, and [without one](crate::chase).
     pub fetch_rounds: u8,

@@ -9,6 +9,7 @@ use crate::{
     effect::Effect,
     executor::Executor,
     head::Head,
+    overlap::{Inbox, Overlap},
     pending::Pending,
     redo::{Chunk, OwedKeys},
     term::Term,
@@ -103,8 +104,6 @@ pub struct Sequencer {
     term: Option<Term>,
     /// The branch whose owed keys it reads as a standby.
     reading_keys_of: Option<Branch>,
-    /// One for each slot that was read. The view takes them in before the next step, on its helpers if they are large.
-    prefetched: Vec<Fetched>,
     effects: Vec<Effect>,
 }
 
@@ -121,7 +120,6 @@ impl Sequencer {
             lease: None,
             term: None,
             reading_keys_of: None,
-            prefetched: Vec::new(),
             effects: Vec::new(),
         }
     }
@@ -157,6 +155,7 @@ impl Sequencer {
     }
 
     pub fn start_helpers(&mut self) -> std::io::Result<()> {
+        self.head.overlap = Overlap::start()?;
         self.head.view.start_helpers()
     }
 
@@ -191,11 +190,16 @@ impl Sequencer {
         std::mem::take(&mut self.effects)
     }
 
-    /// Executes a frame or seals the slot, if either is due.
+    #[cfg(test)]
     pub fn step(&mut self, now: Instant) {
-        self.prefetched.drain(..).for_each(|fetched| _ = self.head.view.install(fetched));
+        self.step_beside(&mut Inbox::new(tokio::sync::mpsc::channel(1).1), now)
+    }
+
+    /// Executes a frame or seals the slot, if either is due. Meanwhile it may take transactions from `inbox`.
+    pub fn step_beside(&mut self, inbox: &mut Inbox, now: Instant) {
+        self.head.view.install_all(&std::mem::take(&mut self.head.prefetched));
         if let Some(term) = &mut self.term {
-            term.step(&mut self.head, &mut self.executor, now, &mut self.effects);
+            term.step(&mut self.head, &mut self.executor, inbox, now, &mut self.effects);
         }
     }
 
@@ -250,14 +254,7 @@ impl Sequencer {
                 head.cold.hurry();
                 _ = reply.send(Evidence { env: head.tip.env().clone(), values });
             }
-            Input::Prefetched(fetched) => match self.prefetched.iter_mut().find(|it| it.slot == fetched.slot)
-            {
-                Some(earlier) => {
-                    earlier.keys.extend(fetched.keys);
-                    earlier.values.extend(fetched.values);
-                }
-                None => self.prefetched.push(fetched),
-            },
+            Input::Prefetched(fetched) => head.prefetched.push(fetched),
             Input::Requested(keys) => head.cold.requested(keys, now),
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),

@@ -1,6 +1,6 @@
 //! The parts of a receipt's wait that pass in the builder, as `flotilla_builder_stage_seconds`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// `Commit` follows `BeforeExecution`. The others are within them.
 #[derive(Clone, Copy)]
@@ -11,8 +11,15 @@ pub enum Stage {
     Prefetch,
     /// One predicted key. Sampled.
     ColdRead,
+    /// One turn of the sequencer's loop. The next four are within it.
+    Turn,
+    Inputs,
+    /// Choosing a frame's transactions.
+    Offer,
     /// One call to the engine.
     Execution,
+    /// Giving its results to the view.
+    Writes,
     /// From the start of a frame's execution until the builder sees it committed.
     Commit,
     /// One frame.
@@ -20,12 +27,22 @@ pub enum Stage {
 }
 
 impl Stage {
+    pub fn time<T>(self, work: impl FnOnce() -> T) -> T {
+        let (started, done) = (Instant::now(), work());
+        self.record(started.elapsed());
+        done
+    }
+
     pub fn record(self, time: Duration) {
         let stage = match self {
             Self::BeforeExecution => "before_execution",
             Self::Prefetch => "prefetch",
             Self::ColdRead => "cold_read",
+            Self::Turn => "turn",
+            Self::Inputs => "inputs",
+            Self::Offer => "offer",
             Self::Execution => "execution",
+            Self::Writes => "writes",
             Self::Commit => "commit",
             Self::Encoding => "encoding",
         };

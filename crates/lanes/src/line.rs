@@ -20,6 +20,8 @@ pub struct Turn {
     pub throttled: usize,
     /// Those that are in line but need no room: they are being worked on, or have only just joined.
     pub underway: usize,
+    /// Those that came [too late](crate::Lines::is_turn_running) for it.
+    pub latecomers: usize,
 }
 
 pub struct Line<Q> {
@@ -67,7 +69,7 @@ impl<Q> Line<Q> {
 
     /// How many this turn had no room for.
     pub fn left(&self) -> usize {
-        self.waiting.saturating_sub(self.turn.underway)
+        self.waiting.saturating_sub(self.turn.underway + self.turn.latecomers)
     }
 
     pub fn end_turn(&mut self, tuning: &Tuning, now: Instant) {

@@ -47,6 +47,8 @@ pub struct Lines<Q> {
     turns_starved: u32,
     is_common_last: bool,
     last_place: u64,
+    /// Meanwhile, those that join a line are no sign that it is behind.
+    pub is_turn_running: bool,
 }
 
 impl<Q: Default> Lines<Q> {
@@ -63,6 +65,7 @@ impl<Q: Default> Lines<Q> {
             turns_starved: 0,
             is_common_last: false,
             last_place: 0,
+            is_turn_running: false,
         }
     }
 
@@ -137,6 +140,9 @@ impl<Q: Default> Lines<Q> {
     /// Notes that transactions have joined a line. It stays open until they have [left](Self::leave).
     pub fn join(&mut self, line: LineId, count: usize) {
         self.line(line).waiting += count;
+        if self.is_turn_running {
+            self.turn(line).latecomers += count;
+        }
     }
 
     pub fn leave(&mut self, line: LineId, count: usize) {

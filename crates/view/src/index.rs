@@ -56,6 +56,10 @@ impl Index {
         Self { segments, stripe, census: census.clone() }
     }
 
+    pub fn covers(&self, key: &Key) -> bool {
+        stripe_of(key) == self.stripe
+    }
+
     pub fn clear(&mut self) {
         for at in 0..SEGMENTS {
             self.segments[at].1 = 0;

@@ -24,7 +24,7 @@ const STEPS_PER_UPDATE: usize = 4;
 /// What an entry costs, with its share of the index.
 const ENTRY_BYTES: usize = size_of::<Entry>() + 16;
 
-pub(crate) type Update<'a> = (Chain, &'a Key, &'a Value);
+type Update<'a> = (Chain, &'a Key, &'a Value);
 
 /// Two cache lines. It is vacant if its newest value is unknown.
 #[repr(C, align(64))]
@@ -105,19 +105,27 @@ impl Stripe {
         black_box(places.filter_map(both_lines).fold(0, u64::wrapping_add));
     }
 
-    pub fn write(&mut self, writes: &[Update], stamp: Stamp) {
+    /// Like [`Self::fill`], it passes over other stripes' keys.
+    pub fn write<'a>(&mut self, writes: impl Iterator<Item = Update<'a>>, stamp: Stamp) {
+        let writes = &self.own(writes);
         self.journal.trim(self.usage.horizon, 2 * writes.len());
         self.update(writes, |journal, id, newest, value| journal.write(id, newest, Stored::of(value), stamp));
     }
 
     /// Takes a shard's values as of `stamp`, except for keys whose history already reaches back that far.
-    pub fn fill(&mut self, values: &[Update], stamp: Stamp) {
-        self.update(values, |journal, _, newest, value| {
+    pub fn fill<'a>(&mut self, values: impl Iterator<Item = Update<'a>>, stamp: Stamp) {
+        self.update(&self.own(values), |journal, _, newest, value| {
             let version = journal.at_mut(newest, stamp);
             if version.value.is_unknown() {
                 version.value = Stored::of(value);
             }
         });
+    }
+
+    fn own<'a>(&self, updates: impl Iterator<Item = Update<'a>>) -> Vec<Update<'a>> {
+        let mut own = Vec::with_capacity(PAGE);
+        updates.filter(|(_, key, _)| self.index.covers(key)).for_each(|update| own.push(update));
+        own
     }
 
     /// Undoes every write after `stamp`.

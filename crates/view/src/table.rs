@@ -4,11 +4,14 @@ use crate::{
     history::Stored,
     index::{Census, Index, STRIPES, stripe_of},
     layers::Stamp,
-    stripe::{Stripe, Update},
+    stripe::Stripe,
 };
 use flotilla_protocol::{Chain, Key};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::io;
+
+/// What some 600 transactions write and fetch. Less is not worth the risk of waiting for a helper that has no core.
+const PARALLEL_UPDATES: usize = 3_000;
 
 pub(crate) struct Table {
     pub stripes: Box<[Stripe; STRIPES]>,
@@ -46,39 +49,15 @@ impl Table {
         }
     }
 
-    /// Gives each stripe its share of `count` updates. From `worth_helpers` on, helpers do that while this thread runs
-    /// `meanwhile`.
-    pub fn update<'a, T>(
-        &mut self,
-        updates: impl Iterator<Item = Update<'a>> + Clone + Sync,
-        (count, worth_helpers): (usize, usize),
-        apply: impl Fn(&mut Stripe, &[Update]) + Sync,
-        meanwhile: impl FnOnce() -> T,
-    ) -> T {
-        let share = || Vec::with_capacity(2 * count / STRIPES);
-        if self.helpers.is_none() || count < worth_helpers {
-            let mut shares: [_; STRIPES] = std::array::from_fn(|_| share());
-            updates.for_each(|update| shares[stripe_of(update.1)].push(update));
-            self.stripes.iter_mut().zip(shares).for_each(|(stripe, share)| apply(stripe, &share));
-            return meanwhile();
-        }
-        let update = |at, stripe: &mut Stripe| {
-            let mut own = share();
-            updates.clone().filter(|(_, key, _)| stripe_of(key) == at).for_each(|update| own.push(update));
-            apply(stripe, &own);
-        };
-        self.side_by_side(update, meanwhile)
-    }
-
-    /// Works on each stripe, on the helpers if there are any.
+    /// Works on each stripe. If that takes enough `updates`, helpers do it while this thread runs `meanwhile`.
     pub fn side_by_side<T>(
         &mut self,
-        work: impl Fn(usize, &mut Stripe) + Sync,
+        updates: usize,
+        work: impl Fn(&mut Stripe) + Sync,
         meanwhile: impl FnOnce() -> T,
     ) -> T {
-        let work = |(at, stripe): (usize, &mut Stripe)| work(at, stripe);
-        let stripes = self.stripes.iter_mut().enumerate();
-        let Some(helpers) = &self.helpers else {
+        let stripes = self.stripes.iter_mut().filter(|_| updates > 0);
+        let Some(helpers) = self.helpers.as_ref().filter(|_| updates >= PARALLEL_UPDATES) else {
             stripes.for_each(work);
             return meanwhile();
         };

@@ -18,9 +18,6 @@ const HORIZON_MARGIN: Slot = 1;
 /// Shards that lag this far behind the final slot, or are out of reach, no longer hold the horizon back. Their keys cannot
 /// be fetched until they catch up.
 const MAX_HORIZON_LAG: Slot = 32;
-/// What some 600 transactions write, and fetch. Less is not worth the risk of waiting for a helper that has no core.
-const PARALLEL_WRITES: usize = 3_000;
-const PARALLEL_FILLS: usize = 1_200;
 
 /// As a [`StateReader`], gives the state at the head.
 pub struct View {
@@ -94,27 +91,45 @@ impl View {
 
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
-        self.apply_while(frame, || ());
+        self.apply_while(frame, &[], || ());
     }
 
-    /// The same, leaving this thread free for other work if the view has helpers.
+    /// The same, and [installs](Self::install) answers too. It leaves this thread free for other work if the view has helpers.
     pub fn apply_while<'a, T>(
         &mut self,
         frame: impl IntoIterator<Item = (Chain, &'a Changes)>,
+        answers: &[Fetched],
         meanwhile: impl FnOnce() -> T,
     ) -> T {
         self.head = self.layers.push_frame();
-        let frame = Vec::from_iter(frame);
-        let count = frame.iter().map(|(_, changes)| changes.writes.len()).sum();
-        let writes = frame
-            .iter()
-            .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
-        self.table.update(
-            writes,
-            (count, PARALLEL_WRITES),
-            |stripe, writes| stripe.write(writes, self.head),
-            meanwhile,
-        )
+        self.update(&Vec::from_iter(frame), answers, meanwhile)
+    }
+
+    fn update<T>(
+        &mut self,
+        frame: &[(Chain, &Changes)],
+        answers: &[Fetched],
+        meanwhile: impl FnOnce() -> T,
+    ) -> T {
+        let by_slot = answers.chunk_by(|a, b| a.slot == b.slot);
+        let by_slot = Vec::from_iter(by_slot.filter_map(|all| Some((self.end_of_final(all[0].slot)?, all))));
+        let writes = frame.iter().map(|(_, changes)| changes.writes.len());
+        let count = writes.chain(answers.iter().map(|answer| answer.keys.len())).sum();
+        let update = |stripe: &mut Stripe| {
+            for (end, answers) in &by_slot {
+                let values = answers.iter().flat_map(|answer| answer.keys.iter().zip(&answer.values));
+                stripe.fill(values.map(|((chain, key), value)| (*chain, key, value)), end.stamp);
+            }
+            let writes = frame
+                .iter()
+                .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
+            stripe.write(writes, self.head);
+        };
+        self.table.side_by_side(count, update, meanwhile)
+    }
+
+    fn end_of_final(&self, slot: Slot) -> Option<Point> {
+        self.end_of(slot).filter(|_| slot <= self.final_slot)
     }
 
     /// Follows any event but a frame, which its follower decodes and passes to [`Self::apply`].
@@ -160,7 +175,7 @@ impl View {
             return Err(Gone);
         }
         self.layers.rewind(to);
-        self.table.side_by_side(|_, stripe| stripe.rewind(to.stamp), || ());
+        self.table.side_by_side(usize::MAX, |stripe| stripe.rewind(to.stamp), || ());
         self.head = to.stamp;
         Ok(())
     }
@@ -202,18 +217,13 @@ impl View {
     /// layer is still held. Otherwise a write could fall between the two, so the keys must be fetched again.
     /// Either way it gives the keys back.
     pub fn install(&mut self, fetched: Fetched) -> Result<Vec<ChainKey>, Vec<ChainKey>> {
-        let Fetched { slot, keys, values } = fetched;
-        let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else {
-            return Err(keys);
-        };
-        let updates = keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value));
-        self.table.update(
-            updates,
-            (keys.len(), PARALLEL_FILLS),
-            |stripe, values| stripe.fill(values, end.stamp),
-            || (),
-        );
-        Ok(keys)
+        self.install_all(std::slice::from_ref(&fetched));
+        if self.end_of_final(fetched.slot).is_some() { Ok(fetched.keys) } else { Err(fetched.keys) }
+    }
+
+    /// The same for answers that nobody waits for.
+    pub fn install_all(&mut self, answers: &[Fetched]) {
+        self.update(&[], answers, || ());
     }
 
     /// Whether the key's value at the head is in memory. Like a read, this keeps it there for longer.

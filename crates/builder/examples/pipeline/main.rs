@@ -2,44 +2,43 @@
 //!
 //! `cargo run --release -p flotilla-builder --example pipeline -- --rate 100000`
 //!
-//! Gateways are stand-ins that send prepared batches on schedule, and chain nodes are one that answers from genesis
-//! after a delay. Nothing is verified, so no slot becomes final. A wait runs from a transaction's place in the schedule
+//! Gateways are stand-ins that send prepared batches on schedule, and chain nodes are one that answers
+//! after a delay. Nothing is verified, and nothing is refused for its wait. A wait runs from a transaction's place in the schedule
 //! until a follower of the log has its frame. CPU time is by thread name, as Linux counts it.
 
 mod audit;
 mod market;
+mod shard;
 
 use audit::Seen;
 use clap::Parser;
 use flotilla_load::Workload;
 use flotilla_log::{Follower, Select, server::Tuning, testing::TestLog};
 use flotilla_net::{
-    Node, Peer, Router,
+    Peer,
     testing::{TestCluster, specs},
 };
 use flotilla_protocol::{
     Epoch, Event, RecordHeader, Shard, SlotEnv,
     cluster::Role,
-    rpc::{
-        builder::{Submission, Submit},
-        shard::{Read, Values},
-    },
+    rpc::builder::{Submission, Submit},
 };
 use futures::{StreamExt, stream};
-use market::{Genesis, Lane, Market};
+use market::{Lane, Market};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use shard::Store;
 use std::{
     collections::BTreeMap,
     hint::black_box,
-    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
     runtime::Runtime,
     sync::Semaphore,
-    time::{sleep, sleep_until, timeout_at},
+    task::JoinSet,
+    time::{sleep_until, timeout_at},
 };
 
 #[global_allocator]
@@ -82,6 +81,9 @@ struct Args {
     /// Also run a standby. Its engine's threads and its counters are counted with the builder's.
     #[arg(long)]
     standby: bool,
+    /// Make up verdicts, so that slots become final and written keys can leave the cache.
+    #[arg(long, conflicts_with_all = ["reorg", "reject"])]
+    finalize: bool,
     /// Afterwards, abandon every slot and time the redo.
     #[arg(long)]
     reorg: bool,
@@ -113,13 +115,14 @@ async fn main() {
     drop(black_box(vec![vec![1u8; 1 << 20]; args.touch_mib]));
     let recorder = PrometheusBuilder::new().set_quantiles(&[0.5, 0.99]).unwrap().install_recorder().unwrap();
     // Threads inherit their maker's cores.
-    let cores = std::thread::available_parallelism().unwrap().get();
+    let allowed = sched_getaffinity(None).unwrap();
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
     if args.pin {
-        confine(0..args.threads);
+        confine(&cores[..args.threads]);
     }
     let builder = runtime("builder", 4);
     if args.pin {
-        confine(args.threads..cores);
+        confine(&cores[args.threads..]);
     }
     let roles = [(Role::Chain, 1), (Role::Log, 3), (Role::Builder, 2), (Role::Gateway, 1)];
     let mut nodes = roles.map(|(role, count)| specs(role, count)).concat();
@@ -130,9 +133,18 @@ async fn main() {
     let cluster = TestCluster::new(params.clone(), nodes);
     let log = runtime("log", 4).spawn(TestLog::start_in(cluster, Tuning::default())).await.unwrap();
     let (others, delay) = (runtime("stand-ins", 4), Duration::from_millis(args.read_ms));
-    others.spawn(serve_reads(log.nodes.node("chain-0"), genesis.clone(), delay));
+    let (log, store) =
+        (Arc::new(log), Arc::new(Store { genesis: genesis.clone(), slots: Default::default() }));
+    others.spawn(store.clone().serve(log.nodes.node("chain-0"), delay));
+    let mut verifier = JoinSet::new();
+    if args.finalize {
+        others.spawn(store.follow(log.client("gateway-0").follow(Select::Frames)));
+        let log = log.clone();
+        verifier.spawn(async move { stream::iter(1..).for_each(|slot| log.verify_all(slot)).await });
+    }
     // No verifier sets a pace.
-    let tuning = flotilla_lanes::Tuning { least_pace: 1e15, ..Default::default() };
+    let mut tuning = flotilla_lanes::Tuning { least_pace: 1e15, ..Default::default() };
+    [tuning.calm.deadline, tuning.recovering.deadline] = [Duration::from_secs(60); 2];
     builder.spawn(flotilla_builder::run_tuned(log.nodes.node("builder-0"), None, tuning));
     let mut follower = log.client("gateway-0").follow(Select::Frames);
     let epoch = first_epoch(&mut follower).await;
@@ -192,6 +204,7 @@ async fn main() {
         println!("the first frame came after {:.2?}", frames[0].2 - start);
     }
     // The nodes are still running, and need not be stopped in order.
+    verifier.shutdown().await;
     drop(log);
     std::process::exit(0);
 }
@@ -259,19 +272,6 @@ async fn first_epoch(follower: &mut Follower) -> Epoch {
     }
 }
 
-async fn serve_reads(node: Node, genesis: Arc<Genesis>, delay: Duration) {
-    let read = move |request: Read| {
-        let genesis = genesis.clone();
-        async move {
-            let due = sleep(delay);
-            let values = request.keys.iter().map(|(chain, key)| genesis.value(*chain, key)).collect();
-            due.await;
-            Ok(Values { slot: 0, values })
-        }
-    };
-    node.serve(Router::new().route(read)).await.unwrap();
-}
-
 async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Instant, window: Arc<Semaphore>) {
     let mut lane = lane.into_iter().peekable();
     let batches = (0..).map_while(|sequence: u32| {
@@ -293,9 +293,9 @@ async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Inst
     stream::iter(batches).then(admit).for_each_concurrent(16, submit).await;
 }
 
-fn confine(cores: Range<usize>) {
+fn confine(cores: &[usize]) {
     let mut set = CpuSet::new();
-    cores.for_each(|core| set.set(core));
+    cores.iter().for_each(|core| set.set(*core));
     sched_setaffinity(None, &set).expect("the machine has more cores than the builder has threads");
 }
 

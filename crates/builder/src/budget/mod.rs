@@ -135,14 +135,7 @@ impl Budget {
         (bytes().max().unwrap_or(0) + uncommitted, bytes().sum::<u64>() + uncommitted)
     }
 
-    /// Counts a frame. `state` must have its changes.
-    pub fn spend(&mut self, batch: &Batch, load: Load, state: &impl StateReader) {
-        self.gas += batch.gas_used();
-        self.weights.push(self.load.weight);
-        self.load.weight += load.weight + weight::frame(batch.dropped.len());
-
-        // Nearly every frame runs the same few contracts, and a witness holds each once.
-        let mut added = Some(0);
+    pub fn count_keys(&mut self, batch: &Batch) {
         for (chain, changes) in &batch.changes {
             let listed = (changes.reads.len() + changes.writes.len()) as u64;
             self.listings += listed;
@@ -151,6 +144,18 @@ impl Budget {
             } else {
                 self.seen.count_new(*chain, changes.keys())
             };
+        }
+    }
+
+    /// Counts all of a frame but [its keys](Self::count_keys). `state` must have its changes.
+    pub fn spend(&mut self, batch: &Batch, load: Load, state: &impl StateReader) {
+        self.gas += batch.gas_used();
+        self.weights.push(self.load.weight);
+        self.load.weight += load.weight + weight::frame(batch.dropped.len());
+
+        // Nearly every frame runs the same few contracts, and a witness holds each once.
+        let mut added = Some(0);
+        for (chain, changes) in &batch.changes {
             // Code sorts last.
             let is_code = |key: &&Key| matches!(key, Key::Code(_));
             let written = changes.writes.iter().rev().map(|(key, _)| key).take_while(is_code);

@@ -39,6 +39,7 @@ fn no_run_of_frames_exceeds_a_budget_however_late_the_log_commits_them() {
                 let weight = near(room.weight + last);
                 let mib = if reads_code { near(room.code_bytes + MAX_TX_CODE_BYTES) >> 20 } else { 0 };
                 let batch = reading(code..code + mib, &mut state);
+                budget.count_keys(&batch);
                 budget.spend(&batch, Load { weight, code_bytes: mib << 20 }, &state);
                 let bytes = if compresses { 100 } else { weight::most_bytes(weight) };
                 (total, block, code) = (total + weight, block + bytes, code + mib);
@@ -66,6 +67,7 @@ fn fill(mut frame: impl FnMut(u64, &mut RecordHeader) -> Batch) -> u64 {
     let ((params, mut budget, mut committed), mut total) = (empty_slot(), 0);
     while let Some(Limits { load, .. }) = budget.limits(&params, &committed, Duration::ZERO) {
         let (batch, weight) = (frame(load.weight, &mut committed), load.weight + MAX_TX_CHAIN_WEIGHT);
+        budget.count_keys(&batch);
         budget.spend(&batch, Load { weight, code_bytes: 0 }, &MemoryState::default());
         committed.frames += 1;
         total += weight;
@@ -101,7 +103,9 @@ fn a_slot_holds_a_million_ordinary_transactions() {
         let room = budget.limits(&params, &committed, SLOT - SLOT * frame / 1_000).unwrap().load;
         let (new, load) = (u64::from(frame) * 3_000.., Load { weight: 3_100_000, code_bytes: 0 });
         assert!(room.weight >= load.weight, "frame {frame} does not fit");
-        budget.spend(&listing((0..3_000).chain(new.take(3_000))), load, &MemoryState::default());
+        let batch = listing((0..3_000).chain(new.take(3_000)));
+        budget.count_keys(&batch);
+        budget.spend(&batch, load, &MemoryState::default());
         committed.frames += 1;
         committed.blocks[frame as usize % 3].bytes += 400_000;
     }

@@ -15,7 +15,7 @@ mod redo;
 mod tests;
 
 pub use late::Delay;
-pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS};
+pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS, Offer, Settled};
 
 use crate::pending::{Pending, Sender};
 use flotilla_lanes::{Lines, Tuning};
@@ -154,11 +154,18 @@ impl Pool {
         }
     }
 
+    /// Gives it a place in the order of arrival, unless it has one.
+    pub fn number(&mut self, pending: &mut Pending) {
+        if pending.place == 0 {
+            self.arrivals += 1;
+            pending.place = self.arrivals;
+        }
+    }
+
     /// Adds a transaction, or merges it with its copy. Gives it back if another has its nonce.
     #[allow(clippy::result_large_err, reason = "it is the argument")]
     pub fn insert(&mut self, mut pending: Pending) -> Result<(), Pending> {
-        self.arrivals += 1;
-        pending.place = self.arrivals;
+        self.number(&mut pending);
         self.deadline.note(&pending);
         let (sender, bytes) = (pending.sender(), pending.bytes());
         self.lines.arrive(pending.lane, pending.gas_limit.into());
@@ -280,7 +287,8 @@ impl Pool {
     fn seat(&mut self, sender: Sender, transactions: VecDeque<Pending>, wait: Wait) -> Ticket {
         self.tickets += 1;
         self.deadline.note(&transactions[0]);
-        self.queues.insert(sender, Queue { transactions, ticket: self.tickets, wait });
+        let seated = self.queues.insert(sender, Queue { transactions, ticket: self.tickets, wait });
+        assert!(seated.is_none(), "a sender has one queue");
         Ticket { number: self.tickets, sender }
     }
 

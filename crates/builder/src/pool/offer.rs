@@ -2,11 +2,12 @@
 
 use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait};
 use crate::pending::{Pending, Sender};
+use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
 use flotilla_lanes::LONG_GAS;
 use flotilla_protocol::{Batch, Overload, Refusal, Transaction, rpc::builder::LineId};
 use flotilla_view::ChainKey;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use std::{
     cmp::Reverse,
     collections::VecDeque,
@@ -28,7 +29,7 @@ pub const MAX_FETCH_ROUNDS: u8 = 64;
 /// A long call takes up to this long if it has a thread to itself.
 const USUAL_RUN: Duration = Duration::from_millis(100);
 
-/// Transactions that are out of the pool until [`Pool::settle`].
+/// Transactions that are out of the pool until [`Pool::settle`]. Meanwhile it must be given none of their senders'.
 #[derive(Default)]
 pub struct Offer {
     pub transactions: Vec<Arc<Transaction>>,
@@ -62,6 +63,10 @@ pub struct Settled {
 }
 
 impl Offer {
+    pub fn signers(&self) -> HashSet<Address> {
+        self.turns.iter().map(|turn| turn.sender.1).collect()
+    }
+
     fn is_full(&self) -> bool {
         self.len >= FRAME_TRANSACTIONS || self.gas == 0 || self.bytes >= FRAME_BYTES
     }
@@ -138,6 +143,7 @@ impl Pool {
             self.lines.turn(line).offered = offer.len - start;
             offer.list(first);
         }
+        self.lines.is_turn_running = true;
         offer
     }
 
@@ -165,6 +171,7 @@ impl Pool {
 
     /// Takes an offer back, given the engine's verdicts in ascending order.
     pub fn settle(&mut self, offer: Offer, mut left_out: Vec<(usize, LeftOut)>, now: Instant) -> Settled {
+        self.lines.is_turn_running = false;
         let mut settled = Settled::default();
         settled.included.reserve(offer.len - left_out.len());
         left_out.iter_mut().for_each(|(place, _)| *place = offer.places[*place]);
@@ -336,6 +343,18 @@ mod tests {
     use super::*;
     use crate::testing::{address, pending};
     use flotilla_protocol::rpc::builder::Lane;
+
+    #[test]
+    fn those_that_come_while_a_frame_executes_are_no_backlog() {
+        let (mut now, mut pool) = (Instant::now(), Pool::default());
+        for turn in 0..100 {
+            now += Duration::from_millis(10);
+            let offer = pool.offer(u64::MAX);
+            pool.insert(pending(turn % 2, (turn / 2).into(), 0, now)).unwrap();
+            assert_eq!(pool.settle(offer, Vec::new(), now).included.len(), usize::from(turn > 0));
+        }
+        assert_eq!(pool.lines.backlog().wait(LineId::Common), Duration::ZERO);
+    }
 
     #[test]
     fn interleaved_lines_keep_their_own_orders_and_get_their_own_verdicts() {

@@ -114,7 +114,7 @@ impl Clients {
             .nth(rng.random_range(0..24))
             .filter(|sent| sent.given_in == Some(lease.epoch));
         transactions.extend(recent.map(|sent| Pending::new(sent.transaction.clone(), 1, now)));
-        builder.sequencer.handle(Input::Submitted { epoch: lease.epoch, transactions }, now);
+        assert!(builder.gateways.try_send(Input::Submitted { epoch: lease.epoch, transactions }).is_ok());
     }
 
     pub fn refused(&mut self, log: &Log, through: LogIndex, pending: &Pending, refusal: Refusal) {

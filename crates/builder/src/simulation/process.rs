@@ -13,12 +13,14 @@ use crate::{
     executor::Executor,
     failover::Failover,
     faults::Faults,
+    overlap::Inbox,
     redo::{Chunk, OwedKeys, RedoStart, Source},
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
 use flotilla_protocol::{ChainIds, Event, Lease, RedoSource, Seal, Sealing, Slot};
 use flotilla_view::{ChainKey, Fetched};
+use futures::FutureExt;
 use rand::{RngExt, rngs::StdRng};
 use std::{
     collections::VecDeque,
@@ -26,11 +28,14 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::mpsc;
 
 pub struct Process {
     pub name: &'static str,
     pub paused_until: Instant,
     pub sequencer: Sequencer,
+    pub gateways: mpsc::Sender<Input>,
+    inbox: Inbox,
     failover: Failover,
     /// What a new follower is given, ahead of the live events.
     replay: VecDeque<Input>,
@@ -53,7 +58,10 @@ struct Run {
 impl Process {
     pub fn start(name: &'static str, log: &Log, now: Instant) -> Self {
         let executor = Executor::serial(&params());
+        let (gateways, submissions) = mpsc::channel(2);
         let mut process = Self {
+            gateways,
+            inbox: Inbox::new(submissions),
             name,
             paused_until: now,
             // No cache, so that whatever may be evicted is.
@@ -84,13 +92,18 @@ impl Process {
         if now < self.paused_until {
             return;
         }
+        // The others come while a frame executes, if one does.
+        if rng.random() {
+            self.take_submissions(now);
+        }
         while rng.random_ratio(5, 6) {
             if let Some(input) = self.next_input(log, rng, now) {
                 self.sequencer.handle(input, now);
                 self.perform(log, clients);
             }
         }
-        self.sequencer.step(now);
+        self.sequencer.step_beside(&mut self.inbox, now);
+        self.take_submissions(now);
         self.sequencer.fetch(now);
         self.perform(log, clients);
 
@@ -103,6 +116,12 @@ impl Process {
             self.failover.epoch_to_succeed(&standing, is_caught_up.then(|| now - log.heard), now)
         {
             log.take_epoch(self.name, epoch, now);
+        }
+    }
+
+    fn take_submissions(&mut self, now: Instant) {
+        while let Some(Some(input)) = self.inbox.next().now_or_never() {
+            self.sequencer.handle(input, now);
         }
     }
 

@@ -1,19 +1,20 @@
 //! When to execute a frame and when to seal.
 
-use super::{Term, is_window_full, redo::Redoing};
+use super::{Term, execute::Turn, is_window_full, redo::Redoing};
 use crate::{
     assembler::Submitters,
     effect::{Effect, Job},
     executor::Executor,
     head::Head,
+    overlap::Inbox,
     pending::Pending,
     pool::{Delay, FRAME_TRANSACTIONS},
-    read_ahead::{Crowd, after_run},
+    read_ahead::after_run,
     stage::Stage,
 };
 use flotilla_engine::{Limits, Load, Outcome, Tape};
 use flotilla_machine::Env;
-use flotilla_protocol::{Batch, Chain, Changes, Overload, Rules, SlotEnv};
+use flotilla_protocol::{Batch, Overload, Rules, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
@@ -80,6 +81,7 @@ impl Term {
         &mut self,
         head: &mut Head,
         executor: &mut Executor,
+        inbox: &mut Inbox,
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
@@ -92,7 +94,7 @@ impl Term {
         if self.seal_due(head, now).is_some_and(|due| due <= now) {
             self.seal(head, now, effects);
         } else {
-            self.build(head, executor, now, effects);
+            self.build(head, executor, inbox, now, effects);
         }
         let pressure = self.gauge.read(&self.pool, head.pace.is_on(), self.admission.is_halted(), now);
         effects.extend(pressure.map(Effect::Report));
@@ -185,7 +187,14 @@ impl Term {
         }));
     }
 
-    fn build(&mut self, head: &mut Head, executor: &mut Executor, now: Instant, effects: &mut Vec<Effect>) {
+    fn build(
+        &mut self,
+        head: &mut Head,
+        executor: &mut Executor,
+        inbox: &mut Inbox,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
         let [has_redo, has_new] =
             [self.redo_due(head, now), self.new_due(head, now)].map(|due| due.is_some_and(|due| due <= now));
         let Some(env) = self.run.env.clone().filter(|_| has_redo || has_new) else { return };
@@ -196,7 +205,7 @@ impl Term {
             self.build_redo(head, executor, &env, now, effects);
         } else {
             let is_stalled =
-                self.build_new(head, executor, &env, now, effects) == 0 || head.pace.room(now) == 0;
+                self.build_new(head, executor, inbox, &env, now, effects) == 0 || head.pace.room(now) == 0;
             self.run.retry_at = is_stalled.then_some(now + RETRY_GAP);
             self.run.redo.iter_mut().for_each(Redoing::end_turn);
         }
@@ -208,6 +217,7 @@ impl Term {
         &mut self,
         head: &mut Head,
         executor: &mut Executor,
+        inbox: &mut Inbox,
         env: &SlotEnv,
         now: Instant,
         effects: &mut Vec<Effect>,
@@ -217,26 +227,13 @@ impl Term {
             self.pool.lines.end_turn(now);
             return 0;
         };
-        let mut offer = self.pool.offer(gas);
+        let mut offer = Stage::Offer.time(|| self.pool.offer(gas));
         if executor.will_schedule(offer.transactions.len()) {
             offer.interleave();
         }
-        let outcome = if self.is_recent(head, env, now) {
-            self.passing(&head.view)
-                .execute(|state| executor.execute(state, env, &offer.transactions, limits, false))
-        } else {
-            self.execute_in_stale_slot(&head.view, executor, env, &offer.transactions, limits)
-        };
+        let (Outcome { batch, load, tape, .. }, Turn { mut settled, crowds, arrivals }) =
+            self.execute((head, executor, inbox), (offer, env, limits), now, effects);
         (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
-        let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
-        effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
-        let Outcome { batch, left_out, load, tape } = outcome;
-        let settle = || self.pool.settle(offer, left_out, now);
-        let mut settled = if batch.transactions.is_empty() {
-            settle()
-        } else {
-            head.view.apply_while(changes(&batch), settle)
-        };
         let dealt_with =
             settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
@@ -278,6 +275,8 @@ impl Term {
             let ahead = executor.read_ahead.keys(&Env::new(&head.params, env), &head.view, &crowds);
             head.cold.warm(&head.view, ahead, now);
         }
+        let room = self.room(head);
+        arrivals.into_iter().for_each(|pending| self.consider(pending, room));
         dealt_with
     }
 
@@ -314,8 +313,4 @@ impl Term {
             redo_cursor: self.run.redo_cursor,
         }));
     }
-}
-
-pub fn changes(batch: &Batch) -> impl Iterator<Item = (Chain, &Changes)> {
-    batch.changes.iter().map(|(chain, changes)| (*chain, changes))
 }

@@ -4,6 +4,7 @@
 //! starts a new run of frames from the fork.
 
 mod build;
+mod execute;
 mod patience;
 mod pressure;
 mod redo;
@@ -63,6 +64,13 @@ struct Run {
     retry_at: Option<Instant>,
     /// See [`flotilla_engine::Engine::needs_slot`].
     is_slot_needed: bool,
+}
+
+/// What admission needs to know of the head.
+#[derive(Clone, Copy)]
+struct Room {
+    closed: bool,
+    slot_gas_limit: u64,
 }
 
 impl Run {
@@ -134,15 +142,29 @@ impl Term {
         self.outbox.refusals() < MAX_HELD_REFUSALS
     }
 
-    pub fn submit(&mut self, head: &mut Head, mut transactions: Vec<Pending>, now: Instant) {
-        self.gauge.submitted(&transactions, now);
-        transactions.iter_mut().for_each(|pending| self.excuse(pending, now));
-        let (closed, gas_limit) = (self.is_closed(head), head.params.settings(head.settings).slot_gas_limit);
-        transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));
+    pub fn submit(&mut self, head: &Head, mut transactions: Vec<Pending>, now: Instant) {
+        self.receive(&mut transactions, now);
+        let room = self.room(head);
+        transactions.into_iter().for_each(|pending| self.consider(pending, room));
+    }
+
+    fn receive(&mut self, transactions: &mut [Pending], now: Instant) {
+        self.gauge.submitted(transactions, now);
+        for pending in transactions {
+            self.excuse(pending, now);
+            self.pool.number(pending);
+        }
         self.run.retry_at = None;
     }
 
-    fn consider(&mut self, pending: Pending, closed: bool, slot_gas_limit: u64) {
+    fn room(&self, head: &Head) -> Room {
+        Room {
+            closed: self.is_closed(head),
+            slot_gas_limit: head.params.settings(head.settings).slot_gas_limit,
+        }
+    }
+
+    fn consider(&mut self, pending: Pending, Room { closed, slot_gas_limit }: Room) {
         let checked = if u64::from(pending.gas_limit) > slot_gas_limit {
             Err(Refusal::Invalid("exceeds block gas limit".into()))
         } else {
@@ -224,11 +246,7 @@ impl Term {
             if pending.is_set_aside {
                 self.set_aside(pending, refusal)
             } else {
-                self.consider(
-                    pending,
-                    self.is_closed(head),
-                    head.params.settings(head.settings).slot_gas_limit,
-                )
+                self.consider(pending, self.room(head))
             }
         }
     }

@@ -1,9 +1,6 @@
 //! A term's part in a redo: its frames, its seals, and when new transactions get a turn.
 
-use super::{
-    Term,
-    build::{RETRY_GAP, changes},
-};
+use super::{Term, build::RETRY_GAP, execute::apply};
 use crate::{
     effect::Effect,
     executor::Executor,
@@ -221,7 +218,7 @@ impl Term {
         self.run.redo_cursor = redo.queue.cursor();
         self.pool.redo_reached(self.run.redo_cursor);
         metrics::counter!("flotilla_builder_redone_total").increment(places as u64);
-        head.view.apply(changes(&batch));
+        apply(&mut head.view, &mut self.run.budget, &batch, &[]);
         self.issue(head, (batch, load, tape), Vec::new(), now, effects);
         if is_finished {
             tracing::info!(transactions = self.run.redo_cursor, "redone");

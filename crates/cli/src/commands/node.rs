@@ -85,10 +85,10 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
 /// Each further worker costs wake-ups at every message; see journal/runtime-threads.md.
 fn runtime_workers(spec: &NodeSpec) -> usize {
     match spec.role {
-        // They read every request, even those that they refuse.
-        Role::Gateway => (spec.threads / 2).max(2),
+        // Gateways read every request, even those that they refuse. Builders predict the keys of small batches.
+        Role::Gateway | Role::Builder => (spec.threads / 2).max(2),
         // Heartbeats go on while one handles a large message.
-        Role::Builder | Role::Log => 2,
+        Role::Log => 2,
         Role::Chain | Role::Verifier => (spec.threads / 4).max(1),
     }
 }
