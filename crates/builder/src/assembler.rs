@@ -5,10 +5,11 @@
 
 use crate::{
     faults::Faults,
-    pending::{Pending, Sender, Session},
+    pending::{Pending, Session},
 };
 use flotilla_protocol::{
     Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo, Tip,
+    Transaction,
 };
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -59,20 +60,22 @@ pub struct Linker {
 }
 
 /// The gateways that submitted each of a batch's transactions, in any order. A redo's batch has none.
-pub struct Submitters(Vec<(Nonce, SmallVec<[Session; 2]>)>);
-type Nonce = (Sender, u64);
+pub struct Submitters(Vec<(usize, SmallVec<[Session; 2]>)>);
+
+fn identity(transaction: &Arc<Transaction>) -> usize {
+    Arc::as_ptr(transaction).addr()
+}
 
 impl Submitters {
-    /// Reads no transaction, since the execution thread calls it.
+    /// Neither step reads a transaction, since those are in other cores' caches.
     pub fn of(included: &[Pending]) -> Self {
-        Self(included.iter().map(|it| ((it.sender(), it.nonce), it.sessions.clone())).collect())
+        Self(included.iter().map(|it| (identity(&it.transaction), it.sessions.clone())).collect())
     }
 
     pub fn into_origins(self, batch: &Batch) -> Origins {
         let (sessions, mut origins) = (HashMap::from_iter(self.0), Origins::default());
         let transactions = batch.transactions.iter().map(|included| &included.transaction);
-        let named =
-            transactions.map_while(|it| sessions.get(&((it.home, it.signer), it.nonce()))?.split_first());
+        let named = transactions.map_while(|it| sessions.get(&identity(it))?.split_first());
         named.for_each(|(first, later)| origins.push(*first, later));
         origins
     }

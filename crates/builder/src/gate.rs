@@ -3,12 +3,13 @@
 //! One waits only for its own keys, and for its signer's earlier transactions.
 
 use crate::{pending::Pending, stage::Stage};
-use alloy_primitives::Address;
 use flotilla_view::ChainKey;
-use foldhash::HashMap;
+use foldhash::{HashMap, quality::RandomState};
 use smallvec::SmallVec;
 use std::{
     collections::{VecDeque, hash_map::Entry},
+    hash::BuildHasher,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -19,18 +20,21 @@ const MAX_KEYS: usize = crate::cold::MAX_KEYS / 2;
 /// One wait in this many is recorded.
 const SAMPLE_EVERY: usize = 61;
 
-/// Those predicted for one transaction that the view lacks.
-pub type Keys = Box<[ChainKey]>;
+/// Those predicted for one batch that the view lacks.
+pub type Keys = Arc<[ChainKey]>;
 /// A held transaction's place in the order of arrival.
 type Number = usize;
+/// A seeded hash of a signer or a key, which keeps the tables small. Two that shared one would only share their waits.
+type Print = u64;
 
 #[derive(Default)]
 pub struct Gate {
     /// From the one numbered `first`, which is still held.
     held: VecDeque<Option<Held>>,
     first: Number,
-    newest_by_signer: HashMap<Address, Number>,
-    reading: HashMap<ChainKey, Reading>,
+    newest_by_signer: HashMap<Print, Number>,
+    reading: HashMap<Print, Reading>,
+    printer: RandomState,
     /// For the caller to take: transactions that may go on, keys to read, and keys that those transactions went without.
     pub ready: Vec<Pending>,
     pub to_read: Vec<ChainKey>,
@@ -41,29 +45,29 @@ struct Held {
     pending: Pending,
     since: Instant,
     keys: Keys,
+    signer: Print,
     /// Its keys that have not come, and its signer's previous transaction.
     obstacles: usize,
     signers_next: Option<Number>,
 }
 
 struct Reading {
-    since: Instant,
-    waiters: SmallVec<[Number; 2]>,
+    waiters: SmallVec<[Number; 1]>,
     is_late: bool,
 }
 
 impl Gate {
-    pub fn admit(&mut self, pending: Pending, keys: Keys, now: Instant) {
-        let (number, signer) = (self.first + self.held.len(), pending.sender().1);
+    pub fn admit(&mut self, pending: Pending, keys: &Keys, now: Instant) {
+        let (number, signer) = (self.first + self.held.len(), self.printer.hash_one(pending.sender().1));
         let previous = self.newest_by_signer.get(&signer).copied();
         let mut obstacles = usize::from(previous.is_some());
-        for &key in &keys {
+        for &key in own(keys, &pending) {
             let has_room = self.reading.len() < MAX_KEYS;
-            let reading = match self.reading.entry(key) {
+            let reading = match self.reading.entry(self.printer.hash_one(key)) {
                 Entry::Occupied(entry) if !entry.get().is_late => entry.into_mut(),
                 Entry::Vacant(entry) if has_room => {
                     self.to_read.push(key);
-                    entry.insert(Reading { since: now, waiters: SmallVec::new(), is_late: false })
+                    entry.insert(Reading { waiters: SmallVec::new(), is_late: false })
                 }
                 _ => continue,
             };
@@ -77,14 +81,25 @@ impl Gate {
             self.get(previous).expect("a signer is forgotten with its last").signers_next = Some(number);
         }
         self.newest_by_signer.insert(signer, number);
-        self.held.push_back(Some(Held { pending, since: now, keys, obstacles, signers_next: None }));
+        self.held.push_back(Some(Held {
+            pending,
+            since: now,
+            keys: keys.clone(),
+            signer,
+            obstacles,
+            signers_next: None,
+        }));
     }
 
     /// Notes that a key has come or failed. Says whether it had been listed as [late](Self::late).
     pub fn answered(&mut self, key: &ChainKey, now: Instant) -> bool {
-        let Some(Reading { since, waiters, is_late }) = self.reading.remove(key) else { return false };
-        if waiters[0].is_multiple_of(SAMPLE_EVERY) {
-            Stage::ColdRead.record(now - since);
+        let Some(Reading { waiters, is_late }) = self.reading.remove(&self.printer.hash_one(key)) else {
+            return false;
+        };
+        if waiters[0].is_multiple_of(SAMPLE_EVERY)
+            && let Some(first) = self.get(waiters[0])
+        {
+            Stage::ColdRead.record(now - first.since);
         }
         waiters.into_iter().for_each(|waiter| self.clear_obstacle(waiter, now));
         is_late
@@ -109,8 +124,10 @@ impl Gate {
 
     fn release_oldest(&mut self, now: Instant) {
         let oldest = self.held[0].as_mut().expect("the first is held");
-        for key in &oldest.keys {
-            if let Some(reading) = self.reading.get_mut(key).filter(|reading| !reading.is_late) {
+        for key in own(&oldest.keys, &oldest.pending) {
+            if let Some(reading) =
+                self.reading.get_mut(&self.printer.hash_one(key)).filter(|reading| !reading.is_late)
+            {
                 reading.is_late = true;
                 self.late.push(*key);
             }
@@ -134,7 +151,7 @@ impl Gate {
             }
             match held.signers_next {
                 Some(next) => number = next,
-                None => _ = self.newest_by_signer.remove(&held.pending.sender().1),
+                None => _ = self.newest_by_signer.remove(&held.signer),
             }
             self.ready.push(held.pending);
         }
@@ -144,14 +161,25 @@ impl Gate {
     }
 }
 
+fn own<'a>(keys: &'a Keys, pending: &Pending) -> &'a [ChainKey] {
+    &keys[pending.missing.start as usize..pending.missing.end as usize]
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::testing::{address, home, pending};
+    use alloy_primitives::Address;
     use flotilla_protocol::Key;
 
     fn key(number: u8) -> ChainKey {
         (home(0), Key::Account(Address::repeat_byte(number)))
+    }
+
+    fn admit(gate: &mut Gate, mut pending: Pending, keys: &[u8]) {
+        let now = pending.arrived;
+        pending.missing = 0..keys.len() as u32;
+        gate.admit(pending, &keys.iter().copied().map(key).collect(), now);
     }
 
     fn holding(now: Instant) -> Gate {
@@ -159,7 +187,7 @@ mod tests {
         let arrivals: [(_, _, &[u8]); _] =
             [(1, 0, &[1, 2, 2]), (2, 0, &[]), (1, 1, &[]), (3, 0, &[2]), (1, 2, &[3])];
         for (user, nonce, keys) in arrivals {
-            gate.admit(pending(user, nonce, 0, now), keys.iter().copied().map(key).collect(), now);
+            admit(&mut gate, pending(user, nonce, 0, now), keys);
         }
         gate
     }
@@ -190,7 +218,7 @@ mod tests {
         gate.answered(&key(2), now);
         gate.expire(later);
         assert_eq!(gate.late, [1, 3].map(key));
-        gate.admit(pending(4, 0, 0, later), [key(1)].into(), later);
+        admit(gate, pending(4, 0, 0, later), &[1]);
         expect(gate, &[(2, 0), (3, 0), (1, 0), (1, 1), (1, 2), (4, 0)]);
         assert!(gate.to_read.len() == 3 && gate.answered(&key(1), later) && gate.due().is_none());
     }

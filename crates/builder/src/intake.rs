@@ -131,7 +131,7 @@ impl Intake {
             let (mut transactions, malformed) = decode(transactions, session, arrived, ids);
             // Predicting a suspect's keys may be what stopped the last builder.
             let suspects = docket.map(|docket| docket.lock().separate(&mut transactions));
-            let missing = predictor.missing(&transactions);
+            let missing = predictor.missing(&mut transactions);
             transactions.extend(suspects.into_iter().flatten());
             (missing, transactions, malformed)
         };

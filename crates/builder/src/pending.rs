@@ -6,6 +6,7 @@ use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, StateReader, Transaction, rp
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
@@ -33,6 +34,8 @@ pub struct Pending {
     pub lane: Lane,
     /// Who must be told of a refusal.
     pub sessions: SmallVec<[Session; 2]>,
+    /// Where its [batch](crate::prefetch::Arrival) lists the keys that it was predicted to miss.
+    pub missing: Range<u32>,
     pub arrived: Instant,
     /// What its deadline counts from: when it reached the gateway, or when its sender's earlier ones did.
     pub since: Instant,
@@ -62,6 +65,7 @@ impl Pending {
             lane: Lane::default(),
             transaction,
             sessions: smallvec::smallvec![session],
+            missing: 0..0,
             arrived,
             since: arrived,
             expires_at_ms: NO_EXPIRY,

@@ -7,13 +7,12 @@
 use crate::{
     fetch::{ANSWERS_AT_ONCE, Fetcher},
     gate::{Gate, Keys},
-    pending::{Pending, Sender},
+    pending::Pending,
     sequencer::Input,
 };
 use flotilla_engine::Scout;
 use flotilla_protocol::{Epoch, Slot};
 use flotilla_view::{Census, Fetched, Unfetched, Urgency};
-use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::{
     mem::take,
@@ -33,14 +32,11 @@ const PREDICTIONS_AT_ONCE: usize = 16;
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
 
-/// By sender and nonce.
-type Missing = HashMap<(Sender, u64), Keys>;
-
 /// One gateway's batch.
 pub struct Arrival {
     pub epoch: Epoch,
     pub transactions: Vec<Pending>,
-    pub missing: Missing,
+    pub missing: Keys,
 }
 
 pub struct Predictor {
@@ -60,7 +56,7 @@ impl Predictor {
         Self { scouts: vec![scout].into(), census }
     }
 
-    pub fn missing(&self, transactions: &[Pending]) -> Missing {
+    pub fn missing(&self, transactions: &mut [Pending]) -> Keys {
         let mut scout = match &mut *self.scouts.lock() {
             scouts if scouts.len() == 1 => scouts[0].clone(),
             scouts => scouts.pop().expect("one is always left"),
@@ -80,14 +76,12 @@ impl Predictor {
         }
         self.scouts.lock().push(scout);
         let lacking = self.census.lacking(&keys);
-        let (mut rest, mut missing) = (&lacking[..], Missing::default());
-        missing.reserve(lacking.len().min(ends.len()));
-        for (pending, end) in transactions.iter().zip(ends) {
-            if let Some(own @ [_, ..]) = rest.split_off(..rest.iter().take_while(|at| **at < end).count()) {
-                missing.insert((pending.sender(), pending.nonce), own.iter().map(|at| keys[*at]).collect());
-            }
+        let mut start = 0;
+        for (pending, end) in transactions.iter_mut().zip(ends) {
+            let own = lacking[start as usize..].iter().take_while(|at| **at < end).count() as u32;
+            (pending.missing, start) = (start..start + own, start + own);
         }
-        missing
+        lacking.iter().map(|at| keys[*at]).collect()
     }
 }
 
@@ -108,15 +102,12 @@ impl Prefetcher {
                 () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => None,
             };
             let now = Instant::now();
-            if let Some(mut arrival) = arrival {
+            if let Some(arrival) = arrival {
                 if arrival.epoch != epoch {
                     gate.release_all(now);
                     self.pass_on(&mut gate, std::mem::replace(&mut epoch, arrival.epoch), &sequencer).await?;
                 }
-                for pending in arrival.transactions {
-                    let keys = arrival.missing.remove(&(pending.sender(), pending.nonce));
-                    gate.admit(pending, keys.unwrap_or_default(), now);
-                }
+                arrival.transactions.into_iter().for_each(|it| gate.admit(it, &arrival.missing, now));
                 let window = self.window.borrow().clone();
                 self.fetcher.ask(window, take(&mut gate.to_read), Urgency::Paced, reader.clone());
             }

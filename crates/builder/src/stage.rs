@@ -9,7 +9,7 @@ pub enum Stage {
     BeforeExecution,
     /// A transaction that lacks predicted keys, until they have come. Sampled.
     Prefetch,
-    /// One predicted key. Sampled.
+    /// One predicted key that comes while it is waited for. Sampled.
     ColdRead,
     /// One turn of the sequencer's loop. The next four are within it.
     Turn,
