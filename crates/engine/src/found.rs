@@ -26,7 +26,7 @@ pub struct Found {
 }
 
 impl Found {
-    #[inline]
+    #[inline(always)]
     pub fn new(chain: Chain, key: &Key, value: &Value) -> Self {
         let (kind, address, name, word, nonce) = match *key {
             Key::Storage(address, slot) => (Kind::Storage, address, slot, value.as_word(), 0),
@@ -74,7 +74,7 @@ impl Found {
     }
 
     /// Of an account or a slot, once the fields that `written` gives have changed.
-    #[inline]
+    #[inline(always)]
     pub fn value(&self, written: impl Fn(Field) -> Option<U256>) -> Value {
         let now = |field| written(field).unwrap_or_else(|| self.field(field));
         if self.kind == Kind::Storage {

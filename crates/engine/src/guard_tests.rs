@@ -138,7 +138,11 @@ fn a_missing_effect_in_a_program_for_a_single_call_is_noticed() {
 
 #[test]
 fn a_sum_with_too_much_room_is_noticed() {
-    let sabotages: [fn(&mut Sum); 2] = [|sum| sum.terms.clear(), |sum| sum.bounds.clear()];
+    let sabotages: [fn(&mut Sum); 3] = [
+        |sum| sum.fields.iter_mut().for_each(|field| field.terms.clear()),
+        |sum| sum.fields.iter_mut().for_each(|field| field.bounds.clear()),
+        |sum| sum.free = alloy_primitives::U256::MAX,
+    ];
     for sabotage in sabotages {
         assert_noticed_by(
             |seed, tamper| themes::play_sums(seed, tamper),

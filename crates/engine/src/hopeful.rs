@@ -29,7 +29,7 @@ impl<'a, S> Hopeful<'a, S> {
 }
 
 impl<S: StateReader> StateReader for Hopeful<'_, S> {
-    #[inline]
+    #[inline(always)]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         self.state.get(chain, key).or_else(|| {
             let mut missing = self.missing.borrow_mut();

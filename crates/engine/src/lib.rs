@@ -21,6 +21,7 @@ mod options;
 mod outcome;
 mod parallel;
 mod plain;
+mod prefetch;
 mod program;
 mod roll;
 mod routine;

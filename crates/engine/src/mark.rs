@@ -14,7 +14,7 @@ static SECRET: LazyLock<[[u128; 8]; 2]> = LazyLock::new(rand::random);
 pub struct Mark([u64; 2]);
 
 impl Mark {
-    #[inline]
+    #[inline(always)]
     pub fn new(chain: Chain, key: &Key) -> Self {
         let (kind, address, word) = match key {
             Key::Account(address) => (0, address.into_array(), None),
@@ -24,12 +24,14 @@ impl Mark {
         let [a, b, c, d, rest @ ..] = address;
         let rest = u128::from_le_bytes(rest);
         let head = [u64::from_le_bytes([a, b, c, d, kind, 0, 0, 0]), rest as u64, (rest >> 64) as u64];
-        let [first, second] = SECRET.each_ref().map(|secret| {
+        let mut halves = [0; 2];
+        for (half, secret) in halves.iter_mut().zip(&*SECRET) {
             let add =
                 |sum: u128, (factor, part): (&u128, u64)| sum.wrapping_add(factor.wrapping_mul(part.into()));
             let sum = secret[1..].iter().zip(head).fold(secret[0], add);
-            (word.map_or(sum, |word| secret[4..].iter().zip(word).fold(sum, add)) >> 64) as u64
-        });
+            *half = (word.map_or(sum, |word| secret[4..].iter().zip(word).fold(sum, add)) >> 64) as u64;
+        }
+        let [first, second] = halves;
         Self([first, second << 8 | u64::from(chain.number())])
     }
 

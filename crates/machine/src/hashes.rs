@@ -2,68 +2,118 @@
 
 use alloy_primitives::{U256, keccak256};
 use foldhash::fast::RandomState;
-use std::hash::BuildHasher;
+use std::{
+    array,
+    hash::{BuildHasher, Hasher},
+};
 
-const ENTRIES: usize = 512;
+const ENTRIES: usize = 1024;
 /// Enough for a mapping's slot and a CREATE2 address.
-const MAX_PREIMAGE: usize = 95;
+const LIMBS: usize = 11;
 
-/// A short preimage and its true hash.
+/// A short preimage and its true hash, in two cache lines.
 #[derive(Clone)]
+#[repr(align(64))]
 pub struct Hashed {
-    len: u8,
-    preimage: [u8; MAX_PREIMAGE],
-    hash: U256,
+    len: usize,
+    /// Eight bytes in each, big-endian, and then zeros. Words come limb by limb, and any wider read of them would stall.
+    limbs: [u64; LIMBS],
+    pub hash: U256,
 }
 
 impl Hashed {
-    /// Reads both of its ends, to bring it into the cache.
+    /// `hash` must be the preimage's. `None` if that is too long.
     #[inline]
-    pub fn touch(&self) -> u64 {
-        self.hash.as_limbs()[0] ^ u64::from(self.preimage[MAX_PREIMAGE - 1])
+    pub fn new(preimage: &[u8], hash: U256) -> Option<Self> {
+        let mut bytes = [[0; 8]; LIMBS];
+        bytes.as_flattened_mut().get_mut(..preimage.len())?.copy_from_slice(preimage);
+        Some(Self { len: preimage.len(), limbs: bytes.map(u64::from_be_bytes), hash })
+    }
+
+    #[inline(never)]
+    fn work_out(&mut self) {
+        self.hash = keccak256(&self.limbs.map(u64::to_be_bytes).as_flattened()[..self.len]).into();
     }
 }
 
 /// Compares whole preimages, so it always gives the true hash.
 pub struct Hashes {
-    entries: Vec<Hashed>,
+    entries: Box<[Hashed; ENTRIES]>,
     places: RandomState,
 }
 
 impl Default for Hashes {
     fn default() -> Self {
-        let empty = Hashed { len: 0, preimage: [0; MAX_PREIMAGE], hash: keccak256([]).into() };
-        Self { entries: vec![empty; ENTRIES], places: RandomState::default() }
+        let empty = Hashed { len: 0, limbs: [0; LIMBS], hash: keccak256([]).into() };
+        let entries = vec![empty; ENTRIES].try_into().ok().expect("the lengths are the same");
+        Self { entries, places: RandomState::default() }
     }
 }
 
 impl Hashes {
-    pub(crate) fn recent(&self) -> impl Iterator<Item = (&[u8], U256)> {
-        self.entries.iter().map(|entry| (&entry.preimage[..entry.len.into()], entry.hash))
+    /// Those of two words.
+    pub(crate) fn recent_pairs(&self) -> impl Iterator<Item = ([U256; 2], U256)> {
+        self.entries.iter().filter(|entry| entry.len == 64).map(|Hashed { limbs, hash, .. }| {
+            ([3, 7].map(|last| U256::from_limbs(array::from_fn(|limb| limbs[last - limb]))), *hash)
+        })
     }
 
     pub fn keccak(&mut self, preimage: &[u8]) -> U256 {
-        self.keccak_noting(preimage, |_| {})
+        self.of_bytes(preimage).map_or_else(|| keccak256(preimage).into(), |hashed| hashed.hash)
     }
 
-    /// Takes in what another has had to compute.
-    pub fn learn(&mut self, hashed: &Hashed) {
-        self.entries[self.places.hash_one(&hashed.preimage[..hashed.len.into()]) as usize % ENTRIES]
-            .clone_from(hashed);
-    }
-
-    /// `note` sees the hash if it is newly remembered.
+    /// `None` if the preimage is too long.
     #[inline]
-    pub fn keccak_noting(&mut self, preimage: &[u8], note: impl FnOnce(&Hashed)) -> U256 {
-        if preimage.len() > MAX_PREIMAGE {
-            return keccak256(preimage).into();
+    pub fn of_bytes(&mut self, preimage: &[u8]) -> Option<&Hashed> {
+        if let (&[first, second], []) = preimage.as_chunks::<32>() {
+            return Some(self.of_pair(&U256::from_be_bytes(first), &U256::from_be_bytes(second)));
         }
-        let entry = &mut self.entries[self.places.hash_one(preimage) as usize % ENTRIES];
-        if entry.preimage[..entry.len.into()] != *preimage {
-            (entry.len, entry.hash) = (preimage.len() as u8, keccak256(preimage).into());
-            entry.preimage[..preimage.len()].copy_from_slice(preimage);
-            note(entry);
+        Hashed::new(preimage, U256::ZERO).map(|wanted| self.find(wanted.len, wanted.limbs))
+    }
+
+    #[inline(always)]
+    pub fn of_pair(&mut self, first: &U256, second: &U256) -> &Hashed {
+        let ([a, b, c, d], [e, f, g, h]) = (first.into_limbs(), second.into_limbs());
+        self.find(64, [d, c, b, a, h, g, f, e, 0, 0, 0])
+    }
+
+    /// Takes in what another has computed.
+    #[inline]
+    pub fn learn(&mut self, hashed: &Hashed) {
+        self.entry(&hashed.limbs).clone_from(hashed);
+    }
+
+    #[inline(always)]
+    fn entry(&mut self, limbs: &[u64; LIMBS]) -> &mut Hashed {
+        let mut hasher = self.places.build_hasher();
+        limbs[..8].iter().for_each(|limb| hasher.write_u64(*limb));
+        &mut self.entries[hasher.finish() as usize % ENTRIES]
+    }
+
+    #[inline(always)]
+    fn find(&mut self, len: usize, limbs: [u64; LIMBS]) -> &Hashed {
+        let entry = self.entry(&limbs);
+        if entry.len != len || entry.limbs.iter().zip(limbs).any(|(kept, limb)| *kept != limb) {
+            (entry.len, entry.limbs) = (len, limbs);
+            entry.work_out();
         }
-        entry.hash
+        entry
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn preimages_that_differ_in_one_byte_or_in_length_have_their_own_hashes() {
+        let mut hashes = Hashes::default();
+        for (len, at) in (0..100).flat_map(|len| (0..=len).map(move |at| (len, at))) {
+            let preimage = Vec::from_iter((0..len).map(|place| u8::from(place == at)));
+            assert_eq!(
+                [(); 2].map(|()| hashes.keccak(&preimage)),
+                [U256::from_be_bytes(keccak256(&preimage).0); 2]
+            );
+        }
     }
 }

@@ -9,6 +9,7 @@
 //! chain's side of a published one ([`Machine::replay`]).
 
 pub mod abi;
+pub mod division;
 pub mod gas;
 pub mod proxy;
 

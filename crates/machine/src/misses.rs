@@ -38,9 +38,8 @@ impl Machine {
         };
         let entry = |key: Key| {
             let Key::Storage(_, slot) = key else { return None };
-            run.world.hashes.recent().find_map(|(preimage, hash)| {
-                let (&[index, mapping], []) = preimage.as_chunks::<32>() else { return None };
-                let (index, field) = (U256::from_be_bytes(index), slot.wrapping_sub(hash));
+            run.world.hashes.recent_pairs().find_map(|([index, mapping], hash)| {
+                let (mapping, field) = (mapping.to_be_bytes(), slot.wrapping_sub(hash));
                 (field < U256::from(MAX_FIELDS)).then_some(MappingEntry { index, mapping, field })
             })
         };

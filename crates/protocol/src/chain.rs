@@ -69,6 +69,7 @@ impl Chain {
     }
 
     /// The chain whose id is this EVM word.
+    #[inline]
     pub fn from_word(chain_id: U256, ids: ChainIds) -> Option<Self> {
         Self::from_id(chain_id.try_into().ok()?, ids)
     }

@@ -84,18 +84,22 @@ pub enum Value {
 }
 
 impl Value {
+    #[inline]
     pub fn word(word: U256) -> Self {
         if word.is_zero() { Self::Absent } else { Self::Word(word) }
     }
 
+    #[inline]
     pub fn account(account: Account) -> Self {
         if account == Account::default() { Self::Absent } else { Self::Account(account) }
     }
 
+    #[inline]
     pub fn as_word(&self) -> U256 {
         if let Self::Word(word) = self { *word } else { U256::ZERO }
     }
 
+    #[inline]
     pub fn as_account(&self) -> Account {
         if let Self::Account(account) = self { *account } else { Account::default() }
     }

@@ -117,8 +117,14 @@ fn padded(transaction: &Transaction) -> Arc<Transaction> {
     padded.into()
 }
 
+/// So that `perf report --comm parallel` shows only the calling thread's part of those calls.
+fn name_thread(name: &str) {
+    _ = std::fs::write("/proc/thread-self/comm", name);
+}
+
 /// One engine's run through all the frames.
 struct Pass {
+    name: &'static str,
     engine: Engine,
     calls: Vec<Duration>,
     started: (ProcessTime, ThreadTime),
@@ -131,8 +137,9 @@ struct Pass {
 }
 
 impl Pass {
-    fn start(engine: Engine, market: &Market) -> Self {
+    fn start(name: &'static str, engine: Engine, market: &Market) -> Self {
         Self {
+            name,
             before: engine.stats(),
             engine,
             calls: Vec::new(),
@@ -145,10 +152,12 @@ impl Pass {
     }
 
     fn time(&mut self, call: impl FnOnce(&mut Engine) -> Outcome) -> Outcome {
+        name_thread(self.name);
         let (cpu, wall) = (ThreadTime::now(), Instant::now());
         let outcome = call(&mut self.engine);
         self.calls.push(wall.elapsed());
         self.own_cpu += cpu.elapsed();
+        name_thread("throughput");
         outcome
     }
 
@@ -170,7 +179,8 @@ impl Pass {
     }
 
     /// Prints the figures, and winds the market back.
-    fn finish(mut self, name: &str, market: &mut Market) -> Engine {
+    fn finish(mut self, market: &mut Market) -> Engine {
+        let name = self.name;
         let others_cpu = self.started.0.elapsed().saturating_sub(self.started.1.elapsed());
         let cpu = (self.own_cpu + others_cpu) / self.transactions as u32;
         let rate = self.transactions as f64 / self.calls.iter().sum::<Duration>().as_secs_f64();
@@ -215,7 +225,7 @@ fn main() {
     let seed = args.seed.unwrap_or_else(rand::random);
     let mut market = Market::open(workload(&args, seed));
 
-    let mut serial = Pass::start(Engine::serial(market.params.clone()), &market);
+    let mut serial = Pass::start("serial", Engine::serial(market.params.clone()), &market);
     let (mut frames, mut slots) = (Vec::new(), Vec::new());
     while let offer @ [_, ..] = &market.offer(args.frame)[..] {
         let offer = if args.pad_gas { offer.iter().map(|it| padded(it)).collect() } else { offer.to_vec() };
@@ -227,7 +237,7 @@ fn main() {
     let reverted = included.filter(|included| !included.executed.context.success).count();
     println!("{}, seed {seed}: {} transactions, {reverted} reverted", args.row, serial.transactions);
     let count = serial.transactions;
-    serial.finish("serial", &mut market);
+    serial.finish(&mut market);
     let batches = Vec::from_iter(slots.iter().zip(frames.iter().map(|(_, batch)| batch)));
     if let Some(time) = stock::time(&market, &batches) {
         println!("    revm: {:>9.0} tx/s", count as f64 / time.as_secs_f64());
@@ -247,7 +257,7 @@ fn main() {
     let mut kept = None;
     for passes_left in (0..args.passes).rev() {
         let engine = kept.take().unwrap_or_else(|| Engine::parallel(market.params.clone(), options).unwrap());
-        let mut parallel = Pass::start(engine, &market);
+        let mut parallel = Pass::start("parallel", engine, &market);
         if args.cold_keys {
             let all = frames.iter().flat_map(|(offer, _)| offer).cloned();
             cold::run(&mut parallel, &mut market, all, args.frame);
@@ -259,7 +269,7 @@ fn main() {
                 );
             }
         }
-        let mut engine = parallel.finish("parallel", &mut market);
+        let mut engine = parallel.finish(&mut market);
         if passes_left == 0 {
             println!("all batches equal; {:?}", engine.stats());
             time_scout(&mut engine, &market, frames.iter().map(|(offer, _)| &offer[..]));

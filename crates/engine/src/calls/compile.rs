@@ -19,6 +19,8 @@ pub struct Node {
     pub op: Option<Op>,
     /// In the traced run.
     pub value: U256,
+    /// No value of it is longer.
+    pub bits: usize,
     pub known: Known,
 }
 
@@ -84,6 +86,12 @@ impl Outline {
     }
 }
 
+pub(super) fn routine(ops: Vec<Op>, effects: &[Effect], known: &[Known], input_len: usize) -> Routine {
+    let kind =
+        |op: &Op| if op.code == Code::Effect { effects[usize::from(op.imm)].kind() } else { op.code.kind() };
+    Routine::with_kinds(ops, known, input_len, kind)
+}
+
 impl Trace {
     pub(super) fn first_free(&self) -> Reg {
         self.given.len() as Reg
@@ -138,26 +146,36 @@ impl Trace {
         let time = |op: &Op| match op.code {
             Code::Pure(pure) => pure.nanos() / OP_NANOS,
             Code::Keccak => HASH_OPS,
+            Code::HashPair => HASH_OPS + 64 / BYTES_PER_OP,
             _ => 1,
         };
         let cost = START_OPS + ops.iter().map(time).sum::<usize>() + bytes / BYTES_PER_OP;
         let size = ops.len() + bytes / BYTES_PER_OP;
-        let routine = Routine::new(ops, &known, self.entry.len.into());
-        let mut read = BTreeSet::from_iter(routine.interpreted().flat_map(Op::operands).copied());
-        let note = &mut |reg: &mut Reg| _ = read.insert(*reg);
-        end.visit(note);
-        sums.iter_mut().for_each(|sum| sum.visit(note));
-        hashed.iter_mut().for_each(|template| template.visit(note));
-        effects.iter_mut().for_each(|effect| effect.visit(note));
+        // Each constant that is read outside machine code is loaded just before its first such use.
+        let (mut loaded, mut all) = (BTreeSet::new(), Vec::with_capacity(ops.len()));
+        for op in ops.into_iter().map(Some).chain([None]) {
+            let load = &mut |reg: &mut Reg| {
+                if known[usize::from(*reg)].constant.is_some() && loaded.insert(*reg) {
+                    all.push(Op { code: Code::Constant, out: *reg, args: [0; 3], imm: 0 });
+                }
+            };
+            match op.map(|op| (op.code, usize::from(op.imm))) {
+                Some((Code::Keccak, index)) => hashed[index].visit(load),
+                Some((Code::Effect, index)) => effects[index].visit(load),
+                Some(_) => {}
+                None => {
+                    end.visit(load);
+                    sums.iter_mut().for_each(|sum| sum.visit(load));
+                }
+            }
+            all.extend(op);
+        }
+        let routine = routine(all, &effects, &known, self.entry.len.into());
         // Only now, since a constant that is in its place must still be loaded.
         if let End::Join(_, moves) = &mut end {
             moves.retain(|(from, to)| from != to);
         }
         Fragment {
-            constants: read
-                .into_iter()
-                .filter_map(|reg| Some((reg, known[usize::from(reg)].constant?)))
-                .collect(),
             #[cfg(test)]
             known,
             registers: next.into(),
@@ -178,7 +196,9 @@ impl Trace {
         self.end.clone().visit(&mut |reg| is_read[usize::from(*reg)] = true);
         let mut needed = Vec::new();
         for (at, node) in self.nodes.iter().enumerate().rev().filter(|(at, _)| registers[*at].is_none()) {
-            let acts = |op: Op| op.code.is_guard() || matches!(op.code, Code::Effect | Code::Given);
+            let acts = |op: Op| {
+                op.code.is_guard() || matches!(op.code, Code::Effect | Code::Given | Code::Load | Code::Store)
+            };
             if !(is_read[at] || (at >= first && node.op.is_some_and(acts))) {
                 continue;
             }

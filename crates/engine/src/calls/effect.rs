@@ -1,7 +1,10 @@
 //! What a call program does to its transaction's state.
 
 use super::memory::{Load, Store};
-use crate::program::{EndingShape, LogShape, Reg, RequestShape, Template};
+use crate::{
+    program::{Code, EndingShape, LogShape, Reg, RequestShape, Template},
+    routine::Kind,
+};
 use alloy_primitives::{Address, B256};
 use flotilla_protocol::CallOutcome;
 
@@ -10,6 +13,7 @@ pub type Params = [Reg; 6];
 
 /// Results go to the operation's register and those after it. `account` is what [`Effect::Account`] gave.
 #[derive(Clone, PartialEq)]
+#[repr(u8)]
 pub enum Effect {
     Account {
         chain: Reg,
@@ -25,8 +29,9 @@ pub enum Effect {
     Nonce {
         account: Reg,
     },
-    /// Reads the code, and gives its hash.
+    /// Gives the code's hash.
     Code {
+        is_read: bool,
         account: Reg,
     },
     SetBalance {
@@ -84,6 +89,36 @@ pub enum Callee {
 }
 
 impl Effect {
+    /// Theirs follow those of other operations.
+    pub const KINDS: Kind = Code::KINDS + 20;
+
+    #[inline(always)]
+    pub fn kind(&self) -> Kind {
+        let own = match self {
+            Self::Account { .. } => 0,
+            Self::Warm { .. } => 1,
+            Self::Balance { .. } => 2,
+            Self::Nonce { .. } => 3,
+            Self::Code { .. } => 4,
+            Self::SetBalance { .. } => 5,
+            Self::OpenProxy { .. } => 6,
+            Self::Standing { .. } => 7,
+            Self::Sload { .. } => 8,
+            Self::Sstore { .. } => 9,
+            Self::Tload { .. } => 10,
+            Self::Tstore { .. } => 11,
+            Self::Load(_) => 12,
+            Self::Store(_) => 13,
+            Self::Log(_) => 14,
+            Self::Checkpoint => 15,
+            Self::Revert { .. } => 16,
+            Self::Enter(_) => 17,
+            Self::Exit(_) => 18,
+            Self::Invoke(_) => 19,
+        };
+        Code::KINDS + own
+    }
+
     /// An invocation's second result, which one guard can pin.
     pub fn shape(outcome: CallOutcome, output_len: usize) -> u64 {
         (output_len as u64) << 2 | outcome as u64
@@ -100,7 +135,7 @@ impl Effect {
             Self::Warm { account: a }
             | Self::Balance { account: a }
             | Self::Nonce { account: a }
-            | Self::Code { account: a }
+            | Self::Code { account: a, .. }
             | Self::Revert { checkpoint: a } => visit(a),
             Self::Account { chain: a, address: b }
             | Self::SetBalance { account: a, value: b }

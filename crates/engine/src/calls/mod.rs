@@ -15,6 +15,7 @@ mod joins;
 mod memory;
 mod places;
 mod record;
+mod room;
 mod run;
 mod state;
 mod sums;
@@ -25,9 +26,10 @@ pub use forest::{Forest, Growth};
 pub use joins::{Grain, JoinId, Site, Split, Stack};
 pub use memory::{Load, Memory};
 pub use record::{Receipts, Record};
+pub use room::Rooms;
 pub use run::{Buffers, Purpose, precompile};
-pub use state::State;
-pub use sums::{Room, Sum};
+pub use state::{Source, State};
+pub use sums::Sum;
 
 use crate::{
     program::{EndingShape, Exit, Reg, Template},
@@ -135,8 +137,6 @@ impl End {
 
 /// One path from a place to the end of the frame, or to a join.
 struct Fragment {
-    /// Those that machine code does not have within it.
-    constants: Vec<(Reg, U256)>,
     #[cfg(test)]
     known: Vec<crate::routine::Known>,
     /// How many it needs, those of the fragments before it included.
@@ -227,8 +227,7 @@ impl Calls {
             let mut sums = fragment.sums.clone();
             change(&mut ops, &mut effects, &mut sums);
             *fragment = Arc::new(Fragment {
-                constants: fragment.constants.clone(),
-                routine: Routine::new(ops, &fragment.known, 0),
+                routine: compile::routine(ops, &effects, &fragment.known, 0),
                 known: fragment.known.clone(),
                 hashed: fragment.hashed.clone(),
                 effects,

@@ -1,9 +1,11 @@
 //! Runs a transaction on call programs.
 
-use super::{Callee, Calls, Effect, End, Entry, Fragment, Memory, Params, Place, Receipts, Route, State};
+use super::{Callee, Calls, Effect, End, Entry, Fragment, Params, Place, Receipts, Route, Source, State};
 use crate::{
     facts::Facts,
+    prefetch::prefetch,
     program::{Code, Exit, Op, Reg, Registers, SPEC, Template, word_at},
+    routine::Kind,
 };
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use flotilla_machine::{Access, Hashed, Outcome, Status, Tip};
@@ -19,6 +21,9 @@ const LAST_HASHING_PRECOMPILE: Address = Address::with_last_byte(4);
 const ECRECOVER: Address = Address::with_last_byte(1);
 /// An [`Effect::Invoke`] has this many results. The callee's registers come next.
 const INVOKE_RESULTS: Reg = 4;
+/// A hash is not noted again if it is among the last so many.
+const RECENT_HASHES: usize = 16;
+const PREFETCHED_EFFECTS: usize = 24;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
@@ -36,14 +41,11 @@ pub struct Buffers {
     pub state: State,
     /// What it paid to precompiles.
     pub precompile_gas: u64,
-    /// Those that a guess had to compute.
+    /// Those that a guess used.
     pub hashes: Vec<Hashed>,
     /// Every call's output so far, end to end.
     returned: Vec<u8>,
     spare_inputs: Vec<Vec<u8>>,
-    /// That of the innermost frame that has any.
-    memory: Memory,
-    spare_memories: Vec<Memory>,
     /// Words on their way through a join.
     moved: Vec<U256>,
     pub receipts: Receipts,
@@ -80,10 +82,10 @@ struct Ended {
     refund: i64,
 }
 
-struct Run<'a, S> {
+struct Run<'a> {
     calls: &'a Calls,
     facts: &'a Facts<'a>,
-    source: &'a S,
+    source: &'a dyn Source,
     buffers: &'a mut Buffers,
     purpose: Purpose,
     cost: usize,
@@ -114,7 +116,7 @@ impl Calls {
     ) -> Result<Outcome, Option<Route>> {
         buffers.state.start(facts, source).ok_or(None)?;
         buffers.returned.clear();
-
+        regs.memory.clear();
         buffers.hashes.clear();
         (regs.base, regs.chain_ids, buffers.precompile_gas) = (0, Some(facts.env.chain_ids), 0);
         let mut run = Run { calls: self, facts, source, buffers, purpose, cost: 0 };
@@ -158,24 +160,26 @@ pub fn precompile(address: &Address, input: &[u8], gas: u64) -> Option<(u64, Byt
     matches!(output.status, PrecompileStatus::Success).then_some((output.gas_used, output.bytes))
 }
 
-impl<S: StateReader> Run<'_, S> {
+impl Run<'_> {
     /// Its parameters must be in the first registers.
     fn frame(&mut self, entry: Entry, regs: &mut Registers, input: &[u8]) -> Result<Ended, Stop> {
         let lacking = |place| Stop::Machine(Some(Route::new(&entry, place)));
         let mut place = Place::Start;
         let tree = self.calls.enter(&entry).ok_or_else(|| lacking(place))?;
-        let callers_memory = tree.has_joins.then(|| {
-            let mut memory = self.buffers.spare_memories.pop().unwrap_or_default();
-            memory.clear();
-            std::mem::replace(&mut self.buffers.memory, memory)
-        });
+        let callers_memory = tree.has_joins.then(|| regs.memory.enter().ok_or(UNFIT)).transpose()?;
         let ending = loop {
             let (id, fragment) = tree.fragments.get(&place).ok_or_else(|| lacking(place))?;
+            prefetch(&fragment.effects[..fragment.effects.len().min(PREFETCHED_EFFECTS)]);
             self.cost += fragment.cost;
-            let frame =
-                regs.frame().get_mut(..fragment.registers).filter(|_| self.cost <= MAX_COST).ok_or(UNFIT)?;
-            fragment.constants.iter().for_each(|(reg, constant)| frame[usize::from(*reg)] = *constant);
-            let ran = fragment.routine.run(regs, input, |op, regs| self.step(fragment, op, regs, input));
+            if self.cost > MAX_COST || regs.frame().len() < fragment.registers {
+                return Err(UNFIT);
+            }
+            let ran = fragment.routine.run_kinds::<{ Effect::KINDS }, _>(
+                regs,
+                input,
+                #[inline(always)]
+                |kind, op, regs| self.step((fragment, kind), op, regs, input),
+            );
             if ran.is_ok() && self.purpose == Purpose::Guess {
                 fragment.sums.iter().for_each(|sum| self.buffers.state.note_sum(sum, regs));
             }
@@ -192,33 +196,67 @@ impl<S: StateReader> Run<'_, S> {
                 }
             };
         };
-        let Buffers { memory, spare_memories, returned, .. } = &mut *self.buffers;
-        spare_memories.extend(callers_memory.map(|callers| std::mem::replace(memory, callers)));
+        callers_memory.into_iter().for_each(|callers| regs.memory.leave(callers));
+        let returned = &mut self.buffers.returned;
         let output = returned.len();
         ending.output.append(returned, regs, input);
         Ok(Ended { outcome: ending.outcome, output, spent: ending.spent(regs), refund: ending.refund(regs) })
     }
 
     #[inline(always)]
-    fn step(&mut self, fragment: &Fragment, op: &Op, regs: &mut Registers, input: &[u8]) -> Result<(), Stop> {
-        let index = usize::from(op.imm);
+    fn step(
+        &mut self,
+        (fragment, kind): (&Fragment, Option<Kind>),
+        op: &Op,
+        regs: &mut Registers,
+        input: &[u8],
+    ) -> Result<(), Stop> {
+        let (index, [a, b, _]) = (usize::from(op.imm), op.args);
+        // With these assertions, the code for one kind has only its own arm.
+        if kind.map_or(op.code == Code::Effect, |kind| kind >= Code::KINDS) {
+            let effect = &fragment.effects[index];
+            assert!(kind.is_none_or(|kind| kind == effect.kind()));
+            return self.effect(effect, op.out, regs, input);
+        }
+        assert!(kind.is_none_or(|kind| kind == op.code.kind()));
         regs[op.out] = match op.code {
-            Code::Effect => return self.effect(&fragment.effects[index], op.out, regs, input),
             Code::Input(which) => self.facts.input(which),
             Code::Calldata => word_at(input, index),
-            Code::Returned => word_at(&self.buffers.returned, regs.small(op.args[0]) + index),
-            Code::Keccak => regs.keccak(&fragment.hashed[index], input, |hashed| {
-                self.buffers.hashes.extend((self.purpose == Purpose::Guess).then(|| hashed.clone()))
+            Code::Returned => word_at(&self.buffers.returned, regs.small(a) + index),
+            Code::Keccak => regs.with_bytes(&fragment.hashed[index], input, |regs, bytes| {
+                regs.hashes
+                    .of_bytes(bytes)
+                    .map_or_else(|| keccak256(bytes).into(), |hashed| self.note(hashed))
             }),
+            Code::HashPair => self.note(regs.hash_pair(a, b)),
+            Code::Load => {
+                let offset = regs[a];
+                word_at(regs.memory.reach(&offset, 32).ok_or(UNFIT)?, 0)
+            }
+            Code::Store => {
+                let (offset, word) = (regs[a], regs[b].to_be_bytes::<32>());
+                return regs.memory.store(Some(offset), &word).ok_or(UNFIT);
+            }
             _ => return op.compute(regs).map_err(Stop::Exit),
         };
         Ok(())
     }
 
     #[inline(always)]
+    fn note(&mut self, hashed: &Hashed) -> U256 {
+        let noted = &mut self.buffers.hashes;
+        if self.purpose == Purpose::Guess
+            && !noted.iter().rev().take(RECENT_HASHES).any(|it| it.hash == hashed.hash)
+        {
+            noted.push(hashed.clone());
+        }
+        hashed.hash
+    }
+
+    #[inline(always)]
     fn effect(&mut self, effect: &Effect, out: Reg, regs: &mut Registers, input: &[u8]) -> Result<(), Stop> {
         let (facts, source) = (self.facts, self.source);
-        let Buffers { state, memory, .. } = &mut *self.buffers;
+        let state = &mut self.buffers.state;
         match *effect {
             Effect::Log(_) | Effect::Enter(_) | Effect::Exit(_) if self.purpose == Purpose::Rehearsal => {}
             Effect::Account { chain, address } => {
@@ -228,7 +266,9 @@ impl<S: StateReader> Run<'_, S> {
             Effect::Warm { account } => regs[out] = U256::from(state.warm(facts, regs.small(account))),
             Effect::Balance { account } => regs[out] = state.balance(regs.small(account)),
             Effect::Nonce { account } => regs[out] = state.nonce(regs.small(account)),
-            Effect::Code { account } => regs[out] = state.code_hash(regs.small(account)).ok_or(UNFIT)?,
+            Effect::Code { account, is_read } => {
+                regs[out] = state.code_hash(regs.small(account), is_read).ok_or(UNFIT)?
+            }
             Effect::SetBalance { account, value } => state.set_balance(regs.small(account), regs[value]),
             Effect::OpenProxy { account, code } => {
                 regs[out] = U256::from(state.open_proxy(regs.small(account), regs[code]))
@@ -248,10 +288,14 @@ impl<S: StateReader> Run<'_, S> {
             Effect::Tstore { account, slot, value } => {
                 state.tstore(regs.small(account), &regs[slot], regs[value])
             }
-            Effect::Load(load) => regs[out] = memory.load(load, input, |reg| regs[reg]).ok_or(UNFIT)?,
+            Effect::Load(load) => {
+                let offset = regs[load.offset()];
+                regs[out] = regs.memory.load(load, input, &offset).ok_or(UNFIT)?;
+            }
             Effect::Store(ref store) => {
-                let target = memory.target(store.0.map(|offset| regs[offset]), store.1.len());
-                store.1.fill(target.ok_or(UNFIT)?, regs, input);
+                let offset = store.0.map(|offset| regs[offset]);
+                regs.with_bytes(&store.1, input, |regs, bytes| regs.memory.store(offset, bytes))
+                    .ok_or(UNFIT)?;
             }
             Effect::Log(ref log) => state.log(
                 regs.chain(log.chain).ok_or(UNFIT)?,

@@ -1,7 +1,12 @@
 //! What one transaction has seen and done so far, with one undo log. A method that gives `None` has met something that
 //! only the machine handles, such as a key that is not in memory, and only `start` may follow.
 
-use super::{Record, Room, Sum, places::Places, record::Event};
+use super::{
+    Record, Rooms, Sum,
+    places::Places,
+    record::Event,
+    room::{Bits, Room},
+};
 use crate::{
     facts::Facts,
     program::{COSTS, Input, Registers},
@@ -17,18 +22,34 @@ use revm::context_interface::context::SStoreResult;
 /// The signer's account at home is the first.
 const SIGNER: usize = 0;
 
+/// A state, as programs read it. They are compiled only once, for all of these.
+pub trait Source: StateReader {
+    #[inline]
+    fn account(&self, chain: Chain, address: Address) -> Option<Account> {
+        Some(self.get(chain, &Key::Account(address))?.as_account())
+    }
+
+    #[inline]
+    fn word(&self, chain: Chain, address: &Address, slot: &U256) -> Option<U256> {
+        Some(self.get(chain, &Key::Storage(*address, *slot))?.as_word())
+    }
+}
+
+impl<S: StateReader> Source for S {}
+
 /// How a word or a balance has been used.
 struct Usage {
     /// The loads and stores that are not known to belong to a [`Sum`].
     others: u32,
-    room: Room,
+    /// The bits that all its sums allow to change.
+    free: U256,
 }
 
 impl Usage {
-    const NONE: Self = Self { others: 0, room: Room::ALL };
+    const NONE: Self = Self { others: 0, free: U256::MAX };
 
-    fn room(&self) -> Room {
-        if self.others == 0 { self.room } else { Room::default() }
+    fn free(&self) -> U256 {
+        if self.others == 0 { self.free } else { U256::ZERO }
     }
 }
 
@@ -84,11 +105,12 @@ pub struct State {
     undo: Vec<Undo>,
     /// The lengths of `undo` and of the record, and the logs' weight.
     checkpoints: Vec<(usize, usize, u64)>,
+    rooms: Vec<Room>,
 }
 
 impl State {
     /// Forgets the last transaction, and takes this one's fee for all of its gas.
-    pub fn start(&mut self, facts: &Facts, source: &(impl StateReader + ?Sized)) -> Option<()> {
+    pub fn start(&mut self, facts: &Facts, source: &dyn Source) -> Option<()> {
         let Self {
             accounts,
             slots,
@@ -101,6 +123,7 @@ impl State {
             standing,
             undo,
             checkpoints,
+            rooms,
         } = self;
         accounts.clear();
         slots.clear();
@@ -113,22 +136,18 @@ impl State {
         *standing = U256::ZERO;
         undo.clear();
         checkpoints.clear();
+        rooms.clear();
         self.account(source, facts.context.home, &facts.input(Input::Signer))?;
         let signer = &mut self.accounts[SIGNER];
         facts.terms.is_admissible(&signer.before).then(|| signer.balance -= facts.input(Input::Prepaid))
     }
 
     #[inline]
-    pub fn account(
-        &mut self,
-        source: &(impl StateReader + ?Sized),
-        chain: Chain,
-        address: &U256,
-    ) -> Option<usize> {
+    pub fn account(&mut self, source: &dyn Source, chain: Chain, address: &U256) -> Option<usize> {
         let place = self.account_places.place(chain.index(), address);
         if place == self.accounts.len() {
             let address = Address::from_word((*address).into());
-            let before = source.get(chain, &Key::Account(address))?.as_account();
+            let before = source.account(chain, address)?;
             self.accounts.push(AccountCell {
                 read: self.reads(),
                 chain,
@@ -171,9 +190,9 @@ impl State {
 
     /// Zero for an account with no code.
     #[inline]
-    pub fn code_hash(&mut self, account: usize) -> Option<U256> {
+    pub fn code_hash(&mut self, account: usize, is_read: bool) -> Option<U256> {
         let cell = &mut self.accounts[account];
-        cell.is_code_read = true;
+        cell.is_code_read |= is_read;
         cell.proxy.is_none().then(|| cell.before.code_hash.unwrap_or_default().into())
     }
 
@@ -193,11 +212,11 @@ impl State {
     }
 
     #[inline]
-    fn slot(&mut self, source: &(impl StateReader + ?Sized), account: usize, slot: &U256) -> Option<usize> {
+    fn slot(&mut self, source: &dyn Source, account: usize, slot: &U256) -> Option<usize> {
         let place = self.slot_places.place(account, slot);
         if place == self.slots.len() {
-            let AccountCell { chain, address, .. } = self.accounts[account];
-            let word = source.get(chain, &Key::Storage(address, *slot))?.as_word();
+            let AccountCell { chain, address, .. } = &self.accounts[account];
+            let word = source.word(*chain, address, slot)?;
             let read = self.reads();
             self.slots.push(SlotCell {
                 read,
@@ -242,12 +261,7 @@ impl State {
         }
     }
 
-    pub fn read_standing(
-        &mut self,
-        source: &(impl StateReader + ?Sized),
-        account: usize,
-        slot: &U256,
-    ) -> Option<U256> {
+    pub fn read_standing(&mut self, source: &dyn Source, account: usize, slot: &U256) -> Option<U256> {
         let place = self.slot(source, account, slot)?;
         self.standing = self.slots[place].present;
         Some(self.standing)
@@ -258,7 +272,7 @@ impl State {
     pub fn sload(
         &mut self,
         facts: &Facts,
-        source: &(impl StateReader + ?Sized),
+        source: &dyn Source,
         account: usize,
         slot: &U256,
     ) -> Option<[U256; 2]> {
@@ -274,7 +288,7 @@ impl State {
     pub fn sstore(
         &mut self,
         facts: &Facts,
-        source: &(impl StateReader + ?Sized),
+        source: &dyn Source,
         account: usize,
         slot: &U256,
         value: U256,
@@ -360,22 +374,29 @@ impl State {
     #[inline]
     pub fn note_sum(&mut self, sum: &Sum, regs: &Registers) {
         let account = regs.small(sum.account);
-        let usage = match sum.slot {
-            Some(slot) => &mut self.slots[self.slot_places.place(account, &regs[slot])].usage,
-            None => &mut self.accounts[account].usage,
+        let (read, usage) = match sum.slot {
+            Some(slot) => {
+                let cell = &mut self.slots[self.slot_places.place(account, &regs[slot])];
+                (cell.read, &mut cell.usage)
+            }
+            None => (self.accounts[account].read, &mut self.accounts[account].usage),
         };
         usage.others -= sum.uses;
-        sum.narrow(&mut usage.room, |reg| regs[reg]);
+        usage.free &= sum.free;
+        self.rooms.extend(sum.fields.iter().map(|field| field.room(read, regs)));
     }
 
-    /// Gives each key's room, in the order read.
-    pub fn rooms(&self, facts: &Facts, rooms: &mut Vec<Room>) {
-        rooms.resize(self.reads(), Room::default());
-        self.accounts.iter().for_each(|cell| rooms[cell.read] = cell.usage.room());
-        self.slots.iter().for_each(|cell| rooms[cell.read] = cell.usage.room());
+    /// Fills empty `rooms`.
+    pub fn rooms(&self, facts: &Facts, rooms: &mut Rooms) {
+        rooms.free.resize(self.reads(), U256::ZERO);
+        self.accounts.iter().for_each(|cell| rooms.free[cell.read] = cell.usage.free());
+        self.slots.iter().for_each(|cell| rooms.free[cell.read] = cell.usage.free());
         // The signer must be able to pay, and to take back its fee.
         let AccountCell { before, balance, .. } = self.accounts[SIGNER];
-        rooms[SIGNER].limit(before.balance - facts.terms.max_cost, !balance.max(before.balance));
+        let signers = rooms.fields.push_mut(Room::new(SIGNER, Bits::ALL));
+        signers.limit(before.balance - facts.terms.max_cost, !balance.max(before.balance));
+        rooms.fields.extend_from_slice(&self.rooms);
+        rooms.sort();
     }
 
     /// How many keys it has read.

@@ -1,15 +1,26 @@
-//! Finds the stored values that a path only adds to and compares, so that a guess of it survives changes to them.
+//! Finds the fields of stored values that a path only adds to, compares or leaves alone, so that a guess of it survives
+//! changes to them.
 //!
-//! Suppose that such a value is higher by some amount. Every term of its sum is then higher by as much. Unless a term
-//! reaches zero, the change of sign, or a word that it is compared with, the path and the gas for storing stay the same.
-//! So the guess is exact once the amount is added to what it writes there, and to its journal.
+//! Suppose that such a field is higher by some amount. Wherever shifts and masks take it, every term of its sum is then
+//! higher by as much. Unless a term reaches zero, the field's top bit or its end, or a word that it is compared with, no
+//! other bit changes, and nor do the path and the gas for storing. So the guess is exact once the amount is added to what
+//! it writes there, and to its journal.
 
-use super::{Effect, Trace};
-use crate::program::{Code, Op, Pure, Reg};
+use super::{
+    Effect, Trace,
+    room::{Bits, Room},
+};
+use crate::program::{Code, Op, Pure, Reg, Registers};
 use alloy_primitives::U256;
+use std::collections::BTreeSet;
 
-const MAX_TERMS: usize = 8;
-const SIGN: U256 = U256::from_limbs([0, 0, 0, 1 << 63]);
+/// Of one field.
+const MAX_CARRIERS: usize = 32;
+/// How often one load's word is looked at, whole or in parts.
+const MAX_TRIES: usize = 24;
+
+/// A register, and the lowest of the bits in which it has a field.
+type Carrier = (Reg, u16);
 
 /// One load of a slot or a balance, and everything that its path does with the value.
 #[derive(Clone)]
@@ -17,129 +28,221 @@ pub struct Sum {
     pub account: Reg,
     /// `None` for the balance.
     pub slot: Option<Reg>,
-    /// The load, and the stores of its terms to the same place.
+    /// The load, and the stores to the same place that carry all its fields.
     pub uses: u32,
+    /// The bits of its fields. The others must not change.
+    pub free: U256,
+    pub fields: Vec<Field>,
+}
+
+#[derive(Clone)]
+pub struct Field {
+    bits: Bits,
     /// The value, and what adding to it or taking from it gives.
-    pub terms: Vec<Reg>,
-    /// A term, and a word that it is compared with. No other sum has that as a term.
-    pub bounds: Vec<(Reg, Reg)>,
+    pub terms: Vec<Carrier>,
+    /// With a word that it is compared with, in which those bits do not move.
+    pub bounds: Vec<(Carrier, Reg)>,
 }
 
-/// By how much a value may be lower or higher than a run found it.
-#[derive(Clone, Copy, Default)]
-pub struct Room {
-    pub down: u128,
-    pub up: u128,
+/// Where a field goes on a path.
+struct Flow {
+    field: Field,
+    carriers: Vec<Carrier>,
+    stores: BTreeSet<Reg>,
 }
 
-impl Room {
-    pub const ALL: Self = Self { down: u128::MAX, up: u128::MAX };
-
-    #[inline]
-    pub fn limit(&mut self, down: U256, up: U256) {
-        *self = Self { down: self.down.min(down.saturating_to()), up: self.up.min(up.saturating_to()) };
-    }
-
-    /// A term stays short of `bound` both ways round, or else stays on it.
-    #[inline]
-    fn avoid(&mut self, term: U256, bound: U256) {
-        match term.wrapping_sub(bound) {
-            U256::ZERO => *self = Self::default(),
-            above => self.limit(above - U256::ONE, !above),
-        }
-    }
-
-    /// `shift` wraps, so it may be negative.
-    #[inline]
-    pub fn admits(self, shift: U256) -> bool {
-        shift <= U256::from(self.up) || shift.wrapping_neg() <= U256::from(self.down)
-    }
-}
+/// Why some bits are no field. If a shift or a mask parts them, this says how many are below the cut.
+type Cut = Option<u16>;
 
 impl Sum {
     pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
-        let bounds = self.bounds.iter_mut().flat_map(|(term, bound)| [term, bound]);
-        [&mut self.account]
-            .into_iter()
-            .chain(&mut self.slot)
-            .chain(&mut self.terms)
-            .chain(bounds)
-            .for_each(visit);
+        [&mut self.account].into_iter().chain(&mut self.slot).for_each(&mut *visit);
+        for Field { terms, bounds, .. } in &mut self.fields {
+            terms.iter_mut().for_each(|(term, _)| visit(term));
+            bounds.iter_mut().flat_map(|((term, _), bound)| [term, bound]).for_each(&mut *visit);
+        }
+    }
+}
+
+impl Field {
+    #[inline]
+    pub fn room(&self, read: usize, regs: &Registers) -> Room {
+        let (mut room, value) = (Room::new(read, self.bits), |reg, low| self.at(low).of(&regs[reg]));
+        self.terms.iter().for_each(|&(term, low)| room.keep_sign(value(term, low)));
+        self.bounds
+            .iter()
+            .for_each(|&((term, low), bound)| room.keep_order(value(term, low), value(bound, low)));
+        room
     }
 
-    #[inline]
-    pub fn narrow(&self, room: &mut Room, value: impl Fn(Reg) -> U256) {
-        for term in &self.terms {
-            room.avoid(value(*term), U256::ZERO);
-            room.avoid(value(*term), SIGN);
-        }
-        self.bounds.iter().for_each(|(term, bound)| room.avoid(value(*term), value(*bound)));
+    fn at(&self, low: u16) -> Bits {
+        Bits { low, ..self.bits }
     }
+}
+
+/// A whole path, by node.
+struct Path<'t> {
+    trace: &'t Trace,
+    /// `None` stands for the path's end.
+    users: Vec<Vec<Option<Reg>>>,
+    /// The bits that can be set.
+    ones: Vec<U256>,
 }
 
 impl Trace {
     /// `live` has every node that the whole path needs.
     pub(super) fn sums(&self, live: &[usize]) -> Vec<Sum> {
-        // `None` stands for the path's end.
-        let mut users = vec![Vec::new(); self.nodes.len()];
-        self.end.clone().visit(&mut |reg| users[usize::from(*reg)].push(None));
+        let mut path = Path { trace: self, users: vec![Vec::new(); self.nodes.len()], ones: Vec::new() };
+        self.end.clone().visit(&mut |reg| path.users[usize::from(*reg)].push(None));
         let ops = || live.iter().filter_map(|at| self.nodes[*at].op);
-        ops().for_each(|op| self.visit_inputs(op, &mut |reg| users[usize::from(*reg)].push(Some(op))));
-
-        // Of two that meet, only one may move: if possible, one that is stored.
-        let mut sums = Vec::from_iter(ops().filter_map(|op| self.sum(op, &users)));
-        sums.sort_by_key(|sum| sum.uses == 1);
-        let mut moves = vec![false; self.nodes.len()];
-        sums.retain(|Sum { terms, bounds, .. }| {
-            let is_alone = !terms
-                .iter()
-                .chain(bounds.iter().map(|(_, bound)| bound))
-                .any(|reg| moves[usize::from(*reg)]);
-            terms.iter().for_each(|term| moves[usize::from(*term)] |= is_alone);
-            is_alone
+        ops().for_each(|op| {
+            self.visit_inputs(op, &mut |reg| path.users[usize::from(*reg)].push(Some(op.out)))
         });
-        sums
+        (0..self.nodes.len()).for_each(|at| path.ones.push(path.ones_of(at)));
+
+        // Of two fields that meet, only one may move: if possible, one that is stored.
+        let mut loads = Vec::from_iter(ops().filter_map(|op| path.flows(op)));
+        loads.sort_by_key(|(_, flows)| flows.iter().all(|flow| flow.stores.is_empty()));
+        let (mut moving, mut claimed) = (vec![U256::ZERO; self.nodes.len()], BTreeSet::new());
+        let sum = |((account, slot), mut flows): (_, Vec<Flow>)| {
+            let mut stores = BTreeSet::from_iter(flows.iter().flat_map(|flow| &flow.stores).copied());
+            flows.retain(|Flow { field, carriers, stores: own }| {
+                let bounds = field.bounds.iter().map(|&((_, low), bound)| (bound, low));
+                let is_still =
+                    |(reg, low): Carrier| (moving[usize::from(reg)] & field.at(low).mask()).is_zero();
+                let moves = *own == stores
+                    && stores.is_disjoint(&claimed)
+                    && carriers.iter().copied().chain(bounds).all(is_still);
+                for &(reg, low) in carriers.iter().filter(|_| moves) {
+                    moving[usize::from(reg)] |= field.at(low).mask();
+                }
+                moves
+            });
+            let free = flows.iter().map(|flow| flow.field.bits.mask()).reduce(|all, more| all | more)?;
+            let (uses, fields) =
+                (1 + stores.len() as u32, flows.into_iter().map(|flow| flow.field).collect());
+            claimed.append(&mut stores);
+            Some(Sum { account, slot, uses, free, fields })
+        };
+        loads.into_iter().filter_map(sum).collect()
+    }
+}
+
+/// An account, and its slot or else its balance.
+type Place = (Reg, Option<Reg>);
+
+impl Path<'_> {
+    fn constant(&self, reg: Reg) -> Option<U256> {
+        self.trace.nodes[usize::from(reg)].known.constant
     }
 
-    fn sum(&self, load: Op, users: &[Vec<Option<Op>>]) -> Option<Sum> {
-        let (account, slot) = match *self.effect(load)? {
+    fn effect(&self, op: Op) -> Option<&Effect> {
+        (op.code == Code::Effect).then(|| &self.trace.effects[usize::from(op.imm)])
+    }
+
+    /// The nodes before it must have theirs.
+    fn ones_of(&self, at: usize) -> U256 {
+        let node = &self.trace.nodes[at];
+        let Some(Op { code, args: [a, b, _], .. }) = node.op else { return node.value };
+        let [x, y] = [a, b].map(|reg| self.ones[usize::from(reg)]);
+        let ones = match (code, self.constant(a)) {
+            (Code::Pure(pure @ (Pure::And | Pure::Or)), _)
+            | (Code::Pure(pure @ (Pure::Shl | Pure::Shr)), Some(_)) => pure.apply(&x, &y, &y),
+            _ => U256::MAX,
+        };
+        ones & !(U256::MAX << node.bits)
+    }
+
+    /// If the operation is a load, cuts its word where the path does, and gives the parts that are fields.
+    fn flows(&self, load: Op) -> Option<(Place, Vec<Flow>)> {
+        let place = match *self.effect(load)? {
             Effect::Sload { account, slot } => (account, Some(slot)),
             Effect::Balance { account } => (account, None),
             _ => return None,
         };
-        let (mut sum, mut uses) =
-            (Sum { account, slot, uses: 1, terms: vec![load.out], bounds: Vec::new() }, Vec::new());
-        for at in 0..MAX_TERMS {
-            for op in sum.terms.get(at).map_or(&[][..], |term| &users[usize::from(*term)]) {
-                let op = *uses.push_mut((*op)?);
-                sum.terms.extend(matches!(op.code, Code::Pure(Pure::Add | Pure::Sub)).then_some(op.out));
-            }
-            (sum.terms.len() <= MAX_TERMS).then_some(())?;
-        }
-        for op @ Op { args: [a, b, _], .. } in uses {
-            use {crate::program::Pure::*, Code::*};
-            // Register zero, which stands for no operand, is a constant.
-            match (op.code, op.args.map(|arg| sum.terms.contains(&arg))) {
-                (Code::Pure(Add), [false, true, _])
-                | (Code::Pure(Add | Sub | Select), [true, false, false]) => {}
-                (Code::Pure(IsZero) | ExpectZero | ExpectNonZero, _) => {}
-                (Code::Pure(Lt | SLt | Eq) | ExpectLess | ExpectAtLeast | ExpectEqual, [is_a, is_b, _]) => {
-                    sum.bounds.extend((is_a != is_b).then_some(if is_a { (a, b) } else { (b, a) }));
+        let (mut parts, mut flows) = (vec![Bits::ALL], Vec::new());
+        for at in 0..MAX_TRIES {
+            let Some(&bits @ Bits { low, len }) = parts.get(at) else { break };
+            match self.flow(load.out, place, bits) {
+                Ok(flow) => flows.push(flow),
+                Err(Some(cut)) => {
+                    parts.extend([Bits { low, len: cut }, Bits { low: low + cut, len: len - cut }])
                 }
-                _ => {
-                    let place = match *self.effect(op)? {
-                        super::Effect::Sstore { account, slot, .. } => (account, Some(slot)),
-                        super::Effect::SetBalance { account, .. } => (account, None),
-                        _ => return None,
-                    };
-                    sum.uses += (place == (account, slot)).then_some(1)?;
-                }
+                Err(None) => {}
             }
         }
-        Some(sum)
+        Some((place, flows))
     }
 
-    fn effect(&self, op: Op) -> Option<&Effect> {
-        (op.code == Code::Effect).then(|| &self.effects[usize::from(op.imm)])
+    fn flow(&self, word: Reg, place: Place, bits: Bits) -> Result<Flow, Cut> {
+        use {crate::program::Pure::*, Code::*};
+        let (mut carriers, mut stores) = (vec![(word, bits.low)], BTreeSet::new());
+        let mut field = Field { bits, terms: carriers.clone(), bounds: Vec::new() };
+        // In the order of the path, so that every operand is settled before its use.
+        let mut ahead = BTreeSet::from_iter(&self.users[usize::from(word)]);
+        while let Some(user) = ahead.pop_first() {
+            let op = user.and_then(|user| self.trace.nodes[usize::from(user)].op).ok_or(None)?;
+            // Register zero, which stands for no operand, is a constant.
+            let lows = op.args.map(|arg| carriers.iter().find(|(reg, _)| *reg == arg).map(|(_, low)| *low));
+            let [a, b, _] = op.args;
+            match (op.code, lows) {
+                (Code::Pure(IsZero | Select) | ExpectZero | ExpectNonZero, [_, None, None]) => {}
+                (Code::Pure(Lt | SLt | Eq) | ExpectLess | ExpectAtLeast | ExpectEqual, _) => match lows {
+                    [Some(low), None, _] => field.bounds.push(((a, low), b)),
+                    [None, Some(low), _] => field.bounds.push(((b, low), a)),
+                    [ours, theirs, _] => (ours == theirs).then_some(()).ok_or(None)?,
+                },
+                (Code::Pure(pure), _) => {
+                    let Some(low) = self.carry(pure, op, lows, bits.len)? else { continue };
+                    (carriers.len() < MAX_CARRIERS).then(|| carriers.push((op.out, low))).ok_or(None)?;
+                    field.terms.extend(matches!(pure, Add | Sub).then_some((op.out, low)));
+                    ahead.extend(&self.users[usize::from(op.out)]);
+                }
+                _ => {
+                    let (to, value) = match *self.effect(op).ok_or(None)? {
+                        super::Effect::Sstore { account, slot, value } => ((account, Some(slot)), value),
+                        super::Effect::SetBalance { account, value } => ((account, None), value),
+                        _ => return Err(None),
+                    };
+                    (to == place && carriers.contains(&(value, bits.low)))
+                        .then(|| stores.insert(op.out))
+                        .ok_or(None)?;
+                }
+            }
+        }
+        Ok(Flow { field, carriers, stores })
+    }
+
+    /// Where the result has a field of this length, if it depends on it at all. `lows` says where the operands have it.
+    fn carry(&self, pure: Pure, op: Op, lows: [Option<u16>; 3], len: u16) -> Result<Option<u16>, Cut> {
+        use Pure::*;
+        let number =
+            || self.constant(op.args[0]).map(|number| number.saturating_to::<u16>().min(256)).ok_or(None);
+        // Whether a mask keeps the whole field, rather than none of it.
+        let keeps = |mask: U256, low: u16| {
+            let own = mask >> low;
+            let run = own.trailing_ones().max(own.trailing_zeros()) as u16;
+            if run < len { Err(Some(run)) } else { Ok(own.bit(0)) }
+        };
+        let other = op.args[usize::from(lows[0].is_some())];
+        Ok(match (pure, lows) {
+            (Add | Sub, [Some(low), None, _]) | (Add, [None, Some(low), _]) => Some(low),
+            (Select, [_, ours, theirs]) if ours == theirs => ours,
+            (And | Or, [Some(low), None, _] | [None, Some(low), _]) => {
+                match (pure, keeps(self.ones[usize::from(other)], low)?) {
+                    (And, false) => None,
+                    (And, true) => self.constant(other).map(|_| Some(low)).ok_or(None)?,
+                    (_, may_overlap) => (!may_overlap).then_some(Some(low)).ok_or(None)?,
+                }
+            }
+            (Shl, [None, Some(low), _]) => keeps(U256::MAX >> number()?, low)?.then_some(low + number()?),
+            (Shr | Sar, [None, Some(low), _]) => {
+                keeps(U256::MAX << number()?, low)?.then_some(low.wrapping_sub(number()?))
+            }
+            (SignExtend, [None, Some(low), _]) => {
+                keeps(!(U256::MAX << (8 * number()? + 8)), low)?.then_some(low)
+            }
+            _ => return Err(None),
+        })
     }
 }

@@ -93,7 +93,7 @@ pub struct Noting<'a, 'c, S> {
 }
 
 impl<S: StateReader> StateReader for Noting<'_, '_, S> {
-    #[inline]
+    #[inline(always)]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         let (Current(cells, state), mark) = (&self.current, Mark::new(chain, key));
         if let Some(cell) = cells.table.find(mark) {

@@ -2,27 +2,30 @@
 
 use super::{Cells, Hints, Read};
 use crate::{
-    calls::{Record, Room},
+    calls::{Record, Rooms},
     found::{Found, Kind},
     mark::Mark,
+    prefetch::prefetch,
     program::Field,
 };
 use alloy_primitives::{B256, U256};
 use flotilla_machine::{Hashed, Touch};
 use flotilla_protocol::{Account, Chain, Key, StateReader, Value};
 
+const SMALL_BYTES: usize = 64 << 10;
+
 #[derive(Clone, Default)]
 pub struct Trail {
-    /// These four have an item for each read.
+    /// These three have an item for each read.
     pub marks: Vec<Mark>,
     pub found: Vec<Found>,
     /// Whether its value was only guessed. Any other is from the state before the call.
     pub is_guessed: Vec<bool>,
-    pub rooms: Vec<Room>,
+    pub rooms: Rooms,
     /// New values, and the accounts whose code ran, each by its place among the reads.
     pub writes: Vec<(usize, Value)>,
     pub codes: Vec<(usize, B256)>,
-    /// Those that the run's thread had not seen lately.
+    /// Those that a rerun will probably need.
     pub hashes: Vec<Hashed>,
     pub record: Record,
     /// At least that of the transaction's entries.
@@ -39,6 +42,13 @@ impl Trail {
         _ = (writes.clear(), codes.clear(), hashes.clear(), record.clear());
     }
 
+    /// Whether its buffers are worth keeping for another run.
+    pub fn is_small(&self) -> bool {
+        let Self { found, hashes, rooms, record: Record { events, bytes }, .. } = self;
+        let items = found.capacity() + hashes.capacity() + rooms.fields.capacity() + events.capacity();
+        items * size_of::<Hashed>() + bytes.capacity() <= SMALL_BYTES
+    }
+
     pub fn guessed(&self) -> Vec<Mark> {
         self.marks.iter().zip(&self.is_guessed).filter(|(_, is)| **is).map(|(mark, _)| *mark).collect()
     }
@@ -47,16 +57,16 @@ impl Trail {
         self.writes.iter().map(|(read, _)| (self.found[*read].chain, self.found[*read].key()))
     }
 
-    /// Reads a little of each cache line that the committer will need.
-    pub fn touch(&self) -> u64 {
-        let marks = self.marks.iter().step_by(4).map(|mark| mark.hash());
-        let others = self
-            .is_guessed
-            .first()
-            .map(|is| u64::from(*is))
-            .into_iter()
-            .chain(self.hashes.iter().map(Hashed::touch));
-        self.found.iter().map(Found::touch).chain(marks).chain(others).fold(0, u64::wrapping_add)
+    /// Of all that a check or a rerun needs.
+    #[inline]
+    pub fn prefetch(&self) {
+        _ = (
+            prefetch(&*self.marks),
+            prefetch(&*self.is_guessed),
+            prefetch(&*self.found),
+            prefetch(&*self.hashes),
+        );
+        _ = (prefetch(&*self.rooms.free), prefetch(&*self.writes), prefetch(&*self.codes));
     }
 
     pub fn hints(&self) -> Hints<'_> {
@@ -110,10 +120,11 @@ impl Cells<'_> {
             let holds = match cell.filter(|cell| self.table.is_written(*cell)) {
                 None => !trail.is_guessed[read],
                 Some(cell) => {
-                    let shift = self.field(cell, Field::Word).wrapping_sub(found.field(Field::Word));
+                    let (seen, now) = (found.field(Field::Word), self.field(cell, Field::Word));
+                    let shift = now.wrapping_sub(seen);
                     shifts.extend((!shift.is_zero()).then_some((read, shift)));
                     let is_same = |field| self.field(cell, field) == found.field(field);
-                    (shift.is_zero() || trail.rooms[read].admits(shift))
+                    (shift.is_zero() || trail.rooms.admit(read, &seen, &now))
                         && (found.kind == Kind::Storage
                             || (is_same(Field::Nonce) && is_same(Field::CodeHash)))
                 }

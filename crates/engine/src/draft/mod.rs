@@ -12,10 +12,10 @@ use crate::{
     found::Found,
     library::PathId,
     mark::Mark,
+    prefetch::prefetch,
     program::{Field, Program, Registers, Slice},
 };
 use alloy_primitives::U256;
-use std::hint::black_box;
 
 #[derive(Default)]
 pub struct Drafts {
@@ -72,11 +72,7 @@ impl Drafts {
         self.words.extend(slice.inputs.iter().map(|reg| regs[*reg]));
     }
 
-    /// Reads a little of each cache line. Another core wrote them, and this way they arrive together.
     pub fn prefetch(&self) {
-        let heads = self.heads.iter().map(|head| head.terms.nonce ^ head.weight ^ u64::from(head.words));
-        let marks = self.marks.iter().step_by(4).map(|mark| mark.hash());
-        let words = self.words.iter().step_by(2).map(|word| word.as_limbs()[0]);
-        black_box(heads.chain(marks).chain(words).fold(0, u64::wrapping_add));
+        _ = (prefetch(&*self.heads), prefetch(&*self.marks), prefetch(&*self.words));
     }
 }

@@ -3,6 +3,8 @@
 
 /// A review says nothing of an entry with fewer transactions than this.
 const MANY: u32 = 32;
+/// An entry is fragile unless this many are served for each that is wasted.
+const FRAGILE: u32 = 16;
 /// An entry rests once this many have been wasted for each that was served, in this many reviews running.
 const POOR: (u32, u32) = (2, 2);
 /// For how many reviews. It starts at the first figure, and doubles.
@@ -26,6 +28,7 @@ impl Tally {
 pub struct Merit {
     /// How many reviews ago it was last of use.
     pub idle: u32,
+    pub is_fragile: bool,
     poor_reviews: u32,
     rest_left: u32,
 }
@@ -39,6 +42,7 @@ impl Merit {
         self.idle = if served > 0 { 0 } else { self.idle.saturating_add(1) };
         self.rest_left = self.rest_left.saturating_sub(1);
         if served + wasted >= MANY {
+            self.is_fragile = wasted * FRAGILE > served;
             self.poor_reviews = if tally.is_poor() { self.poor_reviews.saturating_add(1) } else { 0 };
             if let Some(rests) = self.poor_reviews.checked_sub(POOR.1) {
                 self.rest_left = REST.0 << rests.min((REST.1 / REST.0).ilog2());

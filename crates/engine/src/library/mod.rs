@@ -131,6 +131,11 @@ impl Library {
         Some(self.lineage(fork)?.0).filter(|root| self.path(*root).family >= MATURE_FAMILY)
     }
 
+    /// Whether enough of an entry's drafts are spoiled to prepare each for a rerun.
+    pub fn is_fragile(&self, root: PathId) -> bool {
+        self.path(root).merit.is_fragile
+    }
+
     fn has_room(&self, fork: Fork) -> bool {
         self.lineage(fork)
             .is_none_or(|(root, depth)| depth < MAX_DEPTH && self.path(root).family < MAX_FAMILY)

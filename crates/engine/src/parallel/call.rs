@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     cells::{CellId, Cells, Current},
+    prefetch::prefetch,
     program::Openings,
     roll::Roll,
 };
@@ -24,7 +25,6 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 use std::{
     collections::{BTreeMap, VecDeque},
-    hint::black_box,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
@@ -231,15 +231,36 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let chunk = &self.chunks[number];
         let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
         let started = Instant::now();
-        let (_, Findings { drafts, ends, found, dead_ends, .. }) =
+        let (_, findings @ Findings { drafts, found, hashes, dead_ends, .. }) =
             chunk.findings.get().expect("the chunk's guesser has not panicked");
         drafts.prefetch();
-        black_box(guesses.iter().zip(chunk.transactions).fold(0, |sum, (guess, it)| sum ^ guess.touch(it)));
+        // One turn ahead, so that it comes while the committer works.
+        let prepare = |at: usize, guesses: &[Guess]| {
+            if at < guesses.len() && findings.may_need_a_rerun(at) {
+                guesses.get(at + 1).into_iter().for_each(prefetch);
+                chunk.transactions.get(at + 1).into_iter().for_each(|next| prefetch(&**next));
+                prefetch(&chunk.transactions[at].envelope.input()[..]);
+                match &guesses[at] {
+                    Guess::Trailed(outcome, trail, _) => _ = (prefetch(&**outcome), trail.prefetch()),
+                    _ => findings.prefetch(at),
+                }
+            }
+        };
+        prepare(0, guesses);
         committer.count_dead_ends(dead_ends);
-        let mut drafted =
-            Drafted { drafts, own: 0..0, found, origin: committer.cells.borrow(found), verdicts };
-        for ((turn, guess), end) in (chunk.start..).zip(chunk.transactions).zip(guesses).zip(ends) {
-            drafted.own = drafted.own.end..usize::from(*end);
+        let mut drafted = Drafted {
+            drafts,
+            own: 0..0,
+            found,
+            hashes: &[],
+            origin: committer.cells.borrow(found),
+            verdicts,
+        };
+        for (at, transaction) in chunk.transactions.iter().enumerate() {
+            prepare(at + 1, guesses);
+            let (turn, guess) = ((chunk.start + at, transaction), &mut guesses[at]);
+            let [own, own_hashes] = findings.own(at);
+            (drafted.own, drafted.hashes) = (own, &hashes[own_hashes]);
             if let Some(scheduled) = self.schedule.take(turn.0, self.setting, scratch) {
                 (*guess, drafted.own.start) = (committer.adopt(scheduled), drafted.own.end);
             } else if let Guess::Supplied(supplied) = guess {
@@ -296,7 +317,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     self.setting.guess((transaction, start), is_hurried, &mut findings, scratch)
                 }),
             };
-            findings.ends.push(findings.drafts.heads.len() as u8);
+            findings.ends.push([findings.drafts.heads.len(), findings.hashes.len()].map(|end| end as u16));
             guess
         };
         let guesses = Mutex::new((chunk.transactions.iter().enumerate().map(guess).collect(), verdicts));
@@ -363,7 +384,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     fn build_receipts(&self, chunk: &Chunk<'a>, scratch: &mut Scratch) {
         let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
         let (_, findings) = chunk.findings.get().expect("this thread made them");
-        verdicts.stale.clear();
+        verdicts.stale.drain(..).for_each(|(_, trail)| scratch.give_back_trail(trail));
         let receipts =
             self.setting.receipts(std::mem::take(guesses).into_iter(), (findings, verdicts), scratch);
         let mut included = Vec::with_capacity(CHUNK);

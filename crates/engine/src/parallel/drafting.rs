@@ -10,12 +10,15 @@ use crate::{
     facts::Facts,
     found::Found,
     library::{Fork, Path, PathId},
+    prefetch::prefetch,
     program::Registers,
     walk::{Walk, Walker},
 };
 use alloy_primitives::U256;
+use flotilla_machine::Hashed;
 use flotilla_protocol::{Executed, StateReader, Transaction, Value, weight};
 use std::{
+    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -24,8 +27,10 @@ use std::{
 #[derive(Default)]
 pub struct Findings {
     pub drafts: Drafts,
-    /// For each transaction, where its drafts end.
-    pub ends: Vec<u8>,
+    /// For each transaction, where its drafts end, and its hashes.
+    pub ends: Vec<[u16; 2]>,
+    /// Those of drafts that may well be spoiled.
+    pub hashes: Vec<Hashed>,
     /// One for each of the drafts' marks.
     pub found: Vec<Found>,
     /// The roots of the walks that found no program, and where one could be added.
@@ -40,9 +45,32 @@ impl Findings {
         self.drafts.clear();
         self.ends.clear();
         self.found.clear();
+        self.hashes.clear();
         self.dead_ends.clear();
         self.kept.clear();
         self.kept_at.clear();
+    }
+
+    /// A transaction's places among the drafts, and among the hashes.
+    #[inline]
+    pub fn own(&self, at: usize) -> [Range<usize>; 2] {
+        let starts = at.checked_sub(1).map_or([0; 2], |before| self.ends[before]);
+        [0, 1].map(|list| starts[list].into()..self.ends[at][list].into())
+    }
+
+    #[inline]
+    pub fn may_need_a_rerun(&self, at: usize) -> bool {
+        let [drafts, hashes] = self.own(at);
+        drafts.is_empty() || !hashes.is_empty()
+    }
+
+    /// Of what a drafted transaction's rerun needs.
+    pub fn prefetch(&self, at: usize) {
+        let [drafts, hashes] = self.own(at);
+        let first_key =
+            |draft: usize| self.drafts.heads.get(draft).map_or(self.found.len(), |head| head.keys as usize);
+        prefetch(&self.found[first_key(drafts.start)..first_key(drafts.end)]);
+        prefetch(&self.hashes[hashes]);
     }
 }
 
@@ -119,6 +147,10 @@ impl<'a, S: StateReader> Setting<'a, S> {
         };
         let signed = weight::signed(transaction.raw.len());
         self.draft((path, facts, signed), regs, (findings, first), true);
+        let Path { program, slice, root, .. } = library.path(path);
+        if library.is_fragile(*root) {
+            slice.note_hashes(program, facts.calldata, regs, &mut findings.hashes);
+        }
         let next = findings.found.len();
         if let Some(path) = self.follow_up(path, (start, opened), regs, (&mut findings.found, first)) {
             self.draft((path, facts, signed), regs, (findings, next), false);
@@ -211,6 +243,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
             }
             Guess::Trailed(mut outcome, trail, _) => {
                 scratch.calls.receipts.complete(&mut trail.record.runs(), rules, &mut outcome.executed);
+                scratch.give_back_trail(trail);
                 Some(outcome.executed)
             }
             Guess::Rerun(mut executed) => {

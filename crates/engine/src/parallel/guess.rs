@@ -15,6 +15,7 @@ use crate::{
     facts::Facts,
     library::{Fork, Library},
     plain::{Plain, Stopped},
+    prefetch::prefetch,
     program::{Arena, Openings, Registers},
     roll::Deadlines,
     walk::Shortcuts,
@@ -25,7 +26,6 @@ use flotilla_machine::{Machine, Outcome};
 use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction};
 use foldhash::HashSet;
 use std::{
-    hint::black_box,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     time::Duration,
@@ -52,6 +52,7 @@ pub struct Scratch {
     pub sums: Sums,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
     spares: Vec<(Findings, Verdicts)>,
+    spare_trails: Vec<Trail>,
 }
 
 impl Scratch {
@@ -62,6 +63,17 @@ impl Scratch {
         verdicts.redone.clear();
         verdicts.reruns.clear();
         (findings, verdicts)
+    }
+
+    /// That of the last run.
+    pub fn take_trail(&mut self) -> Trail {
+        std::mem::replace(&mut self.trail, self.spare_trails.pop().unwrap_or_default())
+    }
+
+    pub fn give_back_trail(&mut self, trail: Trail) {
+        if self.spare_trails.len() < MAX_SPARES && trail.is_small() {
+            self.spare_trails.push(trail);
+        }
     }
 
     pub fn give_back(&mut self, buffers: (Findings, Verdicts)) {
@@ -103,13 +115,6 @@ pub enum Guess<'a> {
 pub type Lacking = [Option<Fork>; 2];
 
 impl<'a> Guess<'a> {
-    /// Reads a little of what a check or a rerun will need. Other cores wrote it, and in a tight loop the reads overlap.
-    pub fn touch(&self, transaction: &Transaction) -> u64 {
-        let Self::Trailed(outcome, trail, _) = self else { return 0 };
-        let input = transaction.envelope.input().iter().step_by(64).map(|byte| u64::from(*byte));
-        input.fold(trail.touch() ^ outcome.gas_spent ^ u64::from(transaction.signer[0]), u64::wrapping_add)
-    }
-
     /// Of one that was drafted.
     pub fn facts(&self) -> &Facts<'a> {
         let Self::Drafted(facts) = self else { unreachable!("it has drafts") };
@@ -146,12 +151,10 @@ pub struct Setting<'a, S> {
 }
 
 impl<'a, S: StateReader> Setting<'a, S> {
-    /// Reads what each transaction will need first. None of it is in this core's cache, and in a tight loop the
-    /// reads overlap.
+    /// Asks for what each transaction will need first. None of it is in this core's cache.
     pub fn prefetch(&self, transactions: &[Arc<Transaction>]) {
-        let lines =
-            transactions.iter().flat_map(|transaction| transaction.envelope.input().iter().step_by(64));
-        black_box(lines.fold(0, |sum: u8, byte| sum ^ byte));
+        transactions.iter().for_each(|transaction| prefetch(&**transaction));
+        transactions.iter().for_each(|transaction| prefetch(&transaction.envelope.input()[..]));
         let accounts = transactions.iter().flat_map(|transaction| {
             let (home, to) = target(transaction);
             [transaction.signer, to].map(|address| (home, Key::Account(address)))
@@ -205,7 +208,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
             return Guess::Skipped(fork);
         }
         match self.along_trail((transaction, fork), Mode::First, scratch) {
-            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.trail.clone(), fork),
+            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.take_trail(), fork),
             Err(guess) => guess,
         }
     }

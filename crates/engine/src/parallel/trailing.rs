@@ -42,7 +42,7 @@ struct Source<'a, S> {
 }
 
 impl<S: StateReader> StateReader for Source<'_, S> {
-    #[inline]
+    #[inline(always)]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         let (mark, before) = (Mark::new(chain, key), || self.base.get(chain, key));
         let or_recalled = |guessed: Option<Value>, first: Hints| match guessed {

@@ -1,9 +1,11 @@
 //! The operations of a register program.
 
+use crate::routine::Kind;
 use alloy_primitives::U256;
+use flotilla_machine::division;
 use revm::{
     context_interface::{cfg::GasParams, context::SStoreResult},
-    interpreter::instructions::i256::{i256_cmp, i256_div, i256_mod},
+    interpreter::instructions::i256::i256_cmp,
     primitives::hardfork::SpecId,
 };
 use std::{hint::select_unpredictable, sync::LazyLock};
@@ -38,6 +40,14 @@ pub enum Code {
     Calldata,
     /// The hash of the program's template number `imm`.
     Keccak,
+    /// The hash of two words, as for an entry of a mapping.
+    HashPair,
+    /// Puts the register's constant in it, for an operation that machine code hands back.
+    Constant,
+    /// The word at an offset in the frame's [memory](crate::calls::Memory). These two stop if that is too far.
+    Load,
+    /// Puts the second operand there.
+    Store,
     /// Reads access number `imm` from the state. It exits if an earlier access has the same key.
     Open,
     /// One field of what access number `imm` found.
@@ -59,15 +69,30 @@ pub enum Code {
 }
 
 impl Code {
+    pub const KINDS: Kind = 7;
+
+    #[inline(always)]
+    pub fn kind(self) -> Kind {
+        match self {
+            Self::Input(_) => 1,
+            Self::Keccak => 2,
+            Self::HashPair => 3,
+            Self::Open => 4,
+            Self::Observe(_) => 5,
+            Self::Returned => 6,
+            _ => 0,
+        }
+    }
+
     pub fn arity(self) -> usize {
         match self {
             Self::Pure(pure) => pure.arity(),
             Self::Input(_) | Self::Calldata | Self::Keccak | Self::Open | Self::Observe(_) | Self::Listed => {
                 0
             }
-            Self::Effect | Self::Given => 0,
-            Self::Returned | Self::ExpectZero | Self::ExpectNonZero => 1,
-            Self::ExpectLess | Self::ExpectAtLeast | Self::ExpectEqual => 2,
+            Self::Effect | Self::Given | Self::Constant => 0,
+            Self::Load | Self::Returned | Self::ExpectZero | Self::ExpectNonZero => 1,
+            Self::HashPair | Self::Store | Self::ExpectLess | Self::ExpectAtLeast | Self::ExpectEqual => 2,
         }
     }
 
@@ -242,12 +267,12 @@ impl Pure {
         let small = Halves::of(a).small();
         let store = || SStoreResult { original_value: *a, present_value: *b, new_value: *c };
         match self {
-            Self::Div => a.checked_div(*b).unwrap_or_default(),
-            Self::SDiv => i256_div(*a, *b),
-            Self::Mod => a.checked_rem(*b).unwrap_or_default(),
-            Self::SMod => i256_mod(*a, *b),
+            Self::Div => division::unsigned(a, b).0,
+            Self::SDiv => division::signed(a, b).0,
+            Self::Mod => division::unsigned(a, b).1,
+            Self::SMod => division::signed(a, b).1,
             Self::AddMod => a.add_mod(*b, *c),
-            Self::MulMod => a.mul_mod(*b, *c),
+            Self::MulMod => division::mul_mod(a, b, c),
             Self::Exp => a.wrapping_pow(*b),
             Self::SignExtend if small >= 31 => *b,
             Self::SignExtend => (*b << (248 - 8 * small)).arithmetic_shr(248 - 8 * small),

@@ -1,7 +1,7 @@
 //! Runs a whole program.
 
 use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape, Template};
-use crate::{facts::Facts, found::Found, mark::Mark};
+use crate::{calls::Memory, facts::Facts, found::Found, mark::Mark};
 use alloy_primitives::{Address, U256};
 use flotilla_machine::{Hashed, Hashes};
 use flotilla_protocol::{Chain, ChainIds, Key, StateReader, Value};
@@ -14,7 +14,9 @@ pub struct Registers {
     pub base: Reg,
     /// Registers name chains by these ids. Every run sets them first.
     pub chain_ids: Option<ChainIds>,
-    preimage: Vec<u8>,
+    pub memory: Memory,
+    /// A template's, for a moment.
+    bytes: Vec<u8>,
     pub hashes: Hashes,
     /// Of the keys that [`Program::run`] has opened.
     pub marks: Vec<Mark>,
@@ -31,7 +33,8 @@ impl Default for Registers {
             words,
             base: 0,
             chain_ids: None,
-            preimage: Vec::new(),
+            memory: Memory::default(),
+            bytes: Vec::new(),
             hashes: Hashes::default(),
             marks: Vec::new(),
             keys: Vec::new(),
@@ -54,14 +57,29 @@ impl Registers {
         &mut self.words[self.base.into()..]
     }
 
-    pub fn keccak(&mut self, template: &Template, calldata: &[u8], note: impl FnOnce(&Hashed)) -> U256 {
-        let mut preimage = std::mem::take(&mut self.preimage);
-        preimage.clear();
-        template.append(&mut preimage, self, calldata);
-        self.preimage = preimage;
-        self.hashes.keccak_noting(&self.preimage, note)
+    #[inline]
+    pub fn with_bytes<T>(
+        &mut self,
+        template: &Template,
+        calldata: &[u8],
+        body: impl FnOnce(&mut Self, &[u8]) -> T,
+    ) -> T {
+        let mut bytes = std::mem::take(&mut self.bytes);
+        bytes.clear();
+        template.append(&mut bytes, self, calldata);
+        let result = body(self, &bytes);
+        self.bytes = bytes;
+        result
     }
 
+    #[inline(always)]
+    pub fn hash_pair(&mut self, first: Reg, second: Reg) -> &Hashed {
+        let [first, second] =
+            [first, second].map(|reg| &self.words[usize::from(self.base.wrapping_add(reg))]);
+        self.hashes.of_pair(first, second)
+    }
+
+    #[inline]
     pub fn address(&self, reg: Reg) -> Address {
         Address::from_word(self[reg].into())
     }
@@ -72,6 +90,7 @@ impl Registers {
         self[reg].as_limbs()[0] as usize
     }
 
+    #[inline]
     pub fn chain(&self, reg: Reg) -> Option<Chain> {
         Chain::from_word(self[reg], self.chain_ids?)
     }
@@ -170,23 +189,29 @@ impl Program {
             keys.clear();
             regs.keys = keys;
         }
-        rest.run(regs, facts.calldata, |op, regs| {
-            match op.code {
-                Code::Open => {
-                    let exit = |found| Stop::Exit(Exit { guard: op.out, found });
-                    let (chain, key) = self.accesses[usize::from(op.imm)].key(regs).ok_or(exit(u64::MAX))?;
-                    let mark = Mark::new(chain, &key);
-                    if let Some(twin) = regs.marks.iter().position(|earlier| *earlier == mark) {
-                        return Err(exit(twin as u64));
+        rest.run(
+            regs,
+            facts.calldata,
+            #[inline(always)]
+            |op, regs| {
+                match op.code {
+                    Code::Open => {
+                        let exit = |found| Stop::Exit(Exit { guard: op.out, found });
+                        let (chain, key) =
+                            self.accesses[usize::from(op.imm)].key(regs).ok_or(exit(u64::MAX))?;
+                        let mark = Mark::new(chain, &key);
+                        if let Some(twin) = regs.marks.iter().position(|earlier| *earlier == mark) {
+                            return Err(exit(twin as u64));
+                        }
+                        regs.marks.push(mark);
+                        found.push(Found::new(chain, &key, &state.get(chain, &key).ok_or(Stop::Missing)?));
                     }
-                    regs.marks.push(mark);
-                    found.push(Found::new(chain, &key, &state.get(chain, &key).ok_or(Stop::Missing)?));
+                    Code::Observe(field) => regs[op.out] = found[start + usize::from(op.imm)].field(field),
+                    _ => self.step(op, facts, regs).map_err(Stop::Exit)?,
                 }
-                Code::Observe(field) => regs[op.out] = found[start + usize::from(op.imm)].field(field),
-                _ => self.step(op, facts, regs).map_err(Stop::Exit)?,
-            }
-            Ok(())
-        })
+                Ok(())
+            },
+        )
     }
 
     /// Runs on a partial state, skipping whatever depends on a value that `read` does not give for its access.
@@ -246,7 +271,11 @@ impl Program {
                 U256::from(key.is_some_and(|(chain, key)| facts.lists(chain, &key)))
             }
             Code::Calldata => word_at(facts.calldata, op.imm.into()),
-            Code::Keccak => regs.keccak(&self.hashed[usize::from(op.imm)], facts.calldata, |_| {}),
+            Code::Keccak => {
+                regs.with_bytes(&self.hashed[usize::from(op.imm)], facts.calldata, |regs, bytes| {
+                    regs.hashes.keccak(bytes)
+                })
+            }
             _ => return op.compute(regs),
         };
         Ok(())
@@ -255,6 +284,7 @@ impl Program {
 
 impl Op {
     /// Does a pure operation or a guard.
+    #[inline(never)]
     pub fn compute(&self, regs: &mut Registers) -> Result<(), Exit> {
         let [a, b, c] = self.args;
         let halves = |reg| Halves::of(&regs[reg]);

@@ -6,10 +6,12 @@
 use super::{Code, Field, Input, OP_NANOS, Op, Program, Reg, Registers, Write};
 use crate::{facts::Facts, mark::Mark, routine::Routine};
 use alloy_primitives::U256;
+use flotilla_machine::Hashed;
 use std::{collections::BTreeSet, sync::atomic::AtomicBool};
 
 /// A slice that is expected to take less than this costs little more than any commit, so it is neither timed nor throttled.
 const FREE_NANOS: usize = 1500;
+const MAX_NOTED_HASHES: usize = 64;
 
 pub struct Slice {
     /// A draft holds the value that was found for each of these.
@@ -28,6 +30,8 @@ pub struct Slice {
     pub may_be_once: AtomicBool,
     /// The words that it writes at keys which do not depend on the signer.
     pub shared_writes: Vec<Write>,
+    /// The program's first hashes.
+    hashes: Vec<Op>,
     routine: Routine,
 }
 
@@ -84,7 +88,28 @@ impl Slice {
             is_free: ops.iter().map(|op| nanos(program, op)).sum::<usize>() < FREE_NANOS,
             may_be_once: ops.iter().any(|op| op.code.is_guard() && timed[usize::from(op.out)]).into(),
             shared_writes: program.effects.writes.iter().copied().filter(is_shared).collect(),
+            hashes: program
+                .ops
+                .iter()
+                .filter(|op| op.code == Code::Keccak)
+                .take(MAX_NOTED_HASHES)
+                .copied()
+                .collect(),
             routine: Routine::new(ops, &program.known, 0),
+        }
+    }
+
+    /// Saves a rerun the hashes of the run that is in `regs`.
+    pub fn note_hashes(
+        &self,
+        program: &Program,
+        calldata: &[u8],
+        regs: &mut Registers,
+        noted: &mut Vec<Hashed>,
+    ) {
+        for op in &self.hashes {
+            let template = &program.hashed[usize::from(op.imm)];
+            noted.extend(regs.with_bytes(template, calldata, |regs, bytes| Hashed::new(bytes, regs[op.out])));
         }
     }
 

@@ -109,12 +109,6 @@ impl Template {
         self.patch(&mut out[start..], regs, calldata);
     }
 
-    #[inline]
-    pub fn fill(&self, out: &mut [u8], regs: &Registers, calldata: &[u8]) {
-        copy(out, &self.base);
-        self.patch(out, regs, calldata);
-    }
-
     pub fn to_bytes(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> Bytes {
         arena.cut(&self.base, |bytes| self.patch(bytes, regs, calldata))
     }

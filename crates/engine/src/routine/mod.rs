@@ -1,7 +1,7 @@
 //! A list of operations, made ready to run.
 //!
-//! An interpreter spends most of its time mispredicting which operation is next. So each stretch of arithmetic and
-//! guards becomes machine code, and only what needs more than registers is handed back to the caller.
+//! An interpreter spends most of its time mispredicting which operation is next. So the whole list becomes machine code.
+//! For what needs more than registers and memory, that calls a function which was compiled for the one kind of operation.
 
 #[cfg(target_arch = "x86_64")]
 mod x86_64;
@@ -11,15 +11,18 @@ use x86_64::Native;
 #[cfg(test)]
 mod tests;
 
-use crate::program::{Op, Registers};
+use crate::program::{Code, Op, Reg, Registers};
 use alloy_primitives::U256;
+
+/// Sorts the operations that machine code hands back. Those that it usually does itself are of kind zero.
+pub type Kind = u8;
 
 /// What holds for a register in every run.
 #[derive(Clone, Copy)]
 pub struct Known {
     /// Its value fits in this many 64-bit limbs, from 1 to 4.
     pub limbs: u8,
-    /// The register need only hold this for the operations that are [interpreted](Routine::interpreted).
+    /// Machine code has it within itself, so the register need only hold it for the operations that are handed back.
     pub constant: Option<U256>,
 }
 
@@ -35,48 +38,38 @@ impl Known {
 pub struct Routine {
     ops: Vec<Op>,
     native: Option<Native>,
-    /// All that a run reads of the operations unless a guard fails, close together.
-    steps: Vec<Step>,
+    /// What a run must load first, if there is no machine code.
+    constants: Vec<(Reg, U256)>,
 }
-
-#[derive(Clone, Copy)]
-struct Step {
-    /// The machine code that comes first.
-    stretch: Option<Stretch>,
-    /// `None` only in the last.
-    op: Option<Op>,
-}
-
-/// Where some machine code starts.
-#[derive(Clone, Copy)]
-struct Stretch(u32);
 
 impl Routine {
     /// `known` is by register. Every run's data will be `calldata_len` long.
     pub fn new(ops: Vec<Op>, known: &[Known], calldata_len: usize) -> Self {
-        match Native::compile(&ops, known, calldata_len) {
-            Some((native, steps)) => Self { ops, native: Some(native), steps },
-            None => Self {
-                steps: ops.iter().map(|op| Step { stretch: None, op: Some(*op) }).collect(),
-                ops,
-                native: None,
-            },
-        }
+        Self::with_kinds(ops, known, calldata_len, |op| op.code.kind())
+    }
+
+    pub fn with_kinds(
+        ops: Vec<Op>,
+        known: &[Known],
+        calldata_len: usize,
+        kind: impl Fn(&Op) -> Kind,
+    ) -> Self {
+        let native = Native::compile(&ops, known, calldata_len, kind);
+        let regs = ops.iter().filter(|_| native.is_none()).flat_map(|op| {
+            op.operands().iter().copied().chain((op.code == Code::Constant).then_some(op.out))
+        });
+        let constants = regs.filter_map(|reg| Some((reg, known.get(usize::from(reg))?.constant?))).collect();
+        Self { ops, native, constants }
     }
 
     pub fn ops(&self) -> &[Op] {
         &self.ops
     }
 
-    /// The operations that have no machine code.
-    pub fn interpreted(&self) -> impl Iterator<Item = &Op> {
-        self.steps.iter().filter_map(|step| step.op.as_ref())
-    }
-
     /// How much memory it takes.
     pub fn bytes(&self) -> usize {
         size_of_val(&self.ops[..])
-            + size_of_val(&self.steps[..])
+            + size_of_val(&self.constants[..])
             + self.native.as_ref().map_or(0, Native::bytes)
     }
 
@@ -88,26 +81,39 @@ impl Routine {
         calldata: &[u8],
         mut interpret: impl FnMut(&Op, &mut Registers) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
-        for step in &self.steps {
-            if let Some((native, stretch)) = self.native.as_ref().zip(step.stretch)
-                && let Some(guard) = native.run(stretch, regs.frame(), calldata)
-            {
-                return Err(Self::failure(&self.ops[guard], regs, &mut interpret));
-            }
-            if let Some(op) = &step.op {
-                interpret(op, regs)?;
-            }
-        }
-        Ok(())
+        self.run_kinds::<{ Code::KINDS }, _>(
+            regs,
+            calldata,
+            #[inline(always)]
+            |kind, op, regs| {
+                assert!(kind.is_none_or(|kind| kind == op.code.kind()));
+                interpret(op, regs)
+            },
+        )
     }
 
-    #[cold]
-    fn failure<Stop>(
-        guard: &Op,
+    /// The same with so many kinds. `interpret` is compiled once for each, and is then told which.
+    #[inline(always)]
+    pub fn run_kinds<const KINDS: Kind, Stop>(
+        &self,
         regs: &mut Registers,
-        interpret: &mut impl FnMut(&Op, &mut Registers) -> Result<(), Stop>,
-    ) -> Stop {
-        interpret(guard, regs).expect_err("the machine code found that it fails")
+        calldata: &[u8],
+        mut interpret: impl FnMut(Option<Kind>, &Op, &mut Registers) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        match &self.native {
+            Some(native) => native.run::<KINDS, _, _>(regs, calldata, &mut interpret),
+            None => self.interpret(regs, &mut interpret),
+        }
+    }
+
+    #[inline(never)]
+    fn interpret<Stop>(
+        &self,
+        regs: &mut Registers,
+        interpret: &mut impl FnMut(Option<Kind>, &Op, &mut Registers) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        self.constants.iter().for_each(|(reg, constant)| regs[*reg] = *constant);
+        self.ops.iter().filter(|op| op.code != Code::Constant).try_for_each(|op| interpret(None, op, regs))
     }
 }
 
@@ -117,7 +123,7 @@ enum Native {}
 
 #[cfg(not(target_arch = "x86_64"))]
 impl Native {
-    fn compile(_: &[Op], _: &[Known], _: usize) -> Option<(Self, Vec<Step>)> {
+    fn compile(_: &[Op], _: &[Known], _: usize, _: impl Fn(&Op) -> Kind) -> Option<Self> {
         None
     }
 
@@ -125,7 +131,7 @@ impl Native {
         match *self {}
     }
 
-    fn run(&self, _: Stretch, _: &mut [U256], _: &[u8]) -> Option<usize> {
+    fn run<const KINDS: Kind, F, Stop>(&self, _: &mut Registers, _: &[u8], _: &mut F) -> Result<(), Stop> {
         match *self {}
     }
 }

@@ -66,11 +66,9 @@ fn machine_code_does_what_the_interpreter_does_however_much_is_known() {
         let known = [regs[0], regs[1], regs[2], expected].map(&mut know);
         let mut interpreted = false;
         let (routine, operands) = (Routine::new(vec![op], &known, 0), [regs[0], regs[1], regs[2]]);
-        if routine.interpreted().next().is_none() {
-            (0..3)
-                .filter(|reg| known[usize::from(*reg)].constant.is_some())
-                .for_each(|reg| regs[reg] = word(random));
-        }
+        (0..3)
+            .filter(|reg| known[usize::from(*reg)].constant.is_some())
+            .for_each(|reg| regs[reg] = word(random));
         _ = routine.run(regs, &[], |op, regs| {
             interpreted = true;
             op.compute(regs)

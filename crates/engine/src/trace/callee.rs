@@ -1,4 +1,4 @@
-//! Traces a frame apart from its caller's: in one piece, or in one from each [join](calls::Split) to the next.
+//! Traces a frame apart from its caller's: in one piece, or in one from each [join](crate::calls::Split) to the next.
 
 use super::{
     Tracer, Unsupported,
@@ -9,14 +9,14 @@ use super::{
     single::{CallResult, Single, params},
 };
 use crate::{
-    calls::{self, End, Entry, Grain, JoinId, Place, Site, Stack},
+    calls::{End, Entry, Grain, JoinId, Place, Site, Stack},
     program::{Byte, Reg},
 };
 use alloy_primitives::U256;
 use revm::bytecode::Bytecode;
 use std::ops::ControlFlow;
 
-/// Of a frame's [parameters](calls::Params).
+/// Of a frame's [parameters](crate::calls::Params).
 const PARAM_BITS: [usize; 6] = [256, 256, 160, 160, 256, 64];
 
 /// The frame of this run, where a trace starts.
@@ -40,7 +40,7 @@ impl Tracer<'_, Single<'_, '_>> {
     ) -> Result<CallResult, Unsupported> {
         let (grain, code) = (self.world.shared.split.grain(&entry), self.analyse(&callee.code));
         let memory = match grain {
-            Grain::Joined => Memory::Real(calls::Memory::default(), false),
+            Grain::Joined => Memory::real(&mut self.graph),
             _ => Memory::Traced(Vec::new()),
         };
         let mut arrival = Arrival { join: None, pc: 0, carried: Vec::new(), memory };

@@ -209,7 +209,7 @@ impl<W: World> Tracer<'_, W> {
             KECCAK256 => {
                 let bytes = frame.pop_bytes(graph)?;
                 frame.meter.charge(COSTS.keccak256_cost(bytes.len()));
-                graph.keccak(&bytes)
+                W::keccak(graph, &bytes)
             }
             // Each byte of the exponent is paid for.
             EXP => {
@@ -235,7 +235,7 @@ impl<W: World> Tracer<'_, W> {
                 let account = self.account(message.chain, message.target)?;
                 self.balance(account)
             }
-            BALANCE | EXTCODESIZE => {
+            BALANCE | EXTCODESIZE | EXTCODEHASH => {
                 let [address] = frame.cursor.pop()?;
                 let address = graph.address(address);
                 self.inspect(&mut frame.meter, message.chain, address, opcode)?

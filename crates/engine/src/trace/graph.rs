@@ -27,7 +27,7 @@ pub struct Node {
     pub value: U256,
     pub bytes: Word,
     /// No value of this node is longer.
-    bits: usize,
+    pub bits: usize,
 }
 
 impl Node {
@@ -142,6 +142,23 @@ impl Graph {
 
     pub fn emit_one(&mut self, effect: Effect, result: U256, bits: usize) -> Reg {
         self.emit(effect, [(result, bits)])[0]
+    }
+
+    /// A [`Code::Load`] that gives `word`, or a [`Code::Store`]. Each is a node of its own.
+    pub fn use_memory(&mut self, code: Code, [offset, value]: [Reg; 2], word: U256) -> Reg {
+        self.intern(code, [offset, value, ZERO], self.next_reg(), word, 256)
+    }
+
+    /// Like [`Self::keccak`], but two words are hashed straight from their registers.
+    pub fn hash(&mut self, bytes: &[Byte]) -> Reg {
+        match bytes.as_chunks() {
+            (&[first, second], []) if bytes.iter().any(|byte| byte.as_const().is_none()) => {
+                let [a, b] = [first, second].map(|word| self.assemble(word));
+                let hash = keccak256([a, b].map(|word| self.value(word).to_be_bytes::<32>()).as_flattened());
+                self.intern(Code::HashPair, [a, b, ZERO], 0, hash.into(), 256)
+            }
+            _ => self.keccak(bytes),
+        }
     }
 
     pub fn given(&mut self, value: U256, bits: usize) -> Reg {

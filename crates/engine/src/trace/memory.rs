@@ -7,18 +7,63 @@ use super::{
     Unsupported,
     frame::Frame,
     graph::{Graph, ZERO},
+    held::Held,
 };
 use crate::{
     calls::{self, Effect, Load},
-    program::{Byte, COSTS, Reg},
+    program::{Byte, COSTS, Code, Pure, Reg, word_at},
 };
 
 const MAX_MEMORY: usize = 64 << 10;
+/// Clearing this many bytes takes about as long as tracing one.
+const CLEARED_BYTES: usize = 64;
 
 pub enum Memory {
     Traced(Vec<Byte>),
-    /// With whether it may have grown since that was last paid for.
-    Real(calls::Memory, bool),
+    Real(Real),
+}
+
+pub struct Real {
+    bytes: calls::Memory,
+    /// Whether it may have grown since that was last paid for.
+    is_owed: bool,
+    held: Held,
+}
+
+impl Memory {
+    pub fn real(graph: &mut Graph) -> Self {
+        graph.budget.spend(calls::Memory::FRAME_BYTES / CLEARED_BYTES);
+        Self::Real(Real {
+            bytes: calls::Memory::new(calls::Memory::FRAME_BYTES),
+            is_owed: false,
+            held: Held::new(32),
+        })
+    }
+}
+
+impl Real {
+    fn load_word(&mut self, graph: &mut Graph, offset: Reg) -> Result<Reg, Unsupported> {
+        if let Some(word) = self.held.get([ZERO, offset]) {
+            return Ok(word);
+        }
+        let bytes = self.bytes.reach(&graph.value(offset), 32).ok_or(Unsupported::TooLong)?;
+        let word = graph.use_memory(Code::Load, [offset, ZERO], word_at(bytes, 0));
+        self.is_owed = true;
+        self.held.insert([ZERO, offset], word);
+        Ok(word)
+    }
+
+    fn store_word(&mut self, graph: &mut Graph, offset: Reg, word: Reg) -> Result<(), Unsupported> {
+        let value = graph.value(word);
+        self.bytes
+            .store(Some(graph.value(offset)), &value.to_be_bytes::<32>())
+            .ok_or(Unsupported::TooLong)?;
+        graph.use_memory(Code::Store, [offset, word], value);
+        self.is_owed |= self.held.get([ZERO, offset]).is_none();
+        self.held.overwrite(graph, offset);
+        self.held.insert([ZERO, offset], word);
+        Ok(())
+    }
 }
 
 /// The last callee's output.
@@ -64,9 +109,19 @@ impl Frame<'_> {
     }
 
     pub fn read(&mut self, graph: &mut Graph, Span { offset, len }: Span) -> Result<Vec<Byte>, Unsupported> {
-        match &self.memory {
+        match &mut self.memory {
             Memory::Traced(bytes) => Ok(bytes[graph.value(offset).to()..][..len].to_vec()),
-            Memory::Real(..) => {
+            // The first word's load stops the run if a later one's offset could wrap.
+            Memory::Real(real) if len.is_multiple_of(32) => {
+                (0..len).step_by(32).try_fold(Vec::new(), |mut bytes, skip| {
+                    let skip = graph.number(skip as u64);
+                    let offset = graph.binary(Pure::Add, offset, skip);
+                    let word = real.load_word(graph, offset)?;
+                    bytes.extend(graph.node(word).bytes);
+                    Ok(bytes)
+                })
+            }
+            Memory::Real(_) => {
                 self.load_bytes(graph, len, |skip| Load::Memory { offset, len: len as u32, skip })
             }
         }
@@ -77,8 +132,11 @@ impl Frame<'_> {
         let new = &new[..span.len.min(new.len())];
         match &mut self.memory {
             Memory::Traced(bytes) => bytes[graph.value(span.offset).to()..][..new.len()].copy_from_slice(new),
-            Memory::Real(..) if new.is_empty() => {}
-            Memory::Real(..) => self.store(graph, Some(span.offset), new)?,
+            Memory::Real(_) if new.is_empty() => {}
+            Memory::Real(real) => match new.try_into().map(|word| graph.assemble(word)) {
+                Ok(word) => real.store_word(graph, span.offset, word)?,
+                Err(_) => self.store(graph, Some(span.offset), new)?,
+            },
         }
         Ok(())
     }
@@ -92,7 +150,7 @@ impl Frame<'_> {
 
     /// This must come before anything that looks at the meter.
     pub fn pay_for_memory(&mut self, graph: &mut Graph) -> Result<(), Unsupported> {
-        if let Memory::Real(_, is_owed) = &mut self.memory
+        if let Memory::Real(Real { is_owed, .. }) = &mut self.memory
             && std::mem::take(is_owed)
         {
             let gas = self.load(graph, Load::Owed)?;
@@ -132,6 +190,7 @@ impl Frame<'_> {
         if let Returned::Traced(bytes) = std::mem::replace(&mut self.returned, Returned::Kept) {
             self.store(graph, None, &bytes)?;
         }
+        self.real().held.clear();
         self.pay_for_memory(graph)
     }
 
@@ -139,10 +198,16 @@ impl Frame<'_> {
         matches!(self.memory, Memory::Real(..))
     }
 
+    fn real(&mut self) -> &mut Real {
+        let Memory::Real(real) = &mut self.memory else { unreachable!("the frame has joins") };
+        real
+    }
+
     fn load(&mut self, graph: &mut Graph, load: Load) -> Result<Reg, Unsupported> {
-        let Memory::Real(memory, is_owed) = &mut self.memory else { unreachable!("the frame has joins") };
+        let Real { bytes, is_owed, .. } = self.real();
         *is_owed |= matches!(load, Load::Memory { .. });
-        let word = memory.load(load, &graph.calldata, |reg| graph.value(reg)).ok_or(Unsupported::TooLong)?;
+        let word =
+            bytes.load(load, &graph.calldata, &graph.value(load.offset())).ok_or(Unsupported::TooLong)?;
         let bits = if matches!(load, Load::ReturnedSize | Load::Size | Load::Owed) { 64 } else { 256 };
         Ok(graph.emit_one(Effect::Load(load), word, bits))
     }
@@ -162,11 +227,12 @@ impl Frame<'_> {
     }
 
     fn store(&mut self, graph: &mut Graph, offset: Option<Reg>, bytes: &[Byte]) -> Result<(), Unsupported> {
-        let Memory::Real(memory, is_owed) = &mut self.memory else { unreachable!("the frame has joins") };
-        *is_owed |= offset.is_some();
-        let target =
-            memory.target(offset.map(|reg| graph.value(reg)), bytes.len()).ok_or(Unsupported::TooLong)?;
-        target.iter_mut().zip(bytes).for_each(|(target, byte)| *target = graph.byte_value(*byte));
+        let (real, values) = (self.real(), Vec::from_iter(bytes.iter().map(|byte| graph.byte_value(*byte))));
+        real.bytes.store(offset.map(|reg| graph.value(reg)), &values).ok_or(Unsupported::TooLong)?;
+        if offset.is_some() {
+            real.is_owed = true;
+            real.held.clear();
+        }
         let template = graph.template(bytes);
         graph.emit(Effect::Store((offset, template).into()), []);
         Ok(())

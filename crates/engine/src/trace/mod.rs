@@ -15,6 +15,7 @@ mod crossing;
 mod cursor;
 mod frame;
 mod graph;
+mod held;
 mod journal;
 mod memory;
 mod meter;

@@ -6,16 +6,17 @@ use super::{
     budget::{Budget, PRECOMPILE_GAS},
     call::{Callee, Ending, Message},
     graph::{Graph, ONE},
+    held::Held,
     meter::Meter,
     world::{AccountId, SlotKey, World},
 };
 use crate::{
-    calls::{self, Effect, End, Entry, Grain, Node, Place, Split, State, Trace},
+    calls::{self, Effect, End, Entry, Grain, Node, Place, Source, Split, State, Trace},
     facts::{Facts, MAX_CALLDATA},
     program::{Byte, EndingShape, LogShape, Reg, RequestShape, Template, word_at},
 };
 use alloy_primitives::{Address, B256, Bytes, U256};
-use flotilla_protocol::{CallOutcome, Chain, Key, StateReader};
+use flotilla_protocol::{CallOutcome, Chain, Key};
 
 /// In all of one transaction's frames.
 const MAX_NODES: usize = 400_000;
@@ -23,7 +24,7 @@ const MAX_NODES: usize = 400_000;
 /// What the frames of one transaction share.
 pub struct Shared<'a> {
     facts: &'a Facts<'a>,
-    source: &'a dyn StateReader,
+    source: &'a dyn Source,
     pub split: &'a mut Split,
     /// The innermost frame that grew too long, and how to cut it instead.
     pub too_long: Option<(Entry, Grain)>,
@@ -43,6 +44,8 @@ pub struct Single<'s, 'a> {
     warm: Vec<AccountId>,
     /// Accounts that are known to have this code. No instruction that programs cover can change it.
     codes: Vec<(AccountId, (B256, Bytes))>,
+    /// Slots that it has loaded, so that they are warm and in the journal of any crossing that it is in.
+    slots: Held,
 }
 
 /// How a call ended in this run: its outcome and output, the gas spent and the refund.
@@ -51,7 +54,7 @@ pub type CallResult = (CallOutcome, Vec<u8>, [U256; 2]);
 /// Gives a trace for the transaction itself, and one for each frame of bytecode that is not part of its caller's.
 pub fn trace_calls(
     facts: &Facts,
-    source: &dyn StateReader,
+    source: &dyn Source,
     split: &mut Split,
     merge_branches: bool,
 ) -> Result<Vec<Trace>, Unsupported> {
@@ -87,8 +90,21 @@ impl<'s, 'a> Single<'s, 'a> {
             input,
             merge_branches,
             budget,
-            Self { shared, inlines, warm: Vec::new(), accounts: Vec::new(), codes: Vec::new() },
+            Self {
+                shared,
+                inlines,
+                warm: Vec::new(),
+                accounts: Vec::new(),
+                codes: Vec::new(),
+                slots: Held::new(1),
+            },
         )
+    }
+
+    fn look_at_code(&mut self, graph: &mut Graph, account: Reg, is_read: bool) -> Result<Reg, Unsupported> {
+        let hash =
+            self.shared.state.code_hash(graph.value(account).to(), is_read).ok_or(Unsupported::Native)?;
+        Ok(graph.emit_one(Effect::Code { account, is_read }, hash, 256))
     }
 
     /// A slot's account, as a node and as a place in the state, and the slot's node and value.
@@ -110,8 +126,12 @@ impl Tracer<'_, Single<'_, '_>> {
         end: End,
     ) -> Result<(), Unsupported> {
         let shared = self.world.shared;
-        let nodes =
-            self.graph.nodes.iter().map(|node| Node { op: node.op, value: node.value, known: node.known() });
+        let nodes = self.graph.nodes.iter().map(|node| Node {
+            op: node.op,
+            value: node.value,
+            bits: node.bits,
+            known: node.known(),
+        });
         shared.nodes += nodes.len();
         shared.traces.push(Trace {
             entry,
@@ -139,6 +159,9 @@ impl Tracer<'_, Single<'_, '_>> {
         message: &Message,
         (outcome, output, [spent, refund]): CallResult,
     ) -> Ending {
+        if !message.is_static {
+            self.world.slots.clear();
+        }
         let effect = Effect::Invoke(Box::new((callee, params(message), self.graph.template(&message.input))));
         let results = [U256::ZERO, U256::from(Effect::shape(outcome, output.len())), spent, refund];
         let [place, shape, spent, refund] = self.graph.emit(effect, results.map(|value| (value, 64)));
@@ -162,6 +185,10 @@ impl World for Single<'_, '_> {
     type Crossing = ();
 
     const HAS_HALTS: bool = true;
+
+    fn keccak(graph: &mut Graph, bytes: &[Byte]) -> Reg {
+        graph.hash(bytes)
+    }
 
     fn account(&mut self, graph: &mut Graph, chain: Reg, address: Reg) -> Result<AccountId, Unsupported> {
         if let Some([.., account]) = self.accounts.iter().find(|known| known[..2] == [chain, address]) {
@@ -207,13 +234,16 @@ impl World for Single<'_, '_> {
         graph.emit_one(Effect::Nonce { account }, nonce, 256)
     }
 
+    fn code_hash(&mut self, graph: &mut Graph, account: AccountId) -> Result<Reg, Unsupported> {
+        self.look_at_code(graph, account, false)
+    }
+
     fn code(&mut self, graph: &mut Graph, account: AccountId) -> Result<(B256, Bytes), Unsupported> {
         if let Some((_, code)) = self.codes.iter().find(|(known, _)| *known == account) {
             return Ok(code.clone());
         }
         let place = graph.value(account).to();
-        let hash = self.shared.state.code_hash(place).ok_or(Unsupported::Native)?;
-        let hash = graph.emit_one(Effect::Code { account }, hash, 256);
+        let hash = self.look_at_code(graph, account, true)?;
         let hash = B256::from(graph.pin(hash));
         if hash.is_zero() {
             return Ok((hash, Bytes::new()));
@@ -240,10 +270,14 @@ impl World for Single<'_, '_> {
 
     fn sload(&mut self, graph: &mut Graph, meter: &mut Meter, key: SlotKey) -> Result<Reg, Unsupported> {
         let (account, place, slot, number) = self.slot(graph, key)?;
+        if let Some(word) = self.slots.get([account, slot]) {
+            return Ok(word);
+        }
         let Shared { facts, source, state, .. } = self.shared;
         let [word, gas] = state.sload(facts, *source, place, &number).ok_or(Unsupported::Unread)?;
         let [word, gas] = graph.emit(Effect::Sload { account, slot }, [(word, 256), (gas, 64)]);
         meter.charge_node(graph, gas);
+        self.slots.insert([account, slot], word);
         Ok(word)
     }
 
@@ -262,6 +296,11 @@ impl World for Single<'_, '_> {
             graph.emit(Effect::Sstore { account, slot, value }, results.map(|result| (result, 64)));
         meter.charge_node(graph, gas);
         meter.add_refund(graph, refund);
+        let was_loaded = self.slots.get([account, slot]).is_some();
+        self.slots.overwrite(graph, slot);
+        if was_loaded {
+            self.slots.insert([account, slot], value);
+        }
         Ok(())
     }
 
@@ -289,15 +328,18 @@ impl World for Single<'_, '_> {
 
     fn revert(&mut self, graph: &mut Graph, (checkpoint, warm): Self::Checkpoint) {
         self.warm.truncate(warm);
+        self.slots.clear();
         self.shared.state.revert(graph.value(checkpoint).to());
         graph.emit(Effect::Revert { checkpoint }, []);
     }
 
     fn enter(&mut self, graph: &mut Graph, request: RequestShape, input: Template) {
+        self.slots.clear();
         graph.emit(Effect::Enter((request, input).into()), []);
     }
 
     fn exit(&mut self, graph: &mut Graph, (): (), ending: EndingShape) {
+        self.slots.clear();
         graph.emit(Effect::Exit(ending.into()), []);
     }
 

@@ -123,6 +123,11 @@ impl World for Whole<'_> {
 
     const HAS_HALTS: bool = false;
 
+    /// Openings hash templates side by side.
+    fn keccak(graph: &mut Graph, bytes: &[Byte]) -> Reg {
+        graph.keccak(bytes)
+    }
+
     fn account(&mut self, graph: &mut Graph, chain: Reg, address: Reg) -> Result<AccountId, Unsupported> {
         self.access(graph, chain, address, None)
     }
@@ -157,12 +162,17 @@ impl World for Whole<'_> {
         if account == SIGNER { ONE } else { self.observe(graph, account, Field::Nonce) }
     }
 
+    fn code_hash(&mut self, graph: &mut Graph, account: AccountId) -> Result<Reg, Unsupported> {
+        let hash = self.observe(graph, account, Field::CodeHash);
+        let is_new_proxy = self.changes.opened.contains_key(&account) && !graph.truth(hash);
+        if is_new_proxy { Err(Unsupported::Native) } else { Ok(hash) }
+    }
+
     fn code(&mut self, graph: &mut Graph, account: AccountId) -> Result<(B256, Bytes), Unsupported> {
         let hash = self.observe(graph, account, Field::CodeHash);
         let hash = B256::from(graph.pin(hash));
         if hash.is_zero() {
-            let is_opened = self.changes.opened.contains_key(&account);
-            return if is_opened { Err(Unsupported::Native) } else { Ok((hash, Bytes::new())) };
+            return self.code_hash(graph, account).map(|_| (hash, Bytes::new()));
         }
         let accessed = &mut self.accessed[usize::from(account)];
         let code = self.state.get(accessed.chain, &Key::Code(hash)).ok_or(Unsupported::Unread)?.as_code();

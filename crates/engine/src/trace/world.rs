@@ -3,15 +3,15 @@
 use super::{
     Tracer, Unsupported,
     call::{Callee, Ending, Message},
-    graph::{Graph, ONE},
+    graph::{Graph, ONE, ZERO},
     meter::Meter,
 };
-use crate::program::{COSTS, EndingShape, Input, LogShape, Pure, Reg, RequestShape, SPEC, Template};
-use alloy_primitives::{Address, B256, Bytes, U256};
+use crate::program::{Byte, COSTS, EndingShape, Input, LogShape, Pure, Reg, RequestShape, SPEC, Template};
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
 use flotilla_machine::gas;
 use flotilla_protocol::{HISTORY_ADDRESS, SYSTEM_ADDRESS};
 use revm::{
-    bytecode::opcode::BALANCE,
+    bytecode::opcode::{BALANCE, EXTCODESIZE},
     precompile::{PrecompileSpecId, Precompiles},
 };
 
@@ -31,6 +31,8 @@ pub trait World: Sized {
     /// Whether a frame may halt. It then spends all its gas, so none may be given gas that its caller lacks.
     const HAS_HALTS: bool;
 
+    fn keccak(graph: &mut Graph, bytes: &[Byte]) -> Reg;
+
     fn account(&mut self, graph: &mut Graph, chain: Reg, address: Reg) -> Result<AccountId, Unsupported>;
     fn address(&self, account: AccountId) -> Reg;
     /// Gives a node that is zero if that has to be paid for.
@@ -38,6 +40,8 @@ pub trait World: Sized {
     fn balance(&mut self, graph: &mut Graph, account: AccountId) -> Reg;
     fn set_balance(&mut self, graph: &mut Graph, account: AccountId, balance: Reg);
     fn nonce(&mut self, graph: &mut Graph, account: AccountId) -> Reg;
+    /// Zero if it has no code. That is not read.
+    fn code_hash(&mut self, graph: &mut Graph, account: AccountId) -> Result<Reg, Unsupported>;
     /// Guards which code an account has. The hash is zero if it has none.
     fn code(&mut self, graph: &mut Graph, account: AccountId) -> Result<(B256, Bytes), Unsupported>;
     /// Gives a node that is zero if it was not open yet.
@@ -121,12 +125,14 @@ impl<W: World> Tracer<'_, W> {
 
     /// Guards which code an account has.
     pub(super) fn code(&mut self, account: AccountId) -> Result<(B256, Bytes), Unsupported> {
-        // The state does not show this contract's code, so its address needs a guard of its own.
-        let history = self.graph.constant(HISTORY_ADDRESS.into_word().into());
-        if self.same(self.world.address(account), history) {
-            return Err(Unsupported::Native);
-        }
+        self.require_stored_code(account)?;
         self.world.code(&mut self.graph, account)
+    }
+
+    /// The state does not show the history contract's code, so its address needs a guard of its own.
+    fn require_stored_code(&mut self, account: AccountId) -> Result<(), Unsupported> {
+        let history = self.graph.constant(HISTORY_ADDRESS.into_word().into());
+        if self.same(self.world.address(account), history) { Err(Unsupported::Native) } else { Ok(()) }
     }
 
     /// The signer's, as a set of chains.
@@ -141,7 +147,7 @@ impl<W: World> Tracer<'_, W> {
         self.world.balance(&mut self.graph, account)
     }
 
-    /// BALANCE or EXTCODESIZE.
+    /// BALANCE, EXTCODESIZE or EXTCODEHASH.
     pub(super) fn inspect(
         &mut self,
         meter: &mut Meter,
@@ -150,11 +156,26 @@ impl<W: World> Tracer<'_, W> {
         opcode: u8,
     ) -> Result<Reg, Unsupported> {
         let account = self.visit(meter, chain, address)?;
-        if opcode == BALANCE {
-            return Ok(self.balance(account));
-        }
-        let size = self.code(account)?.1.len();
-        Ok(self.graph.number(size as u64))
+        Ok(match opcode {
+            BALANCE => self.balance(account),
+            EXTCODESIZE => self.code(account).map(|(_, code)| self.graph.number(code.len() as u64))?,
+            _ => {
+                self.require_stored_code(account)?;
+                let hash = self.world.code_hash(&mut self.graph, account)?;
+                if self.graph.truth(hash) {
+                    return Ok(hash);
+                }
+                let (exists, of_no_code) =
+                    (self.exists(account), self.graph.constant(KECCAK256_EMPTY.into()));
+                self.graph.apply(Pure::Select, [exists, of_no_code, ZERO])
+            }
+        })
+    }
+
+    /// Gives a node that is zero if an account with no code is empty.
+    fn exists(&mut self, account: AccountId) -> Reg {
+        let (balance, nonce) = (self.balance(account), self.world.nonce(&mut self.graph, account));
+        self.graph.apply(Pure::Select, [balance, ONE, nonce])
     }
 
     pub(super) fn debit(&mut self, account: AccountId, amount: Reg) -> Result<(), Unsupported> {
@@ -182,8 +203,7 @@ impl<W: World> Tracer<'_, W> {
 
     /// Pays for sending value to an account with no code, if that creates it.
     pub(super) fn pay_if_new(&mut self, meter: &mut Meter, account: AccountId) {
-        let (balance, nonce) = (self.balance(account), self.world.nonce(&mut self.graph, account));
-        let exists = self.graph.apply(Pure::Select, [balance, ONE, nonce]);
+        let exists = self.exists(account);
         meter.charge_unless(&mut self.graph, exists, COSTS.new_account_cost(true, true));
     }
 

@@ -428,7 +428,7 @@ impl Random {
             24 => self.expression(0).push(1).ops(&[AND]).then(operand).ops(&[EXP]),
             25..28 => self.slot().ops(&[self.pick(&[SLOAD, SLOAD, TLOAD])]),
             28 | 29 => asm().push(self.pick(&[20, 64])).then(self.offset()).ops(&[KECCAK256]),
-            30 => argument(2).ops(&[self.pick(&[BALANCE, BALANCE, EXTCODESIZE])]),
+            30 => argument(2).ops(&[self.pick(&[BALANCE, BALANCE, EXTCODESIZE, EXTCODEHASH])]),
             // A branch whose arms meet again.
             31..35 => {
                 operand.then(self.expression(0)).if_zero(constant(self.number()).ops(&[self.pick(BINARY)]))

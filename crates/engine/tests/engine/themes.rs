@@ -14,6 +14,13 @@ use std::ops::Range;
 
 /// Slots that nothing else names.
 pub const SUMS: Range<u64> = 10..14;
+/// Ways to pack a slot: the lowest bit of each field, and its length.
+const LAYOUTS: [&[(u64, u64)]; 4] = [
+    &[(0, 128), (128, 128)],
+    &[(0, 8), (8, 16), (24, 112), (224, 32)],
+    &[(0, 255), (255, 1)],
+    &[(3, 5), (8, 64), (72, 7)],
+];
 const PRICE: u64 = 15;
 const TABLE: u64 = 20;
 const COUNTERS: u64 = 30;
@@ -69,14 +76,25 @@ pub fn play_sums(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stat
     let (mut random, contract) = (Random(StdRng::seed_from_u64(seed), None), Address::repeat_byte(0xc0));
     let mut duel =
         Duel::with_options(Options { use_whole_programs: false, join_at_once: seed % 4 == 3, ..eagerly() });
-    let code = (0..random.0.random_range(1..4)).fold(asm(), |code, _| code.then(random.sum()));
+    let layout = (seed % 3 != 0).then(|| random.pick(&LAYOUTS));
+    let code = (0..random.0.random_range(1..4)).fold(asm(), |code, _| {
+        code.then(match layout {
+            // A store between two of them makes the second load the slot again.
+            Some(_) if random.0.random_bool(0.2) => asm().ops(&[CALLER, CALLER, SSTORE]).then(random.sum()),
+            Some(layout) => random.packed_sum(layout),
+            None => random.sum(),
+        })
+    });
     for _ in 0..40 {
         duel.install(CHAINS[0], contract, &code.0, random.pick(&[0, 5, 1000]));
         for slot in SUMS {
             duel.state.set(
                 CHAINS[0],
                 Key::Storage(contract, U256::from(slot)),
-                Value::word(random.first_sum()),
+                Value::word(match layout {
+                    Some(layout) => random.first_fields(layout),
+                    None => random.first_sum(),
+                }),
             );
         }
         let offer = Vec::from_iter((6..16).map(|number| {
@@ -145,36 +163,73 @@ impl Random {
         }
     }
 
+    /// Each is a few steps from zero, from its top bit or from its end.
+    fn first_fields(&mut self, layout: &[(u64, u64)]) -> U256 {
+        layout.iter().fold(U256::ZERO, |word, &(low, len)| word | self.near_an_edge(len) << low)
+    }
+
+    fn near_an_edge(&mut self, len: u64) -> U256 {
+        let edge = self.pick(&[U256::ZERO, U256::ONE << (len - 1), U256::from(20)]);
+        (edge + U256::from(self.0.random_range(0..12))).wrapping_sub(U256::from(6)) & !(U256::MAX << len)
+    }
+
+    /// Changes one field of a slot as a compiler does, or in one of several ways that are nearly that.
+    fn packed_sum(&mut self, layout: &[(u64, u64)]) -> Asm {
+        let (slot, (low, len)) = (SUMS.start + self.pick(&[0, 0, 1]), self.pick(layout));
+        let mask = !(U256::MAX << len);
+        let field = asm().load(slot).push(low).ops(&[self.pick(&[SHR, SHR, SAR])]);
+        let old = match self.0.random_range(0..8) {
+            0 => field,
+            1..4 => field.push(len.div_ceil(8) - 1).ops(&[SIGNEXTEND]),
+            _ => field.then(constant(mask)).ops(&[AND]),
+        };
+        let bound = self.near_an_edge(len);
+        let mut new = self.changed(old, bound);
+        if self.0.random_bool(0.85) {
+            new = new.then(constant(mask)).ops(&[AND]);
+        }
+        let low = if self.0.random_bool(0.9) { low } else { self.pick(layout).0 };
+        let kept = if self.0.random_bool(0.9) { !(mask << low) } else { U256::MAX };
+        let join = self.pick(&[OR, OR, OR, OR, OR, OR, ADD, XOR]);
+        new.push(low).ops(&[SHL]).load(slot).then(constant(kept)).ops(&[AND, join]).save(slot).ops(&[POP])
+    }
+
     fn sum(&mut self) -> Asm {
-        let slot = match self.0.random_range(0..8) {
+        let slot = match self.0.random_range(0..9) {
+            8 => {
+                let layout = self.pick(&LAYOUTS);
+                return self.packed_sum(layout);
+            }
             0 => argument(2),
             1 => {
                 return asm().ops(&[PUSH0; 4]).then(self.amount()).then(argument(2)).ops(&[PUSH0, CALL, POP]);
             }
             _ => asm().push(self.0.random_range(SUMS)),
         };
-        // The old value stays under the new.
-        let old = slot.clone().ops(&[SLOAD]).then(self.amount());
-        let mut code = match self.0.random_range(0..16) {
+        let bound = self.first_sum();
+        self.changed(slot.clone().ops(&[SLOAD]), bound).then(slot).ops(&[SSTORE, POP])
+    }
+
+    /// The old value stays under the new.
+    fn changed(&mut self, old: Asm, bound: U256) -> Asm {
+        let old = old.then(self.amount());
+        let code = match self.0.random_range(0..16) {
             0 => old.ops(&[DUP2, SWAP1, SUB]),
             1..7 => old.ops(&[DUP2, SUB]),
             _ => old.ops(&[DUP2, ADD]),
         };
         let consequence = if self.0.random_bool(0.3) { asm().revert() } else { asm().log(7) };
         let comparison = self.pick(&[LT, GT, LT, GT, SLT, SGT, EQ]);
-        code = match self.0.random_range(0..24) {
+        match self.0.random_range(0..24) {
             0..8 => code.ops(&[DUP2, DUP2, comparison, ISZERO]).if_zero(consequence),
-            8..12 => {
-                code.then(constant(self.first_sum())).ops(&[DUP2, comparison, ISZERO]).if_zero(consequence)
-            }
+            8..12 => code.then(constant(bound)).ops(&[DUP2, comparison, ISZERO]).if_zero(consequence),
             12 => code.ops(&[DUP1]).if_zero(consequence),
             13 => code.ops(&[self.pick(&[DUP1, DUP2]), PUSH0, PUSH0, LOG1]),
             14 => code.ops(&[DUP1]).save(self.0.random_range(SUMS)),
             15 => code.ops(&[DUP1, PUSH0, self.pick(&[MSTORE, TSTORE])]),
             16 => code.ops(&[POP]).then(self.amount()),
             _ => code,
-        };
-        code.then(slot).ops(&[SSTORE, POP])
+        }
     }
 
     /// The best entry so far is kept under the count.

@@ -5,7 +5,7 @@
 //! the same reads, and for the same reason, as it would step by step.
 
 use super::{Flow, execute, pay};
-use crate::host::World;
+use crate::{division, host::World};
 use alloy_primitives::U256;
 use revm::{
     bytecode::opcode::*,
@@ -66,7 +66,12 @@ pub(super) fn compute(opcode: u8, a: U256, b: U256) -> Option<U256> {
         ADD => a.wrapping_add(b),
         MUL => a.wrapping_mul(b),
         SUB => a.wrapping_sub(b),
-        DIV => a.checked_div(b).unwrap_or_default(),
+        DIV | MOD | SDIV | SMOD => divide(opcode, &a, &b),
+        SIGNEXTEND => {
+            let spare = 248 - 8 * shift().min(31);
+            (b << spare).arithmetic_shr(spare)
+        }
+        SAR => b.arithmetic_shr(shift().min(255)),
         LT => U256::from(a < b),
         GT => U256::from(a > b),
         SLT => U256::from(a ^ SIGN < b ^ SIGN),
@@ -81,6 +86,13 @@ pub(super) fn compute(opcode: u8, a: U256, b: U256) -> Option<U256> {
         SHR => b.wrapping_shr(shift()),
         _ => return None,
     })
+}
+
+#[inline(never)]
+fn divide(opcode: u8, a: &U256, b: &U256) -> U256 {
+    let (quotient, remainder) =
+        if matches!(opcode, DIV | MOD) { division::unsigned(a, b) } else { division::signed(a, b) };
+    if matches!(opcode, DIV | SDIV) { quotient } else { remainder }
 }
 
 /// Limb by limb, since a wider load would wait for the stores of a result.
@@ -120,7 +132,7 @@ impl Block {
                 };
             }
             dispatch! {
-                ADD MUL SUB DIV LT GT SLT SGT EQ ISZERO AND OR XOR NOT SHL SHR;
+                ADD MUL SUB DIV MOD SDIV SMOD SIGNEXTEND LT GT SLT SGT EQ ISZERO AND OR XOR NOT SHL SHR SAR;
                 JUMPI => if is_zero(registers[a]) { continue } else { exit = b; break },
                 JUMP => if is_zero(registers[a]) { exit = b; break } else { continue },
                 MLOAD => if let Some(word) = word_at(&mut interpreter.memory.context_memory_mut(), registers[a]) {

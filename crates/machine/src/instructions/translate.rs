@@ -62,7 +62,7 @@ impl Translator<'_> {
     fn admits(&self, opcode: u8, info: OpCodeInfo) -> bool {
         let is_quick = match opcode {
             PUSH0..=SWAP16 | POP | JUMP | JUMPI | JUMPDEST | MLOAD | MSTORE | MSTORE8 => true,
-            SDIV | MOD | SMOD | EXP | SIGNEXTEND | BYTE | SAR | SLOAD | SSTORE | TLOAD | TSTORE | GAS => true,
+            EXP | BYTE | SLOAD | SSTORE | TLOAD | TSTORE | GAS => true,
             ADDRESS | CALLER | CALLVALUE | CALLDATALOAD | CALLDATASIZE | RETURNDATASIZE | TIMESTAMP => true,
             KECCAK256 => {
                 let length =

@@ -43,7 +43,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             }
             Guess::Plain(outcome, _) => stale.push((outcome, Trail::default())),
             Guess::Skipped(lacking) => fork = lacking,
-            _ => {}
+            _ => drafted.hashes.iter().for_each(|hashed| scratch.regs.hashes.learn(hashed)),
         }
         if self.setting.uncovered.contains(&target(transaction)) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);

@@ -14,7 +14,7 @@ use crate::{
     program::{Field, Registers},
 };
 use alloy_primitives::U256;
-use flotilla_machine::{Outcome, Tip};
+use flotilla_machine::{Hashed, Outcome, Tip};
 use flotilla_protocol::{StateReader, Transaction};
 use std::ops::Range;
 
@@ -26,6 +26,8 @@ pub struct Drafted<'t> {
     /// The keys behind the drafts' marks, and the origin of the first.
     pub found: &'t [Found],
     pub origin: u32,
+    /// Its own, or none.
+    pub hashes: &'t [Hashed],
     pub verdicts: &'t mut Verdicts,
 }
 

@@ -140,7 +140,9 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         }
         if let Err(why) = result {
             self.roll.leave_out(index, transaction, why);
-            *guess = Guess::None;
+            if let Guess::Trailed(outcome, trail, _) = std::mem::take(guess) {
+                drafted.verdicts.stale.push((outcome, trail));
+            }
         } else {
             self.learn_from(transaction, guess);
         }

@@ -122,7 +122,7 @@ impl Sums {
         let ran = setting.along_trail((transaction, None), Mode::Forecast(self), scratch);
         self.add(&steps.0[own]);
         match ran {
-            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.trail.clone(), None),
+            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.take_trail(), None),
             Err(plain @ Guess::Plain(..)) => Guess::Supplied(Box::new((plain, scratch.trail.guessed()))),
             // A wrong forecast is no reason to make a transaction wait.
             Err(_) => Guess::Skipped(None),

@@ -1,12 +1,12 @@
 //! Instructions on limbs, in their shortest forms. A routine runs straight through, so fetching its code is most of its time.
 //!
-//! A constant's limbs, and those known to be zero, become immediates. `rdi` moves along with the results, so that recent
+//! A constant's limbs, and those known to be zero, become immediates. `rbx` moves along with the results, so that recent
 //! ones are within a one-byte offset. Whatever is rare comes after all the rest.
 
-use super::WORD;
+use super::{MAX_KINDS, WORD};
 use crate::{
     program::{Op, Pure, Reg},
-    routine::{Known, Stretch},
+    routine::{Kind, Known},
 };
 use alloy_primitives::U256;
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi, VecAssembler, x64::X64Relocation};
@@ -16,7 +16,8 @@ pub type Cpu = u8;
 pub const RAX: Cpu = 0;
 pub const RCX: Cpu = 1;
 pub const RDX: Cpu = 2;
-pub const RSI: Cpu = 6;
+const RBX: Cpu = 3;
+const RSI: Cpu = 6;
 const RDI: Cpu = 7;
 pub const R8: Cpu = 8;
 /// Takes immediates that are too long for their instructions.
@@ -53,8 +54,8 @@ struct Detour {
 }
 
 enum DetourEnd {
-    /// The guard with this index has failed.
-    Exit(usize),
+    /// The operation fails.
+    Exit,
     /// The operation is left to the interpreter's function.
     Resume(DynamicLabel, Pure),
 }
@@ -62,9 +63,11 @@ enum DetourEnd {
 pub struct Emitter<'a> {
     pub code: VecAssembler<X64Relocation>,
     known: &'a [Known],
-    /// How far `rdi` is past the first register.
+    /// How far `rbx` is past the first register.
     window: i32,
     detours: Vec<Detour>,
+    pub handed: Vec<Op>,
+    end: DynamicLabel,
 }
 
 type Function = extern "sysv64" fn(out: &mut U256, a: &U256, b: &U256, c: &U256);
@@ -90,29 +93,42 @@ fn at(reg: Reg, limb: usize) -> i32 {
 
 impl<'a> Emitter<'a> {
     pub fn new(known: &'a [Known]) -> Self {
-        Self { code: VecAssembler::new(0), known, window: 0, detours: Vec::new() }
+        let mut code = VecAssembler::new(0);
+        let end = code.new_dynamic_label();
+        let mut this = Self { code, known, window: 0, detours: Vec::new(), handed: Vec::new(), end };
+        // The last push aligns the stack. From the table's middle, every handler is within a one-byte offset.
+        asm!(this; push rbx; push rbp; push r12; push r13; push r14; push r15; push rax);
+        asm!(this; mov rbx, rdi; mov r13, rsi; mov r12, rdx; lea rbp, [rcx + 128]; mov r14, r8; mov r15, r9);
+        asm!(this; xorps xmm0, xmm0);
+        this
     }
 
-    pub fn start_stretch(&mut self) -> Stretch {
-        let start = Stretch(self.code.offset().0 as u32);
+    /// Has the routine's caller do an operation.
+    pub fn hand_back(&mut self, op: &Op, kind: Kind) {
+        self.call_handler(op, kind);
         asm!(self; xorps xmm0, xmm0);
-        self.window = 0;
-        start
     }
 
-    pub fn end_stretch(&mut self) {
-        asm!(self; or eax, -1; ret);
+    fn call_handler(&mut self, op: &Op, kind: Kind) {
+        assert!(usize::from(kind) < MAX_KINDS);
+        let (number, handler, end) = (self.handed.len() as i32, (8 * i32::from(kind) - 128) as i8, self.end);
+        self.handed.push(*op);
+        self.store_constants(op);
+        asm!(self; mov rdi, r12; mov esi, number; call QWORD [BYTE rbp + handler]; test al, al; jnz =>end);
     }
 
-    pub fn finish(mut self) -> Vec<u8> {
+    /// Also gives the operations that it hands back, by their numbers.
+    pub fn finish(mut self) -> (Vec<u8>, Vec<Op>) {
+        let end = self.end;
+        asm!(self; =>end; pop rax; pop r15; pop r14; pop r13; pop r12; pop rbp; pop rbx; ret);
         for Detour { label, window, op, end } in std::mem::take(&mut self.detours) {
             asm!(self; =>label);
             self.window = window;
             match end {
-                DetourEnd::Exit(index) => {
-                    // The interpreter will look at the guard again.
-                    self.store_constants(&op);
-                    asm!(self; mov eax, index as i32; ret);
+                DetourEnd::Exit => {
+                    // The interpreter must find that it fails too.
+                    self.call_handler(&op, 0);
+                    asm!(self; ud2);
                 }
                 DetourEnd::Resume(resume, pure) => {
                     self.call(pure, &op);
@@ -120,12 +136,12 @@ impl<'a> Emitter<'a> {
                 }
             }
         }
-        self.code.finalize().expect("every label is defined")
+        (self.code.finalize().expect("every label is defined"), self.handed)
     }
 
-    /// Where to jump if a guard fails.
-    pub fn exit(&mut self, guard: &Op, index: usize) -> DynamicLabel {
-        self.detour(guard, DetourEnd::Exit(index))
+    /// Where to jump if an operation fails.
+    pub fn exit(&mut self, op: &Op) -> DynamicLabel {
+        self.detour(op, DetourEnd::Exit)
     }
 
     /// Emits `usual`, which writes the whole result unless it jumps to the label that it is given.
@@ -147,24 +163,24 @@ impl<'a> Emitter<'a> {
         assert!(!op.args.contains(&op.out));
         let function = functions!(pure; Div SDiv Mod SMod AddMod MulMod Exp SignExtend Byte Shl Shr Sar Clz MulFits StoreRefund);
         self.store_constants(op);
-        // The third push aligns the stack.
-        asm!(self; push rdi; push rsi; push rax);
         for (cpu, reg) in [RSI, RDX, RCX, RDI].into_iter().zip(op.args.into_iter().chain([op.out])) {
             self.memory(true, &[0x8d], cpu, at(reg, 0));
         }
-        asm!(self; mov rax, QWORD function as usize as i64; call rax; pop rax; pop rsi; pop rdi; xorps xmm0, xmm0);
+        asm!(self; mov rax, QWORD function as usize as i64; call rax; xorps xmm0, xmm0);
     }
 
     fn store_constants(&mut self, op: &Op) {
-        for reg in op.operands() {
-            if let Some(constant) = self.known(*reg).constant {
-                let limbs = self.limbs(*reg);
-                for limb in 0..limbs {
-                    self.load(RAX, Limb::Fixed(constant.as_limbs()[limb]));
-                    self.store(*reg, limb, RAX);
-                }
-                self.clear_from(*reg, limbs);
+        op.operands().iter().for_each(|reg| self.store_constant(*reg));
+    }
+
+    pub fn store_constant(&mut self, reg: Reg) {
+        if let Some(constant) = self.known(reg).constant {
+            let limbs = self.limbs(reg);
+            for limb in 0..limbs {
+                self.load(RAX, Limb::Fixed(constant.as_limbs()[limb]));
+                self.store(reg, limb, RAX);
             }
+            self.clear_from(reg, limbs);
         }
     }
 
@@ -188,7 +204,7 @@ impl<'a> Emitter<'a> {
     pub fn approach(&mut self, reg: Reg) {
         if !(-128..=96).contains(&(at(reg, 0) - self.window)) {
             let distance = at(reg, 0) - WORD as i32 - self.window;
-            self.alu(Alu::Add, RDI, Limb::Fixed(i64::from(distance) as u64));
+            self.alu(Alu::Add, RBX, Limb::Fixed(i64::from(distance) as u64));
             self.window += distance;
         }
     }
@@ -247,9 +263,9 @@ impl<'a> Emitter<'a> {
     fn memory(&mut self, is_wide: bool, opcode: &[u8], cpu: Cpu, offset: i32) {
         let offset = offset - self.window;
         let (mode, len) = if i8::try_from(offset).is_ok() { (0x40, 1) } else { (0x80, 4) };
-        self.prefix(is_wide, cpu, RDI);
+        self.prefix(is_wide, cpu, RBX);
         self.code.extend(opcode);
-        self.code.push(mode | (cpu & 7) << 3 | RDI);
+        self.code.push(mode | (cpu & 7) << 3 | RBX);
         self.code.extend(&offset.to_le_bytes()[..len]);
     }
 

@@ -1,7 +1,10 @@
 //! The code for each operation, limb by limb.
 
 use super::emitter::{Alu, Cpu, Emitter, Limb, R8, RAX, RCX, RDX, ZERO};
-use crate::program::{COSTS, Code, Op, Pure, Reg};
+use crate::{
+    calls::Memory,
+    program::{COSTS, Code, Op, Pure, Reg},
+};
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
 
 const CMOVZ: &[u8] = &[0x0f, 0x44];
@@ -10,28 +13,60 @@ const IMUL: &[u8] = &[0x0f, 0xaf];
 const MUL: (&[u8], u8) = (&[0xf7], 4);
 
 impl Emitter<'_> {
-    pub fn operation(&mut self, op: &Op, index: usize) {
-        let Op { code, out, args: [a, b, _], imm } = *op;
-        if let Code::Pure(pure) = code {
-            self.approach(out);
-            let written = self.pure(pure, op);
-            return self.clear_from(out, written);
-        }
-        if code == Code::Calldata {
-            self.approach(out);
-            for limb in 0..4 {
-                let from = i32::from(imm) + 24 - 8 * limb as i32;
-                asm!(self; mov rax, [rsi + from]; bswap rax);
-                self.store(out, limb, RAX);
+    pub fn operation(&mut self, op: &Op) {
+        let Op { code, out, args: [_, b, _], imm } = *op;
+        match code {
+            Code::Constant => self.store_constant(out),
+            Code::Pure(pure) => {
+                self.approach(out);
+                let written = self.pure(pure, op);
+                self.clear_from(out, written);
             }
-            return;
+            Code::Calldata => {
+                asm!(self; lea rdx, [r13 + i32::from(imm) + 32]);
+                self.load_word(out);
+            }
+            Code::Load => {
+                self.reach(op);
+                self.load_word(out);
+            }
+            Code::Store => {
+                self.reach(op);
+                for (limb, to) in (0..4).zip([-8, -16, -24, -32]) {
+                    self.load(RAX, self.limb(b, limb));
+                    asm!(self; bswap rax; mov [BYTE rdx + to], rax);
+                }
+            }
+            other => unreachable!("{other:?} has no machine code"),
         }
+    }
+
+    /// That which ends at `rdx`.
+    fn load_word(&mut self, out: Reg) {
+        self.approach(out);
+        for (limb, from) in (0..4).zip([-8, -16, -24, -32]) {
+            asm!(self; mov rax, [BYTE rdx + from]; bswap rax);
+            self.store(out, limb, RAX);
+        }
+    }
+
+    /// Grows the memory to hold the word at the first operand, and leaves in `rdx` where that ends.
+    fn reach(&mut self, op: &Op) {
+        let too_far = self.exit(op);
+        self.unless_narrow(op.args[0], 1, too_far);
+        self.load(RDX, self.limb(op.args[0], 0));
+        asm!(self; cmp rdx, Memory::FRAME_BYTES as i32 - 32; ja =>too_far; add rdx, BYTE 32);
+        asm!(self; mov rax, [r15]; cmp rax, rdx; cmovb rax, rdx; mov [r15], rax; add rdx, r14);
+    }
+
+    pub fn guard(&mut self, op: &Op) {
+        let Op { code, args: [a, b, _], .. } = *op;
         match code {
             Code::ExpectZero | Code::ExpectNonZero => self.test(a),
             Code::ExpectEqual => self.test_difference(a, b),
             _ => self.compare(a, b, self.limbs(a).max(self.limbs(b))),
         }
-        let exit = self.exit(op, index);
+        let exit = self.exit(op);
         match code {
             Code::ExpectZero | Code::ExpectEqual => asm!(self; jnz =>exit),
             Code::ExpectNonZero => asm!(self; jz =>exit),
