@@ -4,10 +4,12 @@
 use crate::program::Arena;
 use alloy_primitives::{Address, B256, U256};
 use flotilla_machine::{Entered, Journal, JournalMark};
-use flotilla_protocol::{CallRequest, CallResponse, Chain, Executed, Log, Rules, StorageAccess, kept_output};
+use flotilla_protocol::{
+    CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log, Rules, StorageAccess, kept_output,
+};
 
 /// Those with a length take so many of the record's bytes, in order.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub enum Event {
     /// Its topics come first, and then its data.
     Log {
@@ -19,9 +21,24 @@ pub enum Event {
     /// Storage that is used within a crossing.
     Load(Chain, StorageAccess),
     Store(Chain, StorageAccess),
-    /// The two ends of a crossing, without their data.
-    Enter((Chain, Chain, CallRequest), usize),
-    Exit(CallResponse, usize),
+    /// The two ends of a crossing.
+    Enter {
+        kind: CallKind,
+        /// From, to, and that of its origin.
+        chains: [Chain; 3],
+        caller: Address,
+        to: Address,
+        value: U256,
+        gas: u64,
+        depth: u16,
+        len: usize,
+    },
+    Exit {
+        outcome: CallOutcome,
+        gas_used: u64,
+        gas_refunded: i64,
+        len: usize,
+    },
     /// Undoes what the run's events have done, from this one on.
     Revert(usize),
     /// The transaction's own, which ends its run.
@@ -92,7 +109,7 @@ impl Receipts {
         let mut take = |len: usize| bytes.split_off(..len).expect("each event has its bytes");
         executed.output = loop {
             marks.push((journal.mark(), logs.len()));
-            match events.next().expect("each run has an output").clone() {
+            match *events.next().expect("each run has an output") {
                 Event::Log { chain, address, topics, len } => {
                     let (topics, data) = take(len).split_at(32 * topics);
                     let topics = topics.chunks_exact(32).map(B256::from_slice).collect();
@@ -100,14 +117,26 @@ impl Receipts {
                 }
                 Event::Load(_, access) => journal.loaded(access),
                 Event::Store(_, access) => journal.stored(access),
-                Event::Enter((from, to, request), len) => crossings.push(journal.enter(
-                    from,
+                Event::Enter {
+                    kind,
+                    chains: [from, onto, origin_chain],
+                    caller,
                     to,
-                    CallRequest { input: arena.copy(take(len)), ..request },
-                )),
-                Event::Exit(response, len) => {
+                    value,
+                    gas,
+                    depth,
+                    len,
+                } => {
+                    let input = arena.copy(take(len));
+                    let request = CallRequest { kind, caller, to, value, gas, depth, origin_chain, input };
+                    crossings.push(journal.enter(from, onto, request));
+                }
+                Event::Exit { outcome, gas_used, gas_refunded, len } => {
                     let entered = crossings.pop().expect("a program exits only what it has entered");
-                    journal.exit(entered, CallResponse { output: arena.copy(take(len)), ..response });
+                    journal.exit(
+                        entered,
+                        CallResponse { outcome, gas_used, gas_refunded, output: arena.copy(take(len)) },
+                    );
                 }
                 Event::Revert(first) => {
                     journal.revert(marks[first].0);

@@ -310,10 +310,12 @@ impl Run<'_> {
             ),
             Effect::Checkpoint => regs[out] = U256::from(state.checkpoint()),
             Effect::Revert { checkpoint } => state.revert(regs.small(checkpoint)),
-            Effect::Enter(ref crossing) => state
-                .enter(crossing.0.request(regs, Bytes::new()), |bytes| crossing.1.append(bytes, regs, input)),
-            Effect::Exit(ref ending) => state
-                .exit(ending.response(regs, Bytes::new()), |bytes| ending.output.append(bytes, regs, input)),
+            Effect::Enter(ref crossing) => {
+                state.enter(&crossing.0, regs, |bytes| crossing.1.append(bytes, regs, input))
+            }
+            Effect::Exit(ref ending) => {
+                state.exit(ending, regs, |bytes| ending.output.append(bytes, regs, input))
+            }
             Effect::Invoke(ref call) => return self.invoke(call, out, regs, input),
         }
         Ok(())
@@ -333,9 +335,11 @@ impl Run<'_> {
         let ended = match *callee {
             Callee::Code { hash, depth, is_static } => {
                 let (base, first) = (regs.base, out + INVOKE_RESULTS);
-                let values = params.map(|param| regs[param]);
-                regs.base = base.checked_add(first).ok_or(UNFIT)?;
-                *regs.frame().first_chunk_mut().ok_or(UNFIT)? = values;
+                let (own, callees) = regs.frame().split_at_mut_checked(first.into()).ok_or(UNFIT)?;
+                for (word, param) in callees.get_mut(..params.len()).ok_or(UNFIT)?.iter_mut().zip(params) {
+                    *word = own[usize::from(*param)];
+                }
+                regs.base += first;
                 let ended = self.frame(Entry::call(hash, &input, depth, is_static), regs, &input)?;
                 regs.base = base;
                 ended

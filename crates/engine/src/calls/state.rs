@@ -9,13 +9,11 @@ use super::{
 };
 use crate::{
     facts::Facts,
-    program::{COSTS, Input, Registers},
+    program::{COSTS, EndingShape, Input, Registers, RequestShape},
 };
 use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_machine::Touch;
-use flotilla_protocol::{
-    Account, CallRequest, CallResponse, Chain, Key, StateReader, StorageAccess, Value, weight,
-};
+use flotilla_protocol::{Account, Chain, Key, StateReader, StorageAccess, Value, weight};
 use foldhash::HashMap;
 use revm::context_interface::context::SStoreResult;
 
@@ -323,15 +321,32 @@ impl State {
     }
 
     /// `write` appends the crossing's input.
-    pub fn enter(&mut self, crossing: (Chain, Chain, CallRequest), write: impl FnOnce(&mut Vec<u8>)) {
-        self.weights[1] += weight::call(self.record.push(write, |len| Event::Enter(crossing, len)), 0);
+    #[inline]
+    pub fn enter(&mut self, request: &RequestShape, regs: &Registers, write: impl FnOnce(&mut Vec<u8>)) {
+        let event = |len| Event::Enter {
+            kind: request.kind,
+            chains: request.chains(regs),
+            caller: regs.address(request.caller),
+            to: regs.address(request.to),
+            value: regs[request.value],
+            gas: regs[request.gas].wrapping_to(),
+            depth: request.depth,
+            len,
+        };
+        self.weights[1] += weight::call(self.record.push(write, event), 0);
         self.crossings.1 += 1;
         self.crossings.0.push(self.crossings.1);
     }
 
-    pub fn exit(&mut self, response: CallResponse, write: impl FnOnce(&mut Vec<u8>)) {
-        self.weights[1] +=
-            weight::call(self.record.push(write, |len| Event::Exit(response, len)), 0) - weight::call(0, 0);
+    #[inline]
+    pub fn exit(&mut self, ending: &EndingShape, regs: &Registers, write: impl FnOnce(&mut Vec<u8>)) {
+        let event = |len| Event::Exit {
+            outcome: ending.outcome,
+            gas_used: ending.spent(regs),
+            gas_refunded: ending.refund(regs),
+            len,
+        };
+        self.weights[1] += weight::call(self.record.push(write, event), 0) - weight::call(0, 0);
         self.crossings.0.pop();
     }
 
@@ -464,15 +479,18 @@ impl AccountCell {
         self.proxy.map(|word| word.to_be_bytes_trimmed_vec())
     }
 
-    #[inline]
+    #[inline(always)]
     fn after(&self, facts: &Facts, gas_used: u64) -> Option<Value> {
-        let after = || Account { balance: self.balance, ..self.before };
+        let is_same = self.read != SIGNER && self.proxy.is_none() && self.balance == self.before.balance;
+        (!is_same).then(|| self.changed(facts, gas_used))
+    }
+
+    fn changed(&self, facts: &Facts, gas_used: u64) -> Value {
+        let after = Account { balance: self.balance, ..self.before };
         match self.proxy_code() {
-            Some(code) => {
-                Some(Value::account(Account { nonce: 1, code_hash: Some(keccak256(code)), ..after() }))
-            }
-            None if self.read == SIGNER => Some(facts.terms.charge(&Value::account(after()), gas_used)),
-            None => (self.balance != self.before.balance).then(|| Value::account(after())),
+            Some(code) => Value::account(Account { nonce: 1, code_hash: Some(keccak256(code)), ..after }),
+            None if self.read == SIGNER => facts.terms.charge(&Value::account(after), gas_used),
+            None => Value::account(after),
         }
     }
 }

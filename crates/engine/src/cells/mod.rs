@@ -98,7 +98,10 @@ impl<S: StateReader> StateReader for Noting<'_, '_, S> {
         let (Current(cells, state), mark) = (&self.current, Mark::new(chain, key));
         if let Some(cell) = cells.table.find(mark) {
             self.reads.borrow_mut().push(Read::Cell(cell));
-            return cells.now(cell);
+            return Some(match key {
+                Key::Storage(..) => Value::word(cells.field(cell, Field::Word)),
+                _ => cells.first(cell).value(|field| cells.table.get(cell, field)),
+            });
         }
         let found = match self.hints.0.recall(mark, &self.hints.1) {
             Some(found) => *found,
@@ -250,7 +253,7 @@ impl<'c> Cells<'c> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn field(&self, cell: CellId, field: Field) -> U256 {
         self.table.get(cell, field).unwrap_or_else(|| self.first(cell).field(field))
     }

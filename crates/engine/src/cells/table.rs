@@ -60,7 +60,7 @@ impl Table {
         self.cells.len() as CellId
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, mark: Mark) -> Option<CellId> {
         self.index.find(mark.hash(), |cell| self.mark(*cell) == mark).copied()
     }
@@ -109,7 +109,7 @@ impl Table {
     }
 
     /// `None` for a field that still has its value from before the call.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, id: CellId, field: Field) -> Option<U256> {
         let cell = &self.cells[id as usize];
         (cell.written & bit(field) != 0).then(|| match field {

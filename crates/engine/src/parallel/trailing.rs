@@ -15,7 +15,10 @@ use crate::{
 };
 use flotilla_machine::Outcome;
 use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value, weight};
-use std::cell::{Cell, RefCell};
+use std::{
+    cell::{Cell, RefCell},
+    mem::swap,
+};
 
 #[derive(Clone, Copy)]
 pub enum Mode<'v> {
@@ -92,15 +95,15 @@ impl<'a, S: StateReader> Setting<'a, S> {
         let source = Source { mode, base, transaction, trail: (&mut trail).into(), followed: 0.into() };
         let by_calls = self.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
             let mut outcome = calls.run_in_place(facts, &source, regs, buffers, purpose)?;
-            let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
+            let (state, gas_used) = (&mut buffers.state, outcome.executed.gas_used);
             if state.has_opened_a_proxy() {
                 buffers.complete(facts, &source, &mut outcome).ok_or(None)?;
             } else {
                 let mut trail = source.trail.borrow_mut();
                 trail.writes.extend(state.writes(facts, gas_used));
                 trail.codes.extend(state.codes());
-                trail.hashes.append(&mut buffers.hashes);
-                trail.record.append(&state.record);
+                swap(&mut trail.hashes, &mut buffers.hashes);
+                swap(&mut trail.record, &mut state.record);
                 trail.weight = weight::signed(transaction.raw.len()) + state.weight();
                 state.rooms(facts, &mut trail.rooms);
             }

@@ -108,19 +108,10 @@ impl RequestShape {
         [from_chain, to_chain, origin_chain, caller, to, value, gas].into_iter().for_each(visit);
     }
 
-    /// With the chains that it goes from and to.
-    pub fn request(&self, regs: &Registers, input: Bytes) -> (Chain, Chain, CallRequest) {
-        let request = CallRequest {
-            kind: self.kind,
-            caller: regs.address(self.caller),
-            to: regs.address(self.to),
-            value: regs[self.value],
-            gas: regs[self.gas].wrapping_to(),
-            depth: self.depth,
-            origin_chain: chain(regs, self.origin_chain),
-            input,
-        };
-        (chain(regs, self.from_chain), chain(regs, self.to_chain), request)
+    /// From, to, and that of its origin.
+    #[inline]
+    pub fn chains(&self, regs: &Registers) -> [Chain; 3] {
+        [chain(regs, self.from_chain), chain(regs, self.to_chain), chain(regs, self.origin_chain)]
     }
 }
 
@@ -188,7 +179,17 @@ impl Effects {
 impl CallShape {
     fn call(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> Call {
         let Self { request, input, ending, entered, exited, undone, reads, writes } = self;
-        let (from_chain, to_chain, request) = request.request(regs, input.to_bytes(regs, calldata, arena));
+        let [from_chain, to_chain, origin_chain] = request.chains(regs);
+        let request = CallRequest {
+            kind: request.kind,
+            caller: regs.address(request.caller),
+            to: regs.address(request.to),
+            value: regs[request.value],
+            gas: regs[request.gas].wrapping_to(),
+            depth: request.depth,
+            origin_chain,
+            input: input.to_bytes(regs, calldata, arena),
+        };
         Call {
             from_chain,
             to_chain,
@@ -202,6 +203,7 @@ impl CallShape {
     }
 }
 
+#[inline]
 fn chain(regs: &Registers, reg: Reg) -> Chain {
     regs.chain(reg).expect("a guard has checked every chain that was entered")
 }

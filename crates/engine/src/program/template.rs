@@ -2,17 +2,30 @@
 
 use super::{Reg, Registers};
 use alloy_primitives::{Bytes, bytes::BytesMut};
+use std::hash::{Hash, Hasher};
 
 const BLOCK_BYTES: usize = 4 << 10;
 
 /// Where one byte comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Byte {
     Const(u8),
     /// An offset in the transaction's data.
     Calldata(u16),
     /// A place in a register, counted from the most significant byte.
     Of(Reg, u8),
+}
+
+/// One integer hashes several times faster than a tag and fields would.
+impl Hash for Byte {
+    #[inline(always)]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u32(match *self {
+            Self::Const(byte) => byte.into(),
+            Self::Calldata(offset) => u32::from(offset) << 16 | 0x100,
+            Self::Of(reg, place) => u32::from(reg) << 16 | 0x200 | u32::from(place),
+        });
+    }
 }
 
 impl Byte {

@@ -38,7 +38,7 @@ impl Tracer<'_, Single<'_, '_>> {
         message: &Message,
         callee: &Callee,
     ) -> Result<CallResult, Unsupported> {
-        let (grain, code) = (self.world.shared.split.grain(&entry), self.analyse(&callee.code));
+        let (grain, code) = (self.world.shared.split.grain(&entry), self.analyse(callee));
         let memory = match grain {
             Grain::Joined => Memory::real(&mut self.graph),
             _ => Memory::Traced(Vec::new()),

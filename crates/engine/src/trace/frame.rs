@@ -3,7 +3,7 @@
 use super::{
     Tracer, Unsupported,
     budget::STEP,
-    call::{Ending, Message},
+    call::{Callee, Ending, Message},
     cursor::{BASE_COST, Cursor},
     graph::{Graph, ONE, ZERO},
     memory::{Memory, Returned, Span, padded},
@@ -11,14 +11,18 @@ use super::{
     world::World,
 };
 use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg};
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::CallOutcome;
+use quick_cache::sync::Cache;
 use revm::bytecode::{Bytecode, opcode::*};
-use std::array;
+use std::{array, convert::Infallible, sync::LazyLock};
 
 /// In a frame with joins, a trace passes this many forks. It ends at the next, or at any branch after this many steps.
 const FORKS: usize = 2;
 const STEPS_BETWEEN_JOINS: usize = 4000;
+
+/// Recent code with its jump destinations, by its hash.
+static ANALYSED: LazyLock<Cache<B256, Bytecode>> = LazyLock::new(|| Cache::new(256));
 
 pub struct Frame<'a> {
     pub message: &'a Message,
@@ -69,13 +73,16 @@ impl<'a> Frame<'a> {
 }
 
 impl<W: World> Tracer<'_, W> {
-    pub(super) fn analyse(&mut self, code: &Bytes) -> Bytecode {
+    pub(super) fn analyse(&mut self, Callee { code_hash, code, .. }: &Callee) -> Bytecode {
         self.graph.budget.spend(code.len() / STEP);
-        Bytecode::new_legacy(code.clone())
+        let Ok(code) = ANALYSED.get_or_insert_with(code_hash, || {
+            Ok::<_, Infallible>(Bytecode::new_legacy(Bytes::copy_from_slice(code)))
+        });
+        code
     }
 
-    pub(super) fn run_code(&mut self, message: &Message, code: &Bytes) -> Result<Ending, Unsupported> {
-        let code = self.analyse(code);
+    pub(super) fn run_code(&mut self, message: &Message, callee: &Callee) -> Result<Ending, Unsupported> {
+        let code = self.analyse(callee);
         // A selector chooses the path, so it is better checked once than compared with every function's.
         let selector = message.input.iter().take(4);
         self.graph.structural.extend(selector.filter_map(|byte| byte.as_calldata()));

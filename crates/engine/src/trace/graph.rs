@@ -20,6 +20,7 @@ pub type Word = [Byte; 32];
 
 pub const ZERO: Reg = 0;
 pub const ONE: Reg = 1;
+const USUAL_NODES: usize = 384;
 
 pub struct Node {
     /// `None` for a constant.
@@ -28,11 +29,21 @@ pub struct Node {
     pub bytes: Word,
     /// No value of this node is longer.
     pub bits: usize,
+    /// Whether a guard has settled its value, and whether one has settled its truth.
+    is_pinned: bool,
+    is_guarded: bool,
 }
 
 impl Node {
     fn constant(value: U256) -> Self {
-        Self { op: None, value, bytes: value.to_be_bytes().map(Byte::Const), bits: value.bit_len() }
+        Self {
+            op: None,
+            value,
+            bytes: value.to_be_bytes().map(Byte::Const),
+            bits: value.bit_len(),
+            is_pinned: false,
+            is_guarded: false,
+        }
     }
 
     pub fn known(&self) -> Known {
@@ -55,10 +66,6 @@ pub struct Graph {
     by_op: HashMap<Op, Reg>,
     by_bytes: HashMap<Word, Reg>,
     by_preimage: HashMap<Template, Reg>,
-    /// Nodes whose truth a guard has settled.
-    guarded: HashSet<Reg>,
-    /// Nodes whose value a guard has settled.
-    pinned: HashSet<Reg>,
     /// Where [`Self::mark_structural`] has been, and at which depth.
     marked: HashSet<(Reg, u8)>,
 }
@@ -66,18 +73,16 @@ pub struct Graph {
 impl Graph {
     pub fn new(calldata: Bytes, budget: Budget) -> Self {
         let mut graph = Self {
-            nodes: Vec::new(),
+            nodes: Vec::with_capacity(USUAL_NODES),
             hashed: Vec::new(),
             effects: Vec::new(),
             structural: HashSet::default(),
             calldata,
             budget,
-            constants: HashMap::default(),
-            by_op: HashMap::default(),
+            constants: HashMap::with_capacity_and_hasher(USUAL_NODES / 2, Default::default()),
+            by_op: HashMap::with_capacity_and_hasher(USUAL_NODES / 2, Default::default()),
             by_bytes: HashMap::default(),
             by_preimage: HashMap::default(),
-            guarded: HashSet::default(),
-            pinned: HashSet::default(),
             marked: HashSet::default(),
         };
         graph.constant(U256::ZERO);
@@ -96,7 +101,7 @@ impl Graph {
     /// The node's value, if it is the same for every transaction that gets this far.
     pub fn known(&self, reg: Reg) -> Option<U256> {
         let node = self.node(reg);
-        (node.op.is_none() || self.pinned.contains(&reg)).then_some(node.value)
+        (node.op.is_none() || node.is_pinned).then_some(node.value)
     }
 
     pub fn constant(&mut self, value: U256) -> Reg {
@@ -211,7 +216,8 @@ impl Graph {
 
     pub fn apply(&mut self, pure: Pure, args: [Reg; 3]) -> Reg {
         self.budget.spend(pure.nanos() / OP_NANOS);
-        let mut args = args.map(|arg| self.known(arg).map_or(arg, |value| self.constant(value)));
+        let mut args =
+            args.map(|arg| if self.node(arg).is_pinned { self.constant(self.value(arg)) } else { arg });
         if args.iter().all(|arg| self.node(*arg).op.is_none()) {
             return self.constant(self.compute(pure, args));
         }
@@ -263,7 +269,7 @@ impl Graph {
                 None => (if holds { Code::ExpectNonZero } else { Code::ExpectZero }, [reg, ZERO, ZERO]),
             };
             self.intern(code, args, 0, U256::ZERO, 256);
-            self.guarded.insert(reg);
+            self.nodes[usize::from(reg)].is_guarded = true;
         }
         holds
     }
@@ -273,9 +279,7 @@ impl Graph {
             Some(Op { code: Code::Pure(Pure::IsZero), args, .. }) => {
                 self.known_truth(args[0]).map(|holds| !holds)
             }
-            _ => {
-                (self.known(reg).is_some() || self.guarded.contains(&reg)).then(|| !self.value(reg).is_zero())
-            }
+            _ => (self.known(reg).is_some() || self.node(reg).is_guarded).then(|| !self.value(reg).is_zero()),
         }
     }
 
@@ -300,7 +304,7 @@ impl Graph {
             self.nodes.push(Node::constant(value));
             self.intern(Code::ExpectEqual, [reg, expected, ZERO], 0, U256::ZERO, 256);
             self.mark_structural(reg, 8);
-            self.pinned.insert(reg);
+            self.nodes[usize::from(reg)].is_pinned = true;
         }
         value
     }
@@ -403,7 +407,14 @@ impl Graph {
         *self.by_op.entry(op).or_insert_with(|| {
             let zeros = 32 - bits.div_ceil(8).max(1);
             let bytes = array::from_fn(|at| if at < zeros { Byte::ZERO } else { Byte::Of(out, at as u8) });
-            self.nodes.push(Node { op: Some(Op { out, ..op }), value, bytes, bits });
+            self.nodes.push(Node {
+                op: Some(Op { out, ..op }),
+                value,
+                bytes,
+                bits,
+                is_pinned: false,
+                is_guarded: false,
+            });
             out
         })
     }

@@ -191,7 +191,8 @@ impl Frame<'_> {
             self.store(graph, None, &bytes)?;
         }
         self.real().held.clear();
-        self.pay_for_memory(graph)
+        self.real().is_owed = true;
+        Ok(())
     }
 
     pub fn has_joins(&self) -> bool {

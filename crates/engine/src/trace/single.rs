@@ -351,7 +351,7 @@ impl World for Single<'_, '_> {
         let input = tracer.concrete(&message.input)?;
         let entry = Entry::call(callee.code_hash, &input, message.depth, message.is_static);
         if tracer.world.inlines && tracer.world.shared.split.grain(&entry) == Grain::Inlined {
-            return tracer.run_code(message, &callee.code);
+            return tracer.run_code(message, callee);
         }
         let returned = tracer.trace_callee(entry, &input, message, callee)?;
         let callee = calls::Callee::Code {

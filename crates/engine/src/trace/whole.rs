@@ -259,7 +259,7 @@ impl World for Whole<'_> {
         message: &Message,
         callee: &Callee,
     ) -> Result<Ending, Unsupported> {
-        tracer.run_code(message, &callee.code)
+        tracer.run_code(message, callee)
     }
 
     fn run_precompile(_: &mut Tracer<Self>, _: &Message, _: Address) -> Result<Ending, Unsupported> {

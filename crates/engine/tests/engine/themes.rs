@@ -76,7 +76,7 @@ pub fn play_sums(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stat
     let (mut random, contract) = (Random(StdRng::seed_from_u64(seed), None), Address::repeat_byte(0xc0));
     let mut duel =
         Duel::with_options(Options { use_whole_programs: false, join_at_once: seed % 4 == 3, ..eagerly() });
-    let layout = (seed % 3 != 0).then(|| random.pick(&LAYOUTS));
+    let layout = (!seed.is_multiple_of(3)).then(|| random.pick(&LAYOUTS));
     let code = (0..random.0.random_range(1..4)).fold(asm(), |code, _| {
         code.then(match layout {
             // A store between two of them makes the second load the slot again.

@@ -8,24 +8,25 @@ use std::{
 
 /// Up to this many rows, a scan beats hashing. Most transactions never have more.
 const SCANNED_ROWS: usize = 12;
+const KEPT_ROWS: usize = 100;
 
 /// Rows are only ever added, so an index stays valid for the whole transaction.
 pub(crate) struct Table<K, V> {
     rows: Vec<(K, V)>,
     /// The rows after the first [`SCANNED_ROWS`].
-    later: Option<HashMap<K, usize>>,
+    later: HashMap<K, usize>,
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { rows: Vec::new(), later: None }
+        Self { rows: Vec::new(), later: HashMap::default() }
     }
 }
 
 impl<K: Copy + Eq + Hash, V> Table<K, V> {
     pub fn find(&self, key: &K) -> Option<usize> {
         let early = self.rows.iter().take(SCANNED_ROWS).position(|(held, _)| held == key);
-        early.or_else(|| self.later.as_ref()?.get(key).copied())
+        early.or_else(|| self.later.get(key).copied())
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -37,7 +38,7 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
             let row = self.rows.len();
             self.rows.push((key, value()));
             if row >= SCANNED_ROWS {
-                self.later.get_or_insert_default().insert(key, row);
+                self.later.insert(key, row);
             }
             row
         })
@@ -56,13 +57,21 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = (K, V)> {
-        self.later = None;
+        self.clear_later();
         self.rows.drain(..)
     }
 
     pub fn clear(&mut self) {
-        self.later = None;
+        self.clear_later();
         self.rows.clear();
+    }
+
+    /// Clearing a map takes time in proportion to its room.
+    fn clear_later(&mut self) {
+        if !self.later.is_empty() {
+            self.later.clear();
+            self.later.shrink_to(KEPT_ROWS);
+        }
     }
 }
 
