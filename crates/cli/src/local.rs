@@ -9,7 +9,10 @@ use crate::{
     startup::{Startup, metrics_url},
 };
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use flotilla_protocol::{
+    Rules,
+    cluster::{Cluster, NodeSpec, Role},
+};
 use rustix::{
     process::{Signal, set_parent_process_death_signal},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
@@ -44,6 +47,7 @@ impl LocalCluster {
         dir: ClusterDir,
         cluster: Cluster,
         gateway_cores: Option<usize>,
+        rules: Option<Rules>,
         start_lock: File,
     ) -> Result<Self> {
         check_stopped(&dir, &cluster)?;
@@ -56,13 +60,13 @@ impl LocalCluster {
         let mut spare = cores.cycle().skip(all.count() as usize / 2);
         let start = |node: &NodeSpec| {
             let Some(count) = gateway_cores.filter(|_| node.role == Role::Gateway) else {
-                return local.spawn(node);
+                return local.spawn(node, rules);
             };
             // A child inherits this thread's cores.
             let mut few = CpuSet::new();
             spare.by_ref().take(count).for_each(|core| few.set(core));
             sched_setaffinity(None, &few)?;
-            let listed = local.spawn(node);
+            let listed = local.spawn(node, rules);
             sched_setaffinity(None, &all)?;
             listed
         };
@@ -74,7 +78,8 @@ impl LocalCluster {
         Ok(local)
     }
 
-    fn spawn(&mut self, node: &NodeSpec) -> Result<serde_json::Value> {
+    /// The command that it lists for a restart has no limit on the rules.
+    fn spawn(&mut self, node: &NodeSpec, rules: Option<Rules>) -> Result<serde_json::Value> {
         let program = std::env::current_exe()?;
         let dir = self.dir.path().to_str().context("the cluster's directory name is not UTF-8")?;
         let arguments = ["node", "--dir", dir, "--name", &node.name];
@@ -83,6 +88,7 @@ impl LocalCluster {
         let log = File::options().create(true).append(true).open(&log_path)?;
         let child = Command::new(&program)
             .args(arguments)
+            .args(rules.map(|rules| format!("--rules={rules}")))
             .env(PARENT_VARIABLE, std::process::id().to_string())
             // Ctrl-C must reach only this process, or it would look like nodes failing.
             .process_group(0)
@@ -146,7 +152,7 @@ impl LocalCluster {
 }
 
 impl Drop for LocalCluster {
-    /// Nodes have no shutdown path, because they must survive a power cut anyway.
+    /// No node is left to hand over to, and each must survive a power cut anyway.
     fn drop(&mut self) {
         for (_, child) in &mut self.children {
             let _ = child.kill();

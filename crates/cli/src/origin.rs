@@ -65,6 +65,9 @@ pub struct Origin {
     /// The population itself, from a command that has worked it out. It takes the place of the flags that name one.
     #[arg(skip)]
     pub given: Option<Population>,
+    /// The network begins under these, and the nodes that `up` starts follow no newer ones.
+    #[arg(skip)]
+    pub rules: Option<flotilla_protocol::Rules>,
 }
 
 fn chain_ids(base: &str) -> Result<ChainIds> {
@@ -155,6 +158,7 @@ impl Blueprint<'_> {
             chains: *chains,
             chain_ids: test_ids.or(origin.chain_id_base).unwrap_or_else(random_chain_ids),
             slot_ms: origin.slot_ms.unwrap_or(defaults.slot_ms),
+            rules: origin.rules.unwrap_or(defaults.rules),
             timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
             ..defaults
         };

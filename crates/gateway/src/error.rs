@@ -32,7 +32,7 @@ pub enum RpcError {
     #[error("the transaction was accepted but has no receipt, and may yet execute: {cause}")]
     OutcomeUnknown { hash: TxHash, cause: String },
     /// EIP-7966's code 5.
-    #[error("the transaction was not accepted: this gateway is not in touch with a builder")]
+    #[error("the transaction was not accepted: this gateway is stopping, or is not in touch with a builder")]
     NotReady(TxHash),
     /// EIP-7966's code 6.
     #[error("nonce too high: next nonce {expected}, tx nonce {got}")]

@@ -113,15 +113,20 @@ async fn serve(
     let events = events.unwrap_or_else(|| follow_log(&followed, select));
     let (clients, mut router) = (rpc::clients(), sender.directory.add_routes(Router::new(), &node));
     if !node.spec.sends_only {
-        router = rpc::serve_tunnels(upstream::answer_senders(router, &mirror), clients.clone(), api.clone());
+        router = rpc::serve_tunnels(
+            upstream::answer_senders(router, &mirror, node.ready.clone()),
+            clients.clone(),
+            api.clone(),
+        );
     }
 
     tokio::select! {
+        never = node.ready.on_stop(sender.drain()) => match never {},
         result = node.serve(router) => Ok(result?),
-        result = rpc::serve(address, clients, api.clone()) => result.map_err(|cause| Error::Listen { address, cause }),
+        result = rpc::serve(address, node.ready.clone(), clients, api.clone()) => result.map_err(|cause| Error::Listen { address, cause }),
         result = follow::follow(events, mirror, sender.clone(), node.spec.threads) => result,
         other = followed.other_history() => Err(other.into()),
         never = api.run() => match never {},
-        never = sender.run() => match never {},
+        never = sender.clone().run() => match never {},
     }
 }

@@ -41,7 +41,9 @@ pub async fn run(node: Node) -> Result<(), Error> {
     let router = Router::new()
         .route_operator(move |GetReport| std::future::ready(report.borrow().clone()))
         .route_role(Role::Verifier, move |_, segment| help(helping.clone(), segment));
+    let give_up_leases = log.work(None, Workload { is_stopping: true, ..Workload::default() });
     tokio::select! {
+        never = node.ready.on_stop(give_up_leases) => match never {},
         stopped = node.serve(router) => Ok(stopped?),
         unknown = take_work(&node, shared, reporter) => Err(unknown.into()),
         // What it knows of the placement would be of the old history.
@@ -82,7 +84,12 @@ async fn take_work(
     let (mut stuck, mut last_finished) = (Stuck::default(), None);
     loop {
         let begun = jobs.iter().map(|(hash, job)| (*hash, job.taken)).collect();
-        let workload = Workload { begun, last_finished, is_stuck: stuck.is_stuck(&jobs, Instant::now()) };
+        let workload = Workload {
+            begun,
+            last_finished,
+            is_stuck: stuck.is_stuck(&jobs, Instant::now()),
+            is_stopping: node.ready.is_stopping(),
+        };
         let work = shared.sources.log.work(last.as_ref(), workload).await;
         has_log.set(work.as_ref().err().map(ToString::to_string));
         let Ok(work) = work else {

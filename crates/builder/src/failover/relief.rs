@@ -40,7 +40,16 @@ impl Relief {
             biased;
             never = stalls.measure() => never,
             never = self.compare(&stalls) => never,
+            never = self.node.ready.on_stop(self.relieved()) => never,
         }
+    }
+
+    async fn relieved(&self) {
+        _ = self.standing.clone().wait_for(|standing| !standing.building || !self.has_rival()).await;
+    }
+
+    fn has_rival(&self) -> bool {
+        self.directory.with_role(Role::Builder).len() > 1
     }
 
     async fn compare(&self, stalls: &Stalls) -> Infallible {
@@ -51,13 +60,13 @@ impl Relief {
         loop {
             sleep(COMPARE_INTERVAL).await;
             let standing = self.standing.borrow().clone();
-            let has_rival = self.directory.with_role(Role::Builder).len() > 1;
-            let Some(lease) = standing.lease.as_ref().filter(|_| has_rival) else { continue };
+            let Some(lease) = standing.lease.as_ref().filter(|_| self.has_rival()) else { continue };
             let (gateways, placement) =
                 (self.directory.with_role(Role::Gateway), self.placement.borrow().clone());
             // A link that this builder's own frames fill is as slow towards the log.
             let mut own = links.late(&gateways, &placement.holders, to_log);
             own.0.insert(Need::Processor, stalls.delay());
+            own.0.extend(self.node.ready.lifetime());
 
             let asked = Instant::now();
             let holder =

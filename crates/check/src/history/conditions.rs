@@ -112,7 +112,9 @@ fn in_force(fault: &FaultNote) -> Range<Micros> {
 }
 
 fn hits(fault: &FaultNote, node: &NodeSpec) -> bool {
-    fault.node == node.name || fault.target == "all"
+    fault.node == node.name
+        || fault.target == "all"
+        || (fault.kind == "pause_sends" && node.role == Role::Builder)
 }
 
 fn overlap(one: &Range<Micros>, other: &Range<Micros>) -> bool {

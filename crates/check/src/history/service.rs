@@ -23,6 +23,7 @@ pub fn check(case: Case<'_>) {
         case.tally.judged("takeover times", Coverage::of(check_takeover(case, fault, failed), 1));
     });
     check_recovery(case);
+    check_pauses(case);
     case.tally.judged("backlog", Coverage::of(check_backlog(case), 1));
 }
 
@@ -69,6 +70,15 @@ fn check_takeover(
     }
     tally.compared("takeovers", 1);
     Rigour::Strict
+}
+
+fn check_pauses(Case { history, tally, .. }: Case<'_>) {
+    for pause in history.faults.iter().filter(|fault| fault.kind == "pause_sends") {
+        let end = pause.undone.unwrap_or(NEVER);
+        for (send, _) in history.arrivals().filter(|(send, at)| send.sent >= pause.applied && *at < end) {
+            report!(tally, IgnoredPause, "a send at {} ms", send.sent / 1000);
+        }
+    }
 }
 
 fn check_recovery(case: Case<'_>) {

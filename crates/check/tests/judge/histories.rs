@@ -308,6 +308,22 @@ fn a_takeover_of_more_than_two_seconds() {
 }
 
 #[test]
+fn a_receipt_for_a_send_during_a_pause() {
+    for (wait, expected) in [(SECOND / 10, &[IgnoredPause][..]), (SECOND, &[])] {
+        let findings = then(|run| {
+            run.fault("pause_sends", "");
+            let Some(Item::Fault(note)) = run.items.last_mut() else { unreachable!() };
+            note.undone = Some(run.now + SECOND / 2);
+            let (id, transaction) = run.send(0, Cross);
+            run.now += wait;
+            let receipt = run.execute(&transaction);
+            run.answer(id, receipt);
+        });
+        assert_finds(&findings, expected);
+    }
+}
+
+#[test]
 fn a_takeover_after_poison_is_timed_from_the_builders_stop() {
     for (wait, expected) in [(19 * SECOND / 10, &[][..]), (2 * SECOND, &[SlowTakeover])] {
         let findings = then(|run| {

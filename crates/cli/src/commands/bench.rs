@@ -53,6 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
         uniswap: args.uniswap,
         slot_ms: args.slot_ms,
         state_gb: args.state_gb,
+        rules: workload.faults.iter().find_map(|fault| fault.from_rules),
         fault_injection: !workload.faults.is_empty(),
         ..Origin::default()
     };

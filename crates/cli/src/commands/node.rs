@@ -1,4 +1,4 @@
-//! `flotilla node`: runs one role until it fails or is killed.
+//! `flotilla node`: runs one role until it fails or is stopped.
 
 use crate::{
     cluster_dir::{ClusterDir, REVOCATIONS_FILE, read_revocations},
@@ -16,6 +16,7 @@ use flotilla_protocol::{
     cluster::{NodeSpec, Role},
 };
 use std::{io::IsTerminal, num::NonZeroU16, path::PathBuf, time::Duration};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// What to log unless `RUST_LOG` says otherwise.
@@ -69,7 +70,9 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         net.revoked.add(&read_revocations(&revocations_file)?);
         let keep = |revocations| keep_revocations(revocations_file.clone(), revocations);
         let node = Node { spec, cluster: cluster.into(), data_dir, net, ready: Ready::default() };
+        let terminations = signal(SignalKind::terminate())?;
         tokio::select! {
+            () = stop_at(terminations, &node.ready) => Ok(()),
             stopped = monitor::serve(&node, recorder) => stopped,
             voters = node.outvoted_on_params() => {
                 bail!("the `params` in config.toml differ from those of {}: copy theirs", voters.join(" and "))
@@ -80,6 +83,16 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     });
     runtime.shutdown_background();
     outcome
+}
+
+/// The first signal has the node hand over and drain, and a second cuts that short.
+async fn stop_at(mut signals: Signal, ready: &Ready) {
+    signals.recv().await;
+    tracing::info!("stopping");
+    tokio::select! {
+        () = ready.stop() => tracing::info!("stopped"),
+        _ = signals.recv() => {}
+    }
 }
 
 /// Each further worker costs wake-ups at every message; see journal/runtime-threads.md.

@@ -137,7 +137,13 @@ pub async fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalClust
     }
     ensure!(!cluster.gateway_urls().is_empty(), "every gateway's key is revoked");
     tokio::spawn(super::vouch::keep_to_own_clock(dir.clone()));
-    let local = LocalCluster::start(dir, cluster.clone(), size.gateway_cores.map(usize::from), start_lock)?;
+    let local = LocalCluster::start(
+        dir,
+        cluster.clone(),
+        size.gateway_cores.map(usize::from),
+        origin.rules,
+        start_lock,
+    )?;
     if resumes {
         eprintln!("resuming: the genesis and nodes are those that the cluster was made with");
     }

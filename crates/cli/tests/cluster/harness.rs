@@ -176,6 +176,10 @@ impl Node {
         kill_process(Pid::from_raw(self.pid).unwrap(), Signal::KILL).unwrap();
     }
 
+    pub fn terminate(&self) {
+        kill_process(Pid::from_raw(self.pid).unwrap(), Signal::TERM).unwrap();
+    }
+
     /// On busy cores, threads run on for tens of milliseconds after the signal is sent.
     pub fn suspend(&self) {
         kill_process(Pid::from_raw(self.pid).unwrap(), Signal::STOP).unwrap();

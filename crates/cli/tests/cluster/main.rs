@@ -29,6 +29,7 @@ mod settings;
 mod shards;
 mod signers;
 mod stalls;
+mod stopping;
 mod upgrade;
 mod voters;
 

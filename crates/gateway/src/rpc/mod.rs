@@ -28,8 +28,8 @@ use axum::{
     body::{Body, HttpBody},
     extract::{Path, Request, State},
     http::{
-        HeaderMap, StatusCode,
-        header::{ACCEPT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE},
+        HeaderMap, HeaderValue, StatusCode,
+        header::{ACCEPT_ENCODING, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE},
     },
     response::{Html, IntoResponse, Response},
     routing::{get, post},
@@ -40,6 +40,7 @@ use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use rustix::process::{Resource, getrlimit};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::time::timeout;
+use tower::util::MapResponseLayer;
 use tower_http::{cors::CorsLayer, decompression::RequestDecompressionLayer};
 
 const INFLATER_BYTES: usize = 48 << 10;
@@ -73,7 +74,12 @@ pub fn serve_tunnels(
     })
 }
 
-pub async fn serve(address: SocketAddr, clients: Arc<Clients>, api: Arc<Api>) -> io::Result<()> {
+pub async fn serve(
+    address: SocketAddr,
+    ready: flotilla_net::Ready,
+    clients: Arc<Clients>,
+    api: Arc<Api>,
+) -> io::Result<()> {
     let listener = listener::bind(address)?;
     let rpc = post(over_http).get(over_socket);
     let router = Router::new()
@@ -84,9 +90,18 @@ pub async fn serve(address: SocketAddr, clients: Arc<Clients>, api: Arc<Api>) ->
         .layer(RequestDecompressionLayer::new())
         .layer(compression::layer())
         .layer(CorsLayer::permissive())
+        .layer(MapResponseLayer::new(move |response| close_if(ready.is_stopping(), response)))
         .with_state(api);
     tracing::info!(%address, "serving JSON-RPC");
     match listener::serve(listener, clients, router).await {}
+}
+
+/// Has an HTTP client connect again for its next request, which a load balancer can then give to another gateway.
+fn close_if(is_stopping: bool, mut response: Response) -> Response {
+    if is_stopping {
+        response.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
+    }
+    response
 }
 
 async fn over_http(

@@ -8,6 +8,7 @@
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
 mod confirm;
+mod drain;
 mod forward;
 mod history;
 mod label;
@@ -44,7 +45,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc, MutexGuard,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -79,6 +80,8 @@ pub struct Sender {
     resumed: Notify,
     /// Sweeps since a builder last answered. The log's events do not show that this gateway reaches it.
     unanswered_sweeps: AtomicU32,
+    /// It takes no new sends, because it is about to stop.
+    is_draining: AtomicBool,
     recovery: recover::Threads,
     lag: Lag,
     pub steady: Steady,
@@ -124,6 +127,7 @@ impl Sender {
             route: watch::Sender::default(),
             resumed: Notify::new(),
             unanswered_sweeps: AtomicU32::new(u32::MAX),
+            is_draining: AtomicBool::new(false),
             lag: Lag::default(),
             steady: Steady::since(Instant::now()),
             silent_sweeps: AtomicU32::new(0),
@@ -168,7 +172,7 @@ impl Sender {
     }
 
     fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {
-        if !self.is_ready() {
+        if !self.is_ready() || self.is_draining.load(Relaxed) {
             Err(RpcError::NotReady(hash))
         } else if self.lag.is_long() {
             Err(RpcError::overloaded(Overload::GatewayBehind))

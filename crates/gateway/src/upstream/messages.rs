@@ -2,7 +2,7 @@
 
 use crate::{block::Placed, error::RpcError, mirror::Mirror};
 use alloy_primitives::TxHash;
-use flotilla_net::Router;
+use flotilla_net::{Ready, Router};
 use flotilla_protocol::{Chain, cluster::Role, request};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ request!(Probe, "gateway.probe", Health);
 pub(super) enum Health {
     /// It does not reach the log's committed position.
     Behind,
+    Stopping,
     /// It hears from no copy of some shard.
     LacksShards,
     Well,
@@ -37,14 +38,15 @@ pub(super) enum Found {
     TooLarge(usize),
 }
 
-pub fn answer_senders(router: Router, mirror: &Arc<Mirror>) -> Router {
+pub fn answer_senders(router: Router, mirror: &Arc<Mirror>, ready: Ready) -> Router {
     let [probed, searched] = [(); 2].map(|()| mirror.clone());
     router
         .route_role(Role::Gateway, move |_, Probe| {
-            let mirror = probed.clone();
+            let (mirror, is_stopping) = (probed.clone(), ready.is_stopping());
             async move {
                 match mirror.catch_up().await {
                     Err(_) => Health::Behind,
+                    Ok(()) if is_stopping => Health::Stopping,
                     Ok(()) if mirror.shards().were_all_reached() => Health::Well,
                     Ok(()) => Health::LacksShards,
                 }

@@ -84,7 +84,7 @@ impl Upstream {
             outdone = is_outdone.then(|| outdone.unwrap_or_else(Instant::now));
             let works = match health {
                 Some(Health::Behind) if answered.elapsed() < PATIENCE => false,
-                Some(Health::Behind) | None => self.choose_another(answered).await,
+                Some(Health::Behind | Health::Stopping) | None => self.choose_another(answered).await,
                 _ if outdone.is_some_and(|since| since.elapsed() >= PATIENCE) => {
                     self.choose_another(answered).await
                 }

@@ -5,6 +5,7 @@ mod random;
 mod redo;
 mod rival;
 mod rolling;
+mod settings;
 
 pub use process::LocalNode;
 pub use random::expand;
@@ -51,13 +52,15 @@ pub enum FaultError {
     Needs { kind: &'static str, what: &'static str },
     #[error("no running node fits the fault target `{0}`")]
     NoTarget(Target),
-    #[error("the rolling restart stopped, because {0} did not become ready")]
+    #[error("the faults stopped, because {0} did not become ready")]
     NotReady(String),
+    #[error("every node was upgraded, but the network did not move to their rules")]
+    NotUpgraded,
     #[error("a fault could not reach {node}: {cause}")]
     Call { node: String, cause: CallError },
     #[error("a fault could not control {node}: {cause}")]
     Process { node: String, cause: std::io::Error },
-    #[error("the log did not take a fault's reorg: {0}")]
+    #[error("the log did not take a fault's command: {0}")]
     Log(#[from] LogError),
     #[error("a fault's transaction found no gateway: {0}")]
     Gateway(#[from] RpcFailure),
@@ -72,11 +75,10 @@ impl Operator {
         faults.iter().try_for_each(|fault| {
             let what = match (operator, fault.kind) {
                 (None, _) => "the cluster's directory: give --dir, or --no-faults",
-                (Some(operator), Kill | Pause | Wipe | OldDisk | Poison | RollingRestart)
-                    if operator.local.is_empty() =>
-                {
-                    "a cluster that `flotilla up` started on this machine"
-                }
+                (
+                    Some(operator),
+                    Stop | Starve | RollingUpgrade | Kill | Pause | Wipe | OldDisk | Poison | RollingRestart,
+                ) if operator.local.is_empty() => "a cluster that `flotilla up` started on this machine",
                 (Some(operator), Partition | WrongWrite | WrongReceipt | HalfCall | Poison)
                     if !operator.cluster.fault_injection =>
                 {
@@ -119,7 +121,26 @@ impl<'a> Injector<'a> {
     }
 
     pub async fn inject(&self, faults: &[Fault]) -> Result<(), FaultError> {
-        try_join_all((0..).zip(faults).map(|(turn, fault)| self.run(turn, fault))).await.map(drop)
+        let turns = Vec::from_iter((0..).zip(faults));
+        try_join_all(turns.chunk_by(|_, (_, next)| next.follows).map(|series| self.run_series(series)))
+            .await
+            .map(drop)
+    }
+
+    async fn run_series(&self, series: &[(u64, &Fault)]) -> Result<(), FaultError> {
+        for &(turn, fault) in series {
+            let mut fault = *fault;
+            if fault.follows {
+                try_join_all(self.operator.cluster.nodes.iter().map(|node| self.await_ready(node))).await?;
+                fault.at += self.shared.now() as f64 / 1e6;
+            }
+            match fault.kind {
+                FaultKind::RollingUpgrade => self.upgrade_each(turn, &fault).await?,
+                FaultKind::SetParams | FaultKind::PauseSends => self.change_settings(&fault).await?,
+                _ => self.run(turn, &fault).await?,
+            }
+        }
+        Ok(())
     }
 
     async fn run(&self, turn: u64, fault: &Fault) -> Result<(), FaultError> {
@@ -183,6 +204,21 @@ impl<'a> Injector<'a> {
                 let _resumes = process()?.pause()?;
                 hold(&mut note).await;
             }
+            Stop => {
+                process()?.stop().await?;
+                hold(&mut note).await;
+                // Sends must go on from the signal, and not only from the node's end.
+                note.applied = note.start;
+                process()?.restart(Kill).await?;
+            }
+            Starve => {
+                let process = process()?;
+                tokio::select! {
+                    Err(error) = process.starve() => return Err(error),
+                    () = hold(&mut note) => {}
+                }
+            }
+            RollingUpgrade | SetParams | PauseSends => unreachable!("a series runs these"),
             Partition => {
                 let duration = Duration::from_micros(undo_at.saturating_sub(note.start));
                 operator.call(node, &Isolate { duration }).await?;

@@ -2,14 +2,20 @@
 
 use super::FaultError;
 use crate::{run::blocking, workload::FaultKind};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde::Deserialize;
 use std::{
+    convert::Infallible,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
     process::Stdio,
+    time::Duration,
 };
+use tokio::time::sleep;
+
+const STARVED: Duration = Duration::from_millis(194);
+const FED: Duration = Duration::from_millis(6);
 
 /// A node as `cluster.json` lists it.
 #[derive(Clone, Debug, Deserialize)]
@@ -50,6 +56,25 @@ impl<'a> Process<'a> {
 
     pub fn kill(&self) -> Result<(), FaultError> {
         kill_process(self.pid, Signal::KILL).map_err(|errno| self.failure(errno.into()))
+    }
+
+    /// Returns once the node has drained and ended.
+    pub async fn stop(&self) -> Result<(), FaultError> {
+        kill_process(self.pid, Signal::TERM).map_err(|errno| self.failure(errno.into()))?;
+        while test_kill_process(self.pid).is_ok() {
+            sleep(super::AIM_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Goes on until it is dropped.
+    pub async fn starve(&self) -> Result<Infallible, FaultError> {
+        loop {
+            let paused = self.pause()?;
+            sleep(STARVED).await;
+            drop(paused);
+            sleep(FED).await;
+        }
     }
 
     pub fn pause(&self) -> Result<Paused, FaultError> {

@@ -30,7 +30,7 @@ pub fn expand(workload: &Workload) -> Vec<Fault> {
                     target: None,
                     seconds: None,
                     depth: Some(random.random_range(1..=3)),
-                    competitor: None,
+                    ..*listed
                 }
             } else {
                 let role = Target::ROLES.get(random.random_range(0..=Target::ROLES.len())).copied();
@@ -43,7 +43,7 @@ pub fn expand(workload: &Workload) -> Vec<Fault> {
                     target: listed.target.or(Some(drawn)),
                     seconds: Some(random.random_range(LASTING)),
                     depth: None,
-                    competitor: None,
+                    ..*listed
                 }
             };
             at += fault.seconds.unwrap_or(0.0) + random.random_range(GAP);

@@ -15,6 +15,28 @@ const READY_PATIENCE: Micros = 60_000_000;
 impl<'a> Injector<'a> {
     /// The history gets one `kill` for each node.
     pub(super) async fn restart_each(&self, turn: u64, fault: &Fault) -> Result<(), FaultError> {
+        self.roll(turn, &Fault { kind: FaultKind::Kill, ..*fault }).await
+    }
+
+    /// The history gets one `stop` for each node. It is over once the network has the rules that all its nodes know.
+    pub(super) async fn upgrade_each(&self, turn: u64, fault: &Fault) -> Result<(), FaultError> {
+        self.roll(turn, &Fault { kind: FaultKind::Stop, seconds: fault.seconds.or(Some(0.0)), ..*fault })
+            .await?;
+        let deadline = self.shared.now() + READY_PATIENCE;
+        while self.shared.now() < deadline {
+            let releases = self.log.releases().await?;
+            if releases.absent.is_empty() && releases.nodes.values().any(|node| node.rules == releases.rules)
+            {
+                self.announce(format_args!("the network has rules {}", releases.rules));
+                return Ok(());
+            }
+            tokio::time::sleep(AIM_INTERVAL).await;
+        }
+        Err(FaultError::NotUpgraded)
+    }
+
+    /// Hits each node with this fault.
+    async fn roll(&self, turn: u64, fault: &Fault) -> Result<(), FaultError> {
         let status = self.log.status().await?;
         let mut nodes: Vec<_> = self.operator.cluster.nodes.iter().collect();
         // These two go last, so that each job changes hands once.
@@ -26,20 +48,19 @@ impl<'a> Injector<'a> {
         self.sleep_until((fault.at * 1e6) as Micros).await;
         for node in nodes {
             let victim = self.await_ready(node).await?;
-            let kill = Fault {
-                kind: FaultKind::Kill,
+            let hit = Fault {
                 target: target_of(node, &self.log.status().await?),
                 seconds: fault.seconds.or(Some(DEFAULT_DOWN_SECONDS)),
                 ..*fault
             };
-            let note = self.hit(turn, &kill, self.shared.now(), &victim).await?;
+            let note = self.hit(turn, &hit, self.shared.now(), &victim).await?;
             self.shared.history.write(&[Item::Fault(note)])?;
             self.await_ready(node).await?;
         }
         Ok(())
     }
 
-    async fn await_ready(&self, node: &'a NodeSpec) -> Result<Victim<'a>, FaultError> {
+    pub(super) async fn await_ready(&self, node: &'a NodeSpec) -> Result<Victim<'a>, FaultError> {
         let deadline = self.shared.now() + READY_PATIENCE;
         while self.shared.now() < deadline {
             match self.operator.call(node, &Probe).await {

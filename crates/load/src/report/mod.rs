@@ -76,6 +76,8 @@ pub struct Report {
     /// How late the generator itself sent. It is part of every wait.
     pub send_lag_ms: Percentiles,
     pub verifier_lag_slots_max: u64,
+    /// The longest that the load went on with no receipt arriving.
+    pub longest_receipt_gap_ms: u64,
     pub faults: Vec<FaultReport>,
     pub readers: Option<ReadersReport>,
     pub record_bytes_per_tx: Option<f64>,
@@ -209,6 +211,7 @@ impl Report {
             final_ms: Percentiles::of_finality(sends),
             send_lag_ms: Percentiles::of_send_lag(sends),
             verifier_lag_slots_max: fates.verifier_lag.values().copied().max().unwrap_or(0),
+            longest_receipt_gap_ms: recovery::longest_receipt_gap_ms(&fates),
             faults: recovery::reports(&fates),
             readers: fates.readers.report(seconds),
             record_bytes_per_tx: per_tx(costs.record_bytes as f64),

@@ -69,6 +69,16 @@ pub fn reports(fates: &Fates) -> Vec<FaultReport> {
     fates.faults.iter().enumerate().map(report).collect()
 }
 
+pub fn longest_receipt_gap_ms(fates: &Fates) -> u64 {
+    let mut has_receipt = vec![false; (fates.duration / 1000) as usize];
+    for fate in &fates.sends {
+        if let Some(millisecond) = has_receipt.get_mut((fate.receipt / 1000) as usize) {
+            *millisecond = true;
+        }
+    }
+    has_receipt.split(|has| *has).map(|gap| gap.len() as u64).max().unwrap_or(0)
+}
+
 fn prompt_again(fates: &Fates, from: Micros) -> Micros {
     let prompt = |start: Micros, length: Micros| {
         Percentiles::of_waits(fates.between(start, start + length)).p99 <= WAIT_LIMIT_MS

@@ -97,12 +97,18 @@ pub fn watch(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
     let mut observer = Observer::new(shared, gateway);
     // A reorg can take the run's transactions back to slots that were sealed before it began.
     let mut next = shared.header.first_slot.saturating_sub(flotilla_protocol::FINALITY_DEPTH).max(1);
+    let mut priced = None;
     while shared.pause(INTERVAL) {
         let Some(head) = observer.head() else { continue };
         let finalities =
             (next..=head.finalized).map_while(|slot| observer.finality(slot)).map(Item::Finality);
         let items: Vec<Item> = [Item::Head(head)].into_iter().chain(finalities).collect();
         next += items.len() as u64 - 1;
+        if priced.replace(head.sealed) != Some(head.sealed)
+            && let Some((_, price)) = observer.ask::<U64>(Chain::new(1), "eth_gasPrice", json!([]))
+        {
+            shared.traffic.base_fee.store(price.to(), std::sync::atomic::Ordering::Relaxed);
+        }
         observer.record(items)?;
     }
     observer.flush()

@@ -24,7 +24,13 @@ use flotilla_protocol::Chain;
 use nonces::Nonces;
 use rand::{Rng, distr::Distribution};
 use schedule::{PhasePlan, Schedule, Turn};
-use std::{iter::Peekable, sync::Arc};
+use std::{
+    iter::Peekable,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 /// What all lanes share.
 pub struct Traffic {
@@ -32,6 +38,8 @@ pub struct Traffic {
     pub population: Population,
     pub users: Users,
     pub prices: Prices,
+    /// As a gateway last gave it.
+    pub base_fee: AtomicU64,
     phases: Vec<PhasePlan>,
 }
 
@@ -57,6 +65,7 @@ impl Traffic {
         Ok(Arc::new(Self {
             users: Users::derive(&population),
             prices: Prices::new(&population),
+            base_fee: AtomicU64::new(0),
             phases: PhasePlan::all(&workload, &population),
             workload,
             population,
@@ -102,10 +111,16 @@ impl Lane {
         self.schedule.peek().map(|turn| turn.scheduled)
     }
 
-    /// Signs a transaction outside the schedule, for a wallet that is no user's and goes by `number`.
+    /// Signs the next transaction of the wallet that goes by `number`, which need not be a user's.
     pub fn sign(&mut self, number: u32, wallet: Wallet, unsigned: Unsigned) -> Signed {
         let nonce = self.nonces.take((number, unsigned.home));
-        unsigned.sign(wallet, nonce, &mut self.signer, self.traffic.population.chain_ids)
+        unsigned.sign_for(
+            self.traffic.base_fee.load(Relaxed),
+            wallet,
+            nonce,
+            &mut self.signer,
+            self.traffic.population.chain_ids,
+        )
     }
 
     /// Lets the account's next transaction reuse a nonce that was not consumed.
@@ -131,13 +146,8 @@ impl Iterator for Lane {
         let turn = self.schedule.next()?;
         let (unsigned, class, plan) =
             compose::compose(&self.traffic, &turn, &mut self.cold, &mut self.signer);
-        let Turn { id, scheduled, user, home, .. } = turn;
-        let signed = unsigned.sign(
-            self.traffic.users.wallet(user),
-            self.nonces.take((user, home)),
-            &mut self.signer,
-            self.traffic.population.chain_ids,
-        );
+        let Turn { id, scheduled, user, .. } = turn;
+        let signed = self.sign(user, self.traffic.users.wallet(user), unsigned);
         Some(Generated { id, scheduled, user, class, plan, signed })
     }
 }

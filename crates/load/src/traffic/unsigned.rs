@@ -13,7 +13,7 @@ use flotilla_protocol::{
     Chain, ChainIds, ChainSet, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, genesis::CREATE2_FACTORY,
 };
 
-/// In wei a gas.
+/// In wei a gas. Transactions offer this, unless the base fee is over half of it.
 const FEE_CAP: u128 = 10_000_000_000;
 const TIP: u128 = 1_000;
 
@@ -117,7 +117,18 @@ impl Unsigned {
         Self { is_run: true, ..self }
     }
 
-    pub fn sign(mut self, wallet: Wallet, nonce: u64, signer: &mut Signer, ids: ChainIds) -> Signed {
+    pub fn sign(self, wallet: Wallet, nonce: u64, signer: &mut Signer, ids: ChainIds) -> Signed {
+        self.sign_for(0, wallet, nonce, signer, ids)
+    }
+
+    pub(super) fn sign_for(
+        mut self,
+        base_fee: u64,
+        wallet: Wallet,
+        nonce: u64,
+        signer: &mut Signer,
+        ids: ChainIds,
+    ) -> Signed {
         let declared = self.listed.union(self.legs.iter().map(|(chain, _)| *chain).collect());
         let (to, value, input) = if self.legs.len() == 1 && !self.is_run {
             let (_, Leg { to, value, data, .. }) = self.legs.remove(0);
@@ -143,7 +154,7 @@ impl Unsigned {
             chain_id: self.home.id(ids),
             nonce,
             gas_limit: self.gas.min(TX_GAS_CAP),
-            max_fee_per_gas: FEE_CAP,
+            max_fee_per_gas: FEE_CAP.max(2 * u128::from(base_fee)),
             max_priority_fee_per_gas: TIP,
             to,
             value,

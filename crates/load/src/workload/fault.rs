@@ -1,6 +1,7 @@
 //! The `[[fault]]` tables of a workload file.
 
-use flotilla_protocol::Chain;
+use alloy_primitives::Address;
+use flotilla_protocol::{Chain, Rules};
 use serde::Deserialize;
 use std::fmt;
 
@@ -9,6 +10,9 @@ use std::fmt;
 pub struct Fault {
     /// Seconds from the start of the load.
     pub at: f64,
+    /// Counts `at` from when the fault before is over and every node is ready instead.
+    #[serde(default)]
+    pub follows: bool,
     pub kind: FaultKind,
     pub target: Option<Target>,
     /// How long until it is undone. Omitted: not until the load has ended.
@@ -17,6 +21,18 @@ pub struct Fault {
     pub depth: Option<u64>,
     /// Whether a swap goes first on a reorg's new branch. Omitted: one does.
     pub competitor: Option<bool>,
+    /// For `set_params`.
+    pub params: Option<NewParams>,
+    /// For `rolling_upgrade`: `bench` begins the network under these rules, and holds its nodes to them until then.
+    pub from_rules: Option<Rules>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewParams {
+    pub base_fee: Option<u64>,
+    pub fee_recipient: Option<Address>,
+    pub slot_gas_limit: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -25,6 +41,15 @@ pub enum FaultKind {
     Kill,
     Pause,
     Partition,
+    /// Sends SIGTERM, and restarts the node once it has ended and `seconds` have passed.
+    Stop,
+    /// Lets the node run for a few milliseconds in every 200, which is enough for its heartbeats.
+    Starve,
+    /// Stops every node in turn by SIGTERM, and starts its program anew with no limit on the rules.
+    RollingUpgrade,
+    SetParams,
+    /// The operator's `pause`, and `resume` after `seconds`.
+    PauseSends,
     /// Kills the node and restarts it with an empty data directory.
     Wipe,
     /// Kills the node and restarts it with a copy of its data directory from some seconds earlier.
@@ -38,7 +63,7 @@ pub enum FaultKind {
     HalfCall,
     /// Sends a transaction that aborts any builder that executes it.
     Poison,
-    /// Faults of the first six kinds, drawn from the seed, one after another for `seconds`.
+    /// Reorgs and [targeted](Self::TARGETED) faults, drawn from the seed, one after another for `seconds`.
     Random,
     /// Kills and restarts every node in turn, each once the one before is ready. Each is down for `seconds`.
     RollingRestart,
@@ -67,14 +92,23 @@ impl Fault {
 }
 
 impl FaultKind {
-    /// The kinds that need a `target`.
+    /// The kinds with a `target` that `random` draws.
     pub const TARGETED: [Self; 5] = [Self::Kill, Self::Pause, Self::Partition, Self::Wipe, Self::OldDisk];
+
+    pub fn needs_target(self) -> bool {
+        Self::TARGETED.contains(&self) || matches!(self, Self::Stop | Self::Starve)
+    }
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Kill => "kill",
             Self::Pause => "pause",
             Self::Partition => "partition",
+            Self::Stop => "stop",
+            Self::Starve => "starve",
+            Self::RollingUpgrade => "rolling_upgrade",
+            Self::SetParams => "set_params",
+            Self::PauseSends => "pause_sends",
             Self::Wipe => "wipe",
             Self::OldDisk => "old_disk",
             Self::Reorg => "reorg",

@@ -7,7 +7,7 @@ mod own;
 mod validate;
 
 pub use arguments::Caller;
-pub use fault::{Fault, FaultKind, Target};
+pub use fault::{Fault, FaultKind, NewParams, Target};
 pub use own::{Call, OwnContract, Setup};
 pub use validate::Mistake;
 pub(crate) use validate::{each, require, within};

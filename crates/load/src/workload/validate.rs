@@ -135,12 +135,15 @@ impl Workload {
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<(), Mistake> {
+        use FaultKind::{PauseSends, Random, RollingRestart, RollingUpgrade, SetParams};
         let kind = fault.kind.name();
         within("at", fault.at, 0.0..=self.duration() as f64 / 1e6)?;
         within("seconds", fault.seconds.unwrap_or(0.0), SECONDS)?;
-        match (fault.target, FaultKind::TARGETED.contains(&fault.kind)) {
+        match (fault.target, fault.kind.needs_target()) {
             (None, true) => return Err(Mistake::new("target", format_args!("{kind} needs one"))),
-            (Some(_), _) if fault.kind == FaultKind::RollingRestart => {
+            (Some(_), _)
+                if matches!(fault.kind, RollingRestart | RollingUpgrade | SetParams | PauseSends) =>
+            {
                 return Err(Mistake::new("target", format_args!("{kind} takes every node")));
             }
             (Some(Target::Chain(chain)), _) => within("target", chain.number(), 1..=self.chains)?,
@@ -151,6 +154,17 @@ impl Workload {
             "competitor",
             "only a reorg has one",
         )?;
+        require(
+            fault.params.is_some() == (fault.kind == SetParams),
+            "params",
+            "set_params needs them, and no other kind has any",
+        )?;
+        require(
+            fault.from_rules.is_none() || fault.kind == RollingUpgrade,
+            "from_rules",
+            "only rolling_upgrade has them",
+        )?;
+        require(!fault.follows || fault.kind != Random, "follows", "random faults need a time of their own")?;
         match (fault.depth, fault.kind) {
             (Some(depth), FaultKind::Reorg | FaultKind::Poison) => within("depth", depth, 0..=FINALITY_DEPTH),
             (None, FaultKind::Reorg) => Err(Mistake::new("depth", "a reorg needs one")),

@@ -23,6 +23,8 @@ pub struct Workload {
     pub last_finished: Option<(Duration, Duration)>,
     /// It lacks some shard's witnesses. It is then never idle, and is not busy either.
     pub is_stuck: bool,
+    /// Its leases go to others at once.
+    pub is_stopping: bool,
 }
 
 /// What there is for verifiers to do.

@@ -28,6 +28,7 @@ struct Verifier {
     heard: Instant,
     late_in_a_row: u32,
     suspended_until: Instant,
+    is_stopping: bool,
 }
 
 struct Lease {
@@ -45,7 +46,7 @@ impl Leases {
     /// The `expected` verifiers, with their cores, count as just heard.
     pub fn new(slot: Duration, expected: &[(Arc<str>, u16)]) -> Self {
         let mut leases = Self { slot, verifiers: BTreeMap::new(), leases: Vec::new() };
-        expected.iter().for_each(|(name, cores)| leases.hear(name, *cores));
+        expected.iter().for_each(|(name, cores)| _ = leases.hear(name, *cores));
         leases
     }
 
@@ -57,8 +58,11 @@ impl Leases {
         workload: &Workload,
         records: &[Unverified],
     ) -> Vec<ChainSet> {
-        self.hear(name, cores);
+        self.hear(name, cores).is_stopping = workload.is_stopping;
         self.end_leases(records);
+        if workload.is_stopping {
+            return vec![ChainSet::EMPTY; records.len()];
+        }
         let mut is_free = true;
         for record in records.iter().filter(|record| !record.disputed) {
             let begun = workload.begun.iter().find(|(hash, _)| *hash == record.hash);
@@ -84,11 +88,12 @@ impl Leases {
         takers
     }
 
-    fn hear(&mut self, name: &Arc<str>, cores: u16) {
+    fn hear(&mut self, name: &Arc<str>, cores: u16) -> &mut Verifier {
         let (cores, heard) = (cores.max(1), Instant::now());
-        let new = Verifier { cores, heard, late_in_a_row: 0, suspended_until: heard };
+        let new = Verifier { cores, heard, late_in_a_row: 0, suspended_until: heard, is_stopping: false };
         let verifier = self.verifiers.entry(name.clone()).or_insert(new);
         (verifier.cores, verifier.heard) = (cores, heard);
+        verifier
     }
 
     fn end_leases(&mut self, records: &[Unverified]) {
@@ -177,7 +182,7 @@ impl Leases {
 
 impl Verifier {
     fn is_live(&self) -> bool {
-        self.heard.elapsed() < VERIFIER_TIMEOUT
+        !self.is_stopping && self.heard.elapsed() < VERIFIER_TIMEOUT
     }
 
     fn is_suspended(&self) -> bool {

@@ -68,6 +68,7 @@ pub(super) struct Voter {
     /// To each voter, the way that Raft calls it.
     pub round_trips: Vec<RoundTrip>,
     pub stalls: Stalls,
+    pub ready: flotilla_net::Ready,
     pub contest: Mutex<Contest>,
     pub succession: Succession,
     pub time: Timekeeper,
@@ -121,6 +122,7 @@ impl Voter {
             reports: Reports::default(),
             round_trips: voters.iter().map(|_| RoundTrip::default()).collect(),
             stalls: Stalls::default(),
+            ready: node.ready.clone(),
             contest: Contest::new(raft::HANDOVER_PATIENCE).into(),
             succession: Succession::default(),
             time: Timekeeper::new(node.net.clock.clone()),
@@ -161,6 +163,7 @@ impl Voter {
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)) => ended.map(drop),
             never = time::keep(&self) => never,
             never = self.stalls.measure() => match never {},
+            never = self.ready.on_stop(raft::succeeded(raft)) => match never {},
         }
     }
 

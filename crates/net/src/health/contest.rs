@@ -29,6 +29,8 @@ pub enum Need {
     Builder(String),
     /// Any one of its holders.
     Shard(Shard),
+    /// A process that is not about to end.
+    Lifetime,
 }
 
 impl Need {
@@ -49,6 +51,7 @@ impl Need {
         match self {
             _ if delay < UNSERVED => delay,
             Self::Quorum => UNSERVED * (1 << 24),
+            Self::Lifetime => UNSERVED * (1 << 20),
             Self::Any(Role::Gateway) => UNSERVED * (1 << 16),
             _ => UNSERVED,
         }

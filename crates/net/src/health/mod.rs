@@ -4,10 +4,12 @@
 //!
 //! A job that one node does at a time (building, or leading the log) has [needs](Need). Each node that could do it
 //! knows its [`Delays`] for those, and a [`Contest`] moves the job to one that would do it far better.
+//! A node that is [stopping](Ready::stop) gives its job away by the same contest.
 
 mod contest;
 mod meters;
 mod ready;
+mod stop;
 
 pub use contest::{Contest, Delays, Need, TOLERANCE, UNSERVED};
 pub(crate) use meters::cpu_time;

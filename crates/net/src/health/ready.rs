@@ -8,7 +8,11 @@ type Conditions = BTreeMap<&'static str, Option<String>>;
 
 /// Whether a node can do its job now. With no condition yet, it cannot. Clones share the state.
 #[derive(Clone, Debug, Default)]
-pub struct Ready(watch::Sender<Conditions>);
+pub struct Ready {
+    conditions: watch::Sender<Conditions>,
+    /// Each receiver is a drain that a stop waits for.
+    pub(super) is_stopping: watch::Sender<bool>,
+}
 
 /// It stops holding when it is dropped.
 #[derive(Debug)]
@@ -30,29 +34,31 @@ impl Ready {
     }
 
     pub fn get(&self) -> bool {
-        all_hold(&self.0.borrow())
+        all_hold(&self.conditions.borrow())
     }
 
     /// The conditions that do not hold, as `/ready` and `flotilla status` give them.
     pub fn reason(&self) -> Option<String> {
-        let conditions = self.0.borrow();
+        let conditions = self.conditions.borrow();
         let unmet = conditions.iter().filter_map(|(name, why)| Some(format!("[{name}] {}", why.as_ref()?)));
         unmet.reduce(|all, next| format!("{all}; {next}"))
     }
 
     pub async fn wait(&self) {
-        _ = self.0.subscribe().wait_for(all_hold).await;
+        _ = self.conditions.subscribe().wait_for(all_hold).await;
     }
 }
 
 impl Condition {
     /// It holds unless there is a `hindrance`.
     pub fn set(&self, hindrance: Option<String>) {
-        self.ready.0.send_if_modified(|all| all.insert(self.name, hindrance.clone()) != Some(hindrance));
+        self.ready
+            .conditions
+            .send_if_modified(|all| all.insert(self.name, hindrance.clone()) != Some(hindrance));
     }
 
     pub fn holds(&self) -> bool {
-        self.ready.0.borrow()[self.name].is_none()
+        self.ready.conditions.borrow()[self.name].is_none()
     }
 
     pub fn fail(&self, why: &str) {

@@ -52,10 +52,9 @@ fn own_delays(voter: &Voter) -> Delays {
     // Raft takes no write without a lease.
     let quorum =
         Some(to_voters[to_voters.len() / 2]).filter(|delay| *delay < LEAD_EXPIRY).unwrap_or(UNSERVED);
-    Delays(
-        [(Need::Processor, voter.stalls.delay()), (Need::Disk, voter.wal.delay()), (Need::Quorum, quorum)]
-            .into(),
-    )
+    let measured =
+        [(Need::Processor, voter.stalls.delay()), (Need::Disk, voter.wal.delay()), (Need::Quorum, quorum)];
+    Delays(measured.into_iter().chain(voter.ready.lifetime()).collect())
 }
 
 pub(in crate::server) async fn hand_over_when_beaten(
@@ -134,5 +133,13 @@ impl Field {
 
     fn first(&self, wins: impl Fn(&Delays) -> bool) -> Option<usize> {
         self.heirs.iter().find(|(_, delays)| wins(delays)).map(|(id, _)| *id)
+    }
+}
+
+/// If this voter leads, waits until another does. The heir may need its vote.
+pub(in crate::server) async fn succeeded(raft: &Raft) {
+    let leads = raft.metrics().borrow_watched().state.is_leader();
+    if leads {
+        _ = raft.wait(None).metrics(|now| now.current_leader.is_some_and(|id| id != now.id), "an heir").await;
     }
 }
