@@ -22,6 +22,8 @@ pub enum Dismissal {
         "the network runs under version {network} of the execution rules, and this node only up to {own}"
     )]
     Rules { network: Rules, own: Rules },
+    #[error(transparent)]
+    Outdated(Refusal),
 }
 
 /// Every node runs this beside its role. It tells the leader its release, and honours the log's revocations.
@@ -35,6 +37,7 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
         let (network, revocations) = match log.0.leader.call(&request, ATTEND_POLL).await {
             Ok(answer) => answer,
             Err(LogError::Denied(Refusal::Revoked)) => return Dismissal::Revoked,
+            Err(LogError::Denied(refusal @ Refusal::Outdated { .. })) => return Dismissal::Outdated(refusal),
             Err(_) => {
                 sleep(RETRY_PAUSE).await;
                 continue;
@@ -43,6 +46,7 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
         if network > request.release.rules {
             return Dismissal::Rules { network, own: request.release.rules };
         }
+        node.net.version.raise(network);
         if let Some(revocations) = revocations {
             (request.revocations, listed) = (Some(revocations.version()), revocations);
             node.net.revoked.add(&listed);

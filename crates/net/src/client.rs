@@ -7,8 +7,8 @@
 mod lookup;
 
 use crate::{
-    CallError, Caller, Channel, Identity, Revoked, Transport, Tunnel, connection::Connection, handshake,
-    isolation::Isolation, revocation::PeerKey, wire,
+    CallError, Caller, Channel, Identity, Mismatch, Revoked, Transport, Tunnel, connection::Connection,
+    handshake, isolation::Isolation, revocation::PeerKey, wire,
 };
 use bytes::Bytes;
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     io,
     net::SocketAddr,
     sync::Arc,
@@ -38,8 +38,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
 /// The same from a chain node to a log node. Hundreds try at once, and no receipt waits for them.
 const CHAIN_RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 
-/// The nodes that turned the last attempt to connect away because their parameters differ.
-pub(crate) type Mismatched = watch::Sender<BTreeSet<String>>;
+/// The nodes that turned the last attempt to connect away for a reason that lasts.
+pub(crate) type Mismatched = watch::Sender<BTreeMap<String, Mismatch>>;
 
 pub(crate) struct TlsTransport {
     role: Option<Role>,
@@ -203,16 +203,21 @@ impl Dialer {
         let stream = self.connector.connect(name, wire::socket(socket)?).await;
         let cause = stream.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         if let Some(AlertReceived(NoApplicationProtocol)) = cause {
-            self.mismatched.send_if_modified(|nodes| nodes.insert(self.to.name.clone()));
-            return Err(io::Error::other("the `params` in its config differ from those here"));
+            return Err(self.note(Mismatch::Params));
         }
         let mut stream = stream?;
         let key = PeerKey::of(stream.get_ref().1, &self.revoked)?;
         key.check()?;
-        self.mismatched.send_if_modified(|nodes| nodes.remove(&self.to.name));
-        handshake::agreed_version(stream.get_ref().1).map_err(io::Error::other)?;
+        handshake::agreed_version(stream.get_ref().1).map_err(|mismatch| self.note(mismatch))?;
+        self.mismatched.send_if_modified(|nodes| nodes.remove(&self.to.name).is_some());
         stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
         Ok((stream, key))
+    }
+
+    fn note(&self, mismatch: Mismatch) -> io::Error {
+        self.mismatched
+            .send_if_modified(|nodes| nodes.insert(self.to.name.clone(), mismatch) != Some(mismatch));
+        io::Error::other(mismatch)
     }
 }
 

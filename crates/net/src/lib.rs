@@ -31,7 +31,7 @@ mod wire;
 pub use alarm::Alarm;
 pub use clock::WallClock;
 pub use directory::{Directory, Introduce};
-pub use handshake::VERSIONS;
+pub use handshake::{ClusterVersion, Mismatch, VERSIONS};
 pub use health::Ready;
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};

@@ -1,7 +1,8 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Alarm, Caller, Identity, MAX_MESSAGE_BYTES, Pushes, Refusal, Revoked, Subscription, Tunnel, WallClock,
+    Alarm, Caller, ClusterVersion, Identity, MAX_MESSAGE_BYTES, Pushes, Refusal, Revoked, Subscription,
+    Tunnel, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
     tagged,
@@ -89,6 +90,7 @@ pub struct Network {
     pub(crate) isolation: Isolation,
     pub(crate) mismatched: Mismatched,
     pub revoked: Revoked,
+    pub version: ClusterVersion,
     pub clock: WallClock,
     /// For every task that the node cannot do without, and that nothing awaits.
     pub alarm: Alarm,
@@ -107,6 +109,7 @@ impl Network {
             isolation,
             mismatched,
             revoked,
+            version: ClusterVersion::default(),
             clock: WallClock::default(),
             alarm: Alarm::default(),
         }
@@ -121,6 +124,7 @@ impl Network {
             isolation: Isolation::default(),
             mismatched: Mismatched::default(),
             revoked: Revoked::default(),
+            version: ClusterVersion::default(),
             clock: WallClock::default(),
             alarm: Alarm::default(),
         }
@@ -129,6 +133,11 @@ impl Network {
     /// The name that other nodes see.
     pub fn name(&self) -> &str {
         &self.holder.name
+    }
+
+    /// Why the last attempt to connect to this node showed that none can work.
+    pub fn mismatch(&self, name: &str) -> Option<crate::Mismatch> {
+        self.mismatched.borrow().get(name).copied()
     }
 
     /// Connects on first use, and again whenever needed.

@@ -1,6 +1,6 @@
 //! What every role is started with.
 
-use crate::{Network, Ready, Router, ServeError, control, directory, server};
+use crate::{Mismatch, Network, Ready, Router, ServeError, control, directory, server};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use std::{path::PathBuf, sync::Arc};
 
@@ -26,12 +26,12 @@ impl Node {
         }
     }
 
-    /// Returns if most voters turn this node away for having other parameters, and names them.
-    pub async fn outvoted_on_params(&self) -> Vec<&str> {
+    /// Returns if most voters turn this node away for this reason, and names them.
+    pub async fn outvoted_on(&self, mismatch: Mismatch) -> Vec<&str> {
         let voters = || self.cluster.nodes.iter().filter(|node| node.voter).map(|node| node.name.as_str());
         let mut mismatched = self.net.mismatched.subscribe();
         loop {
-            let against: Vec<_> = voters().filter(|name| mismatched.borrow().contains(*name)).collect();
+            let against: Vec<_> = voters().filter(|name| self.net.mismatch(name) == Some(mismatch)).collect();
             if against.len() > voters().count() / 2 {
                 return against;
             }

@@ -21,6 +21,10 @@ pub enum Refusal {
     HandlerFailed(String),
     #[error("the caller's key has been revoked")]
     Revoked,
+    #[error(
+        "the network has moved to version {network}, and this release knows only up to {spoken}: upgrade Flotilla"
+    )]
+    Outdated { network: u16, spoken: u16 },
 }
 
 type Outcome = Result<Bytes, Refusal>;

@@ -1,7 +1,7 @@
 //! The answering end of connections.
 
 use crate::{
-    Caller, Network, Refusal, Revoked, Router, Tunnel, handshake,
+    Caller, ClusterVersion, Network, Refusal, Revoked, Router, Tunnel, handshake,
     isolation::Isolation,
     push,
     revocation::PeerKey,
@@ -86,13 +86,13 @@ pub(crate) async fn serve(spec: &NodeSpec, network: &Network, router: Router) ->
         while connections.try_join_next().is_some() {}
         let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
         let (acceptor, router, isolation) = (acceptor.clone(), router.clone(), network.isolation.clone());
-        let revoked = network.revoked.clone();
+        let (revoked, version) = (network.revoked.clone(), network.version.clone());
         connections.spawn(async move {
             match authenticate(&acceptor, socket, &revoked, permit).await {
                 Ok((stream, key)) => {
                     let caller = &key.holder;
                     let isolation = if caller.is_operator() { Isolation::default() } else { isolation };
-                    let ended = answer(stream, &key, &router, &isolation).await;
+                    let ended = answer(stream, &key, &router, &isolation, &version).await;
                     tracing::debug!(caller = &*caller.name, ?ended, "connection closed");
                 }
                 Err(error) => {
@@ -122,6 +122,7 @@ async fn answer(
     key: &PeerKey,
     router: &Arc<Router>,
     isolation: &Isolation,
+    version: &ClusterVersion,
 ) -> io::Result<()> {
     let caller = &key.holder;
     let mut cut_off = pin!(async {
@@ -129,13 +130,13 @@ async fn answer(
         sleep(FAREWELL).await;
         error
     });
-    let version = handshake::agreed_version(stream.get_ref().1);
+    let agreed = handshake::agreed_version(stream.get_ref().1);
     let first = tokio::select! {
         start = stream.fill_buf() => *start?.first().ok_or(io::ErrorKind::UnexpectedEof)?,
         error = &mut cut_off => return Err(error),
     };
     if [TUNNEL, Kind::Subscribe as u8].contains(&first) {
-        version.map_err(io::Error::other)?;
+        version.admit(agreed).map_err(io::Error::other)?;
         let tunnel = Tunnel::new(stream, key.clone(), isolation.clone());
         return match first {
             TUNNEL => router.serve_tunnel(caller, tunnel).await,
@@ -155,8 +156,8 @@ async fn answer(
             place.send(Message::refusal(id, &Refusal::Revoked));
             return Ok(());
         }
-        if let Err(incompatible) = &version {
-            place.send(Message::refusal(id, &Refusal::Malformed(incompatible.to_string())));
+        if let Err(refusal) = version.admit(agreed) {
+            place.send(Message::refusal(id, &refusal));
             return Ok(());
         }
         let (router, caller, answered) = (router.clone(), caller.clone(), answered.clone());

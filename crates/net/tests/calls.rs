@@ -274,6 +274,30 @@ async fn releases_connect_only_if_their_versions_overlap() {
 }
 
 #[tokio::test]
+async fn a_caller_is_refused_once_the_network_has_moved_past_its_release() {
+    let (test, newest) = (two_nodes(), flotilla_protocol::Rules::NEWEST);
+    let mut node = test.node(&test.cluster.nodes[0].name);
+    let next = || newest.number()..=newest.next().number();
+    node.net = test.network_speaking(&Caller::node(&node.spec), next());
+    let [old, new] =
+        [VERSIONS, next()].map(|it| server_of(&test, &test.network_speaking(&Caller::operator(), it)));
+    let call = async {
+        node.net.version.raise(newest);
+        old.call(&Probe, LONG).await.unwrap();
+        assert!(!node.net.version.has_reached(newest.next()));
+        node.net.version.raise(newest.next());
+        assert!(node.net.version.has_reached(newest.next()));
+        new.call(&Probe, LONG).await.unwrap();
+        old.call(&Probe, LONG).await.unwrap_err()
+    };
+    tokio::select! {
+        biased;
+        ended = node.serve(Router::new()) => panic!("{ended:?}"),
+        error = call => assert!(matches!(error, CallError::Refused(Refusal::Outdated { .. })), "{error}"),
+    }
+}
+
+#[tokio::test]
 async fn a_chain_node_seldom_dials_a_log_node_that_is_down() {
     let test = TestCluster::new(Params::default(), [specs(Role::Log, 1), specs(Role::Chain, 1)].concat());
     let listener = tokio::net::TcpListener::bind(("127.0.0.1", test.cluster.nodes[0].port)).await.unwrap();

@@ -1,4 +1,6 @@
 //! Versions of the execution rules. Every slot names its own, so a record replays the same in any later release.
+//!
+//! The open slot's is also the cluster's version, which turns on new messages, commands and stored formats.
 
 use alloy_primitives::{Address, Bytes, address, bytes};
 use serde::{Deserialize, Serialize};

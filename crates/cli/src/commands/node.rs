@@ -10,7 +10,7 @@ use flotilla_log::{
     LogClient, Release,
     server::{Host, run_on},
 };
-use flotilla_net::{Node, Ready, Revocations};
+use flotilla_net::{Mismatch, Node, Ready, Revocations};
 use flotilla_protocol::{
     Rules,
     cluster::{NodeSpec, Role},
@@ -74,7 +74,10 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         tokio::select! {
             () = stop_at(terminations, &node.ready) => Ok(()),
             stopped = monitor::serve(&node, recorder) => stopped,
-            voters = node.outvoted_on_params() => {
+            voters = node.outvoted_on(Mismatch::Release) => {
+                bail!("this node cannot join {}: {}", voters.join(" and "), Mismatch::Release)
+            }
+            voters = node.outvoted_on(Mismatch::Params) => {
                 bail!("the `params` in config.toml differ from those of {}: copy theirs", voters.join(" and "))
             }
             dismissal = flotilla_log::attend(&node, release, keep) => Err(dismissal.into()),

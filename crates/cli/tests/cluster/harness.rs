@@ -20,11 +20,16 @@ use std::{
 };
 use tempfile::TempDir;
 
+pub const FLOTILLA: &str = env!("CARGO_BIN_EXE_flotilla");
 /// Only a hang takes this long, even on a small and busy machine.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn flotilla(arguments: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla"));
+    run(FLOTILLA, arguments)
+}
+
+fn run(program: &str, arguments: &[&str]) -> Command {
+    let mut command = Command::new(program);
     let keys = S3Server::keys();
     command
         .args(arguments)
@@ -60,13 +65,15 @@ pub fn within<T>(time: Duration, what: &str, mut found: impl FnMut() -> Option<T
 pub struct Cluster {
     pub dir: TempDir,
     pub ports: Ports,
+    /// The operator's.
+    pub program: String,
     up: Option<Child>,
 }
 
 impl Cluster {
     /// With an empty directory.
     pub fn stopped() -> Self {
-        Self { dir: tempfile::tempdir().unwrap(), ports: ports(), up: None }
+        Self { dir: tempfile::tempdir().unwrap(), ports: ports(), program: FLOTILLA.into(), up: None }
     }
 
     pub fn up(flags: &[&str]) -> Self {
@@ -106,7 +113,11 @@ impl Cluster {
     }
 
     pub fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = flotilla(arguments);
+        self.command_of(&self.program, arguments)
+    }
+
+    pub fn command_of(&self, program: &str, arguments: &[&str]) -> Command {
+        let mut command = run(program, arguments);
         command.arg("--dir").arg(self.dir.path());
         command
     }

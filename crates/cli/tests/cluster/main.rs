@@ -17,6 +17,7 @@ mod keys;
 mod known;
 mod load;
 mod missed_restore;
+mod next_release;
 mod operations;
 mod ports;
 mod procedures;

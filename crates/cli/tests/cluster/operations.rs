@@ -1,10 +1,9 @@
-//! What an operator does over the months: alerting, planning zones, revoking keys and upgrading node by node.
+//! What an operator does over the months: alerting, planning zones and revoking keys.
 
 use crate::harness::{Cluster, Restarted, exits, flotilla, until};
 use flotilla_net::{Peer, control::Ping};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::{
-    collections::BTreeMap,
     fs,
     process::Stdio,
     sync::LazyLock,
@@ -15,36 +14,47 @@ use tokio::runtime::Runtime;
 const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
-const NEWEST: u16 = flotilla_protocol::Rules::NEWEST.number();
+pub const NEWEST: u16 = flotilla_protocol::Rules::NEWEST.number();
 
-fn scrape(cluster: &Cluster, node: &str) -> String {
+pub fn scrape(cluster: &Cluster, node: &str) -> String {
     let request = ureq::get(cluster.node(node).metrics).config().proxy(None).build();
     request.call().unwrap().body_mut().read_to_string().unwrap()
 }
 
-fn listed(cluster: &Cluster, node: &str) -> Option<Value> {
+pub fn listed(cluster: &Cluster, node: &str) -> Option<Value> {
     let output = cluster.command(&["status", "--json"]).output().unwrap();
     let status: Value = serde_json::from_slice(&output.stdout).ok()?;
     status["nodes"].as_array()?.iter().find(|listed| listed["name"] == node).cloned()
 }
 
 fn start(cluster: &Cluster, node: &str, flags: &[&str]) -> Restarted {
-    let log = fs::File::options().append(true).open(cluster.dir.path().join(format!("logs/{node}.log")));
-    Restarted(cluster.command(&["node", "--name", node]).args(flags).stderr(log.unwrap()).spawn().unwrap())
+    start_as(&cluster.program, cluster, node, flags)
 }
 
-fn await_ready(cluster: &Cluster, node: &str, rules: u16) {
+pub fn start_as(program: &str, cluster: &Cluster, node: &str, flags: &[&str]) -> Restarted {
+    let log = fs::File::options().append(true).open(cluster.dir.path().join(format!("logs/{node}.log")));
+    Restarted(
+        cluster
+            .command_of(program, &["node", "--name", node])
+            .args(flags)
+            .stderr(log.unwrap())
+            .spawn()
+            .unwrap(),
+    )
+}
+
+pub fn await_ready(cluster: &Cluster, node: &str, rules: u16) {
     let is_ready = |listed: &Value| listed["state"] == "ready" && listed["rules"] == rules;
     until(&format!("{node} is ready"), || listed(cluster, node).filter(is_ready));
 }
 
-fn await_slots(cluster: &Cluster, count: u64) {
+pub fn await_slots(cluster: &Cluster, count: u64) {
     let awaited = cluster.status()["sealed_slot"].as_u64().unwrap() + count;
     until("new slots are final", || (cluster.status()["final_slot"].as_u64() >= Some(awaited)).then_some(()));
 }
 
-fn start_load(cluster: &Cluster, seconds: &str) -> Restarted {
-    let mut load = cluster.command(&["load", EVERY_KIND, "--rate", "100", "--seconds", seconds]);
+pub fn start_load(cluster: &Cluster, workload: &str, seconds: &str) -> Restarted {
+    let mut load = cluster.command(&["load", workload, "--no-faults", "--rate", "100", "--seconds", seconds]);
     let load = Restarted(load.stdout(Stdio::null()).spawn().unwrap());
     let forwards = |line: &str| line.starts_with("flotilla_gateway_forwarded_total") && !line.ends_with(" 0");
     until("the load has begun", || scrape(cluster, "gateway-0").lines().any(forwards).then_some(()));
@@ -52,7 +62,7 @@ fn start_load(cluster: &Cluster, seconds: &str) -> Restarted {
 }
 
 /// Runs `outage`, and gives it as `flotilla mark` takes it.
-fn timed(node: &str, outage: impl FnOnce()) -> String {
+pub fn timed(node: &str, outage: impl FnOnce()) -> String {
     let now = || UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
     let start = now();
     outage();
@@ -62,7 +72,7 @@ fn timed(node: &str, outage: impl FnOnce()) -> String {
     )
 }
 
-fn finish_load(cluster: &Cluster, mut load: Restarted, outages: &str) {
+pub fn finish_load(cluster: &Cluster, mut load: Restarted, outages: &str) {
     assert!(load.0.wait().unwrap().success());
     let faults = cluster.dir.path().join("faults.toml");
     fs::write(&faults, outages).unwrap();
@@ -144,7 +154,7 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
         peers
     };
     assert!(revoke(&cluster, 1, &["builder-9"]).contains("neither a node"));
-    let load = start_load(&cluster, "15");
+    let load = start_load(&cluster, EVERY_KIND, "15");
 
     let (mut restarted, mut outages) = (Vec::new(), String::new());
     for name in [builder, leader] {
@@ -203,60 +213,6 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
     cluster.resume(&[]);
     stolen.iter().for_each(await_refusal);
     await_slots(&cluster, 1);
-}
-
-#[test]
-fn a_network_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
-    let mut cluster = Cluster::up(&["--workload", EVERY_KIND, "--slot-ms", "200", "--chain-nodes", "2"]);
-    let dir = cluster.dir.path().to_owned();
-    assert!(cluster.stop());
-    let mut config: toml::Table = fs::read_to_string(dir.join("config.toml")).unwrap().parse().unwrap();
-    config["params"]["rules"] = 1.into();
-    fs::write(dir.join("config.toml"), config.to_string()).unwrap();
-    ["data", "archive", "run"].iter().for_each(|folder| fs::remove_dir_all(dir.join(folder)).unwrap());
-    fs::create_dir(dir.join("archive")).unwrap();
-    exits(0, &mut cluster.command(&["archive", "init", &format!("file://{}/archive", dir.display())]));
-    let old =
-        |node: crate::harness::Node| (node.name.clone(), start(&cluster, &node.name, &["--rules", "1"]));
-    let mut running = BTreeMap::from_iter(cluster.nodes().into_iter().map(old));
-    let names = Vec::from_iter(running.keys().cloned());
-    names.iter().for_each(|name| await_ready(&cluster, name, 1));
-    let load = start_load(&cluster, "45");
-
-    // Builders go first, so that a new one seals many slots beside old nodes.
-    let (last, mut outages) = ("verifier-2", String::new());
-    for name in names.iter().filter(|name| *name != last) {
-        outages += &timed(name, || {
-            running.remove(name);
-            running.insert(name.clone(), start(&cluster, name, &[]));
-            await_ready(&cluster, name, NEWEST);
-        });
-    }
-    let holds_for_a_while = || {
-        await_slots(&cluster, 45);
-        let printed = exits(0, &mut cluster.command(&["status"]));
-        assert!(
-            printed.contains(&format!("rules       1; the move to {NEWEST} waits for verifier-2\n")),
-            "{printed}"
-        );
-        printed
-    };
-    assert!(holds_for_a_while().contains("with rules up to 1: verifier-2\n"));
-    assert!(scrape(&cluster, last).contains("flotilla_node_newest_rules 1\n"));
-    assert_eq!(listed(&cluster, last).unwrap()["version"], env!("CARGO_PKG_VERSION"));
-    outages += &timed(last, || {
-        running.remove(last);
-        holds_for_a_while();
-        running.insert(last.into(), start(&cluster, last, &[]));
-    });
-    until("the rules have changed", || (cluster.status()["rules"] == json!(NEWEST)).then_some(()));
-    finish_load(&cluster, load, &outages);
-    assert!(running.values_mut().all(|node| node.0.try_wait().unwrap().is_none()), "a node has stopped");
-    running.remove(last);
-    assert!(
-        exits(1, &mut cluster.command(&["node", "--name", last, "--rules", "1"]))
-            .contains(&format!("version {NEWEST}"))
-    );
 }
 
 #[test]

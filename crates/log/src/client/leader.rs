@@ -116,10 +116,10 @@ fn running(search: &Option<WeakShared<Search>>) -> Option<Shared<Search>> {
 async fn find(voters: Vec<Peer>, known: watch::Sender<usize>, seen: Seen) -> usize {
     let request = || AwaitLead(*seen.lock());
     let claim = async |(index, voter): (usize, Peer)| {
-        // A caller whose key is revoked goes to any voter that will tell it so.
+        // A caller whose key is revoked, or whose release is too old, goes to any voter that will tell it so.
         while !matches!(
             voter.call(&request(), 4 * IDLE_POLL).await,
-            Ok(Ok(())) | Err(CallError::Refused(Refusal::Revoked))
+            Ok(Ok(())) | Err(CallError::Refused(Refusal::Revoked | Refusal::Outdated { .. }))
         ) {
             sleep(2 * RETRY_PAUSE).await;
         }

@@ -15,9 +15,12 @@ impl Ledger {
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        match snapshot {
+        let ledger = match snapshot {
             [TAGGED, fields @ ..] => tagged::decode(fields),
             _ => legacy::decode(snapshot),
-        }
+        }?;
+        // It may have had fields that this release has skipped.
+        ledger.rules().check().map_err(DecodeError::malformed)?;
+        Ok(ledger)
     }
 }

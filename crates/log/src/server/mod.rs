@@ -62,7 +62,7 @@ pub enum Error {
     Corrupt { file: String, offset: u64 },
     #[error("{file} is in version {found} of its format; this release reads version {supported}")]
     Version { file: String, found: char, supported: char },
-    #[error("cannot read this node's data: {0}")]
+    #[error("cannot read this node's data, which a later release may have written: {0}")]
     Format(#[from] DecodeError),
     #[error("this node's data is from a cluster with other parameters or other voters")]
     OtherCluster,

@@ -46,6 +46,11 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         reports(&operator),
         archives::faults(&operator)
     );
+    if let Some((node, mismatch)) =
+        states.iter().find_map(|(node, _)| Some((node, operator.net.mismatch(&node.name)?)))
+    {
+        ensure!(status.is_ok(), "cannot ask {}: {mismatch}", node.name);
+    }
     ensure!(
         states.iter().any(|(_, state)| *state != NodeState::Unreachable),
         "no node of {} answers; `flotilla up` or `flotilla node` starts them",

@@ -60,6 +60,8 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Normal(proposal) => self.feed.apply(proposal),
                 _ => (Ok(Applied::Done), Vec::new()),
             };
+            // Later entries may mean what this release does not know.
+            self.feed.read(Ledger::rules).check().map_err(io::Error::other)?;
             if let Some(responder) = responder {
                 responder.send(outcome);
             }

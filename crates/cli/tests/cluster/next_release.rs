@@ -1,0 +1,106 @@
+//! This build beside another, whose messages, commands and snapshots differ.
+
+use crate::{
+    harness::{Cluster, FLOTILLA, Restarted, exits, until},
+    operations::{
+        NEWEST, await_ready, await_slots, finish_load, listed, scrape, start_as, start_load, timed,
+    },
+};
+use rustix::process::{Pid, Signal, kill_process};
+use std::{collections::BTreeMap, process::Command};
+
+/// It has no long calls, which the unoptimised build would take too long over.
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/faults/rolling-restart.toml");
+const NEXT: u16 = NEWEST + 1;
+/// It holds the network back.
+const LAST: &str = "verifier-2";
+
+struct Fleet {
+    cluster: Cluster,
+    running: BTreeMap<String, Restarted>,
+    outages: String,
+}
+
+impl Fleet {
+    /// Restarts all nodes but the last with this program, one of each role at a time.
+    fn roll(&mut self, program: &str, rules: u16) {
+        let cluster = &self.cluster;
+        let replace = |(name, node): (&String, &mut Restarted)| {
+            timed(name, || {
+                kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+                assert!(node.0.wait().unwrap().success(), "{name} has failed");
+                *node = start_as(program, cluster, name, &[]);
+                await_ready(cluster, name, rules);
+            })
+        };
+        for number in ["-0", "-1", "-2"] {
+            let nodes = self.running.iter_mut().filter(|(name, _)| name.ends_with(number) && *name != LAST);
+            std::thread::scope(|threads| {
+                let restarts = Vec::from_iter(nodes.map(|node| threads.spawn(move || replace(node))));
+                self.outages.extend(restarts.into_iter().map(|restart| restart.join().unwrap()));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_network_rolls_forward_and_back_and_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
+    let built =
+        exits(0, &mut Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/next-release.py")));
+    let next = built.lines().next().unwrap();
+    let mut cluster = Cluster::up(&["--workload", WORKLOAD, "--slot-ms", "500", "--chain-nodes", "2"]);
+    assert!(cluster.stop());
+    cluster.program = next.into();
+    let start =
+        |node: crate::harness::Node| (node.name.clone(), start_as(FLOTILLA, &cluster, &node.name, &[]));
+    let running = BTreeMap::from_iter(cluster.nodes().into_iter().map(start));
+    running.keys().for_each(|name| await_ready(&cluster, name, NEWEST));
+    let mut load = start_load(&cluster, WORKLOAD, "75");
+
+    let mut fleet = Fleet { cluster, running, outages: String::new() };
+    for (program, rules) in [(next, NEXT), (FLOTILLA, NEWEST), (next, NEXT)] {
+        fleet.roll(program, rules);
+    }
+    assert_eq!(load.0.try_wait().unwrap(), None, "the load has ended too soon");
+    let Fleet { cluster, mut running, mut outages } = fleet;
+    let holds_for_a_while = || {
+        await_slots(&cluster, 14);
+        let printed = exits(0, &mut cluster.command(&["status"]));
+        assert!(
+            printed.contains(&format!("rules       {NEWEST}; the move to {NEXT} waits for {LAST}\n")),
+            "{printed}"
+        );
+        printed
+    };
+    assert!(holds_for_a_while().contains(&format!("with rules up to {NEWEST}: {LAST}\n")));
+    assert!(scrape(&cluster, LAST).contains(&format!("flotilla_node_newest_rules {NEWEST}\n")));
+    assert_eq!(listed(&cluster, LAST).unwrap()["version"], env!("CARGO_PKG_VERSION"));
+    outages += &timed(LAST, || {
+        running.remove(LAST);
+        holds_for_a_while();
+        running.insert(LAST.into(), start_as(next, &cluster, LAST, &[]));
+    });
+    until("the new command is in use", || {
+        let log = std::fs::read_to_string(cluster.dir.path().join("logs/gateway-0.log")).unwrap();
+        log.contains("the log took the added command").then_some(())
+    });
+    assert_eq!(cluster.status()["rules"], NEXT);
+    finish_load(&cluster, load, &outages);
+    assert!(running.values_mut().all(|node| node.0.try_wait().unwrap().is_none()), "a node has stopped");
+
+    running.retain(|name, _| name != LAST && name != "log-0");
+    let held = format!("--rules={NEWEST}");
+    for (program, arguments) in [
+        (FLOTILLA, &["status"][..]),
+        (FLOTILLA, &["node", "--name", LAST]),
+        (FLOTILLA, &["node", "--name", "log-0"]),
+        (next, &["node", "--name", LAST, &held]),
+    ] {
+        let printed = exits(1, &mut cluster.command_of(program, arguments));
+        let cause =
+            if arguments.contains(&"log-0") { "a later release".into() } else { format!("version {NEXT}") };
+        assert!(printed.lines().last().unwrap().contains(&cause), "{printed}");
+    }
+    let _voter = start_as(next, &cluster, "log-0", &[]);
+    await_ready(&cluster, "log-0", NEXT);
+}
