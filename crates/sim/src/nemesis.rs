@@ -1,5 +1,7 @@
 //! Breaks the cluster and mends it again. Faults overlap, but never lose more data than the cluster has copies of.
 
+mod changes;
+
 use super::{
     disk_image,
     os::{self, Host},
@@ -15,7 +17,7 @@ use flotilla_load::{
     workload::{Pool, Target},
 };
 use flotilla_protocol::{ChainIds, cluster::Role, rpc::builder::Misbehave};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join, try_join_all};
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{collections::BTreeSet, fs, time::Duration};
@@ -129,6 +131,7 @@ impl<'a> Nemesis<'a> {
         origin: Instant,
         mut random: Random,
         script: Option<Script>,
+        changes: Option<Random>,
     ) -> Result<Vec<Item>> {
         // Each run has only some kinds, so that rare combinations come up (swarm testing).
         let mut kinds = Kind::ALL.to_vec();
@@ -147,8 +150,9 @@ impl<'a> Nemesis<'a> {
         }
         let (broken, spent, history) = Default::default();
         let nemesis = Self { world, origin, random: random.into(), broken, spent, history };
-        try_join_all((0..).zip(plan).map(|(turn, (at, kind, to))| nemesis.inject(turn, at, kind, to)))
-            .await?;
+        let faults =
+            try_join_all((0..).zip(plan).map(|(turn, (at, kind, to))| nemesis.inject(turn, at, kind, to)));
+        join(faults, OptionFuture::from(changes.map(|random| nemesis.operate(random)))).await.0?;
         Ok(nemesis.history.into_inner())
     }
 

@@ -111,7 +111,7 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     options.start_at = Some(SystemTime::now() + LEAD_TIME);
     let origin = Instant::now() + LEAD_TIME;
     scenario.bottleneck.map(|role| tokio::spawn(world.throttle(role, origin)));
-    let faults = Nemesis::run(world, origin, scenario.random, scenario.script);
+    let faults = Nemesis::run(world, origin, scenario.random, scenario.script, scenario.changes);
     let load = async { Ok(flotilla_load::run::run(traffic, options, Default::default()).await?) };
     let changes = async {
         let Some(random) = scenario.operator else { return Ok(Vec::new()) };

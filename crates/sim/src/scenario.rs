@@ -39,6 +39,8 @@ pub struct Scenario {
     pub index_slots: u64,
     /// In a third of the seeds, an operator moves and splits shards.
     pub operator: Option<Random>,
+    /// In every third seed, one stops nodes and changes settings, or upgrades a network that has old rules.
+    pub changes: Option<Random>,
     pub workload: Workload,
     /// The role whose machines are slowed during the surge.
     pub bottleneck: Option<Role>,
@@ -59,7 +61,7 @@ impl Scenario {
             Bug::K44 => &[],
             Bug::N275 => &[(Kind::Pause, Target::LogLeader), (Kind::Pause, Target::Builder)],
         };
-        Self { script: Some(script), ..Self::draw_with(seed, |_| Some(Role::Builder)) }
+        Self { script: Some(script), changes: None, ..Self::draw_with(seed, |_| Some(Role::Builder)) }
     }
 
     /// `bottleneck` may replace the one that was drawn.
@@ -105,6 +107,7 @@ impl Scenario {
             wake: Duration::from_micros(pick(random, &[5, 50, 500])),
             random: random.clone(),
             script: None,
+            changes: seed.is_multiple_of(3).then(|| Random::seed_from_u64(seed.rotate_left(48))),
             bottleneck,
             params,
         }

@@ -7,10 +7,10 @@ use super::{
 };
 use anyhow::Result;
 use flotilla_load::Population;
-use flotilla_log::{LogClient, server};
+use flotilla_log::{LogClient, Release, server};
 use flotilla_net::{Identity, Network, Node, OPERATOR, Ready};
 use flotilla_protocol::{
-    Params,
+    Params, Rules,
     cluster::{Cluster, NodeSpec, Role},
     genesis::GenesisState,
 };
@@ -42,6 +42,16 @@ pub struct Member {
     pub disk: PathBuf,
     /// That of its newest process.
     ready: Mutex<Ready>,
+    /// The newest that its next process follows.
+    rules: Mutex<Rules>,
+}
+
+impl Member {
+    pub async fn stop(&self) {
+        let ready = self.ready.lock().clone();
+        ready.stop().await;
+        self.host.kill();
+    }
 }
 
 impl World {
@@ -49,10 +59,17 @@ impl World {
     pub fn create(scenario: &Scenario) -> Result<Self> {
         // Rayon's global pool starts here, so that its threads do not die with a node.
         rayon::current_num_threads();
+        let rules = if scenario.changes.is_some() { scenario.params.rules } else { Rules::NEWEST };
         let members = scenario.nodes.iter().map(|(spec, hardware)| {
             let host = Host::add(&spec.name, hardware.clone());
             let spec = NodeSpec { host: host.ip().to_string(), ..spec.clone() };
-            Member { disk: Path::new("data").join(&spec.name), spec, host, ready: Mutex::default() }
+            Member {
+                disk: Path::new("data").join(&spec.name),
+                spec,
+                host,
+                ready: Mutex::default(),
+                rules: rules.into(),
+            }
         });
         let members: Vec<_> = members.collect();
         let params = Params { timestamp: UNIX_EPOCH.elapsed()?.as_secs(), ..scenario.params.clone() };
@@ -78,6 +95,8 @@ impl World {
         let (spec, data_dir, ready) = (member.spec.clone(), member.disk.clone(), Ready::default());
         *member.ready.lock() = ready.clone();
         let (cluster, genesis, tuning) = (self.cluster.clone(), self.genesis.clone(), self.tunings.clone());
+        let release =
+            Release { rules: std::mem::replace(&mut member.rules.lock(), Rules::NEWEST), ..Release::this() };
         let run = move || -> Result<()> {
             fs::create_dir_all(&data_dir)?;
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -88,7 +107,7 @@ impl World {
                 let stopped = tokio::select! {
                     biased;
                     stopped = run_role(node.clone(), genesis, tuning) => stopped,
-                    why = flotilla_log::attend(&node, flotilla_log::Release::this(), |_| async {}) => Err(why.into()),
+                    why = flotilla_log::attend(&node, release, |_| async {}) => Err(why.into()),
                 };
                 run::abort("node-stopped", format!("{}: {stopped:?}", Host::current().name()))
             })
