@@ -1,13 +1,17 @@
 //! Blocking JSON-RPC over HTTP, for everything but the workload's own sends.
 
 use super::wire::{Reply, ReplyError, Status};
+use crate::history::Overload;
 use alloy_primitives::{Address, U64};
+use backon::{BlockingRetryable, ConstantBuilder};
 use flotilla_protocol::{Chain, ChainIds};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::time::Duration;
 
 const BATCH_CALLS: usize = 2_000;
+const RETRIES: ConstantBuilder =
+    ConstantBuilder::new().with_delay(Duration::from_millis(200)).with_jitter().with_max_times(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RpcFailure {
@@ -62,23 +66,25 @@ impl Http {
         self.result(serde_json::from_str(&text).map_err(|error| self.failure(error))?)
     }
 
-    /// Each account's next nonce.
+    /// Each account's next nonce. What the gateway refuses for load is asked for again.
     pub fn nonces(&self, chain: Chain, accounts: &[Address]) -> Result<Vec<u64>, RpcFailure> {
+        let is_overload = |failure: &RpcFailure| matches!(failure, RpcFailure::Answered(error) if Overload::parse(&error.message).is_some());
         let mut nonces = Vec::with_capacity(accounts.len());
         for batch in accounts.chunks(BATCH_CALLS) {
-            let ask = |(id, account)| request(id, "eth_getTransactionCount", json!([account, "latest"]));
-            let text = self.post(Some(chain), &batch.iter().enumerate().map(ask).collect())?;
-            let mut replies: Vec<Reply<'_>> =
-                serde_json::from_str(&text).map_err(|error| self.failure(error))?;
-            if replies.len() != batch.len() {
-                return Err(self.failure("a batch's answer is incomplete"));
-            }
-            replies.sort_by_key(|reply| reply.id);
-            for reply in replies {
-                nonces.push(self.result::<U64>(reply)?.to());
-            }
+            nonces.extend((|| self.batch_of_nonces(chain, batch)).retry(RETRIES).when(is_overload).call()?);
         }
         Ok(nonces)
+    }
+
+    fn batch_of_nonces(&self, chain: Chain, accounts: &[Address]) -> Result<Vec<u64>, RpcFailure> {
+        let ask = |(id, account)| request(id, "eth_getTransactionCount", json!([account, "latest"]));
+        let text = self.post(Some(chain), &accounts.iter().enumerate().map(ask).collect())?;
+        let mut replies: Vec<Reply<'_>> = serde_json::from_str(&text).map_err(|error| self.failure(error))?;
+        if replies.len() != accounts.len() {
+            return Err(self.failure("a batch's answer is incomplete"));
+        }
+        replies.sort_by_key(|reply| reply.id);
+        replies.into_iter().map(|reply| Ok(self.result::<U64>(reply)?.to())).collect()
     }
 
     fn post(&self, chain: Option<Chain>, body: &Value) -> Result<String, RpcFailure> {
@@ -104,4 +110,34 @@ impl Http {
 
 fn request(id: usize, method: &str, params: Value) -> Value {
     json!({"jsonrpc": "2.0", "id": id, "method": method, "params": params})
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    #[test]
+    fn nonces_are_asked_for_again_only_after_a_refusal_for_load() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let http = Http::new(&format!("http://{}", listener.local_addr().unwrap()), Duration::from_secs(30));
+        let replies = [
+            json!({"id": 0, "error": {"code": -32005, "message": "overloaded: retry in 200 ms"}}),
+            json!({"id": 0, "result": "0x7"}),
+            json!({"id": 0, "error": {"code": -32602, "message": "no such chain"}}),
+        ];
+        std::thread::spawn(move || {
+            for (reply, stream) in replies.into_iter().zip(listener.incoming().flatten()) {
+                let mut request = BufReader::new(&stream);
+                request.skip_until(b'}').and_then(|_| request.skip_until(b']')).unwrap();
+                write!(&stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n[{reply}]").unwrap();
+            }
+        });
+        let ask = || http.nonces(Chain::new(1).unwrap(), &[Address::ZERO]);
+        assert_eq!(ask().unwrap(), [7]);
+        assert!(matches!(ask(), Err(RpcFailure::Answered(ReplyError { code: -32602, .. }))));
+    }
 }
