@@ -4,3 +4,32 @@
 With 64 chains of 50 GB on 512 machines of one core, does `tidewater.toml` meet its conditions at 40,000? If not, which stage makes the p99, and how much of that is the bare network's? What do the three failures cost there, and what is the highest rate?
 
 The [rehearsal](capped-rehearsal.md) cannot say. Its state fitted in memory, its tries were shallow, and 64 chain nodes shared each machine's links. The state needs 6.4 TB of disk, and a machine has 32 GiB, so no smaller cluster holds it.
+
+## The first run
+It was of 734448e3, on 532 shared VMs with 662 cores and AVX-512 IFMA. SeaweedFS on six cores was the archive. Two generators sent, and two checkers followed from the log. A bare upload of 78 KB took 4.3 ms at the median and 11.4 at the p99. It cost 448 core-hours, of which about 70 went on loads that never began and 40 on a check that never ended.
+
+| Run | Result |
+|---|---|
+| 40,000 for 50 s, from cold | The conditions held. 731 sends to the hot pool were refused in the first second. |
+| **40,000 for 630 s, checked** | None refused of 25.2 million, and no violation. The p50 was 42 to 70 ms by window. **The worst class's p99 was 73 to 142 ms, and over 100 in 24 of 60 windows.** |
+| The three failures, while a chain machine and a voter had lost power | Takeovers gave a receipt in 0.76 and 0.54 s, and refused 11,138 and 2,576. 381,713 were redone in 4.4 s, with 53,164 refused. Its check was stopped. |
+| 60,000, 80,000, 100,000 and 125,000 for 20 s each, unchecked | 0, 0, 1.8% and 7.6% refused, with a p50 of 58, 67, 100 and 140 ms. |
+
+Only the voter's disk dropped its unsynced writes: 12 GB of state does not fit the volume that can.
+
+### The archive fell behind, and stayed there
+No figure in the report showed it. `status` did, afterwards: 208 slots behind. The archive's server had been sending 178 MB/s, ten times the records, and each log node taking 33 MB/s of that on the link that carries frames.
+
+A log node deletes a segment only if its records were read back in the last 30 s, and else reads them again. The comment said that on a busy network the archiver's own check is recent enough. But a segment also has the listings of slots that became final while it was open, so it spans eight slots, and goes 32 s after the first of them. So every node read every record again, nearly three times over. After four minutes the server slowed, and from then on more checks were too old. The rehearsal had the same traffic, and nobody looked at what log nodes received.
+
+A check now counts for five minutes. The scrub's 8 MiB/s a voter stays.
+
+### The p99
+Windows that missed followed the log's machines. Their hosts withheld up to 2.8 of 8 cores, and the slowest bare round trip between two of them in 40 s went from 20 ms to over 60. The mean upload went from 12 ms to 22, and the commit from 27 to 45. Three holders of three must answer, and a frame waits for those before it. Cold reads took 13 to 18 ms throughout, on chain nodes that were 7% busy.
+
+The rehearsal's stall after an idle spell did not return, in four starts after idle spells of 25 s to 7 minutes. In that rehearsal the generator's machine retransmitted about seven times as much as a gateway or the builder during just those 14 s, so its link is the likely cause. That is not proved.
+
+### Mistakes
+- A generator needs a minute to fetch nonces for a long run. It was given 20 s, and nobody looked for five minutes.
+- Two generators that fetched nonces at once overloaded a gateway, and one gave up. They now ask again.
+- `check` reads records a second time for signers that its history does not vouch for. So a short run after a long one read 11 GB from the overloaded archive. Use one history, or put the short run first.
