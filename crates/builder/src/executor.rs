@@ -5,7 +5,6 @@ use crate::{
     checked::{Checked, Checker},
     faults::{self, Faults},
     pool::{Pool, Ticket},
-    read_ahead::ReadAhead,
     stage::Stage,
     steering::Steering,
 };
@@ -38,7 +37,6 @@ pub struct Executor {
     faults: Arc<Faults>,
     pulse: Pulse,
     pub clock: Clock,
-    pub read_ahead: ReadAhead,
     steering: Steering,
 }
 
@@ -55,7 +53,6 @@ impl Executor {
             faults,
             pulse,
             clock: Clock::default(),
-            read_ahead: ReadAhead::default(),
             steering: Steering::new(Default::default()),
         })
     }
@@ -75,7 +72,6 @@ impl Executor {
             spare: None,
             faults: Arc::default(),
             pulse: Pulse::default(),
-            read_ahead: ReadAhead::default(),
         }
     }
 

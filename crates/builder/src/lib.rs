@@ -34,7 +34,6 @@ mod overlap;
 mod pending;
 mod pool;
 mod prefetch;
-mod read_ahead;
 mod redo;
 mod run;
 mod sequencer;

@@ -6,6 +6,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use flotilla_machine::{Env, Machine, declared_chains};
 use flotilla_protocol::{Account, CallOutcome, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext, Value};
+use revm::primitives::BLOCK_HASH_HISTORY;
 
 pub const MAX_CALLDATA: usize = 32 << 10;
 /// Programs search the access list from the start for each key.
@@ -103,6 +104,13 @@ impl<'a> Facts<'a> {
             Input::Number => U256::from(self.env.slot),
             Input::Prevrandao => self.env.randomness_for(&self.context.hash).prevrandao.into(),
         }
+    }
+
+    /// What BLOCKHASH gives.
+    pub fn block_hash(&self, chain: Chain, number: U256) -> U256 {
+        let recent = self.env.slot.saturating_sub(BLOCK_HASH_HISTORY)..self.env.slot;
+        let hash = |number| (self.env.randomness_for(&self.context.hash).ancestor_hash)(chain, number).into();
+        u64::try_from(number).ok().filter(|number| recent.contains(number)).map_or(U256::ZERO, hash)
     }
 
     /// The context in its receipt. `standing` is its signer's standing declaration if it read that, or else zero.

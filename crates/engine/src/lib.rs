@@ -23,6 +23,7 @@ mod parallel;
 mod plain;
 mod prefetch;
 mod program;
+mod read_ahead;
 mod roll;
 mod routine;
 mod scout;
@@ -217,7 +218,7 @@ impl Engine {
         matches!(&self.kind, Kind::Parallel(parallel) if parallel.needs_slot())
     }
 
-    /// For a while, has calls of this transaction's target run only on the true state. That suits a contract whose calls
+    /// For a while, has this transaction's target report missing keys only from the true state. That suits a contract whose calls
     /// steer each other's keys, since a guess on stale state would report keys that are not needed.
     pub fn stop_guessing(&mut self, transaction: &Transaction) {
         if let Kind::Parallel(parallel) = &mut self.kind {

@@ -50,6 +50,8 @@ pub struct Outcome {
     pub left_out: Vec<(usize, LeftOut)>,
     pub load: Load,
     pub tape: Tape,
+    /// Keys that later calls will probably need. Nothing waits for them, and some may be in memory.
+    pub wanted: Vec<(Chain, Key)>,
 }
 
 /// Why a transaction is not in the batch. It has had no effect.

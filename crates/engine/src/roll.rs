@@ -128,7 +128,7 @@ impl Roll {
     }
 
     pub fn into_outcome(self, batch: Batch) -> Outcome {
-        Outcome { batch, load: self.load(), left_out: self.left_out, tape: self.tape }
+        Outcome { batch, load: self.load(), left_out: self.left_out, tape: self.tape, wanted: Vec::new() }
     }
 
     fn line(&self, (home, signer): (Chain, Address)) -> (Option<Chain>, Address) {

@@ -2,14 +2,22 @@
 
 use alloy_primitives::{U256, keccak256};
 use foldhash::fast::RandomState;
-use std::{
-    array,
-    hash::{BuildHasher, Hasher},
-};
+use std::hash::{BuildHasher, Hasher};
 
 const ENTRIES: usize = 1024;
 /// Enough for a mapping's slot and a CREATE2 address.
 const LIMBS: usize = 11;
+const RECENT: usize = 64;
+/// The most slots that one entry of a mapping is taken to have.
+const MAX_FIELDS: u8 = 32;
+
+/// The slot `keccak(index, mapping) + field`, which is where Solidity keeps a field of `mapping[index]`.
+#[derive(Clone, Copy)]
+pub struct MappingEntry {
+    pub mapping: U256,
+    pub index: u64,
+    pub field: u8,
+}
 
 /// A short preimage and its true hash, in two cache lines.
 #[derive(Clone)]
@@ -40,21 +48,28 @@ impl Hashed {
 pub struct Hashes {
     entries: Box<[Hashed; ENTRIES]>,
     places: RandomState,
+    /// A ring of the entries that were last used.
+    recent: [u16; RECENT],
+    uses: usize,
 }
 
 impl Default for Hashes {
     fn default() -> Self {
         let empty = Hashed { len: 0, limbs: [0; LIMBS], hash: keccak256([]).into() };
         let entries = vec![empty; ENTRIES].try_into().ok().expect("the lengths are the same");
-        Self { entries, places: RandomState::default() }
+        Self { entries, places: RandomState::default(), recent: [0; RECENT], uses: 0 }
     }
 }
 
 impl Hashes {
-    /// Those of two words.
-    pub(crate) fn recent_pairs(&self) -> impl Iterator<Item = ([U256; 2], U256)> {
-        self.entries.iter().filter(|entry| entry.len == 64).map(|Hashed { limbs, hash, .. }| {
-            ([3, 7].map(|last| U256::from_limbs(array::from_fn(|limb| limbs[last - limb]))), *hash)
+    /// What a slot stands for, if one of the last hashes shows that.
+    pub fn entry_of(&self, slot: U256) -> Option<MappingEntry> {
+        self.recent.iter().find_map(|place| match self.entries[usize::from(*place)] {
+            Hashed { len: 64, limbs: [0, 0, 0, index, d, c, b, a, ..], hash } => {
+                let field = u8::try_from(slot.wrapping_sub(hash)).ok().filter(|field| *field < MAX_FIELDS)?;
+                Some(MappingEntry { mapping: U256::from_limbs([a, b, c, d]), index, field })
+            }
+            _ => None,
         })
     }
 
@@ -80,19 +95,21 @@ impl Hashes {
     /// Takes in what another has computed.
     #[inline]
     pub fn learn(&mut self, hashed: &Hashed) {
-        self.entry(&hashed.limbs).clone_from(hashed);
+        self.entries[self.place(&hashed.limbs)].clone_from(hashed);
     }
 
     #[inline(always)]
-    fn entry(&mut self, limbs: &[u64; LIMBS]) -> &mut Hashed {
+    fn place(&self, limbs: &[u64; LIMBS]) -> usize {
         let mut hasher = self.places.build_hasher();
         limbs[..8].iter().for_each(|limb| hasher.write_u64(*limb));
-        &mut self.entries[hasher.finish() as usize % ENTRIES]
+        hasher.finish() as usize % ENTRIES
     }
 
     #[inline(always)]
     fn find(&mut self, len: usize, limbs: [u64; LIMBS]) -> &Hashed {
-        let entry = self.entry(&limbs);
+        let place = self.place(&limbs);
+        (self.recent[self.uses % RECENT], self.uses) = (place as u16, self.uses + 1);
+        let entry = &mut self.entries[place];
         if entry.len != len || entry.limbs.iter().zip(limbs).any(|(kept, limb)| *kept != limb) {
             (entry.len, entry.limbs) = (len, limbs);
             entry.work_out();

@@ -68,6 +68,10 @@ impl Default for Machine {
 }
 
 impl Machine {
+    pub fn hashes(&self) -> &Hashes {
+        &self.hashes
+    }
+
     pub fn new() -> Self {
         Self::at_fork(SpecId::OSAKA)
     }

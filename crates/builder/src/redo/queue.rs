@@ -256,7 +256,7 @@ impl RedoQueue {
         (outcome, long_runs): (Outcome, LongRuns),
         setting: &mut Setting,
     ) -> Progress {
-        let Outcome { batch, left_out, load, tape } = outcome;
+        let Outcome { batch, left_out, load, tape, .. } = outcome;
         let mut verdicts = left_out.into_iter().peekable();
         let mut included = batch.transactions.iter().map(|it| it.executed.gas_used).enumerate();
         // For each item before the first that stays, its place in the batch if it has one.

@@ -9,11 +9,9 @@ use crate::{
     overlap::Inbox,
     pending::Pending,
     pool::{Delay, FRAME_TRANSACTIONS},
-    read_ahead::after_run,
     stage::Stage,
 };
 use flotilla_engine::{Limits, Load, Outcome, Tape};
-use flotilla_machine::Env;
 use flotilla_protocol::{Batch, Overload, Rules, SlotEnv};
 use std::time::{Duration, Instant};
 
@@ -34,8 +32,6 @@ const OVERDUE: Duration = Duration::from_millis(200);
 const LOG_STALL: Duration = Duration::from_millis(400);
 /// A shorter slot lasts up to this long while a long call runs that has lost a result to a seal.
 const HELD_SLOT: Duration = Duration::from_secs(1);
-/// Nothing is read ahead for a transaction that misses more keys than this.
-const FEW_KEYS: usize = 8;
 /// One included transaction in this many has its wait recorded.
 const SAMPLE_EVERY: usize = 61;
 
@@ -231,7 +227,7 @@ impl Term {
         if executor.will_schedule(offer.transactions.len()) {
             offer.interleave();
         }
-        let (Outcome { batch, load, tape, .. }, Turn { mut settled, crowds, arrivals }) =
+        let (Outcome { batch, load, tape, wanted, .. }, Turn { mut settled, arrivals }) =
             self.execute((head, executor, inbox), (offer, env, limits), now, effects);
         (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
         let dealt_with =
@@ -264,17 +260,11 @@ impl Term {
                 head.cold.warm(&head.view, keys, now);
                 self.key_failed(waiter);
             } else {
-                for key in keys.iter().filter(|_| keys.len() <= FEW_KEYS) {
-                    head.cold.warm(&head.view, after_run(key, &head.view), now);
-                }
                 keys.into_iter().for_each(|key| head.cold.want(key, Some(waiter), now));
             }
         }
         head.cold.warm(&head.view, settled.needed_later, now);
-        if !crowds.is_empty() {
-            let ahead = executor.read_ahead.keys(&Env::new(&head.params, env), &head.view, &crowds);
-            head.cold.warm(&head.view, ahead, now);
-        }
+        head.cold.warm(&head.view, wanted, now);
         let room = self.room(head);
         arrivals.into_iter().for_each(|pending| self.consider(pending, room));
         dealt_with

@@ -9,7 +9,6 @@ use crate::{
     overlap::Inbox,
     pending::Pending,
     pool::{Offer, Settled},
-    read_ahead::Crowd,
     redo::Passing,
     sequencer::Input,
     stage::Stage,
@@ -24,7 +23,6 @@ use tokio::sync::oneshot;
 /// What became of the pool during a call to the engine.
 pub struct Turn {
     pub settled: Settled,
-    pub crowds: Vec<Crowd>,
     /// New transactions of signers that were on offer. They have yet to be considered.
     pub arrivals: Vec<Pending>,
 }
@@ -79,8 +77,7 @@ impl Term {
                 None
             })?;
             drop(signers);
-            let crowds = Crowd::among(&offered, &left_out);
-            Some(Turn { settled: self.pool.settle(offer, left_out, now), crowds, arrivals })
+            Some(Turn { settled: self.pool.settle(offer, left_out, now), arrivals })
         };
         let (outcome, turn) = head.overlap.join(offered.len(), on_state, on_pool);
         self.run.budget = budget;

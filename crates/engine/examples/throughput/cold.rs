@@ -37,12 +37,14 @@ pub fn run(
 ) {
     let (mut cache, mut scout) = (Cache::default(), pass.engine.scout());
     let (mut serial, mut offer) = (Engine::serial(market.params.clone()), Vec::new());
-    let (mut offered, mut misses, mut fetched) = (0, 0, 0);
+    let (mut offered, mut misses, mut fetched, mut ahead) = (0, 0, 0, 0);
     loop {
         let (waiting, mut keys) = (offer.len(), Vec::new());
         offer.extend(transactions.by_ref().take(frame - waiting));
         if offer.is_empty() {
-            return println!("    cold: {offered} offered, {misses} missed {fetched} keys");
+            return println!(
+                "    cold: {offered} offered, {misses} missed {fetched} keys, {ahead} read ahead"
+            );
         }
         offered += offer.len();
         scout.keys(offer[waiting..].iter().map(|transaction| &**transaction), usize::MAX, &mut keys);
@@ -56,6 +58,8 @@ pub fn run(
             cache.fetch(market, changes.writes.iter().map(|(key, _)| (*chain, *key)));
         }
         offer = outcome.left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
+        ahead += outcome.wanted.len();
+        cache.fetch(market, outcome.wanted);
         for (_, why) in outcome.left_out {
             assert!(why.will_return(), "{why:?}");
             if let LeftOut::Missing(keys) = why {

@@ -147,6 +147,7 @@ impl Trace {
             Code::Pure(pure) => pure.nanos() / OP_NANOS,
             Code::Keccak => HASH_OPS,
             Code::HashPair => HASH_OPS + 64 / BYTES_PER_OP,
+            Code::Effect if matches!(effects[usize::from(op.imm)], Effect::BlockHash { .. }) => 2 * HASH_OPS,
             _ => 1,
         };
         let cost = START_OPS + ops.iter().map(time).sum::<usize>() + bytes / BYTES_PER_OP;

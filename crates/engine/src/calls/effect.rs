@@ -68,6 +68,10 @@ pub enum Effect {
         slot: Reg,
         value: Reg,
     },
+    BlockHash {
+        chain: Reg,
+        number: Reg,
+    },
     Load(Load),
     Store(Box<Store>),
     Log(Box<LogShape>),
@@ -90,7 +94,7 @@ pub enum Callee {
 
 impl Effect {
     /// Theirs follow those of other operations.
-    pub const KINDS: Kind = Code::KINDS + 20;
+    pub const KINDS: Kind = Code::KINDS + 21;
 
     #[inline(always)]
     pub fn kind(&self) -> Kind {
@@ -107,14 +111,15 @@ impl Effect {
             Self::Sstore { .. } => 9,
             Self::Tload { .. } => 10,
             Self::Tstore { .. } => 11,
-            Self::Load(_) => 12,
-            Self::Store(_) => 13,
-            Self::Log(_) => 14,
-            Self::Checkpoint => 15,
-            Self::Revert { .. } => 16,
-            Self::Enter(_) => 17,
-            Self::Exit(_) => 18,
-            Self::Invoke(_) => 19,
+            Self::BlockHash { .. } => 12,
+            Self::Load(_) => 13,
+            Self::Store(_) => 14,
+            Self::Log(_) => 15,
+            Self::Checkpoint => 16,
+            Self::Revert { .. } => 17,
+            Self::Enter(_) => 18,
+            Self::Exit(_) => 19,
+            Self::Invoke(_) => 20,
         };
         Code::KINDS + own
     }
@@ -138,6 +143,7 @@ impl Effect {
             | Self::Code { account: a, .. }
             | Self::Revert { checkpoint: a } => visit(a),
             Self::Account { chain: a, address: b }
+            | Self::BlockHash { chain: a, number: b }
             | Self::SetBalance { account: a, value: b }
             | Self::OpenProxy { account: a, code: b }
             | Self::Standing { account: a, slot: b }

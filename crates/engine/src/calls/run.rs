@@ -288,6 +288,9 @@ impl Run<'_> {
             Effect::Tstore { account, slot, value } => {
                 state.tstore(regs.small(account), &regs[slot], regs[value])
             }
+            Effect::BlockHash { chain, number } => {
+                regs[out] = facts.block_hash(regs.chain(chain).ok_or(UNFIT)?, regs[number])
+            }
             Effect::Load(load) => {
                 let offset = regs[load.offset()];
                 regs[out] = regs.memory.load(load, input, &offset).ok_or(UNFIT)?;

@@ -4,15 +4,11 @@ use super::{CellId, Cells};
 use crate::{found::Kind, mark::Mark, program::Field};
 use alloy_primitives::B256;
 use flotilla_protocol::{Chain, Changes, Key, MAX_CHAINS};
-use rayon::{ThreadPool, prelude::*};
 use std::{
     cmp::{Ordering, Reverse},
     collections::BTreeMap,
     hint::black_box,
 };
-
-/// A chain with this many cells is worth sharing out, in pieces of an eighth.
-const SHARED_CELLS: usize = 2048;
 
 struct Entry {
     /// Whether it is a net write, and the leading bits of the key.
@@ -35,28 +31,20 @@ impl Cells<'_> {
     }
 
     pub fn changes(&self) -> BTreeMap<Chain, Changes> {
-        self.by_chain()
-            .into_iter()
-            .map(|(chain, cells)| (chain, self.changes_of(chain, &cells, None)))
-            .collect()
+        self.by_chain().into_iter().map(|(chain, cells)| (chain, self.changes_of(chain, &cells))).collect()
     }
 
-    pub fn changes_of(&self, chain: Chain, cells: &[CellId], pool: Option<&ThreadPool>) -> Changes {
-        let pool = pool.filter(|_| cells.len() >= SHARED_CELLS);
+    pub fn changes_of(&self, chain: Chain, cells: &[CellId]) -> Changes {
         let key = |entry: &Entry| self.first(entry.cell).key();
         let order =
             |a: &Entry, b: &Entry| -> Ordering { a.rank.cmp(&b.rank).then_with(|| key(a).cmp(&key(b))) };
-        if pool.is_none() {
-            self.prefetch(cells);
-        }
-        let mut entries = map(pool, cells, |cell| self.entry(*cell));
-        match pool {
-            Some(pool) => pool.install(|| entries.par_sort_unstable_by(order)),
-            None => entries.sort_unstable_by(order),
-        }
+        self.prefetch(cells);
+        let mut entries = Vec::from_iter(cells.iter().map(|cell| self.entry(*cell)));
+        entries.sort_unstable_by(order);
         let (reads, writes) = entries.split_at(entries.partition_point(|entry| !entry.rank.0));
-        let writes = map(pool, writes, |entry| (key(entry), self.now(entry.cell).expect("it is written")));
-        let mut reads = map(pool, reads, key);
+        let writes =
+            writes.iter().map(|entry| (key(entry), self.now(entry.cell).expect("it is written"))).collect();
+        let mut reads = Vec::from_iter(reads.iter().map(key));
 
         // Programs don't read the code that they stand for, but the machine would have. Code sorts last.
         let accounts_run = entries.iter().filter(|entry| self.table.with_code(entry.cell));
@@ -89,16 +77,5 @@ impl Cells<'_> {
     fn prefetch(&self, cells: &[CellId]) {
         black_box(cells.iter().map(|cell| self.table.origin(*cell)).fold(0, u32::wrapping_add));
         black_box(cells.iter().map(|cell| self.first(*cell).touch()).fold(0, u64::wrapping_add));
-    }
-}
-
-fn map<'a, T: Sync, U: Send>(
-    pool: Option<&ThreadPool>,
-    items: &'a [T],
-    f: impl Fn(&'a T) -> U + Sync + Send,
-) -> Vec<U> {
-    match pool.filter(|_| items.len() > SHARED_CELLS / 4) {
-        Some(pool) => pool.install(|| items.par_iter().with_min_len(SHARED_CELLS / 8).map(f).collect()),
-        None => items.iter().map(f).collect(),
     }
 }

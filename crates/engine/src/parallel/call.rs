@@ -2,23 +2,19 @@
 //!
 //! The calling thread is the committer, and guesses only while it has nothing to commit.
 //!
-//! A helper is woken to guess chunks, for any postponed reruns, and to finish once all
-//! are committed. It builds the receipts of the chunks that it guessed, which are still in its cache.
+//! A helper is woken to guess chunks. It builds their receipts as they are committed, since they are still in its cache.
+//! Helpers also share any postponed reruns, and the [ending](super::ending).
 
 use super::{
     commit::{Committer, Drafted, Notes, Verdicts},
     drafting::Findings,
+    ending::{Ending, Latch},
     guess::{Guess, Scratch, Setting},
     lookahead::{self, Line},
     postponed::Postponed,
     schedule::{Schedule, Steps},
 };
-use crate::{
-    cells::{CellId, Cells, Current},
-    prefetch::prefetch,
-    program::Openings,
-    roll::Roll,
-};
+use crate::{cells::Current, prefetch::prefetch, program::Openings, roll::Roll};
 use alloy_consensus::Transaction as _;
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::Mutex;
@@ -27,7 +23,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -96,26 +92,21 @@ impl<'a> Chunk<'a> {
     }
 }
 
-/// What is left to do once every chunk is committed: looking ahead, and sorting each chain's cells, the largest first.
-#[derive(Default)]
-struct Ending<'c> {
-    cells: Option<Cells<'c>>,
-    lines: Vec<Line<'c>>,
-    deadline: Duration,
-    chains: Vec<(Chain, Vec<CellId>, OnceLock<Changes>)>,
-    next: AtomicUsize,
-}
-
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
     pool: &'c ThreadPool,
     chunks: &'c [Chunk<'a>],
     schedule: &'c Schedule<'a>,
+    /// The last call's, and whether no helper has taken them yet.
+    lines: (&'c [Line], AtomicBool),
     /// How many the work seems worth at the start.
     threads: usize,
     /// The first chunk that no thread has taken to guess.
     next: AtomicUsize,
     committed: AtomicUsize,
+    all_committed: Latch,
+    /// Helpers that have gone before then, with nothing left to do.
+    gone: AtomicUsize,
     postponed: OnceLock<Postponed<'c, 'a>>,
     ending: OnceLock<Ending<'c>>,
 }
@@ -135,6 +126,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         pool: &'c ThreadPool,
         chunks: &'c [Chunk<'a>],
         schedule: &'c Schedule<'a>,
+        lines: &'c [Line],
     ) -> Self {
         Self {
             setting,
@@ -142,12 +134,15 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             threads: if schedule.len() > 0 {
                 usize::MAX
             } else {
-                threads_for(chunks.len(), USUAL_CHUNK_TIME)
+                threads_for(chunks.len(), USUAL_CHUNK_TIME).max(1) + lines.len().min(1)
             },
             schedule,
             chunks,
             next: AtomicUsize::new(0),
             committed: AtomicUsize::new(0),
+            all_committed: Latch::default(),
+            gone: AtomicUsize::new(0),
+            lines: (lines, AtomicBool::new(!lines.is_empty())),
             postponed: OnceLock::new(),
             ending: OnceLock::new(),
         }
@@ -161,16 +156,14 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
         let (mut roll, notes) = self.pool.in_place_scope(|scope| {
             let _release = (Release(&self.ending), Release(&self.postponed));
+            let committing = self.all_committed.guard();
             let mut threads = 1;
             let mut recruit = |wanted: usize| {
-                while threads < wanted.min(scratch.len()) {
+                for _ in threads - self.gone.load(Ordering::Relaxed)..wanted.min(scratch.len()) {
                     threads += 1;
                     scope.spawn(|_| {
                         let thread = rayon::current_thread_index().expect("helpers run in the pool");
-                        // A thread that is sharing out a sort may pick this up, though it is helping already.
-                        if let Some(mut scratch) = scratch[1 + thread].try_lock() {
-                            self.help(1 + thread, &mut scratch);
-                        }
+                        self.help(1 + thread, &mut scratch[1 + thread].lock());
                     });
                 }
             };
@@ -187,6 +180,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 self.committed.store(number + 1, Ordering::Release);
             }
             let Committer { mut cells, mut roll, mut notes, postponed: jobs, .. } = committer;
+            drop(committing);
             if !jobs.is_empty() {
                 recruit(jobs.len().div_ceil(RERUNS_PER_THREAD));
                 let postponed = self.postponed.get_or_init(|| Postponed::new(cells, jobs));
@@ -198,15 +192,22 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
             let offered = |index: usize| {
                 let chunk = &self.chunks[self.chunks.partition_point(|chunk| chunk.start <= index) - 1];
-                &*chunk.transactions[index - chunk.start]
+                &chunk.transactions[index - chunk.start]
             };
-            let Setting { time, isolate, plain, .. } = *self.setting;
+            let Setting { time, isolate, plain, options, .. } = *self.setting;
             let (mut lines, mut deadline) = (Vec::new(), Duration::ZERO);
             if time != Duration::MAX && !roll.left_out.is_empty() {
                 lines = Line::among(&roll.left_out, offered, !isolate);
                 deadline = plain.clock.now().saturating_add(time / lookahead::SHARE);
+                if isolate
+                    && options.threads.get() > 1
+                    && !lines.is_empty()
+                    && roll.deadlines.time_left() < time / 2
+                {
+                    notes.lines = std::mem::take(&mut lines);
+                }
             }
-            self.ending.get_or_init(|| Ending {
+            let ending = self.ending.get_or_init(|| Ending {
                 cells: Some(cells),
                 lines,
                 deadline,
@@ -214,6 +215,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 next: AtomicUsize::new(0),
             });
             self.postponed.get_or_init(Postponed::default);
+            recruit(ending.threads());
             self.finish(own, scratch);
             (roll, notes)
         });
@@ -272,7 +274,11 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn help(&self, thread: usize, scratch: &mut Scratch) {
-        let mut own = VecDeque::new();
+        let (mut own, Setting { plain, state, time, .. }) = (VecDeque::new(), self.setting);
+        if self.lines.1.swap(false, Ordering::Relaxed) {
+            let deadline = plain.clock.now().saturating_add(*time / lookahead::SHARE);
+            self.lines.0.iter().for_each(|line| line.run(self.setting, *state, deadline, scratch));
+        }
         // In a scheduled call this only takes on their receipts.
         while self.schedule.len() > 0 && self.guess_next(thread, &mut own, scratch).is_some() {}
         self.schedule.help(self.setting, scratch);
@@ -283,7 +289,12 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             match own.pop_front_if(|number| *number < committed && (has_lead || !is_guessing)) {
                 Some(number) => self.build_receipts(&self.chunks[number], scratch),
                 None if is_guessing => is_guessing = self.guess_next(thread, &mut own, scratch).is_some(),
-                None => break,
+                None if self.all_committed.poll() => break,
+                None if own.is_empty() => {
+                    self.gone.fetch_add(1, Ordering::Relaxed);
+                    return;
+                }
+                None => {}
             }
         }
         self.finish(own, scratch);
@@ -371,7 +382,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 line.run(self.setting, &Current(cells, self.setting.state), *deadline, scratch);
             } else {
                 let (chain, own, changes) = chains.get(task - lines.len())?;
-                changes.get_or_init(|| cells.changes_of(*chain, own, Some(self.pool)));
+                changes.get_or_init(|| cells.changes_of(*chain, own));
             }
             Some(())
         };

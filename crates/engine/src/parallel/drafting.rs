@@ -85,7 +85,6 @@ pub struct Start<'a> {
 #[derive(Clone, Copy)]
 pub enum NoStart {
     Aside,
-    Unguessed,
     Forecast,
     /// With the place, if a program could be added there.
     Lacking(Option<Fork>),
@@ -133,13 +132,16 @@ impl<'a, S: StateReader> Setting<'a, S> {
         findings: &mut Findings,
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
-        let (Scratch { regs, shortcuts, openings, .. }, Start { facts, .. }) = (scratch, start);
+        let (Scratch { regs, shortcuts, openings, .. }, Start { facts, .. }) = (&mut *scratch, start);
         let opened = start.opened.map(|(recipe, at)| (recipe, openings.results(at)));
         let (library, first, found) = (self.library, findings.found.len(), &mut findings.found);
         let walker = Walker { library, facts, state: self.state, opened, regs, found };
         let path = match guarded(walker, |walker| walker.walk(start.path, shortcuts)) {
             Walk::Arrived(path) => path,
-            Walk::Missing(keys) => return Ok(Guess::Missing(keys)),
+            Walk::Missing(keys) => {
+                scratch.explain(&keys);
+                return Ok(Guess::Missing(keys));
+            }
             Walk::DeadEnd(fork) => {
                 findings.dead_ends.push((library.path(start.path).root, fork));
                 return Err(fork);

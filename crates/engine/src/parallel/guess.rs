@@ -17,6 +17,7 @@ use crate::{
     plain::{Plain, Stopped},
     prefetch::prefetch,
     program::{Arena, Openings, Registers},
+    read_ahead::{Entries, FEW_KEYS},
     roll::Deadlines,
     walk::Shortcuts,
 };
@@ -50,6 +51,7 @@ pub struct Scratch {
     pub calls: calls::Buffers,
     pub trail: Trail,
     pub sums: Sums,
+    pub entries: Entries,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
     spares: Vec<(Findings, Verdicts)>,
     spare_trails: Vec<Trail>,
@@ -63,6 +65,16 @@ impl Scratch {
         verdicts.redone.clear();
         verdicts.reruns.clear();
         (findings, verdicts)
+    }
+
+    /// Notes what the keys stand for that the last run has missed.
+    pub fn explain(&mut self, missing: &[(Chain, Key)]) {
+        for key in missing.iter().take_while(|_| missing.len() <= FEW_KEYS) {
+            let Key::Storage(_, slot) = key.1 else { continue };
+            let entry =
+                [&self.regs.hashes, self.machine.hashes()].iter().find_map(|hashes| hashes.entry_of(slot));
+            self.entries.extend(entry.map(|entry| (*key, entry)));
+        }
     }
 
     /// That of the last run.
@@ -129,9 +141,8 @@ pub struct Setting<'a, S> {
     pub library: &'a Library,
     /// Targets that are being throttled because the machine's results for them go stale.
     pub futile: &'a Marked,
-
-    /// Targets that workers leave to the committer.
-    pub unguessed: &'a Marked,
+    /// Targets whose missing keys only a run on the true state may report.
+    pub steered: &'a Marked,
     /// Targets that workers guess by a forecast.
     pub forecast: &'a Marked,
     /// Targets that the committer runs in the machine at once.
@@ -170,10 +181,6 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if self.options.scheduling == Scheduling::Forecasts {
             return Some(NoStart::Forecast);
         }
-
-        if !self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)) {
-            return Some(NoStart::Unguessed);
-        }
         (!self.forecast.is_empty() && self.forecast.contains(&target(transaction)))
             .then_some(NoStart::Forecast)
     }
@@ -202,7 +209,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
             },
             Err(NoStart::Lacking(fork)) => *fork,
             Err(NoStart::Aside) => return Guess::Aside,
-            Err(NoStart::Unguessed | NoStart::Forecast) => return Guess::Unguessed,
+            Err(NoStart::Forecast) => return Guess::Unguessed,
         };
         if hurried() {
             return Guess::Skipped(fork);

@@ -2,6 +2,8 @@
 //!
 //! They all miss the same key, and once it has come only the first gets through. So one thread runs them one after another as
 //! if every missing key were absent, which a new one is. That gives each its own key, and those of some yet to arrive.
+//!
+//! A call that has had little to do ends with this. After a busier one, a helper does it while the next is being committed.
 
 use super::{
     guess::{Guess, Scratch, Setting},
@@ -11,7 +13,11 @@ use super::{
 use crate::{LeftOut, hopeful::Hopeful};
 use flotilla_protocol::{Account, Chain, Key, StateReader, Transaction, Value};
 use foldhash::{HashMap, HashSet};
-use std::{collections::BTreeMap, sync::OnceLock, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// How many times a waiting transaction is run, for as long as it finds new keys.
 const PASSES: usize = 4;
@@ -24,9 +30,9 @@ type Keys = Vec<(Chain, Key)>;
 
 /// The transactions that wait together for one contract's storage.
 #[derive(Default)]
-pub struct Line<'a> {
+pub struct Line {
     /// With their places among those left out.
-    transactions: Vec<(usize, &'a Transaction)>,
+    transactions: Vec<(usize, Arc<Transaction>)>,
     found: OnceLock<Vec<(usize, Keys)>>,
 }
 
@@ -41,11 +47,11 @@ fn slots(why: &LeftOut) -> impl Iterator<Item = (&(Chain, Key), Contract)> {
     })
 }
 
-impl<'a> Line<'a> {
+impl Line {
     /// `offered` gives a transaction by its place in the offer. In strict order the others are only behind the first.
-    pub fn among(
+    pub fn among<'a>(
         left_out: &[(usize, LeftOut)],
-        offered: impl Fn(usize) -> &'a Transaction,
+        offered: impl Fn(usize) -> &'a Arc<Transaction>,
         is_strict: bool,
     ) -> Vec<Self> {
         let mut waiters = HashMap::<_, usize>::default();
@@ -61,13 +67,13 @@ impl<'a> Line<'a> {
             let behind =
                 || (*why == LeftOut::Behind).then(|| stuck.get(&target(offered(*index))).copied())?;
             if let Some(contract) = shared.or_else(behind) {
-                lines.entry(contract).or_default().transactions.push((at, offered(*index)));
+                lines.entry(contract).or_default().transactions.push((at, offered(*index).clone()));
             }
         }
         lines.into_values().collect()
     }
 
-    /// `state` is that after the call.
+    /// `state` is that after the call that left them out.
     pub fn run<S: StateReader>(
         &self,
         setting: &Setting<S>,
@@ -77,7 +83,7 @@ impl<'a> Line<'a> {
     ) {
         let hopeful = Hopeful::new(state, MAX_KEYS);
         let (mut state, mut known, mut found) = (Shadow::new(&hopeful), HashSet::default(), Vec::new());
-        let mut finds_more = |&(at, transaction): &(usize, &Transaction)| {
+        let mut finds_more = |&(at, ref transaction): &(usize, Arc<Transaction>)| {
             let (home, sender) = (transaction.home, Key::Account(transaction.signer));
             let account = state.get(home, &sender).unwrap_or_default().as_account();
             state.write(home, sender, Value::account(Account { nonce: transaction.nonce(), ..account }));
@@ -88,12 +94,16 @@ impl<'a> Line<'a> {
             found.extend(keys.map(|keys| (at, keys)));
             known.len() > before
         };
-        let mut transactions = self.transactions.clone();
+        let mut transactions = Vec::from_iter(&self.transactions);
         for _ in 0..PASSES {
             transactions
                 .retain(|transaction| !setting.plain.clock.has_reached(deadline) && finds_more(transaction));
         }
         self.found.get_or_init(|| found);
+    }
+
+    pub fn into_keys(self) -> impl Iterator<Item = (Chain, Key)> {
+        self.found.into_inner().into_iter().flatten().flat_map(|(_, keys)| keys)
     }
 
     /// Adds what it found to the keys that are reported as missing.

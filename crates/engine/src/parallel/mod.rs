@@ -10,6 +10,7 @@ mod commit;
 mod contention;
 mod crew;
 mod drafting;
+mod ending;
 mod guess;
 mod learner;
 mod lessons;
@@ -25,6 +26,7 @@ use crate::{
     cells::Cells,
     library::{Library, Tally},
     plain::Plain,
+    read_ahead::ReadAhead,
     roll::Roll,
     scout::Guide,
 };
@@ -38,6 +40,7 @@ use flotilla_machine::Machine;
 use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
 use guess::{Scratch, Setting};
 use lessons::Lessons;
+use lookahead::Line;
 use parking_lot::Mutex;
 use postponed::Setbacks;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -70,7 +73,12 @@ pub struct Parallel {
     aside: Aside,
     shares: Shares,
     futile: Marked,
-    unguessed: Marked,
+    /// Never futile, since their guesses at least find missing keys.
+    cold: Marked,
+    read_ahead: ReadAhead,
+    /// Those that the last call had no time for.
+    lines: Vec<Line>,
+    steered: Marked,
     long: Marked,
     contention: Contention,
     choice: Choice,
@@ -100,7 +108,10 @@ impl Parallel {
             aside: Aside::start(options.threads.get())?,
             shares: Shares::default(),
             futile: Marked::default(),
-            unguessed: Marked::default(),
+            cold: Marked::default(),
+            read_ahead: ReadAhead::default(),
+            lines: Vec::new(),
+            steered: Marked::default(),
             long: Marked::default(),
             contention: Contention::default(),
             choice: Choice::default(),
@@ -129,7 +140,7 @@ impl Parallel {
     }
 
     pub fn stop_guessing(&mut self, transaction: &Transaction) {
-        self.unguessed.insert(shares::target(transaction));
+        self.steered.insert(shares::target(transaction));
     }
 
     pub fn needs_slot(&self) -> bool {
@@ -200,7 +211,7 @@ impl Parallel {
             aside: aside.start_call(plain, state, limits, long),
             long,
 
-            unguessed: &self.unguessed,
+            steered: &self.steered,
             setbacks: &self.setbacks,
             forecast: &contention.forecast,
             uncovered: &contention.uncovered,
@@ -228,7 +239,8 @@ impl Parallel {
             offer: transactions,
             postponed: Vec::new(),
         };
-        let (changes, roll, notes) = Call::new(&setting, pool, &chunks, &schedule).run(scratch, committer);
+        let (changes, roll, notes) =
+            Call::new(&setting, pool, &chunks, &schedule, &self.lines).run(scratch, committer);
         let others = Chunk::join(chunks, scratch);
         let (report, garbage) = schedule.finish();
         self.stats.postponed += notes.postponed.included.len() as u64;
@@ -236,7 +248,10 @@ impl Parallel {
         let included = notes.postponed.merge(others, &roll.left_out);
         let batch = Batch { transactions: included, changes, ..Batch::default() };
 
-        let outcome = roll.into_outcome(batch);
+        let entries = scratch.iter_mut().flat_map(|scratch| scratch.get_mut().entries.drain(..)).collect();
+        let mut wanted = self.read_ahead.after_call(state, &batch, (&roll.left_out, entries));
+        wanted.extend(std::mem::replace(&mut self.lines, notes.lines).into_iter().flat_map(Line::into_keys));
+        let outcome = Outcome { wanted, ..roll.into_outcome(batch) };
         let time = plain.clock.beside().now().saturating_sub(started);
 
         let (mut starts_forecasts, is_one_chain) = (false, report.is_one_chain);
@@ -248,8 +263,10 @@ impl Parallel {
             starts_forecasts = self.contention.judge_guesses(notes.in_vain, &outcome.batch.transactions);
             self.contention.judge_programs(notes.uncovered, &outcome.batch.transactions);
         }
-        self.unguessed.next_call([]);
+        self.steered.next_call([]);
+        self.cold.next_call(notes.cold);
         self.futile.next_call(notes.futile);
+        self.cold.iter().for_each(|target| self.futile.remove(&target));
         self.long.next_call(notes.long);
         self.stats.recompiled += self.lessons.cover(&self.library, notes.contended) as u64;
         let included = &outcome.batch.transactions;

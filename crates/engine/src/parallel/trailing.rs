@@ -125,6 +125,9 @@ impl<'a, S: StateReader> Setting<'a, S> {
             }
         };
         scratch.trail = trail;
+        if let Err(Guess::Missing(keys)) = &ran {
+            scratch.explain(keys);
+        }
         ran
     }
 }

@@ -238,6 +238,10 @@ impl<W: World> Tracer<'_, W> {
                 let [slot] = frame.cursor.pop()?;
                 self.world.tload(graph, [message.chain, message.target, slot])?
             }
+            BLOCKHASH => {
+                let [number] = frame.cursor.pop()?;
+                self.world.block_hash(graph, message.chain, number)?
+            }
             SELFBALANCE => {
                 let account = self.account(message.chain, message.target)?;
                 self.balance(account)

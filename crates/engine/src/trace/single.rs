@@ -317,6 +317,13 @@ impl World for Single<'_, '_> {
         Ok(())
     }
 
+    fn block_hash(&mut self, graph: &mut Graph, chain: Reg, number: Reg) -> Result<Reg, Unsupported> {
+        let facts = self.shared.facts;
+        let hash = facts
+            .block_hash(facts.env.chain(graph.value(chain)).ok_or(Unsupported::Halt)?, graph.value(number));
+        Ok(graph.emit_one(Effect::BlockHash { chain, number }, hash, 256))
+    }
+
     fn log(&mut self, graph: &mut Graph, log: LogShape) {
         graph.emit(Effect::Log(log.into()), []);
     }

@@ -24,6 +24,7 @@ use alloy_primitives::{
     map::{HashMap, HashSet},
 };
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, StateReader, Value};
+use revm::bytecode::opcode::BLOCKHASH;
 
 /// A place in [`Whole::accessed`].
 pub type AccessId = u16;
@@ -231,6 +232,10 @@ impl World for Whole<'_> {
     fn tstore(&mut self, graph: &mut Graph, key: SlotKey, value: Reg) -> Result<(), Unsupported> {
         *self.transient(graph, key) = value;
         Ok(())
+    }
+
+    fn block_hash(&mut self, _: &mut Graph, _: Reg, _: Reg) -> Result<Reg, Unsupported> {
+        Err(Unsupported::Instruction(BLOCKHASH))
     }
 
     fn log(&mut self, _: &mut Graph, log: LogShape) {

@@ -60,6 +60,7 @@ pub trait World: Sized {
     ) -> Result<(), Unsupported>;
     fn tload(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported>;
     fn tstore(&mut self, graph: &mut Graph, key: SlotKey, value: Reg) -> Result<(), Unsupported>;
+    fn block_hash(&mut self, graph: &mut Graph, chain: Reg, number: Reg) -> Result<Reg, Unsupported>;
     fn log(&mut self, graph: &mut Graph, log: LogShape);
 
     fn checkpoint(&mut self, graph: &mut Graph) -> Self::Checkpoint;

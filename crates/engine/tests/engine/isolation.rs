@@ -37,7 +37,7 @@ fn duel_stepping(step: Duration) -> Duel {
     let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
     duel.parallel =
         Engine::parallel(params, Options::new(NonZeroUsize::MIN)).unwrap().with_clock(Clock::stepping(step));
-    let start = asm().ops(&[PUSH0, BLOCKHASH, POP]).load(0).ops(&[PUSH0, MSTORE]);
+    let start = asm().ops(&[PUSH0, BLOCKHASH, BLOBHASH, POP]).load(0).ops(&[PUSH0, MSTORE]);
     let round = asm().push(32).ops(&[PUSH0, KECCAK256, PUSH0, MSTORE]);
     duel.install(HOME, GRINDER, &until_spent(start, round).ops(&[PUSH0, MLOAD]).save(0).0, 0);
     duel
@@ -88,7 +88,7 @@ fn a_long_transaction_runs_aside_while_others_pass() {
 #[test]
 fn a_short_transaction_with_the_highest_gas_limit_does_not() {
     let duel = &mut duel();
-    duel.install(HOME, OTHER, &asm().ops(&[PUSH0, BLOCKHASH]).save(0).0, 0);
+    duel.install(HOME, OTHER, &asm().ops(&[PUSH0, BLOCKHASH, BLOBHASH]).save(0).0, 0);
     let padded = send(duel, 0, OTHER, TX_GAS_CAP);
     assert_eq!(calls_to_include(duel, padded, |_, _| {}), 1);
 }
@@ -283,7 +283,7 @@ fn a_schedule_throttles_the_contract_that_took_the_time_and_not_a_bystander_afte
         let duel = &mut duel();
         let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
         duel.parallel = Engine::parallel(params, options).unwrap().with_clock(Clock::stepping(STEP));
-        duel.install(HOME, OTHER, &until_spent(asm(), asm().ops(&[PUSH0, BLOCKHASH, POP])).0, 0);
+        duel.install(HOME, OTHER, &until_spent(asm(), asm().ops(&[PUSH0, BLOCKHASH, BLOBHASH, POP])).0, 0);
         let mut offer = Vec::from_iter((0..storm).map(|_| send(duel, 0, GRINDER, 150_000)));
         offer.extend([1, 1].map(|sender| send(duel, sender, OTHER, 150_000)));
         for (_, why) in frame(duel, &offer, Limits { time: 10 * FREE.time, ..FREE }) {

@@ -10,6 +10,7 @@ mod forecasts;
 mod heavy;
 mod market;
 mod random;
+mod read_ahead;
 mod themes;
 
 mod budgets;

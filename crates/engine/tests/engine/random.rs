@@ -435,6 +435,7 @@ impl Random {
             }
             // The usual check of a product for overflow.
             35 => operand.then(self.expression(0)).ops(&[DUP1, DUP3, DUP2, MUL, DIV, SWAP1, POP, EQ]),
+            36 if self.0.random_bool(0.2) => operand.ops(&[NUMBER, SUB, BLOCKHASH]),
             _ => operand,
         }
     }

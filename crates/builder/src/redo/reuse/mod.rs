@@ -126,7 +126,7 @@ fn redo(
             let batch = Batch { changes, reused, ..reruns.batch };
             tape.note_codes(&batch);
             metrics::counter!("flotilla_builder_reused_total").increment((all - ranks.len()) as u64);
-            return Some(Outcome { batch, load: reruns.load + standing, tape, left_out: Vec::new() });
+            return Some(Outcome { batch, load: reruns.load + standing, tape, ..Outcome::default() });
         }
     }
     None

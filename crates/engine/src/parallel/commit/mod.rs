@@ -13,6 +13,7 @@ use super::{
     aside::{Aside, Progress},
     guess::{Guess, Lacking, Scratch, Setting},
     lessons::Lessons,
+    lookahead::Line,
     postponed::{Job, Settled},
     schedule::Scheduled,
     shares::{Contract, Shares, target},
@@ -54,6 +55,8 @@ pub struct Committer<'c, 'a, S> {
 pub struct Notes {
     pub contended: HashSet<(PathId, Reg)>,
     pub futile: HashSet<Contract>,
+    /// Targets whose missing keys a worker could have found.
+    pub cold: HashSet<Contract>,
     pub long: HashSet<Contract>,
     /// For each target, how many guesses were of no use.
     pub in_vain: HashMap<Contract, usize>,
@@ -64,6 +67,8 @@ pub struct Notes {
     /// Transactions that ran in the machine, and may soon have programs.
     pub awaiting_programs: usize,
     pub postponed: Settled,
+    /// Those that the call had no time for.
+    pub lines: Vec<Line>,
 }
 
 #[derive(Default)]
@@ -116,6 +121,8 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         if let Guess::Long(keys) = guess {
             self.send_aside(transaction, std::mem::take(keys));
             *guess = Guess::Aside;
+        } else if matches!(guess, Guess::Missing(_)) && self.setting.steered.contains(&target(transaction)) {
+            *guess = Guess::Unguessed;
         }
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
             (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
@@ -215,11 +222,15 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             return Err(LeftOut::Throttled { chain: contract.0, contract: contract.1 });
         }
 
-        let clock = self.setting.plain.clock;
+        let (clock, was_skipped) = (self.setting.plain.clock, matches!(guess, Guess::Skipped(_)));
         let started = self.shares.is_enforced().then(|| clock.now());
         let result = self.work_out(transaction, guess, (drafted, setback), scratch);
         if let Some(started) = started {
             self.shares.charge(contract, clock.now() - started);
+        }
+        if let Err(LeftOut::Missing(keys)) = &result {
+            scratch.explain(keys);
+            self.notes.cold.extend(was_skipped.then(|| target(transaction)));
         }
         result
     }
