@@ -41,15 +41,25 @@ fn assert_noticed_by(
     play: impl Fn(u64, &dyn Fn(&mut Engine)) -> Result<Stats, String>,
     sabotage: impl Fn(&mut Library),
 ) {
-    let tamper = |engine: &mut Engine| {
-        let Kind::Parallel(parallel) = &mut engine.kind else {
-            unreachable!("duels tamper with the parallel engine")
-        };
-        sabotage(&mut parallel.library);
-    };
+    let tamper = |engine: &mut Engine| sabotage(library(engine));
     let differs = |seed| matches!(catch_unwind(AssertUnwindSafe(|| play(seed, &tamper))), Ok(Err(_)));
     let seed = (0..200).find(|seed| differs(*seed)).expect("no network noticed");
     play(seed, &|_| {}).expect("the same network agrees when the guards are in place");
+}
+
+fn library(engine: &mut Engine) -> &mut Library {
+    let Kind::Parallel(parallel) = &mut engine.kind else {
+        unreachable!("duels tamper with the parallel engine")
+    };
+    &mut parallel.library
+}
+
+#[test]
+fn programs_for_single_calls_give_the_same_results_with_no_machine_code() {
+    for (seed, theme) in (1..).step_by(6).zip(themes::THEMES) {
+        random::play((seed, Some(theme)), |engine| library(engine).calls.tamper(|_, _, _| {}), |_| {})
+            .unwrap();
+    }
 }
 
 /// Makes the chosen operations do nothing, without renumbering the others.

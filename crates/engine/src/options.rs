@@ -64,6 +64,8 @@ pub struct Stats {
     pub serial: u64,
     /// Offers that were guessed in the order of their conflicts.
     pub scheduled: u64,
+    /// Of those, how many waited for an earlier one.
+    pub waited: u64,
     /// Of those redone, how many by a second draft, made as if another transaction had been first in the slot.
     pub second_drafts: u64,
     /// Of those speculated, how many had sums that had moved.

@@ -19,6 +19,8 @@ pub const FEW_KEYS: usize = 16;
 const LEAST_RUN: u64 = 4;
 /// A series is fetched for this many calls ahead, at the pace of its last step.
 const LEAD_CALLS: u64 = 16;
+/// One write counts for at most this many steps. Otherwise a table with scattered numbers would seem a fast counter.
+const MAX_STEP: u64 = 3;
 /// In slots.
 const LEAD: Range<u64> = 4..1 << 15;
 /// About so many of the slots that are ahead of one counter are watched.
@@ -76,8 +78,8 @@ struct Counter {
 #[derive(Default)]
 pub struct ReadAhead {
     counters: HashMap<u64, Counter>,
-    /// Each with its series and its index.
-    watched: HashMap<u64, (u64, u64)>,
+    /// Each with its series, its index, and how many slots it stands for.
+    watched: HashMap<u64, (u64, u64, u64)>,
     calls: u64,
 }
 
@@ -104,12 +106,9 @@ impl ReadAhead {
         self.make_room();
         let mut aims = self.moved(batch);
         for (series, Aim { index, lead }) in missed(state, left_out, entries) {
-            let fresh = || Counter { series, ahead: index..index, last_call: self.calls };
-            let counter = self.counters.entry(digest(series)).or_insert_with(fresh);
-            // A reorg moves a counter back.
-            if index.saturating_add(counter.ahead.end - counter.ahead.start) < counter.ahead.start {
-                *counter = fresh();
-            }
+            // What was named before may have been evicted, or a reorg may have moved the counter back.
+            self.counters
+                .insert(digest(series), Counter { series, ahead: index..index, last_call: self.calls });
             let aim = aims.entry(digest(series)).or_default();
             *aim = Aim { index: aim.index.max(index), lead: aim.lead.max(lead) };
         }
@@ -122,8 +121,9 @@ impl ReadAhead {
             let count = (start.saturating_add(lead).saturating_sub(first)).min((most - keys.len()) as u64);
             (*ahead, *last_call) = (start..first + count, self.calls);
             let new = series.keys(first..ahead.end);
-            let watched = new.iter().zip(first..ahead.end).step_by(lead.div_ceil(WATCHED) as usize);
-            self.watched.extend(watched.map(|(key, index)| (digest(key), (id, index))));
+            let stride = lead.div_ceil(WATCHED);
+            let watched = new.iter().zip(first..ahead.end).step_by(stride as usize);
+            self.watched.extend(watched.map(|(key, index)| (digest(key), (id, index, stride))));
             keys.extend(new);
         }
         keys
@@ -131,28 +131,29 @@ impl ReadAhead {
 
     /// For the counters that a batch has moved.
     fn moved(&mut self, batch: &Batch) -> BTreeMap<u64, Aim> {
-        let mut aims = BTreeMap::<u64, Aim>::new();
+        // The furthest index, and how many slots were written.
+        let mut written = BTreeMap::<u64, (u64, u64)>::new();
         for (chain, changes) in batch.changes.iter().take_while(|_| !self.counters.is_empty()) {
-            for (id, index) in
+            for (id, index, stride) in
                 changes.writes.iter().filter_map(|(key, _)| self.watched.remove(&digest((chain, key))))
             {
-                let Some(Counter { ahead, last_call, .. }) = self.counters.get(&id) else { continue };
-                let steps = (index + 1).saturating_sub(ahead.start).min(LEAD.end);
-                let aim = aims.entry(id).or_default();
-                *aim = Aim {
-                    index: aim.index.max(index),
-                    lead: aim.lead.max(LEAD_CALLS * steps / (self.calls - last_call)),
-                };
+                let (furthest, slots) = written.entry(id).or_default();
+                (*furthest, *slots) = (index.max(*furthest), *slots + stride);
             }
         }
-        aims
+        let aim = |(id, (index, slots)): (u64, (u64, u64))| {
+            let Counter { ahead, last_call, .. } = self.counters.get(&id)?;
+            let steps = (index.checked_sub(ahead.start)? + 1).min(MAX_STEP * slots);
+            Some((id, Aim { index, lead: LEAD_CALLS * steps / (self.calls - last_call) }))
+        };
+        written.into_iter().filter_map(aim).collect()
     }
 
     fn make_room(&mut self) {
         if self.watched.len() + self.counters.len() > MAX_WATCHED {
             self.counters.retain(|_, counter| counter.last_call + IDLE_CALLS > self.calls);
             self.watched
-                .retain(|_, (id, index)| self.counters.get(id).is_some_and(|it| it.ahead.contains(index)));
+                .retain(|_, (id, index, _)| self.counters.get(id).is_some_and(|it| it.ahead.contains(index)));
             if self.watched.len() + self.counters.len() > MAX_WATCHED / 4 * 3 {
                 *self = Self::default();
             }
@@ -172,7 +173,7 @@ fn missed(
         let LeftOut::Missing(keys) = why else { continue };
         for key in keys.iter().take_while(|_| keys.len() <= FEW_KEYS) {
             let (count, share) = waiters.entry(key).or_default();
-            (*count, *share) = (*count + 1, *share + KEYS_PER_TRANSACTION / keys.len());
+            (*count, *share) = (*count + 1, *share + (KEYS_PER_TRANSACTION / keys.len()).min(2 * *count));
         }
     }
     let mut aims = BTreeMap::<Series, Aim>::new();

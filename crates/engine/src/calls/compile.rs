@@ -86,12 +86,6 @@ impl Outline {
     }
 }
 
-pub(super) fn routine(ops: Vec<Op>, effects: &[Effect], known: &[Known], input_len: usize) -> Routine {
-    let kind =
-        |op: &Op| if op.code == Code::Effect { effects[usize::from(op.imm)].kind() } else { op.code.kind() };
-    Routine::with_kinds(ops, known, input_len, kind)
-}
-
 impl Trace {
     pub(super) fn first_free(&self) -> Reg {
         self.given.len() as Reg
@@ -171,7 +165,10 @@ impl Trace {
             }
             all.extend(op);
         }
-        let routine = routine(all, &effects, &known, self.entry.len.into());
+        let kind = |op: &Op| {
+            if op.code == Code::Effect { effects[usize::from(op.imm)].kind() } else { op.code.kind() }
+        };
+        let routine = Routine::with_kinds(all, &known, self.entry.len.into(), kind);
         // Only now, since a constant that is in its place must still be loaded.
         if let End::Join(_, moves) = &mut end {
             moves.retain(|(from, to)| from != to);

@@ -218,6 +218,7 @@ impl Calls {
         Some(tree)
     }
 
+    /// The fragments then have no machine code.
     #[cfg(test)]
     pub fn tamper(&mut self, change: impl Fn(&mut Vec<crate::program::Op>, &mut Vec<Effect>, &mut Vec<Sum>)) {
         for (_, fragment) in
@@ -227,7 +228,7 @@ impl Calls {
             let mut sums = fragment.sums.clone();
             change(&mut ops, &mut effects, &mut sums);
             *fragment = Arc::new(Fragment {
-                routine: compile::routine(ops, &effects, &fragment.known, 0),
+                routine: Routine::interpreted(ops, &fragment.known),
                 known: fragment.known.clone(),
                 hashed: fragment.hashed.clone(),
                 effects,

@@ -27,7 +27,7 @@ const PREFETCHED_EFFECTS: usize = 24;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
-    /// The result has no logs and no journal.
+    /// The run notes its sums, and its result has no logs and no journal.
     Rehearsal,
     /// The run notes its sums and its hashes, in case what it read turns out stale.
     Guess,
@@ -180,7 +180,7 @@ impl Run<'_> {
                 #[inline(always)]
                 |kind, op, regs| self.step((fragment, kind), op, regs, input),
             );
-            if ran.is_ok() && self.purpose == Purpose::Guess {
+            if ran.is_ok() && self.purpose != Purpose::Result {
                 fragment.sums.iter().for_each(|sum| self.buffers.state.note_sum(sum, regs));
             }
             place = match (ran, &fragment.end) {

@@ -257,6 +257,7 @@ impl Parallel {
         let (mut starts_forecasts, is_one_chain) = (false, report.is_one_chain);
         if is_scheduled {
             self.stats.scheduled += transactions.len() as u64;
+            self.stats.waited += report.transactions.iter().filter(|(_, it)| it.has_waited).count() as u64;
             self.pool.spawn(|| drop(garbage));
             self.habits.next_call(report, &notes.in_vain);
         } else {

@@ -86,8 +86,8 @@ impl<'a, S: StateReader> Setting<'a, S> {
     ) -> Result<Outcome, Guess<'a>> {
         let purpose = match mode {
             Mode::Rehearsal => Purpose::Rehearsal,
-            Mode::First | Mode::Forecast(_) => Purpose::Guess,
-            Mode::Second(..) | Mode::Past(..) => Purpose::Result,
+            Mode::First | Mode::Second(..) | Mode::Forecast(_) => Purpose::Guess,
+            Mode::Past(..) => Purpose::Result,
         };
         let (mut trail, base) = (std::mem::take(&mut scratch.trail), Hopeful::new(self.state, MAX_GUESSES));
         trail.clear();

@@ -54,7 +54,16 @@ impl Routine {
         calldata_len: usize,
         kind: impl Fn(&Op) -> Kind,
     ) -> Self {
-        let native = Native::compile(&ops, known, calldata_len, kind);
+        Self::with_code(Native::compile(&ops, known, calldata_len, kind), ops, known)
+    }
+
+    /// As on another processor.
+    #[cfg(test)]
+    pub fn interpreted(ops: Vec<Op>, known: &[Known]) -> Self {
+        Self::with_code(None, ops, known)
+    }
+
+    fn with_code(native: Option<Native>, ops: Vec<Op>, known: &[Known]) -> Self {
         let regs = ops.iter().filter(|_| native.is_none()).flat_map(|op| {
             op.operands().iter().copied().chain((op.code == Code::Constant).then_some(op.out))
         });

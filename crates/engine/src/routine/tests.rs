@@ -1,5 +1,8 @@
 use super::*;
-use crate::program::{Code, Pure::*};
+use crate::{
+    calls::{Load, Memory},
+    program::{Code, Pure::*},
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 /// Words with runs of ones and zeros at the limbs' edges, where carries go wrong.
@@ -101,4 +104,35 @@ fn long_routines_reach_every_register() {
         Routine::new(ops.clone(), &[], 0).run(regs, &[], interpret).unwrap();
         assert!(ops.iter().map(|op| regs[op.out]).eq(expected));
     }
+}
+
+#[test]
+fn machine_code_keeps_within_a_frames_memory_and_grows_it_as_the_interpreter_does() {
+    let (random, regs) = (&mut StdRng::seed_from_u64(3), &mut Registers::default());
+    let last = U256::from(Memory::FRAME_BYTES - 32);
+    for _ in 0..2000 {
+        let edge =
+            *[U256::ZERO, last, U256::ONE << 32, U256::ONE << 64, word(random)].choose(random).unwrap();
+        let offset = edge.wrapping_add(U256::from(random.random_range(0..70))).wrapping_sub(U256::from(35));
+        (regs[0], regs[1], _) = (offset, word(random), regs.memory.clear());
+        let known = [regs[0], regs[1]]
+            .map(|value| Known::new(value.bit_len(), random.random_bool(0.5).then_some(value)));
+        let ops = [Code::Store, Code::Load].map(|code| Op { code, out: 2, args: [0, 1, 0], imm: 0 });
+        let stops = Routine::new(ops.into(), &known, 0).run(regs, &[], |_, _| Err(())).is_err();
+        assert_eq!(stops, offset > last || !cfg!(target_arch = "x86_64"));
+        let size = if stops { 0 } else { offset.to::<usize>().next_multiple_of(32) + 32 };
+        assert_eq!(regs.memory.load(Load::Size, &[], &offset), Some(U256::from(size)));
+        if !stops {
+            let stored = U256::from_be_slice(regs.memory.reach(&offset, 32).unwrap());
+            assert_eq!([stored, regs[2]], [regs[1]; 2]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "in the interpreter")]
+fn a_panic_gets_past_machine_code() {
+    let op = Op { code: Code::Keccak, out: 0, args: [0; 3], imm: 0 };
+    _ = Routine::new(vec![op], &[], 0)
+        .run::<()>(&mut Registers::default(), &[], |_, _| panic!("in the interpreter"));
 }

@@ -286,3 +286,19 @@ fn a_scheduled_guess_that_saw_a_write_which_never_came_is_not_committed() {
         assert_eq!((ours.left_out.len(), reruns), (1, 11 - u64::from(place)));
     }
 }
+
+#[test]
+fn a_packed_total_makes_nobody_wait_in_a_schedule() {
+    let (mut duel, market) = (Duel::with(false, Scheduling::Always), Address::repeat_byte(0xc0));
+    let price = asm().ops(&[CALLVALUE, SLOAD]).push(3).ops(&[MUL, CALLER, ADD, CALLVALUE, SSTORE]);
+    let total = asm().load(99).push(128).ops(&[SHR]).push(7).ops(&[ADD]).push(128).ops(&[SHL]);
+    duel.install(CHAINS[0], market, &price.then(total).load(99).push(u64::MAX).ops(&[AND, OR]).save(99).0, 1);
+    let [.., before, after] = [(); 3].map(|()| {
+        let trade =
+            |number| TxEip1559 { value: U256::from(1 + number % 8), ..call(CHAINS[0], market, Vec::new()) };
+        let offer = Vec::from_iter((0..16).map(|number| duel.sign(user(number), trade(number))));
+        duel.frame(&offer);
+        duel.parallel.stats()
+    });
+    assert_eq!((after.waited - before.waited, after.speculated - before.speculated), (8, 16));
+}

@@ -73,7 +73,11 @@ impl<'a> Ran<'a> {
             writes: false,
         };
         let mut uses = Vec::from_iter(trail.marks.iter().zip(&trail.found).map(read));
-        trail.writes.iter().for_each(|(read, _)| uses[*read].writes = true);
+        // The committer adds up sums, so they make nobody wait.
+        let (steps, writes): (Vec<_>, Vec<_>) =
+            trail.writes.iter().partition(|write| trail.is_small_step(write));
+        writes.iter().for_each(|(read, _)| uses[*read].writes = true);
+        steps.iter().for_each(|(read, _)| uses[*read] = Use { writes: false, ..uses[0] });
         let ran = Self { uses, gas_spent: outcome.gas_spent, ..Self::default() };
         if is_rehearsal {
             let (marks, found, is_guessed) =
@@ -82,7 +86,7 @@ impl<'a> Ran<'a> {
             return Self { rehearsed, ..ran };
         }
         let version = |(read, value): &(usize, Value)| Version::new(trail.marks[*read], value.clone());
-        let versions = trail.writes.iter().map(version).collect();
+        let versions = writes.into_iter().map(version).collect();
         Self { guess: Guess::Trailed(Box::new(outcome), trail.clone(), None), versions, ..ran }
     }
 
