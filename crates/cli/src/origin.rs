@@ -167,7 +167,14 @@ impl Blueprint<'_> {
             .filter(|node| !node.shards.is_empty())
             .for_each(|node| node.state_slots = origin.state_slots);
         let fault_injection = origin.fault_injection;
-        let cluster = Cluster { version: CONFIG_VERSION, params, archives, fault_injection, nodes };
+        let cluster = Cluster {
+            version: CONFIG_VERSION,
+            params,
+            archives,
+            fault_injection,
+            quotas: Default::default(),
+            nodes,
+        };
         cluster.validate()?;
 
         let mut genesis = match population {

@@ -107,7 +107,8 @@ async fn serve(
     let workers = workers::Workers::start(node.spec.threads.div_ceil(2)).map_err(Error::Threads)?;
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
-    let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
+    let quotas = clients::Quotas::new(node.cluster.quotas.clone());
+    let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis, quotas));
     let followed = sender.followed.clone();
     let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
     let events = events.unwrap_or_else(|| follow_log(&followed, select));

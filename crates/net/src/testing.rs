@@ -39,7 +39,14 @@ pub fn specs(role: Role, count: usize) -> Vec<NodeSpec> {
 
 /// A cluster with fault injection and no archive.
 pub fn cluster(params: Params, nodes: Vec<NodeSpec>) -> Cluster {
-    Cluster { version: CONFIG_VERSION, params, archives: Vec::new(), fault_injection: true, nodes }
+    Cluster {
+        version: CONFIG_VERSION,
+        params,
+        archives: Vec::new(),
+        fault_injection: true,
+        quotas: Default::default(),
+        nodes,
+    }
 }
 
 /// Ports, keys and data directories, which last until this is dropped. It starts nothing.

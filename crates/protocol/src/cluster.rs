@@ -19,6 +19,8 @@ pub struct Cluster {
     /// Lets the operator cut nodes off and make builders misbehave. For tests only.
     #[serde(default)]
     pub fault_injection: bool,
+    #[serde(default, skip_serializing_if = "crate::Quotas::is_empty")]
+    pub quotas: crate::Quotas,
     pub nodes: Vec<NodeSpec>,
 }
 

@@ -46,6 +46,8 @@ pub enum Overload {
     RedoStalled,
     /// The operator has paused the network.
     Paused,
+    /// The client has used up its quota on this gateway.
+    Quota,
 }
 
 impl Overload {
@@ -76,6 +78,7 @@ impl Overload {
             Self::ColdReads => "cold_reads",
             Self::RedoStalled => "redo_stalled",
             Self::Paused => "paused",
+            Self::Quota => "quota",
         }
     }
 }

@@ -158,7 +158,14 @@ mod tests {
         let mut nodes = layout::lay_out(&[0, 1, 2].map(machine), 16, &sharding, 2, 1000).unwrap();
         [3, 4].map(machine).iter().for_each(|machine| layout::add_nodes(&mut nodes, machine, |_| false));
         let params = Params { chains: 16, ..Params::default() };
-        Cluster { version: 1, params, archives: Vec::new(), fault_injection: false, nodes }
+        Cluster {
+            version: 1,
+            params,
+            archives: Vec::new(),
+            fault_injection: false,
+            quotas: Default::default(),
+            nodes,
+        }
     }
 
     /// Also checks that each shard still has two copies, on two machines.

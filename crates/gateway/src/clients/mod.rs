@@ -6,6 +6,7 @@
 mod delivery;
 mod memory;
 mod push_out;
+mod quota;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ mod tests;
 pub use delivery::Delivery;
 pub use memory::{Charge, Outgoing, Push, Unsent, hold, size_of_reply};
 pub use push_out::{ClientId, heaviest};
+pub use quota::{Payer, Quotas, Use};
 pub use tcp::Tcp;
 
 use foldhash::HashMap;

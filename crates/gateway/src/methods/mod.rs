@@ -33,7 +33,7 @@ pub use evidence::GenesisFiles;
 pub use subscriptions::Subscriptions;
 
 use crate::{
-    clients::{Connection, Delivery, Tcp},
+    clients::{Connection, Delivery, Payer, Quotas, Tcp, Use},
     error::RpcError,
     ledger::Reach,
     limits,
@@ -71,6 +71,7 @@ pub struct Api {
     sender: Arc<Sender>,
     workers: Workers,
     genesis: Option<GenesisFiles>,
+    pub quotas: Quotas,
     reads: Arc<turns::Shared>,
     reads_total: metrics::Counter,
     overloaded_total: metrics::Counter,
@@ -118,7 +119,7 @@ impl Polling {
 
 pub enum Origin {
     /// With its way to a full gateway, which only a gateway that only sends uses.
-    Client(Links, Tcp),
+    Client(Links, Tcp, Payer),
     /// A gateway that only sends, for one of its clients. Each call names its chain.
     Gateway,
 }
@@ -147,11 +148,18 @@ impl Client {
         self.is_backlogged.store(is_backlogged, Relaxed);
     }
 
+    /// A relayed call has been paid for on the client's own gateway.
+    fn spend(&self, on: Use, cost: impl FnOnce() -> u32) -> Result<(), Refusal> {
+        match self.origin {
+            Origin::Client(.., payer) => self.api.quotas.spend(payer, on, cost),
+            Origin::Gateway => Ok(()),
+        }
+    }
+
     fn refusal_of_sync_send(&self) -> Option<Refusal> {
-        self.is_backlogged.load(Relaxed).then_some(Refusal::Overloaded {
-            retry_after_ms: limits::RETRY_AFTER_MS,
-            reason: Overload::SlowConnection,
-        })
+        let slow =
+            Refusal::Overloaded { retry_after_ms: limits::RETRY_AFTER_MS, reason: Overload::SlowConnection };
+        if self.is_backlogged.load(Relaxed) { Some(slow) } else { self.spend(Use::Send, || 1).err() }
     }
 
     pub fn is_send(call: &Call) -> bool {
@@ -175,7 +183,15 @@ impl Client {
                     Err(error) => Err(error),
                 }
             }
-            ("eth_sendRawTransaction", _) => Box::pin(api.send(&self.connection, chain, &params()?)).await,
+            ("eth_sendRawTransaction", _) => {
+                Box::pin(api.send(&self.connection, chain, &params()?, self.spend(Use::Send, || 1).err()))
+                    .await
+            }
+            _ if method != "eth_unsubscribe"
+                && let Err(refusal) = self.spend(Use::Read, || reads::weight(method, raw_params)) =>
+            {
+                Err(refusal.into())
+            }
             ("eth_getFilterChanges", _) => {
                 Box::pin(self.poll_filter(chain, raw_params, polling, delivery)).await
             }
@@ -231,6 +247,7 @@ impl Api {
         sender: Arc<Sender>,
         workers: Workers,
         genesis: Option<GenesisFiles>,
+        quotas: Quotas,
     ) -> Self {
         let part_logs = Arc::new(sized_cache(PART_LOGS_BYTES));
         Self {
@@ -238,6 +255,7 @@ impl Api {
             sender,
             workers,
             genesis,
+            quotas,
             reads: Arc::default(),
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             overloaded_total: errors_total(&RpcError::OVERLOADED),

@@ -98,7 +98,7 @@ impl Client {
         match &reply {
             Ok(changes) if changes.len() > "[]".len() => match &self.origin {
                 Origin::Gateway => _ = self.relayed_polls.lock().insert(filter, moved),
-                Origin::Client(links, tcp) => {
+                Origin::Client(links, tcp, _) => {
                     *delivery = Some(tcp.clone().unless_abandoned(self.also_upstream(links, filter, moved)));
                 }
             },

@@ -31,7 +31,7 @@ pub(super) const REDO_WAIT: Duration = Duration::from_secs(8);
 const REDO_CHECK: Duration = Duration::from_millis(50);
 
 /// How many simple reads a method counts as, going by the memory that it can take.
-fn weight(method: &str, params: Option<&str>) -> u32 {
+pub(super) fn weight(method: &str, params: Option<&str>) -> u32 {
     match method {
         "flotilla_getRecord" | "debug_traceTransaction" => 256,
         "flotilla_getWitness" | "flotilla_getGenesis" | "flotilla_getProof" => 256,
@@ -142,7 +142,7 @@ impl Client {
         method: &str,
         params: Option<&str>,
     ) -> Reply {
-        let Origin::Client(links, _) = &self.origin else {
+        let Origin::Client(links, ..) = &self.origin else {
             return Err(RpcError::unavailable("this gateway only sends"));
         };
         metrics::counter!("flotilla_gateway_relayed_total").increment(1);
@@ -154,7 +154,7 @@ impl Client {
 
     /// The full gateway holds a subscription's events back until the client has its id.
     pub(super) fn start_relayed_once_delivered(&self, id: &Json) -> Option<Delivery> {
-        let Origin::Client(links, _) = &self.origin else { return None };
+        let Origin::Client(links, ..) = &self.origin else { return None };
         let (links, connection, params) = (links.clone(), self.connection.clone(), format!("[{id}]"));
         Some(Delivery::new(move |is_delivered| {
             let method = if is_delivered { super::subscriptions::START } else { "eth_unsubscribe" };

@@ -135,11 +135,12 @@ impl Api {
         connection: &Connection,
         url: Option<Chain>,
         params: &Params<'_>,
+        refusal: Option<Refusal>,
     ) -> Reply {
         params.at_most(1)?;
         let transaction = self.decode(url, params.required(0)?)?;
         let (hash, wait) = (transaction.hash, limits::SEND_TIMEOUT);
-        let is_new = timeout(wait, self.commit_if_new(connection, transaction)).await;
+        let is_new = timeout(wait, self.commit_if_new(connection, transaction, refusal)).await;
         match is_new.unwrap_or_else(|_| Err(timed_out(wait))) {
             Ok(true) => Ok(Json::of(&hash)),
             Ok(false) => Err(RpcError::AlreadyKnown),
@@ -154,6 +155,7 @@ impl Api {
         &self,
         connection: &Connection,
         transaction: Transaction,
+        refusal: Option<Refusal>,
     ) -> Result<bool, Failure> {
         let (home, hash) = (transaction.home, transaction.hash);
         if self.sender.home_of(&hash).is_some() {
@@ -166,7 +168,10 @@ impl Api {
                 return Ok(false);
             }
         }
-        let sent = self.sender.send(transaction, Terms::default()).map_err(Failure::Refused)?;
+        let sent = self
+            .sender
+            .send(transaction, Terms { refusal, expires_at_ms: None })
+            .map_err(Failure::Refused)?;
         if sent.is_repeat {
             return Ok(false);
         }

@@ -114,6 +114,7 @@ async fn over_http(
     body: Body,
 ) -> Response {
     let accepts_encodings = headers.contains_key(ACCEPT_ENCODING);
+    let payer = api.quotas.payer(&headers, connection.id().address);
     drop(headers);
     let body = timeout(limits::BODY_WAIT, receive(body, &connection)).await;
     let body = match body.unwrap_or(Err(StatusCode::REQUEST_TIMEOUT)) {
@@ -126,7 +127,7 @@ async fn over_http(
     };
     connection.begin_request();
     let _request = connection.charge(body.capacity());
-    let client = Client::new(api, connection, Origin::Client(links, tcp), chain, None);
+    let client = Client::new(api, connection, Origin::Client(links, tcp, payer), chain, None);
     let mut text =
         answer(&client, &body, Polling::Steady).await.map(|answer| answer.text).unwrap_or_default();
     let length = [(CONTENT_LENGTH, text.len())];
@@ -164,8 +165,9 @@ async fn over_socket(
 ) -> Response {
     // A link that earlier HTTP requests made on this connection has nowhere to send notifications.
     let links = Links::default();
+    let payer = api.quotas.payer(request.headers(), connection.id().address);
     match chain_in(&api, &path) {
-        Ok(chain) => socket::accept(request, api, connection, Origin::Client(links, tcp), chain),
+        Ok(chain) => socket::accept(request, api, connection, Origin::Client(links, tcp, payer), chain),
         Err(number) => no_such_chain(number),
     }
 }

@@ -94,7 +94,6 @@ pub struct Sender {
 }
 
 /// What applies to one send. A copy of a pending transaction ignores it.
-#[derive(Default)]
 pub struct Terms {
     /// Why its client may add no transaction now.
     pub refusal: Option<Refusal>,
