@@ -1,8 +1,9 @@
-//! An export put together from a public gateway.
+//! What a public gateway gives: an export, or the genesis and the records for a follower.
 
 use alloy_primitives::{B256, Bytes, U64};
 use anyhow::{Context, Result, ensure};
-use flotilla_check::Gateways;
+use flotilla_check::{Gateways, Source};
+use flotilla_follower::{Unavailable, Upstream};
 use flotilla_load::Population;
 use flotilla_protocol::{
     Chain, ChainIds, ChainSet, MAX_CHAINS, Params, Record, RecordHash, Shard, Slot, codec,
@@ -56,13 +57,12 @@ struct Roots {
     state_root: Option<B256>,
 }
 
-struct Gateway(Gateways);
+pub struct Gateway(Gateways);
 
 /// Fetches a slot, with the witness of `only` that chain, or else of all.
 pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Result<Export> {
-    let gateway = Gateway(Gateways::new(&[url], None));
+    let gateway = Gateway::new(url);
     let params = gateway.params()?;
-    ensure!((1..=MAX_CHAINS).contains(&params.chains), "no network has {} chains", params.chains);
     let (header, roots) = gateway.verified(slot)?;
     let record = gateway.record(slot, &header, params.all_chains(), params.chain_ids)?;
     let is_same =
@@ -84,14 +84,44 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
     Ok(Export { trusted, record, witnesses })
 }
 
+pub struct FinalRecords {
+    pub gateway: Gateway,
+    pub ids: ChainIds,
+}
+
+impl Upstream for FinalRecords {
+    fn newest_final(&self) -> Result<Slot, Unavailable> {
+        Ok(self.gateway.0.newest_final(0)?)
+    }
+
+    fn fetch(&self, slot: Slot, chains: ChainSet) -> Result<(Record, Vec<RootPair>), Unavailable> {
+        let (header, roots) = self.gateway.verified(slot)?;
+        Ok((self.gateway.record(slot, &header, chains, self.ids)?, roots))
+    }
+}
+
 impl Gateway {
+    pub fn new(url: String) -> Self {
+        Self(Gateways::new(&[url], None))
+    }
+
+    pub fn genesis(&self) -> Result<Box<dyn GenesisState>> {
+        let Network { genesis, population, .. } = self.network()?;
+        let Some(population) = population else { return Ok(Box::new(genesis)) };
+        population.validate()?;
+        Ok(Box::new(population.state(genesis)))
+    }
+
     fn genesis_bytes(&self, offset: usize, length: usize) -> Result<GenesisBytes> {
         Ok(self.0.call("flotilla_getGenesisBytes", json!([U64::from(offset), U64::from(length)]))?)
     }
 
-    fn params(&self) -> Result<Params> {
+    pub fn params(&self) -> Result<Params> {
         // Gateways before 0.3.0 give only the whole genesis.
-        self.genesis_bytes(0, 0).map(|piece| piece.params).or_else(|_| Ok(self.network()?.params))
+        let params = self.genesis_bytes(0, 0).map(|piece| piece.params);
+        let params = params.or_else(|_| self.network().map(|network| network.params))?;
+        ensure!((1..=MAX_CHAINS).contains(&params.chains), "no network has {} chains", params.chains);
+        Ok(params)
     }
 
     /// Fetches the genesis whole, or in pieces if it is too large for that.
@@ -153,14 +183,7 @@ impl Gateway {
     fn rebuild(&self, record: &Record, chains: ChainSet, ids: ChainIds) -> Result<Witnesses> {
         let slot = record.header.slot();
         eprintln!("rebuilding the witnesses from genesis and {} records", slot - 1);
-        let network = self.network()?;
-        let genesis: Box<dyn GenesisState> = match network.population {
-            Some(population) => {
-                population.validate()?;
-                Box::new(population.state(network.genesis))
-            }
-            None => Box::new(network.genesis),
-        };
+        let genesis = self.genesis()?;
         let start = |chain| {
             let mut keys = Vec::new();
             genesis.produce_all(chain, &mut |key, value| keys.push((key, value)));

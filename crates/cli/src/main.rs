@@ -65,6 +65,8 @@ enum Command {
     Export(export::Args),
     /// Replay an export, with no network and no state
     Verify(verify::Args),
+    /// Verify every final record with no keys, keep all history, and serve reads
+    Follow(follow::Args),
     /// Replay the final records, and check a load's history against the promises
     Check(check::Args),
     /// Send a workload to a running cluster, and record what clients are told
@@ -102,6 +104,7 @@ fn main() {
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),
+        Command::Follow(args) => block_on(follow::run(args)),
         Command::Check(args) => block_on(check::run(args)),
         Command::Load(args) => block_on(load::run(args)),
         Command::Mark(args) => mark::run(args),

@@ -4,7 +4,7 @@ use crate::render::Json;
 use alloy_primitives::{Bytes, TxHash, U64};
 use alloy_sol_types::{Panic, Revert, SolError};
 use flotilla_machine::IChains;
-use flotilla_protocol::{Overload, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
+use flotilla_protocol::{Chain, Overload, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
 use flotilla_view::FetchError;
 use serde::Serialize;
 
@@ -66,6 +66,8 @@ pub enum RpcError {
     NoKeys,
     #[error("historical state is not available: the kept window starts at block {oldest}")]
     Pruned { oldest: Slot },
+    #[error("this follower does not hold chain {0}")]
+    NotFollowed(Chain),
     /// The same request would fail again.
     #[error("{0}")]
     Limit(String),

@@ -16,6 +16,7 @@ mod error;
 #[cfg(test)]
 mod fixtures;
 mod follow;
+mod history;
 mod ledger;
 mod limits;
 mod message;
@@ -28,6 +29,7 @@ mod upstream;
 mod workers;
 
 pub use follow::Events;
+pub use history::{FinalHeader, History, HistoryError, Listing, serve_history};
 pub use methods::GenesisFiles;
 
 use flotilla_lanes::Tuning;
@@ -108,7 +110,7 @@ async fn serve(
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
     let quotas = clients::Quotas::new(node.cluster.quotas.clone());
-    let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis, quotas));
+    let api = Arc::new(methods::Api::new(mirror.clone(), Some(sender.clone()), workers, genesis, quotas));
     let followed = sender.followed.clone();
     let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
     let events = events.unwrap_or_else(|| follow_log(&followed, select));

@@ -94,6 +94,8 @@ pub const LOG_REPLY_BYTES: usize = 64 << 20;
 pub const POLL_REPLY_BYTES: usize = 10_000_000;
 /// Keys in one `eth_getStorageValues`.
 pub const STORAGE_VALUES: usize = 1_024;
+/// One page of an address's transactions.
+pub const LISTINGS: usize = 1_000;
 pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
 /// Addresses and topics in one log query, filter or subscription.
 pub const FILTER_TERMS: usize = 10_000;

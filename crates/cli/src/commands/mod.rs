@@ -5,6 +5,7 @@ pub mod bench;
 pub mod check;
 pub mod demo;
 pub mod export;
+pub mod follow;
 pub mod load;
 pub mod mark;
 pub mod node;

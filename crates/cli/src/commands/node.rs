@@ -153,7 +153,7 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
 }
 
 /// Logs to standard error: plain text on a terminal, and otherwise one JSON object a line.
-fn start_logging() {
+pub fn start_logging() {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     // A failed write, as to a full disk, would be reported with `eprintln!`, which then panics.
     let logs = tracing_subscriber::fmt()

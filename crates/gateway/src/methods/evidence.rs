@@ -60,7 +60,7 @@ impl Api {
             return Ok(Json::null());
         };
         hold(PIECE_BYTES)?;
-        let (shards, mut witnesses) = (self.mirror.shards(), Vec::new());
+        let (shards, mut witnesses) = (self.mirror.shards()?, Vec::new());
         for shard in shards.witnessed_in(chain, slot) {
             let request = Witness { shard, slot, record: header.hash };
             // The witness, its encoding, and that in hex.
@@ -120,7 +120,7 @@ impl Api {
 
         let storage = words.iter().map(|word| Key::Storage(address, *word));
         let keys = Vec::from_iter(storage.chain([Key::Account(address)]));
-        let (shards, accesses) = (self.mirror.shards(), Accesses::reading(&keys));
+        let (shards, accesses) = (self.mirror.shards()?, Accesses::reading(&keys));
         let prove = async |shard: Shard| {
             let witness = shards.prove(&Prove { shard, slot, keys: keys.clone() }).await?;
             hold(witness.len()).map(|()| (shard, Bytes::from(witness)))

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod activity;
+mod addresses;
 mod blocks;
 mod calls;
 mod evidence;
@@ -41,7 +42,7 @@ use crate::{
     mirror::Mirror,
     render::Json,
     send::Sender,
-    upstream::{Links, SETTLE_POLL},
+    upstream::{Links, SETTLE_POLL, Upstream},
     workers::Workers,
 };
 use flotilla_protocol::{Chain, ChainIds, ChainSet, Overload, Refusal};
@@ -68,7 +69,8 @@ pub type Reply = Result<Json, RpcError>;
 
 pub struct Api {
     mirror: Arc<Mirror>,
-    sender: Arc<Sender>,
+    /// A follower has none.
+    sender: Option<Arc<Sender>>,
     workers: Workers,
     genesis: Option<GenesisFiles>,
     pub quotas: Quotas,
@@ -177,6 +179,12 @@ impl Client {
         };
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
         let reply = match (method, &self.subscriptions) {
+            _ if api.sender.is_none() && (Self::is_send(call) || method == "eth_fillTransaction") => {
+                Err(RpcError::MethodNotFound(
+                    method.chars().take(64).collect(),
+                    ": a follower only reads, so ask a gateway",
+                ))
+            }
             ("eth_sendRawTransactionSync", _) => {
                 match api.send_and_wait(&self.connection, chain, raw_params, self.refusal_of_sync_send()) {
                     Ok(reply) => reply.await,
@@ -195,7 +203,7 @@ impl Client {
             ("eth_getFilterChanges", _) => {
                 Box::pin(self.poll_filter(chain, raw_params, polling, delivery)).await
             }
-            ("eth_subscribe" | "eth_unsubscribe", Some(open)) => match &api.sender.upstream {
+            ("eth_subscribe" | "eth_unsubscribe", Some(open)) => match api.upstream() {
                 Some(upstream) if !open.is_about_reorgs(method, &params()?) => {
                     let reply = Box::pin(self.relay(upstream, chain, method, raw_params)).await;
                     let id = reply.as_ref().ok().filter(|_| method == "eth_subscribe");
@@ -244,7 +252,7 @@ fn errors_total(error: &RpcError) -> metrics::Counter {
 impl Api {
     pub fn new(
         mirror: Arc<Mirror>,
-        sender: Arc<Sender>,
+        sender: Option<Arc<Sender>>,
         workers: Workers,
         genesis: Option<GenesisFiles>,
         quotas: Quotas,
@@ -277,16 +285,21 @@ impl Api {
         select_all(self.fanouts.iter().map(|fanout| Box::pin(fanout.run(&self.mirror)))).await.0
     }
 
+    /// Only a gateway that only sends has one.
+    fn upstream(&self) -> Option<&Arc<Upstream>> {
+        self.sender.as_ref()?.upstream.as_ref()
+    }
+
     pub fn chain_ids(&self) -> ChainIds {
         self.mirror.params.chain_ids
     }
 
     /// The URL's chain, or at `/any` all.
     fn chains_at(&self, url: Option<Chain>) -> ChainSet {
-        url.map_or(self.mirror.params.all_chains(), ChainSet::only)
+        url.map_or(self.mirror.source.chains(self.mirror.params.all_chains()), ChainSet::only)
     }
 
     pub fn has_chain(&self, chain: Chain) -> bool {
-        self.mirror.params.all_chains().contains(chain)
+        self.chains_at(None).contains(chain)
     }
 }

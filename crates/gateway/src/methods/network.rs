@@ -20,7 +20,8 @@ const JOURNAL_BYTES: usize = 4;
 impl Api {
     pub(super) async fn network_status(&self) -> Reply {
         self.mirror.catch_up().await?;
-        let (lease, wait) = (self.mirror.lease(), self.sender.longest_wait());
+        let (lease, wait) =
+            (self.mirror.lease(), self.sender.as_ref().map(|it| it.longest_wait()).unwrap_or_default());
         let (progress, now) = (self.mirror.progress(), Instant::now());
         let reorgs = progress.reorgs.iter().map(|reorg| {
             json!({
@@ -116,7 +117,7 @@ impl Api {
     pub(super) async fn transaction_status(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let hash = params.required(0)?;
         self.mirror.catch_up().await?;
-        let likely = self.sender.home_of(&hash).or(url);
+        let likely = self.sender.as_ref().and_then(|sender| sender.home_of(&hash)).or(url);
         let (state, slot, chains, revisions) = match self.mirror.fate(likely, hash).await? {
             Some(Fate::Executed { slot, is_final, chains, revisions }) => {
                 (if is_final { "final" } else { "executed" }, Some(slot), chains, revisions)

@@ -1,7 +1,12 @@
 //! The `pending` nonce: the next one to sign, given what this gateway holds.
 
 use super::{Client, Polling, Reply, reads::REDO_WAIT};
-use crate::{error::RpcError, message::Params, render::Json, send::Nonce};
+use crate::{
+    error::RpcError,
+    message::Params,
+    render::Json,
+    send::{Nonce, Sender},
+};
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, TxHash, U64};
 use flotilla_protocol::Chain;
@@ -27,7 +32,10 @@ impl Client {
         params: Option<&str>,
         polling: Polling,
     ) -> Reply {
-        let (sender, deadline) = (&self.api.sender, Instant::now() + REDO_WAIT);
+        let Some(sender) = &self.api.sender else {
+            return self.read(Some(home), METHOD, params, polling).await;
+        };
+        let deadline = Instant::now() + REDO_WAIT;
         sender.await_signers().await;
         let (mut carriers, mut charge) = (sender.carriers(home, signer), self.connection.charge(0));
         if !carriers.is_empty() {
@@ -40,7 +48,7 @@ impl Client {
                 return Ok(reply);
             }
             for (_, hash) in carriers.extract_if(.., |(carried, _)| *carried == nonce) {
-                timeout_at(deadline, Box::pin(self.await_carrier(hash, polling)))
+                timeout_at(deadline, Box::pin(self.await_carrier(sender, hash, polling)))
                     .await
                     .or(Err(RpcError::NonceCarried(hash)))??;
             }
@@ -48,8 +56,7 @@ impl Client {
     }
 
     /// Waits while the transaction is pending, unless there is a gap in its sender's nonces before it.
-    async fn await_carrier(&self, hash: TxHash, polling: Polling) -> Result<(), RpcError> {
-        let sender = &self.api.sender;
+    async fn await_carrier(&self, sender: &Sender, hash: TxHash, polling: Polling) -> Result<(), RpcError> {
         loop {
             let Some((_, Nonce { home, signer, nonce })) = sender.get(&hash) else { return Ok(()) };
             let params = format!(r#"["{signer}","pending"]"#);

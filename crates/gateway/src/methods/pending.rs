@@ -26,18 +26,19 @@ impl Api {
         method: &str,
         params: Option<&str>,
     ) -> Option<Amendment> {
+        let sender = self.sender.as_ref()?;
         let params = || Params::parse(params).ok();
         let hash = || params()?.required::<TxHash>(0).ok();
-        let pending = || self.sender.get(&hash()?).filter(|(_, nonce)| Some(nonce.home) == chain);
+        let pending = || sender.get(&hash()?).filter(|(_, nonce)| Some(nonce.home) == chain);
         match method {
             "eth_getTransactionCount" => {
-                Some(Amendment::Nonces(self.sender.pending_nonces(chain?, next_nonce_of(&params()?)?)))
+                Some(Amendment::Nonces(sender.pending_nonces(chain?, next_nonce_of(&params()?)?)))
             }
             "eth_getTransactionByHash" => {
                 pending().map(|(raw, nonce)| Amendment::Transaction(raw, nonce.signer))
             }
             "eth_getRawTransactionByHash" | "debug_getRawTransaction" => Some(Amendment::Raw(pending()?.0)),
-            "flotilla_getTransactionStatus" => self.sender.home_of(&hash()?).map(Amendment::Pending),
+            "flotilla_getTransactionStatus" => sender.home_of(&hash()?).map(Amendment::Pending),
             _ => None,
         }
     }
@@ -52,8 +53,11 @@ impl Api {
             "eth_getRawTransactionByHash" | "debug_getRawTransaction" => !result.is_null(),
             _ => false,
         };
-        if is_shown && let Ok(hash) = Params::parse(params).and_then(|params| params.required(0)) {
-            self.sender.note_shown(&hash);
+        if is_shown
+            && let Some(sender) = &self.sender
+            && let Ok(hash) = Params::parse(params).and_then(|params| params.required(0))
+        {
+            sender.note_shown(&hash);
         }
     }
 }

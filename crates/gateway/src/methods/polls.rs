@@ -75,7 +75,9 @@ impl Client {
         let filter = asked.at_most(1).and(asked.required(0))?;
         // On a socket, nothing shows that a client has given a poll up.
         let (is_on_socket, deadline) = (self.subscriptions.is_some(), Instant::now() + limits::POLL_PATIENCE);
-        if is_on_socket && !self.api.sender.steady.holds_at(std::time::Instant::now()) {
+        if is_on_socket
+            && self.api.sender.as_ref().is_some_and(|it| !it.steady.holds_at(std::time::Instant::now()))
+        {
             return Err(RpcError::unavailable("this gateway has just stood still: poll again"));
         }
         if !self.api.polls.open(filter).await {
@@ -83,7 +85,7 @@ impl Client {
         }
         let moved = self.end_unless_delivered(filter);
         let read = self.read(chain, "eth_getFilterChanges", params, polling);
-        let reply = if is_on_socket && self.api.sender.upstream.is_none() {
+        let reply = if is_on_socket && self.api.upstream().is_none() {
             match timeout_at(deadline, read).await {
                 Ok(reply) => reply,
                 Err(_) if polling == Polling::Steady => {
@@ -102,7 +104,7 @@ impl Client {
                     *delivery = Some(tcp.clone().unless_abandoned(self.also_upstream(links, filter, moved)));
                 }
             },
-            Err(RpcError::UnknownFilter) if self.api.sender.upstream.is_some() => drop(moved),
+            Err(RpcError::UnknownFilter) if self.api.upstream().is_some() => drop(moved),
             _ => moved.confirm(),
         }
         reply
@@ -128,7 +130,7 @@ impl Client {
 
     /// Also tells the full gateway, if the filter is there. Other gateways may be asked for it too.
     fn also_upstream(&self, links: &Links, filter: U128, moved: Delivery) -> Delivery {
-        let Some(upstream) = self.api.sender.upstream.clone() else { return moved };
+        let Some(upstream) = self.api.upstream().cloned() else { return moved };
         let (links, connection) = (links.clone(), self.connection.clone());
         let pushes = self.subscriptions.as_ref().map(|open| open.socket.clone());
         let runtime = tokio::runtime::Handle::current();

@@ -58,7 +58,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
         "flotilla_getProof" => 3,
         "flotilla_getWitness" | "flotilla_getGenesisBytes" | "flotilla_getLogsAfter" | "eth_simulateV1" => 2,
         "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => 2,
-        "eth_getStorageValues" => 2,
+        "eth_getStorageValues" | super::addresses::METHOD => 2,
         "eth_getHeaderByNumber" | "eth_getHeaderByHash" => 1,
         "eth_baseFee" => 0,
         "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => 1,
@@ -110,7 +110,7 @@ impl Client {
                 charge.try_grow(bytes).map(|()| Some(charge))?
             }
         };
-        let result = match &self.api.sender.upstream {
+        let result = match self.api.upstream() {
             Some(upstream) if !needs_no_frames(method) => {
                 let result = Box::pin(self.relay(upstream, url, method, params)).await?;
                 self.api.note_shown(method, params, &result);
@@ -339,6 +339,7 @@ impl Api {
             "flotilla_getProof" => self.proof(chain?, params).await,
             "flotilla_getTransactionStatus" => self.transaction_status(url, params).await,
             "flotilla_getLogsAfter" => self.logs_after(url, params).await,
+            super::addresses::METHOD => self.transactions_by_address(url, params).await,
             "flotilla_getJournal" => self.journal(url, params).await,
             _ => Err(super::unserved::not_found(method)),
         }

@@ -14,13 +14,13 @@ use crate::{
     limits,
     message::{Call, Params, only_bytes},
     render::Json,
-    send::{Origin, Outcome, Sent, Terms},
+    send::{Origin, Outcome, Sender, Sent, Terms},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
 use serde::Deserialize;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 #[derive(Default, Deserialize)]
@@ -41,6 +41,10 @@ impl Client {
 }
 
 impl Api {
+    fn sender(&self) -> &Arc<Sender> {
+        self.sender.as_ref().expect("a follower refuses sends before they come here")
+    }
+
     /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
     ///
     /// The future does not hold the transaction, since thousands of them wait at once.
@@ -62,7 +66,7 @@ impl Api {
         let (hash, terms) =
             (transaction.hash, Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) });
         let fail = move |failure| self.fail(Method::Sync, hash, failure);
-        let entry = match self.sender.has_likely_executed(&hash) {
+        let entry = match self.sender().has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
             false => self.send_for_entry(connection, transaction, terms).map_err(fail)?.right_future(),
         };
@@ -76,7 +80,7 @@ impl Api {
     }
 
     async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {
-        let sender = self.sender.clone();
+        let sender = self.sender().clone();
         let entry = look_up(connection, async move { sender.bring_up_to_date(entry).await }, bytes_of).await;
         entry.map_err(not_found_out)?.ok_or_else(|| Failure::Unknown("a reorg revoked its receipt".into()))
     }
@@ -86,7 +90,7 @@ impl Api {
         connection: &Connection,
         transaction: &Transaction,
     ) -> Result<Option<Placed>, Failure> {
-        let (sender, home, hash) = (self.sender.clone(), transaction.home, transaction.hash);
+        let (sender, home, hash) = (self.sender().clone(), transaction.home, transaction.hash);
         look_up(connection, async move { sender.find_current(home, hash).await }, bytes_of)
             .await
             .map_err(not_found_out)
@@ -110,7 +114,7 @@ impl Api {
         transaction: Transaction,
         terms: Terms,
     ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
-        let sent = self.sender.send(transaction, terms).map_err(Failure::Refused)?;
+        let sent = self.sender().send(transaction, terms).map_err(Failure::Refused)?;
         Ok(self.await_entry(connection, sent).map_ok(|(entry, _)| entry))
     }
 
@@ -158,18 +162,18 @@ impl Api {
         refusal: Option<Refusal>,
     ) -> Result<bool, Failure> {
         let (home, hash) = (transaction.home, transaction.hash);
-        if self.sender.home_of(&hash).is_some() {
+        if self.sender().home_of(&hash).is_some() {
             return Ok(false);
         }
-        if self.sender.has_likely_executed(&hash) {
-            let sender = self.sender.clone();
+        if self.sender().has_likely_executed(&hash) {
+            let sender = self.sender().clone();
             let search = look_up(connection, async move { sender.has_executed(home, hash).await }, |_| 0);
             if search.await.map_err(not_found_out)? {
                 return Ok(false);
             }
         }
         let sent = self
-            .sender
+            .sender()
             .send(transaction, Terms { refusal, expires_at_ms: None })
             .map_err(Failure::Refused)?;
         if sent.is_repeat {
@@ -187,10 +191,10 @@ impl Api {
         let in_ledger = self.mirror.ledger().ok().and_then(|ledger| {
             let revoked = || ledger.awaits_redo(&hash).then_some(Known::Unsettled);
             // A gateway that is behind may hold a receipt that is long revoked.
-            let executed = if self.sender.is_current() { Known::Executed } else { Known::Unsettled };
+            let executed = if self.sender().is_current() { Known::Executed } else { Known::Unsettled };
             ledger.executed(&hash).map(|_| executed).or_else(revoked)
         });
-        let earlier = || if self.sender.may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
+        let earlier = || if self.sender().may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
         verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier))
     }
 

@@ -25,7 +25,7 @@ use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{U64, U128};
 use alloy_rpc_types_eth::Filter;
 use flotilla_protocol::{Chain, Slot};
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
@@ -149,7 +149,8 @@ impl Subscriptions {
             let Ok(()) = started.await else { return };
             let Err(reason) = tokio::select! {
                 ended = feed => ended,
-                () = api.sender.cut_off() => Err("this gateway is cut off from the settlement log"),
+                Some(()) = OptionFuture::from(api.sender.as_ref().map(|sender| sender.cut_off())) =>
+                    Err("this gateway is cut off from the settlement log"),
             };
             _ = socket.send(Push::Broken(reason)).await;
         };

@@ -125,7 +125,7 @@ impl Api {
         tracing: Tracing,
     ) -> Result<Vec<(TxHash, Json)>, RpcError> {
         let mut state = self.mirror.state_after(Some(block.slot - 1))?;
-        let record = self.mirror.record(block.slot, self.mirror.params.all_chains()).await?;
+        let record = self.mirror.record(block.slot, self.chains_at(None)).await?;
         let record = record.filter(|(record, _)| record.header.env.branch == block.branch);
         let (record, _) = record.ok_or(RpcError::Superseded)?;
         let env = Env::new(&self.mirror.params, &record.header.env);

@@ -124,13 +124,12 @@ impl Mirror {
 
     async fn logged_header(&self, slot: Slot) -> Result<SlotHeader, RpcError> {
         let fetch = async {
-            let found = self.log.header(slot).await.map_err(RpcError::unavailable)?;
-            let found = found.filter(|found| found.is_final);
+            let found = self.source.header(slot).await?;
             let found =
                 found.ok_or_else(|| RpcError::unavailable("the log does not have that final slot"))?;
             Ok(SlotHeader {
                 roots: found.roots,
-                ..SlotHeader::new(found.header, Stage::Final, self.params.chain_ids)
+                ..SlotHeader::new(found.record, Stage::Final, self.params.chain_ids)
             })
         };
         self.headers.get_or_insert_async(&slot, fetch).await
@@ -161,7 +160,7 @@ impl Mirror {
             0 => Vec::new(),
             bytes => {
                 hold(bytes as usize)?;
-                self.view.shards().parts(chain, slot, None).await?
+                self.source.parts(chain, slot, None).await?
             }
         };
         checked(Block { chain, header, state_root: None, parts }).map(Some)
@@ -182,7 +181,7 @@ impl Mirror {
         let held: Vec<_> =
             (first.max(stored + 1)..=last).filter_map(|slot| ledger.block(chain, slot)).collect();
         let fetch = move |slot| async move {
-            let parts = self.view.shards().parts(chain, slot, None).await?;
+            let parts = self.source.parts(chain, slot, None).await?;
             // Only another history has a block empty that is not, and no node of one is believed.
             if parts.is_empty() {
                 return Ok(None);
@@ -211,7 +210,7 @@ impl Mirror {
             Record { header: header.record, blocks: chains.iter().map(|chain| (chain, Vec::new())).collect() }
         } else {
             hold(chains.iter().map(|chain| header.record.blocks[chain.index()].bytes as usize).sum())?;
-            self.log.read_record(slot, header.hash, chains).await.map_err(RpcError::unavailable)?
+            self.source.record(header.record, chains).await?
         };
         Ok(Some((record, Stage::Final)))
     }

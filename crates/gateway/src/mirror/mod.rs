@@ -9,15 +9,18 @@ mod position;
 mod progress;
 mod revised;
 mod roots;
+mod source;
 mod state;
 mod transactions;
 
+pub use source::Source;
 pub use state::State;
 pub use transactions::Fate;
 
 use crate::{
     block::{Placed, PlacedPart, SlotHeader},
     error::RpcError,
+    history::History,
     ledger::{Inherited, Ledger},
 };
 use alloy_primitives::TxHash;
@@ -44,8 +47,7 @@ const UNREAD_REORGS: usize = 64;
 
 pub struct Mirror {
     pub params: Params,
-    log: LogClient,
-    view: SharedView,
+    pub source: Source,
     /// The view changes slot only while this is locked for writing, so the two agree on which is open.
     /// Whoever needs both locks takes the view's first, so that receipts never wait for that one.
     head: RwLock<Head>,
@@ -93,13 +95,21 @@ pub enum Upheaval {
 impl Mirror {
     /// `slot_bytes` is the ledger's budget.
     pub fn new(params: Params, log: LogClient, view: SharedView, slot_bytes: usize) -> Self {
+        Self::with(params, Position::new(Some(log.clone())), Source::Cluster(log, view), slot_bytes)
+    }
+
+    /// It is moved by [`Self::advance`], and follows no events.
+    pub fn of_history(params: Params, history: Arc<dyn History>) -> Self {
+        Self::with(params, Position::new(None), Source::Local(source::Local(history)), 0)
+    }
+
+    fn with(params: Params, position: Arc<Position>, source: Source, slot_bytes: usize) -> Self {
         let genesis = Arc::new(RecordHeader::genesis(&params));
         let ledger = Ledger::new(genesis.clone(), genesis.child(0, 0), slot_bytes, params.chain_ids);
         Self {
             params,
-            position: Position::new(log.clone()),
-            log,
-            view,
+            position,
+            source,
             head: RwLock::new(Head {
                 ledger,
                 lease: Lease::default(),
@@ -118,12 +128,31 @@ impl Mirror {
         }
     }
 
-    pub fn log(&self) -> &LogClient {
-        &self.log
+    /// For the code that follows the log or sends, which a local history has none of.
+    fn cluster(&self) -> (&LogClient, &SharedView) {
+        let Source::Cluster(log, view) = &self.source else { unreachable!("only a cluster has a log") };
+        (log, view)
     }
 
-    pub fn shards(&self) -> &flotilla_view::Shards {
-        self.view.shards()
+    pub fn log(&self) -> &LogClient {
+        self.cluster().0
+    }
+
+    pub fn shards(&self) -> Result<&flotilla_view::Shards, RpcError> {
+        let absent = || RpcError::Execution("a follower serves no proofs or witnesses: ask a gateway".into());
+        self.source.view().map(SharedView::shards).ok_or_else(absent)
+    }
+
+    /// Takes the newest record of a local history.
+    pub fn advance(&self, newest: Arc<RecordHeader>) {
+        let mut head = self.head.write();
+        head.ledger.restart(newest.clone(), newest.child(newest.env.branch, 0));
+        head.progress = Progress::new(Instant::now());
+        head.caught_up = true;
+        drop(head);
+        self.position.set(Some(0));
+        self.sealed.send_replace(());
+        self.executed.send_replace(());
     }
 
     /// Adds a frame to the ledger.
@@ -149,7 +178,7 @@ impl Mirror {
 
     /// Adds to the view a frame that the ledger has.
     pub fn write(&self, parts: &[PlacedPart]) {
-        self.view.write().apply(parts.iter().map(|part| (part.outline.chain, &part.outline.changes)));
+        self.cluster().1.write().apply(parts.iter().map(|part| (part.outline.chain, &part.outline.changes)));
         self.executed.send_replace(());
     }
 
@@ -161,7 +190,7 @@ impl Mirror {
     /// Applies any event but a frame.
     pub fn observe(&self, event: &Event) {
         let mut evicted = Vec::new();
-        let mut view = self.view.write();
+        let mut view = self.cluster().1.write();
         let mut head = self.head.write();
         let was_closed = !head.may_answer();
         view.observe(event);

@@ -5,7 +5,7 @@ use flotilla_log::LogClient;
 use flotilla_protocol::LogIndex;
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, OptionFuture, Shared},
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -14,7 +14,8 @@ use tokio::{sync::watch, time::timeout};
 type Round = Shared<BoxFuture<'static, Result<(), RpcError>>>;
 
 pub struct Position {
-    log: LogClient,
+    /// A local history has none, and is never behind.
+    log: Option<LogClient>,
     /// The last event applied. `None` until the gateway has caught up.
     applied: watch::Sender<Option<LogIndex>>,
     /// The round of [`Self::catch_up`] that has not yet asked the log, and so can still be joined.
@@ -22,7 +23,7 @@ pub struct Position {
 }
 
 impl Position {
-    pub fn new(log: LogClient) -> Arc<Self> {
+    pub fn new(log: Option<LogClient>) -> Arc<Self> {
         Arc::new(Self { log, applied: watch::Sender::new(None), next_round: None.into() })
     }
 
@@ -43,7 +44,8 @@ impl Position {
         let round = tokio::spawn(async move {
             *self.next_round.lock() = None;
             let caught_up = async {
-                self.reach(self.log.committed().await.map_err(RpcError::unavailable)?).await;
+                let committed = OptionFuture::from(self.log.as_ref().map(LogClient::committed)).await;
+                self.reach(committed.unwrap_or(Ok(0)).map_err(RpcError::unavailable)?).await;
                 Ok(())
             };
             timeout(limits::CATCH_UP_TIMEOUT, caught_up).await.unwrap_or_else(|_| Err(behind()))

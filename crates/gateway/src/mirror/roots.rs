@@ -40,7 +40,7 @@ impl Mirror {
 
     /// Until slot 1 is verified, only the chain nodes know it. Their witnesses for that slot start from the same root.
     async fn genesis_root(&self, chain: Chain) -> Result<B256, RpcError> {
-        let shards = self.shards();
+        let shards = self.shards()?;
         let root_of = async |shard| {
             let witness = shards.prove(&Prove { shard, slot: 0, keys: Vec::new() }).await?;
             verify(shard, &witness, &Accesses::reading(&[]))

@@ -1,12 +1,12 @@
 //! The state of all chains at one point, with cold keys fetched on demand.
 
-use super::{Mirror, history::only_as_pending};
+use super::{Mirror, Source, history::only_as_pending};
 use crate::{clients::hold, error::RpcError};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes};
 use flotilla_machine::{Access, Overlay};
 use flotilla_protocol::{Account, Chain, Key, Slot, StateReader, Value};
-use flotilla_view::{ChainKey, LoadError, SharedView, Snapshot};
+use flotilla_view::{ChainKey, LoadError, Snapshot};
 use std::{
     collections::{HashMap, HashSet},
     sync::Weak,
@@ -19,7 +19,7 @@ pub struct State {
     /// The slot that the point ends, or lies in.
     pub slot: Slot,
     is_open: bool,
-    view: SharedView,
+    source: Source,
     /// `None` for a final slot that only the chain nodes still have.
     held: Option<Snapshot>,
     /// What the chain nodes said of such a slot.
@@ -57,24 +57,26 @@ impl Mirror {
 
     /// A key's newest value, if that is in memory.
     pub fn held(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let view = self.view.read();
+        let view = self.source.view()?.read();
         self.ledger().is_ok().then(|| view.get(chain, key))?
     }
 
     /// The state after what there is of a slot, by default the open one.
     pub fn state_after(&self, slot: Option<Slot>) -> Result<State, RpcError> {
-        let view = self.view.read();
+        let view = self.source.view().map(|shared| (shared, shared.read()));
         let open = self.ledger()?.open_env().slot;
         let slot = slot.unwrap_or(open);
         if slot > open {
             return Err(RpcError::UnknownBlock);
         }
-        let point = if slot == open { Some(view.head()) } else { view.end_of(slot) };
+        let held = view.and_then(|(shared, view)| {
+            Some(shared.snapshot(if slot == open { view.head() } else { view.end_of(slot)? }))
+        });
         Ok(State {
             slot,
             is_open: slot == open,
-            view: self.view.clone(),
-            held: point.map(|point| self.view.snapshot(point)),
+            source: self.source.clone(),
+            held,
             fetched: HashMap::new(),
             cold: None,
             reader: None,
@@ -88,22 +90,23 @@ impl Mirror {
 impl State {
     /// The same point, without this reader's changes.
     pub fn base(&self) -> Self {
-        let (slot, is_open, view, held) = (self.slot, self.is_open, self.view.clone(), self.held.clone());
+        let (slot, is_open, source, held) = (self.slot, self.is_open, self.source.clone(), self.held.clone());
         let (fetched, cold, reader, overrides, stored, cleared) = Default::default();
-        Self { slot, is_open, view, held, fetched, cold, reader, overrides, stored, cleared }
+        Self { slot, is_open, source, held, fetched, cold, reader, overrides, stored, cleared }
     }
 
     /// Fetches keys that a read found missing.
     pub async fn load(&mut self, keys: Vec<ChainKey>) -> Result<(), RpcError> {
         metrics::counter!("flotilla_gateway_cold_keys_total").increment(keys.len() as u64);
-        let Some(held) = &self.held else {
-            let values = self.view.shards().read_at(self.slot, &keys).await?;
+        let Some((held, view)) = self.held.as_ref().zip(self.source.view()) else {
+            // The open slot of a local history is empty.
+            let values = self.source.values(self.slot - u64::from(self.is_open), &keys).await?;
             let code = |value: &Value| if let Value::Code(code) = value { code.len() } else { 0 };
             hold(values.iter().map(|value| size_of::<(ChainKey, Value)>() + code(value)).sum())?;
             self.fetched.extend(keys.into_iter().zip(values));
             return Ok(());
         };
-        self.view.load(held.point(), keys).await.map_err(|error| match error {
+        view.load(held.point(), keys).await.map_err(|error| match error {
             LoadError::Gone(_) => RpcError::Superseded,
             LoadError::Fetch(error) => error.into(),
         })

@@ -153,7 +153,7 @@ impl Mirror {
         };
         let Some(home) = found.map(|found| found.home).or(losses.home) else { return Ok(None) };
         let stored_drops = match drops_through {
-            Some(through) => self.view.shards().locate(Sought::drops(home, hash, through)).await?.drops,
+            Some(through) => self.source.locate(Sought::drops(home, hash, through)).await?.drops,
             None => 0,
         };
         let revisions = losses.receipts.saturating_add(stored_drops);
@@ -224,7 +224,7 @@ impl Mirror {
     ) -> Result<Option<(Chain, Location)>, RpcError> {
         let Some(through) = through else { return Ok(None) };
         let asked =
-            join_all(chains.iter().map(|chain| self.view.shards().locate(Sought::new(chain, hash, through))));
+            join_all(chains.iter().map(|chain| self.source.locate(Sought::new(chain, hash, through))));
         let asked = asked.await;
         let answers =
             chains.iter().zip(&asked).filter_map(|(chain, answer)| Some((chain, answer.as_ref().ok()?)));
@@ -235,7 +235,7 @@ impl Mirror {
         let Some((chain, location, is_unproved)) = known.find(|(_, location, _)| location.slot <= finalized)
         else {
             // It is unknown only if every chain says so.
-            return asked.into_iter().find_map(Result::err).map_or(Ok(None), |error| Err(error.into()));
+            return asked.into_iter().find_map(Result::err).map_or(Ok(None), Err);
         };
         if is_unproved && self.stored_entry(chain, location, &hash).await?.is_none() {
             return Err(RpcError::unavailable("a chain node's transaction index is being rebuilt"));
@@ -251,9 +251,9 @@ impl Mirror {
         hash: &TxHash,
     ) -> Result<Option<Placed>, RpcError> {
         let block = self.final_header(at.slot).await?.block(chain);
-        let shards = self.view.shards().clone();
+        let source = self.source.clone();
         let fetch = async move {
-            let mut parts = shards.parts(chain, at.slot, Some(at.frame)).await?;
+            let mut parts = source.parts(chain, at.slot, Some(at.frame)).await?;
             parts.pop().ok_or_else(|| RpcError::unavailable("a chain node lacks part of a final block"))
         };
         self.parts.find((block, at.frame), fetch, hash).await

@@ -38,8 +38,8 @@ use backlog::Kind;
 use flotilla_protocol::{Chain, cluster::Role};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use rustix::process::{Resource, getrlimit};
-use std::{io, net::SocketAddr, sync::Arc};
-use tokio::time::timeout;
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc};
+use tokio::{net::TcpListener, time::timeout};
 use tower::util::MapResponseLayer;
 use tower_http::{cors::CorsLayer, decompression::RequestDecompressionLayer};
 
@@ -81,6 +81,16 @@ pub async fn serve(
     api: Arc<Api>,
 ) -> io::Result<()> {
     let listener = listener::bind(address)?;
+    tracing::info!(%address, "serving JSON-RPC");
+    match serve_on(listener, ready, clients, api).await {}
+}
+
+pub async fn serve_on(
+    listener: TcpListener,
+    ready: flotilla_net::Ready,
+    clients: Arc<Clients>,
+    api: Arc<Api>,
+) -> Infallible {
     let rpc = post(over_http).get(over_socket);
     let router = Router::new()
         .route("/", get(Html(include_str!("status.html"))).post(async || no_such_chain("")))
@@ -92,8 +102,7 @@ pub async fn serve(
         .layer(CorsLayer::permissive())
         .layer(MapResponseLayer::new(move |response| close_if(ready.is_stopping(), response)))
         .with_state(api);
-    tracing::info!(%address, "serving JSON-RPC");
-    match listener::serve(listener, clients, router).await {}
+    listener::serve(listener, clients, router).await
 }
 
 /// Has an HTTP client connect again for its next request, which a load balancer can then give to another gateway.

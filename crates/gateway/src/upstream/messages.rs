@@ -47,7 +47,7 @@ pub fn answer_senders(router: Router, mirror: &Arc<Mirror>, ready: Ready) -> Rou
                 match mirror.catch_up().await {
                     Err(_) => Health::Behind,
                     Ok(()) if is_stopping => Health::Stopping,
-                    Ok(()) if mirror.shards().were_all_reached() => Health::Well,
+                    Ok(()) if mirror.shards().is_ok_and(|shards| shards.were_all_reached()) => Health::Well,
                     Ok(()) => Health::LacksShards,
                 }
             }

@@ -129,7 +129,7 @@ impl Replay {
     /// Applies one chain's writes from before `frame`, and gives its part of that frame.
     fn advance(&mut self, state: &mut State, chain: Chain, frame: u32) -> Result<Part, RpcError> {
         let applied = self.applied.entry(chain).or_default();
-        for part in &self.record.blocks[&chain][applied.parts..] {
+        for part in &self.record.blocks.get(&chain).ok_or(RpcError::NotFollowed(chain))?[applied.parts..] {
             let part = part.decode()?;
             if part.frame == frame {
                 return Ok(part);

@@ -1,0 +1,140 @@
+//! A follower: a node with no keys, which verifies each final record and keeps all history.
+//!
+//! It holds the whole state of its chains, makes each block's witness from that, and replays the block as a verifier
+//! does. So it takes a gateway's word only for the genesis, and for which valid records are final. A slot is stored in
+//! one synced batch, and served only after that. The gateway's own methods serve the [`Store`].
+
+mod parties;
+mod state;
+mod store;
+mod verify;
+
+pub use store::Store;
+
+use flotilla_protocol::{
+    Chain, ChainSet, Params, Record, RecordHeader, Slot, codec::DecodeError, genesis::GenesisState,
+};
+use flotilla_verifier::RootPair;
+use rayon::prelude::*;
+use state::ChainState;
+use std::{
+    convert::Infallible,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const SLOTS_AHEAD: usize = 2;
+
+pub type Unavailable = Box<dyn std::error::Error + Send + Sync>;
+
+/// Where final records come from.
+pub trait Upstream: Send + 'static {
+    fn newest_final(&self) -> Result<Slot, Unavailable>;
+    /// The record with these chains' blocks, and every chain's published roots.
+    fn fetch(&self, slot: Slot, chains: ChainSet) -> Result<(Record, Vec<RootPair>), Unavailable>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the record of slot {0} is wrong: {1}")]
+    WrongRecord(Slot, Box<verify::Wrong>),
+    #[error(transparent)]
+    Rules(#[from] flotilla_protocol::UnknownRules),
+    #[error("the store failed: {0}")]
+    Database(#[from] fjall::Error),
+    #[error("the store is damaged, so follow into a new directory: {0}")]
+    Undecodable(#[from] DecodeError),
+    #[error("the stored state of chain {0} is damaged, so follow into a new directory")]
+    DamagedState(Chain),
+    #[error("the store needs a newer release")]
+    Version,
+}
+
+pub struct Follower {
+    store: Arc<Store>,
+    states: Vec<ChainState>,
+    newest: Arc<RecordHeader>,
+}
+
+/// What a follower follows. It is fixed at the first start.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Scope {
+    pub params: Params,
+    pub chains: ChainSet,
+}
+
+impl Follower {
+    /// `genesis` is needed only until it has been stored whole.
+    pub fn resume<E: From<Error>>(
+        store: Arc<Store>,
+        genesis: impl FnOnce() -> Result<Box<dyn GenesisState>, E>,
+    ) -> Result<Self, E> {
+        let newest = match store.newest()? {
+            Some(newest) => newest,
+            None => store.write_genesis(&*genesis()?)?,
+        };
+        let load = |chain: Chain| {
+            let state = ChainState::load(&store, chain)?;
+            let is_whole =
+                newest.roots.as_ref().is_none_or(|roots| roots[chain.index()].after == state.root());
+            is_whole.then_some(state).ok_or(Error::DamagedState(chain))
+        };
+        let states =
+            Vec::from_iter(store.scope.chains.iter()).into_par_iter().map(load).collect::<Result<_, _>>()?;
+        Ok(Self { store, states, newest: newest.record })
+    }
+
+    /// Blocks until a record is wrong or the store fails. `reached` hears the newest stored record, and whether that was
+    /// the network's newest final one when it was fetched.
+    pub fn run(
+        mut self,
+        upstream: impl Upstream,
+        mut reached: impl FnMut(&Arc<RecordHeader>, bool),
+    ) -> Result<Infallible, Error> {
+        let ((fetched, slots), first) = (mpsc::sync_channel(SLOTS_AHEAD), self.newest.slot() + 1);
+        let chains = self.store.scope.chains;
+        thread::spawn(move || fetch_all(&upstream, first, chains, &fetched));
+        reached(&self.newest, false);
+        loop {
+            let next = slots.recv().expect("fetching does not panic");
+            if let Some((record, roots)) = &next {
+                self.add(record, roots)?;
+            }
+            reached(&self.newest, next.is_none());
+        }
+    }
+}
+
+/// Sends each final slot in order, and `None` whenever there is no more for now.
+fn fetch_all(
+    upstream: &impl Upstream,
+    mut next: Slot,
+    chains: ChainSet,
+    fetched: &mpsc::SyncSender<Option<(Record, Vec<RootPair>)>>,
+) {
+    let mut newest = 0;
+    loop {
+        let mut fetch = || {
+            if next > newest {
+                newest = upstream.newest_final()?;
+            }
+            (next <= newest).then(|| upstream.fetch(next, chains)).transpose()
+        };
+        let pause = match fetch() {
+            Ok(slot) => {
+                let is_new = slot.is_some();
+                let Ok(()) = fetched.send(slot) else { return };
+                next += u64::from(is_new);
+                if is_new { Duration::ZERO } else { POLL_INTERVAL }
+            }
+            Err(error) => {
+                tracing::warn!(slot = next, %error, "cannot fetch a final record");
+                RETRY_PAUSE
+            }
+        };
+        thread::sleep(pause);
+    }
+}

@@ -1,0 +1,244 @@
+//! All history in one database. Numbers in keys are big-endian, and `!` marks those that sort newest first.
+//!
+//! | Keyspace | Key | Value |
+//! |---|---|---|
+//! | `scope` | `scope` | The store's version, and its [`Scope`] as JSON |
+//! | `headers` | slot | [`FinalHeader`]. The last is the newest slot that is stored whole. |
+//! | `parts` | chain, slot, frame | [`StoredPart`] |
+//! | `leaves` | chain, path | The newest value, unless it is absent |
+//! | `versions` | chain, path, !slot | The value that the slot wrote, which is empty if absent |
+//! | `hashes` | chain, hash | The [`Location`] of the transaction's entry |
+//! | `drops` | chain, hash, slot, frame, number | The [`Location`] that lists it as dropped |
+//! | `addresses` | address, !slot, !frame, !rank, chain | [`Listing`] |
+
+use crate::{Error, Scope, parties::parties};
+use alloy_primitives::{Address, B256};
+use fjall::{Database, Guard, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use flotilla_gateway::{FinalHeader, History, HistoryError, Listing};
+use flotilla_protocol::{
+    Chain, ChainSet, Key, RecordHeader, Slot, Totals, Value, codec,
+    genesis::GenesisState,
+    rpc::shard::{Location, Sighting, Sought, StoredPart},
+};
+use flotilla_verifier::Block;
+use rayon::prelude::*;
+use serde::de::DeserializeOwned;
+use std::{ops::RangeInclusive, path::Path};
+
+const VERSION: u32 = 1;
+const SCOPE: &str = "scope";
+const CACHE_BYTES: u64 = 1 << 30;
+
+pub struct Store {
+    pub scope: Scope,
+    database: Database,
+    headers: Keyspace,
+    parts: Keyspace,
+    leaves: Keyspace,
+    versions: Keyspace,
+    hashes: Keyspace,
+    drops: Keyspace,
+    addresses: Keyspace,
+}
+
+/// `None` deletes.
+pub(crate) struct Row<'a>(&'a Keyspace, Slice, Option<Slice>);
+
+fn key(chain: Chain, rest: &[&[u8]]) -> Slice {
+    [&[&[chain.number()][..]], rest].concat().concat().into()
+}
+
+fn version_key(chain: Chain, path: &B256, slot: Slot) -> Slice {
+    key(chain, &[&path[..], &(!slot).to_be_bytes()])
+}
+
+fn part_key(chain: Chain, slot: Slot, frame: u32) -> Slice {
+    key(chain, &[&slot.to_be_bytes(), &frame.to_be_bytes()])
+}
+
+fn listing_key(address: Address, Listing { slot, frame, rank, chain, .. }: &Listing) -> Vec<u8> {
+    [&address[..], &(!slot).to_be_bytes(), &(!frame).to_be_bytes(), &(!rank).to_be_bytes(), &[chain.number()]]
+        .concat()
+}
+
+fn value<T: DeserializeOwned>(row: Guard) -> Result<T, Error> {
+    Ok(codec::decode(&row.value()?)?)
+}
+
+fn get<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> Result<Option<T>, Error> {
+    Ok(keyspace.get(key)?.map(|bytes| codec::decode(&bytes)).transpose()?)
+}
+
+impl Store {
+    /// `scope` is asked for only if the store is new.
+    pub fn open<E: From<Error>>(dir: &Path, scope: impl FnOnce() -> Result<Scope, E>) -> Result<Self, E> {
+        // With more workers, one of them spins whenever another is compacting.
+        let database =
+            Database::builder(dir).cache_size(CACHE_BYTES).worker_threads(1).open().map_err(Error::from)?;
+        let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default).map_err(Error::from);
+        let scopes = keyspace(SCOPE)?;
+        let scope = match get::<(u32, String)>(&scopes, SCOPE.as_bytes())? {
+            Some((version, json)) => {
+                serde_json::from_str(&json).ok().filter(|_| version == VERSION).ok_or(Error::Version)?
+            }
+            None => {
+                let scope = scope()?;
+                let json = serde_json::to_string(&scope).expect("it has string keys");
+                scopes.insert(SCOPE, codec::encode(&(VERSION, json))).map_err(Error::from)?;
+                scope
+            }
+        };
+        Ok(Self {
+            scope,
+            headers: keyspace("headers")?,
+            parts: keyspace("parts")?,
+            leaves: keyspace("leaves")?,
+            versions: keyspace("versions")?,
+            hashes: keyspace("hashes")?,
+            drops: keyspace("drops")?,
+            addresses: keyspace("addresses")?,
+            database,
+        })
+    }
+
+    pub(crate) fn newest(&self) -> Result<Option<FinalHeader>, Error> {
+        self.headers.last_key_value().map(value).transpose()
+    }
+
+    /// The newest leaves whose paths have `bucket` as their first `bits`, in order.
+    pub(crate) fn leaves(
+        &self,
+        chain: Chain,
+        bits: u8,
+        bucket: u64,
+    ) -> impl Iterator<Item = Result<(B256, Slice), Error>> {
+        let first = bucket.unbounded_shl(64 - u32::from(bits));
+        let last = first | u64::MAX >> bits;
+        let paths = key(chain, &[&first.to_be_bytes()])..=key(chain, &[&last.to_be_bytes(), &[u8::MAX; 24]]);
+        self.leaves
+            .range(paths)
+            .map(|row| Ok(row.into_inner().map(|(key, value)| (B256::from_slice(&key[1..]), value))?))
+    }
+
+    /// A start that is cut short writes the same rows again.
+    pub(crate) fn write_genesis(&self, genesis: &dyn GenesisState) -> Result<FinalHeader, Error> {
+        let chunks = self
+            .scope
+            .chains
+            .iter()
+            .flat_map(|chain| (0..genesis.chunks(chain)).map(move |chunk| (chain, chunk)));
+        Vec::from_iter(chunks).into_par_iter().try_for_each(|(chain, chunk)| {
+            let mut rows = Vec::new();
+            genesis.produce(chain, chunk, &mut |key, value| {
+                rows.extend(
+                    value
+                        .leaf_bytes()
+                        .into_iter()
+                        .flat_map(|leaf| self.state_rows(chain, 0, &key.path(), &leaf)),
+                );
+            });
+            self.commit(rows, PersistMode::Buffer)
+        })?;
+        let header = FinalHeader { record: RecordHeader::genesis(&self.scope.params).into(), roots: None };
+        self.write(&header, Vec::new()).map(|()| header)
+    }
+
+    fn state_rows(&self, chain: Chain, slot: Slot, path: &B256, leaf: &[u8]) -> [Row<'_>; 2] {
+        [
+            Row(&self.leaves, key(chain, &[&path[..]]), (!leaf.is_empty()).then(|| leaf.into())),
+            Row(&self.versions, version_key(chain, path, slot), Some(leaf.into())),
+        ]
+    }
+
+    /// All that a verified block adds.
+    pub(crate) fn rows(&self, slot: Slot, block: &Block) -> Result<Vec<Row<'_>>, Error> {
+        let (chain, mut before) = (block.chain, Totals::default());
+        let writes =
+            block.accesses.all().iter().filter_map(|access| Some((&access.path, access.write.as_ref()?)));
+        let mut rows =
+            Vec::from_iter(writes.flat_map(|(path, leaf)| self.state_rows(chain, slot, path, leaf)));
+        let mut add = |keyspace, key, value: Vec<u8>| rows.push(Row(keyspace, key, Some(value.into())));
+        for packed in &block.parts {
+            let (part, frame) = (packed.encoded.decode()?, packed.frame);
+            let (place, location) = (part_key(chain, slot, frame), codec::encode(&Location { slot, frame }));
+            for entry in &part.entries {
+                let listing = Listing { hash: entry.context.hash, chain, slot, frame, rank: entry.rank };
+                add(&self.hashes, key(chain, &[&listing.hash[..]]), location.clone());
+                for party in entry.is_listed().then(|| parties(chain, entry)).into_iter().flatten() {
+                    add(&self.addresses, listing_key(party, &listing).into(), codec::encode(&listing));
+                }
+            }
+            for (number, hash) in (0u32..).zip(&part.dropped) {
+                add(
+                    &self.drops,
+                    key(chain, &[&hash[..], &place[1..], &number.to_be_bytes()]),
+                    location.clone(),
+                );
+            }
+            add(&self.parts, place, codec::encode(&StoredPart { before, part: packed.encoded.clone() }));
+            before += part.totals();
+        }
+        Ok(rows)
+    }
+
+    /// Stores a slot, wholly or not at all.
+    pub(crate) fn write(&self, header: &FinalHeader, rows: Vec<Vec<Row>>) -> Result<(), Error> {
+        let last =
+            Row(&self.headers, header.record.slot().to_be_bytes().into(), Some(codec::encode(header).into()));
+        self.commit(rows.into_iter().flatten().chain([last]), PersistMode::SyncAll)
+    }
+
+    fn commit<'a>(&self, rows: impl IntoIterator<Item = Row<'a>>, mode: PersistMode) -> Result<(), Error> {
+        let mut batch = self.database.batch().durability(Some(mode));
+        for Row(keyspace, key, value) in rows {
+            match value {
+                Some(value) => batch.insert(keyspace, key, value),
+                None => batch.remove(keyspace, key),
+            }
+        }
+        Ok(batch.commit()?)
+    }
+}
+
+/// A batch can be seen while it is being written. So each answer keeps to the slots that its caller names.
+impl History for Store {
+    fn chains(&self) -> ChainSet {
+        self.scope.chains
+    }
+
+    fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError> {
+        Ok(get(&self.headers, &slot.to_be_bytes())?)
+    }
+
+    fn parts(
+        &self,
+        chain: Chain,
+        slot: Slot,
+        frames: RangeInclusive<u32>,
+    ) -> Result<Vec<StoredPart>, HistoryError> {
+        let keys = part_key(chain, slot, *frames.start())..=part_key(chain, slot, *frames.end());
+        Ok(self.parts.range(keys).map(value).collect::<Result<_, _>>()?)
+    }
+
+    fn value(&self, chain: Chain, key: &Key, slot: Slot) -> Result<Value, HistoryError> {
+        let path = key.path();
+        let newest =
+            self.versions.range(version_key(chain, &path, slot)..=version_key(chain, &path, 0)).next();
+        let leaf = newest.map(Guard::value).transpose()?.filter(|leaf| !leaf.is_empty());
+        Ok(leaf.map_or(Ok(Value::Absent), |leaf| codec::decode(&leaf))?)
+    }
+
+    fn locate(&self, Sought { chain, hash, through, .. }: Sought) -> Result<Sighting, HistoryError> {
+        let key = key(chain, &[&hash[..]]);
+        let mut drops = self.drops.prefix(&key).map(value).collect::<Result<Vec<Location>, _>>()?;
+        drops.retain(|location| location.slot <= through);
+        let entry = get::<Location>(&self.hashes, &key)?.filter(|location| location.slot <= through);
+        let count = drops.len().try_into().unwrap_or(u16::MAX);
+        Ok(Sighting { location: entry.or(drops.first().copied()), drops: count, is_unproved: false })
+    }
+
+    fn listings(&self, address: Address, first: &Listing, most: usize) -> Result<Vec<Listing>, HistoryError> {
+        let keys = listing_key(address, first)..=[&address[..], &[u8::MAX; 17]].concat();
+        Ok(self.addresses.range(keys).take(most).map(value).collect::<Result<_, _>>()?)
+    }
+}

@@ -1,0 +1,73 @@
+//! Serves reads from a local store of final history, with no cluster and no keys.
+//!
+//! Its ledger holds no slots, so every read goes to the store. The slot after the newest counts as open and empty.
+
+use crate::{Error, clients::Quotas, methods::Api, mirror::Mirror, rpc, workers::Workers};
+use alloy_primitives::{Address, TxHash};
+use flotilla_protocol::{
+    Chain, ChainRoots, ChainSet, Key, Params, RecordHeader, Slot, Value,
+    rpc::shard::{Sighting, Sought, StoredPart},
+};
+use serde::{Deserialize, Serialize};
+use std::{convert::Infallible, ops::RangeInclusive, sync::Arc};
+use tokio::{net::TcpListener, sync::watch};
+
+pub type HistoryError = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FinalHeader {
+    pub record: Arc<RecordHeader>,
+    /// By chain index. Genesis has none.
+    pub roots: Option<Arc<[ChainRoots]>>,
+}
+
+/// A transaction in one chain's block.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Listing {
+    pub hash: TxHash,
+    pub chain: Chain,
+    pub slot: Slot,
+    pub frame: u32,
+    pub rank: u32,
+}
+
+/// Its methods may block. They are asked only about its chains, and about slots that it has announced.
+pub trait History: Send + Sync + 'static {
+    fn chains(&self) -> ChainSet;
+    fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError>;
+    fn parts(
+        &self,
+        chain: Chain,
+        slot: Slot,
+        frames: RangeInclusive<u32>,
+    ) -> Result<Vec<StoredPart>, HistoryError>;
+    /// As the slot left it.
+    fn value(&self, chain: Chain, key: &Key, slot: Slot) -> Result<Value, HistoryError>;
+    fn locate(&self, sought: Sought) -> Result<Sighting, HistoryError>;
+    /// An address's transactions from the place of `first` on: newest first, and then by chain.
+    fn listings(&self, address: Address, first: &Listing, most: usize) -> Result<Vec<Listing>, HistoryError>;
+}
+
+/// `newest` announces each slot once it is stored. Reads fail until slot 1 is. Returns when its sender is dropped.
+pub async fn serve_history(
+    listener: TcpListener,
+    params: Params,
+    history: Arc<dyn History>,
+    mut newest: watch::Receiver<Arc<RecordHeader>>,
+    threads: usize,
+) -> Result<(), Error> {
+    let (mirror, workers) = (Arc::new(Mirror::of_history(params, history)), Workers::start(threads));
+    let quotas = Quotas::new(Default::default());
+    let api = Arc::new(Api::new(mirror.clone(), None, workers.map_err(Error::Threads)?, None, quotas));
+    let follow = async {
+        while newest.changed().await.is_ok() {
+            mirror.advance(newest.borrow_and_update().clone());
+        }
+    };
+    let never: Infallible = tokio::select! {
+        () = follow => return Ok(()),
+        never = rpc::serve_on(listener, Default::default(), rpc::clients(), api.clone()) => never,
+        never = api.run() => never,
+    };
+    match never {}
+}

@@ -1,0 +1,112 @@
+//! Where the final slots that the ledger does not hold come from.
+
+use crate::{
+    error::RpcError,
+    history::{FinalHeader, History, HistoryError},
+};
+use flotilla_log::LogClient;
+use flotilla_protocol::{
+    Chain, ChainSet, Record, RecordHeader, Slot, Value,
+    rpc::shard::{Parts, Sighting, Sought, StoredPart},
+};
+use flotilla_view::{ChainKey, SharedView};
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub enum Source {
+    Cluster(LogClient, SharedView),
+    Local(Local),
+}
+
+#[derive(Clone)]
+pub struct Local(pub Arc<dyn History>);
+
+impl Local {
+    /// Refuses unless the history has all the chains that are `needed`.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        needed: ChainSet,
+        read: impl FnOnce(&dyn History) -> Result<T, HistoryError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        if let Some(chain) = needed.difference(self.0.chains()).iter().next() {
+            return Err(RpcError::NotFollowed(chain));
+        }
+        let history = self.0.clone();
+        tokio::task::spawn_blocking(move || read(&*history)).await?.map_err(RpcError::unavailable)
+    }
+}
+
+impl Source {
+    /// A local history has no state but that of its final slots.
+    pub fn view(&self) -> Option<&SharedView> {
+        if let Self::Cluster(_, view) = self { Some(view) } else { None }
+    }
+
+    /// Those of `all` the network's chains that it has.
+    pub fn chains(&self, all: ChainSet) -> ChainSet {
+        if let Self::Local(local) = self { local.0.chains() } else { all }
+    }
+
+    pub async fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, RpcError> {
+        match self {
+            Self::Cluster(log, _) => {
+                let found =
+                    log.header(slot).await.map_err(RpcError::unavailable)?.filter(|found| found.is_final);
+                Ok(found.map(|found| FinalHeader { record: found.header, roots: found.roots }))
+            }
+            Self::Local(local) => local.read(ChainSet::EMPTY, move |history| history.header(slot)).await,
+        }
+    }
+
+    pub async fn record(&self, header: Arc<RecordHeader>, chains: ChainSet) -> Result<Record, RpcError> {
+        if let Self::Cluster(log, _) = self {
+            return log
+                .read_record(header.slot(), header.hash(), chains)
+                .await
+                .map_err(RpcError::unavailable);
+        }
+        let mut record = Record { header, blocks: Default::default() };
+        for chain in chains.iter() {
+            let parts = self.parts(chain, record.header.slot(), None).await?;
+            record.blocks.insert(chain, parts.into_iter().map(|stored| stored.part).collect());
+        }
+        Ok(record)
+    }
+
+    /// The parts of one block, or only the one from `frame`.
+    pub async fn parts(
+        &self,
+        chain: Chain,
+        slot: Slot,
+        frame: Option<u32>,
+    ) -> Result<Vec<StoredPart>, RpcError> {
+        let frames = Parts::of(chain, slot, frame).frames;
+        match self {
+            Self::Cluster(_, view) => Ok(view.shards().parts(chain, slot, frame).await?),
+            Self::Local(local) => {
+                local.read(ChainSet::only(chain), move |it| it.parts(chain, slot, frames)).await
+            }
+        }
+    }
+
+    pub async fn locate(&self, sought: Sought) -> Result<Sighting, RpcError> {
+        match self {
+            Self::Cluster(_, view) => Ok(view.shards().locate(sought).await?),
+            Self::Local(local) => local.read(ChainSet::only(sought.chain), move |it| it.locate(sought)).await,
+        }
+    }
+
+    pub async fn values(&self, slot: Slot, keys: &[ChainKey]) -> Result<Vec<Value>, RpcError> {
+        match self {
+            Self::Cluster(_, view) => Ok(view.shards().read_at(slot, keys).await?),
+            Self::Local(local) => {
+                let (chains, keys) = (keys.iter().map(|(chain, _)| *chain).collect(), keys.to_vec());
+                local
+                    .read(chains, move |it| {
+                        keys.iter().map(|(chain, key)| it.value(*chain, key, slot)).collect()
+                    })
+                    .await
+            }
+        }
+    }
+}

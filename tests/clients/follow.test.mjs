@@ -1,0 +1,129 @@
+// `flotilla follow`: a node with no keys that verifies every final record and keeps all history.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { pad, toHex } from "viem";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+await useOwnCluster("--chains", "3", "--slot-ms", "200");
+const { call, leg, send, system } = await import("./contracts.mjs");
+const { ask, calldata, chainId, eventually, httpUrl, newCounter, newUser, reached, rpc } = await import("./support.mjs");
+const { openSocket } = await import("./socket.mjs");
+const { reorg, skip } = await import("./tools/operator.mjs");
+const { startPonder } = await import("./tools/ponder.mjs");
+
+const { FLOTILLA_BINARY: binary = "", FLOTILLA_GATEWAY: gateway = "" } = process.env;
+const PAYEE = /** @type {const} */ (`0x${"9a".repeat(20)}`);
+const TRACER = { tracer: "callTracer" };
+const scratch = mkdtempSync(join(tmpdir(), "flotilla-follow-"));
+process.on("exit", () => rmSync(scratch, { recursive: true }));
+
+/** Waits until it is ready, or has failed. @param {import("node:test").TestContext} t @param {string} name @param {string[]} flags */
+async function follow(t, name, from = gateway, ...flags) {
+  const child = spawn(binary, ["follow", "--gateway", from, "--dir", join(scratch, name), "--port", "0", ...flags]);
+  let [output, isClosed] = ["", false];
+  for (const stream of [child.stdout, child.stderr]) stream.on("data", (more) => (output += more));
+  const closed = once(child, "close").then(() => (isClosed = true));
+  const kill = async () => void (child.kill("SIGKILL"), await closed);
+  t.after(kill);
+  await eventually(() => isClosed || /^ready/m.test(output));
+  return { base: /^ready.*(http:\/\/[^/]+)/m.exec(output)?.[1] ?? "", output, code: child.exitCode, kill };
+}
+
+/** Pays on chains 2 and 3, and counts on 2. Gives reads of that slot, with what a gateway said while it had the state. */
+async function pay() {
+  const [to, { address, client }] = [await newCounter(2), await newUser(1)];
+  await send(1, call(system, "run", [2, 3].map((chain) => leg(chain, { to: address, value: 10n }))));
+  const legs = [leg(2, { to: PAYEE, value: 2n }), leg(3, { to: PAYEE, value: 3n }), leg(2, { to, data: calldata("add", 7n) })];
+  const { transactionHash: hash, blockNumber } = await client.sendTransactionSync(call(system, "run", legs));
+  await reached("finalized", blockNumber);
+  const at = toHex(blockNumber);
+  /** @type {[number, string, ...unknown[]][]} */
+  const reads = [
+    [2, "eth_getBalance", PAYEE, at], [2, "eth_getBalance", PAYEE, toHex(blockNumber - 1n)], [1, "eth_getTransactionCount", address, at],
+    [2, "eth_call", { to, data: calldata("count") }, at], [2, "eth_getCode", to, at], [1, "debug_traceTransaction", hash, TRACER],
+    [2, "debug_traceBlockByNumber", at, TRACER], [3, "eth_getTransactionReceipt", hash], [1, "eth_getBlockByNumber", at, true],
+    [1, "eth_getBlockByNumber", "0x0", false], [2, "eth_getLogs", { fromBlock: "0x0", toBlock: at }], [1, "flotilla_getJournal", hash],
+    [1, "flotilla_getTransactionStatus", hash], [1, "flotilla_getSlot", at], [1, "eth_getTransactionReceipt", pad("0x1")],
+  ];
+  const answers = await Promise.all(reads.map((read) => rpc(...read)));
+  /** @param {string} base */
+  const compare = async (base) => {
+    await eventually(async () => BigInt((await ask(`${base}/chain/1`, "eth_blockNumber")).result) >= blockNumber);
+    for (const [nth, [chain, ...read]] of reads.entries()) {
+      const { result, error } = await ask(`${base}/chain/${chain}`, ...read);
+      assert.deepEqual(error ?? result, answers[nth], read[0]);
+    }
+  };
+  return { hash, at, compare };
+}
+
+test("a follower", { skip }, async (t) => {
+  const first = await pay();
+  await reorg(2);
+  let follower = await follow(t, "all");
+
+  await t.test("gives a gateway's answers, and resumes after a crash", async () => {
+    await first.compare(follower.base);
+    await follower.kill();
+    const second = await pay();
+    follower = await follow(t, "all");
+    await second.compare(follower.base);
+  });
+
+  await t.test("feeds new logs, and lists an address's transactions in pages", async () => {
+    const socket = await openSocket(`${follower.base.replace("http", "ws")}/chain/3`);
+    t.after(socket.close);
+    const [logs, { hash }] = [await socket.subscribe("logs", { topics: [null, null, pad(PAYEE)] }), await pay()];
+    assert.equal((await eventually(() => logs[0])).transactionHash, hash);
+    const page = async (/** @type {unknown} */ cursor) => (await ask(`${follower.base}/any`, "flotilla_getTransactionsByAddress", PAYEE, { cursor, limit: 5 })).result;
+    const newer = await page(null);
+    assert.deepEqual(newer.transactions.slice(0, 2).map((/** @type {any} */ it) => [it.hash, Number(it.chainId)]), [[hash, chainId(2)], [hash, chainId(3)]]);
+    assert.deepEqual(await page(newer.cursor), { transactions: [{ hash: first.hash, chainId: toHex(chainId(3)), blockNumber: first.at }], cursor: null });
+  });
+
+  await t.test("lets Ponder index coin transfers from block 0, to totals that match the balances", async (inner) => {
+    const chains = Object.fromEntries([2, 3].map((chain) => [`chain${chain}`, { id: chainId(chain), rpc: `${follower.base}/chain/${chain}` }]));
+    const last = BigInt(await rpc(1, "eth_blockNumber"));
+    await reached("finalized", last + 35n);
+    const { rows } = await startPonder(inner, "ponder-deposits", { CHAINS: JSON.stringify(chains), PAYEE, START_BLOCK: "0", END_BLOCK: `${last}` });
+    const seen = await eventually(() => rows().then((all) => (all.length >= 6 ? all : undefined)));
+    for (const chain of [2, 3]) {
+      const total = seen.reduce((sum, row) => sum + (row.chainId === chainId(chain) ? row.amount : 0), 0);
+      assert.equal(total, Number(await rpc(chain, "eth_getBalance", PAYEE)));
+    }
+  });
+
+  await t.test("keeps what gateways have forgotten, and can hold only some chains", async () => {
+    await eventually(async () => /historical state/.test((await ask(httpUrl(2), "eth_getBalance", PAYEE, first.at)).error?.message ?? ""));
+    await first.compare(follower.base);
+    const some = await follow(t, "some", gateway, "--chains", "1,2");
+    assert.equal((await ask(`${some.base}/chain/2`, "eth_getBalance", PAYEE)).result, "0x6");
+    assert.match((await ask(`${some.base}/chain/1`, "debug_traceTransaction", first.hash, TRACER)).error?.message ?? "", /does not hold chain 3/);
+    assert.equal((await ask(`${some.base}/chain/1`, "eth_sendRawTransaction", "0x")).error?.code, -32601);
+    await some.kill();
+    assert.match((await follow(t, "some")).output, /follows --chains 1,2/);
+  });
+
+  await t.test("stops at a changed record or root", async () => {
+    const [{ blocks }, record] = [await rpc(1, "flotilla_getSlot", first.at), await rpc(1, "flotilla_getRecord", first.at)];
+    for (const [name, right, cause] of [["root", blocks[1].stateRoot, /state roots/], ["record", record, /commits to/]]) {
+      const wrong = right.slice(0, -1) + (right.endsWith("0") ? "1" : "0");
+      const proxy = createServer(async (request, response) => {
+        const reply = await fetch(gateway + request.url, { method: "POST", body: await text(request) });
+        response.end((await reply.text()).replace(right, wrong));
+      });
+      await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+      const { code, output } = await follow(t, name, `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (proxy.address()).port}`);
+      assert.ok(code === 1 && output.includes(`the record of slot ${Number(first.at)} is wrong`) && cause.test(output), output);
+    }
+  });
+});
