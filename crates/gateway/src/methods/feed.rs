@@ -97,6 +97,10 @@ impl Api {
 }
 
 impl Feed {
+    pub fn is_between_slots(&self) -> bool {
+        self.cursor.offset == Offset::START
+    }
+
     /// None at the end, or past the slot `last`. Fails with [`RpcError::BranchLost`] if it cannot step back.
     pub async fn steps(&self, api: &Api, last: Slot) -> Result<Steps, RpcError> {
         let (next, restarts) = api

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     clients::{Charge, Connection, Delivery, Push},
     error::RpcError,
-    ledger::{Offset, Reach},
+    ledger::Reach,
     limits,
     message::{Params, notification},
     mirror::Upheaval,
@@ -249,7 +249,7 @@ impl Subscriber {
 
     /// Joins a cohort if the feed can, and returns once it has had to leave that.
     async fn follow_with_others(&self, api: &Api, feed: &mut Feed) {
-        let (Watch::Logs(query, reach), Offset::START) = (&feed.watch, feed.cursor.offset) else { return };
+        let (Watch::Logs(query, reach), true) = (&feed.watch, feed.is_between_slots()) else { return };
         let ledger = api.mirror.ledger().ok().filter(|ledger| feed.cursor.slot > ledger.stored_through());
         let Some(open) = ledger.map(|ledger| ledger.open_env().slot) else { return };
         let (member, mut messages) = Member::new(query.clone(), self.terms.clone(), self.wants_checkpoints);
