@@ -43,3 +43,10 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, serde_json::to_string_pretty(value)? + "\n")
 }
+
+/// For a node, which a full disk must not stop.
+pub async fn keep_json(path: std::path::PathBuf, value: impl Serialize + Send + 'static) {
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_json(&path, &value)).await {
+        tracing::error!("{error:#}");
+    }
+}

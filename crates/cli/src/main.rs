@@ -12,6 +12,7 @@ mod commands;
 mod export_dir;
 mod export_rpc;
 mod files;
+mod later_voters;
 mod layout;
 mod local;
 mod memory;
@@ -45,6 +46,10 @@ enum Command {
     Node(node::Args),
     /// Show who leads and how far the slots have come
     Status(status::Args),
+    /// Change which log nodes vote
+    Voters(voters::Args),
+    /// Retire a node for good, or say what still needs it
+    Remove(voters::Subject),
     /// Show, move and split shards, and add, drain and replace chain nodes
     Shards(shards::Args),
     /// Change the base fee, its recipient or the gas limit of a running network
@@ -94,6 +99,8 @@ fn main() {
         Command::Archive(args) => block_on(archive::run(args)),
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Voters(args) => block_on(voters::run(args)),
+        Command::Remove(args) => block_on(remove::run(args)),
         Command::Shards(args) => block_on(shards::run(args)),
         Command::Params(args) => block_on(params::run(args)),
         Command::Pause(dir) => block_on(params::set_paused(dir, true)),

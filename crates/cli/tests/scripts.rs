@@ -30,6 +30,7 @@ fn main() {
         ("faults", &["--gateways", "3"]),
         // A small builder is overloaded by a rate that any machine can send.
         ("surges", &["--builder-threads", "1"]),
+        ("zones", &["--zones", "3", "--log-nodes", "5"]),
         // Reads are relayed only among more than 32 chain nodes.
         ("wide", &["--chain-nodes", "36", "--shards", "2"]),
     ];

@@ -19,14 +19,14 @@ mod time;
 
 pub use body::MAX_FRAME_BYTES;
 pub use client::{
-    AppendError, Appender, Change, Confirmed, Follower, LogClient, LogError, OtherHistory, RecordReader,
-    Select,
+    AppendError, Appender, Change, ChangeError, Confirmed, Follower, LogClient, LogError, OtherHistory,
+    RecordReader, Select,
 };
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{
-    AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, Progress, Release, Releases, Vouch,
-    Work, Workload, execution_cost,
+    AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, LogNodes, Progress, Release,
+    Releases, Vouch, Work, Workload, execution_cost,
 };
 pub use server::{CLOCK_TOLERANCE, Error, run};
 pub use time::{NetworkTime, date};
@@ -38,7 +38,7 @@ const COPIES: usize = 3;
 /// How many of them must have synced it before its frame is ordered.
 const SYNCED_COPIES: usize = 2;
 
-/// A voter's place in this order is its Raft id, so the order must never change.
+/// Those that a new or restored log begins with, in the order of their ids.
 fn voters(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
     cluster.with_role(Role::Log).filter(|node| node.voter)
 }

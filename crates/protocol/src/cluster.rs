@@ -2,10 +2,12 @@
 
 use crate::{Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, SLOT_GAS_LIMITS, Shard, UnknownRules};
 use serde::{Deserialize, Serialize};
-use std::{collections::HashSet, fmt};
+use std::{collections::HashSet, fmt, ops::RangeInclusive};
 
 /// The version of a cluster's config file.
 pub const CONFIG_VERSION: u32 = 1;
+/// Three copies of a frame outlast any minority of the most. An even number survives no more than one fewer does.
+pub const VOTERS: RangeInclusive<usize> = 3..=6;
 pub const MAX_ARCHIVES: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ pub struct NodeSpec {
     /// Whether a gateway only sends. It then follows no more than the frames' headers, and passes reads on to a full one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub sends_only: bool,
-    /// Whether a log node votes in Raft. All log nodes store frame bodies.
+    /// Whether a log node votes in a new or restored log. After that the log itself says. All log nodes store frame bodies.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub voter: bool,
     /// What a chain node holds, until the log has a [`Placement`](crate::Placement).
@@ -60,6 +62,28 @@ pub struct NodeSpec {
     /// How many slots before its newest final one a chain node can read state at. It keeps their writes in memory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state_slots: Option<u64>,
+}
+
+impl NodeSpec {
+    /// A node of which only the address is known.
+    pub fn at(name: String, role: Role, host: String, port: u16) -> Self {
+        Self {
+            name,
+            role,
+            host,
+            zone: None,
+            port,
+            metrics_port: 0,
+            sends_only: false,
+            rpc_port: None,
+            voter: false,
+            shards: Vec::new(),
+            threads: 0,
+            cache_mib: 0,
+            blocks_mib: None,
+            state_slots: None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -94,7 +118,7 @@ pub enum ConfigError {
     Node(String, &'static str),
     #[error("a cluster needs at least {1} {0} nodes")]
     TooFew(Role, usize),
-    #[error("3 or 5 log nodes must have `voter = true`")]
+    #[error("{} to {} log nodes must have `voter = true`", VOTERS.start(), VOTERS.end())]
     Voters,
     #[error("at least one gateway must not have `sends_only = true`")]
     NoFullGateway,
@@ -128,7 +152,7 @@ impl Cluster {
         {
             return Err(ConfigError::TooFew(role, count));
         }
-        if ![3, 5].contains(&self.with_role(Role::Log).filter(|node| node.voter).count()) {
+        if !VOTERS.contains(&self.with_role(Role::Log).filter(|node| node.voter).count()) {
             return Err(ConfigError::Voters);
         }
         if self.full_gateways().next().is_none() {

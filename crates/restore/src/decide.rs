@@ -166,7 +166,9 @@ impl Evidence {
             sealed.chain(self.marks().filter(|mark| mark.fits(path)).map(|mark| (mark.branch, 0))).max()?;
         let is_level = |disk: &Holdings| !disk.is_damaged && disk.newest_final == Some(path.tip);
         let (voter, log) = (self.disks.iter().filter(|(_, disk)| is_level(disk)))
-            .filter_map(|(name, disk)| Some((name, disk.log.as_ref().filter(|log| log.has_served)?)))
+            .filter_map(|(name, disk)| {
+                Some((name, disk.log.as_ref().filter(|log| log.has_served && log.voters.contains(name))?))
+            })
             .max_by_key(|(_, log)| log.sealed)?;
         let can_join = |other: &VoterLog| other.id == log.id || other.id == 0 && !other.has_served;
         let fits = |disk: &Holdings| is_on_path(disk) && disk.log.as_ref().is_none_or(can_join);

@@ -79,6 +79,7 @@ impl<'a> Disk<'a> {
             holdings.log = Some(VoterLog {
                 id: log.id(),
                 last: log.last_entry(),
+                voters: log.voters().into(),
                 has_served: is_used && !ledger.awaits_branch(),
                 sealed: (ledger.branch(), ledger.sealed_slot()),
                 needs: log.needed_frames().await,

@@ -38,6 +38,8 @@ pub struct VoterLog {
     pub id: u64,
     /// The Raft term and index of its last entry.
     pub last: (u64, u64),
+    /// As that entry has them.
+    pub voters: Vec<String>,
     /// Since genesis or the last restore.
     pub has_served: bool,
     /// Its branch and its newest sealed slot.

@@ -51,14 +51,22 @@ pub async fn restore(
     let has_every_disk = storing_nodes(cluster).count() == disks.len();
     let is_due = |plan: &&Plan| !has_every_disk && plan.is_for(&disks, consent);
     if let Some(plan) = round.standing_plan().filter(is_due) {
-        return plan.apply(cluster, archive, disks).await;
+        return plan.apply(archive, disks).await;
     }
     round.gather(&disks, has_every_disk).await?;
     round.inventories.retain(|node, _| !without.contains(node));
     let is_awaited = |name: &String| !without.contains(name) && !round.inventories.contains_key(name);
-    let awaited = Vec::from_iter(storing_nodes(cluster).map(|node| node.name.clone()).filter(is_awaited));
+    // The config may be from before a voter was added.
+    let logs = round
+        .inventories
+        .values()
+        .filter_map(|it| Some((it.holdings.newest_final, it.holdings.log.as_ref()?)));
+    let newest = logs.max_by_key(|(newest_final, log)| (*newest_final, log.last));
+    let unlisted = newest.iter().flat_map(|(_, log)| &log.voters).filter(|name| cluster.node(name).is_none());
+    let nodes = storing_nodes(cluster).map(|node| &node.name).chain(unlisted);
+    let awaited = Vec::from_iter(nodes.filter(|name| is_awaited(name)).cloned());
     if !awaited.is_empty() {
         return Err(Error::NotGathered(awaited));
     }
-    Plan::make(cluster, &round, consent).await?.apply(cluster, archive, disks).await
+    Plan::make(cluster, &round, consent).await?.apply(archive, disks).await
 }

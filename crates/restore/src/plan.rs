@@ -112,13 +112,15 @@ impl Plan {
     }
 
     /// It may be repeated. Gives a report whose last line is the same on every machine.
-    pub async fn apply(&self, cluster: &Cluster, archive: &Archive, disks: Vec<Disk<'_>>) -> Result<String> {
+    pub async fn apply(&self, archive: &Archive, disks: Vec<Disk<'_>>) -> Result<String> {
         let mut report = String::new();
         for disk in disks.into_iter().filter(|disk| !self.is_applied(disk)) {
             let (node, data_dir) = (disk.node, disk.data_dir.clone());
             let log = self.log.as_ref().filter(|_| node.voter);
             let change = async {
-                if (log.is_some() || self.misfits.contains(&node.name))
+                // A node that used to vote may not keep the old log either.
+                if (self.log.is_some() && (node.voter || disk.ledger().is_some())
+                    || self.misfits.contains(&node.name))
                     && let Some(kept) = disk.set_aside()?
                 {
                     report += &format!("{}: its earlier data is kept in {}\n", node.name, kept.display());
@@ -128,7 +130,7 @@ impl Plan {
                     for (_, name) in pieces {
                         voter.add(archive.take::<Remains>(PIECES, name).await?.frames.values()).await?;
                     }
-                    voter.finish(cluster, &Ledger::decode(ledger)?).await?;
+                    voter.finish(&Ledger::decode(ledger)?).await?;
                 }
                 Ok::<_, Cause>(())
             };

@@ -89,7 +89,14 @@ impl Mix {
     /// It has two sealed slots, and the one frame that it needs.
     fn voter(&mut self, name: &str, id: u64, line: &Line, slot: Slot) -> &mut Holdings {
         let sealed = (line.0[slot as usize].1.header.env.branch, slot + 2);
-        let log = Some(VoterLog { id, has_served: true, sealed, needs: [B256::ZERO].into(), last: (0, 0) });
+        let log = Some(VoterLog {
+            id,
+            voters: vec![name.into()],
+            has_served: true,
+            sealed,
+            needs: [B256::ZERO].into(),
+            last: (0, 0),
+        });
         let disk = self.chain_disk(name, line, slot..=slot);
         (disk.log, disk.frames, disk.shards) = (log, [B256::ZERO].into(), Vec::new());
         disk

@@ -1,4 +1,4 @@
-//! Moves and splits shards while the nemesis is at work, in the steps that `flotilla shards` takes.
+//! Changes the voters, and moves and splits shards in the steps that `flotilla shards` takes, while the nemesis is at work.
 
 use super::{
     scenario::{FAULTS, Random, pick},
@@ -12,7 +12,25 @@ use tokio::time::{Instant, sleep, sleep_until};
 const POLL: Duration = Duration::from_millis(200);
 
 /// Begins changes for as long as faults begin, and sees the last one through. Gives their kinds.
-pub async fn run(world: &World, origin: Instant, mut random: Random) -> Vec<String> {
+pub async fn run(world: &World, origin: Instant, random: Random) -> Vec<String> {
+    let (shards, voters) = tokio::join!(change_shards(world, origin, random), change_voters(world, origin));
+    [shards, voters].concat()
+}
+
+/// A fault may have a change refused, and so does a log of three nodes.
+async fn change_voters(world: &World, origin: Instant) -> Vec<String> {
+    let mut kinds = Vec::new();
+    sleep_until(origin).await;
+    while origin.elapsed().as_secs_f64() < FAULTS.end {
+        let outcome = flotilla_load::faults::replace_leader(&world.log).await;
+        tracing::info!("CHANGE voters: {outcome:?}");
+        kinds.extend(outcome.map(|()| "voters".into()));
+        sleep(5 * POLL).await;
+    }
+    kinds
+}
+
+async fn change_shards(world: &World, origin: Instant, mut random: Random) -> Vec<String> {
     let mut kinds = Vec::new();
     sleep_until(origin + Duration::from_secs_f64(random.random_range(FAULTS) / 2.0)).await;
     while origin.elapsed().as_secs_f64() < FAULTS.end {

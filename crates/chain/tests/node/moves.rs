@@ -110,7 +110,7 @@ impl Rig {
             let folder = fs::File::open(data_dir.join("log")).unwrap();
             tokio::task::spawn_blocking(move || folder.lock()).await.unwrap().unwrap();
             fs::remove_dir_all(&data_dir).unwrap();
-            NewVoter::create(&data_dir).await.unwrap().finish(&cluster, &restored).await.unwrap();
+            NewVoter::create(&data_dir).await.unwrap().finish(&restored).await.unwrap();
         }
         // The old client would tell the log of events that it lacks.
         self.builder = self.log.client("builder");

@@ -2,7 +2,7 @@
 
 use crate::{
     cluster_dir::{ClusterDir, REVOCATIONS_FILE, read_revocations},
-    files, local, monitor, node_lock,
+    files, later_voters, local, monitor, node_lock,
 };
 use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
@@ -40,13 +40,14 @@ pub struct Args {
 
 pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     local::end_with_parent()?;
-    let cluster = dir.cluster()?;
+    let mut cluster = dir.cluster()?;
     let spec = cluster.node(&name).with_context(|| format!("the config has no node named {name:?}"))?.clone();
     let release = Release { rules: rules.map_or(Rules::NEWEST, Rules::new), ..Release::this() };
     release.rules.check()?;
     let _lock = node_lock::acquire(&dir.lock(&name)).with_context(|| format!("cannot start {name}"))?;
     let data_dir = data_dir.unwrap_or_else(|| dir.data(&name));
     std::fs::create_dir_all(&data_dir).with_context(|| format!("cannot create {}", data_dir.display()))?;
+    later_voters::add_to(&mut cluster, &data_dir)?;
     start_logging();
     let recorder = monitor::install_recorder(&spec, &release)?;
     crate::pauses::watch(spec.role)?;
@@ -68,9 +69,11 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         let net = dir.network(&name)?;
         let revocations_file = data_dir.join(REVOCATIONS_FILE);
         net.revoked.add(&read_revocations(&revocations_file)?);
-        let keep = |revocations| keep_revocations(revocations_file.clone(), revocations);
+        // So that the node honours them from its next start on, before the log answers.
+        let keep = |revocations: Revocations| files::keep_json(revocations_file.clone(), revocations);
         let node = Node { spec, cluster: cluster.into(), data_dir, net, ready: Ready::default() };
         let terminations = signal(SignalKind::terminate())?;
+        tokio::spawn(later_voters::keep(node.clone()));
         tokio::select! {
             () = stop_at(terminations, &node.ready) => Ok(()),
             stopped = monitor::serve(&node, recorder) => stopped,
@@ -109,14 +112,6 @@ fn runtime_workers(spec: &NodeSpec) -> usize {
     }
 }
 
-/// So that the node honours them from its next start on, before the log answers. A full disk must not stop it.
-async fn keep_revocations(path: PathBuf, revocations: Revocations) {
-    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || files::write_json(&path, &revocations)).await
-    {
-        tracing::error!("{error:#}");
-    }
-}
-
 /// The mark is outside the data directory, so that it is still found if that is empty or another.
 async fn note_start(log: LogClient, mark: PathBuf) {
     while !log.status().await.is_ok_and(|status| status.lease.epoch > 0) {
@@ -132,7 +127,7 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
         Role::Log => {
             let mark = dir.started(&node.spec.name);
             let host = Host { has_started: mark.try_exists()?, ..Host::of(&node).await? };
-            if node.spec.voter && !host.has_started {
+            if !host.has_started {
                 tokio::spawn(note_start(LogClient::new(&node.net, node.cluster.clone()), mark));
             }
             run_on(&node, host, |router| node.serve(router)).await?;

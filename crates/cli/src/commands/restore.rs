@@ -52,7 +52,7 @@ pub async fn run(Args { step, dir, name, data_dir, without, to, replace_log, for
     let data_of = |node: &NodeSpec| data_dir.clone().unwrap_or_else(|| dir.data(&node.name));
     for name in &without {
         ensure!(
-            !nodes.contains(&named(name)?),
+            nodes.iter().all(|node| node.name != *name),
             "{name} is on this machine; to do without its data, move that aside"
         );
     }

@@ -3,6 +3,7 @@
 use crate::{cluster_dir::ClusterDir, files, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_net::{Authority, Caller, Generation, Identity, OPERATOR};
+use std::sync::Arc;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,19 +17,23 @@ pub struct Args {
 }
 
 pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
+    revoke(&dir, &name, reissue).await
+}
+
+pub async fn revoke(dir: &ClusterDir, name: &str, reissue: bool) -> Result<()> {
     let cluster = dir.cluster()?;
-    let holder = cluster.node(&name).map(Caller::node).or((name == OPERATOR).then(Caller::operator));
+    let holder = cluster.node(name).map(Caller::node).or((name == OPERATOR).then(Caller::operator));
     let holder =
         holder.with_context(|| format!("{name:?} is neither a node of the config nor {OPERATOR:?}"))?;
     let holders = cluster.nodes.iter().map(|node| &*node.name).chain([OPERATOR]);
-    let authority = reissue.then(|| Authority::load(&dir.keys(), holders, &name)).transpose()?;
+    let authority = reissue.then(|| Authority::load(&dir.keys(), holders, name)).transpose()?;
     let identity = match &authority {
         // This key is never stored, and no revocation reaches it. So a thief cannot shut the real operator out.
         Some(authority) => Identity::from_pem(&authority.reissue(&Caller::operator(), Generation::MAX)?)?,
         None => Identity::load(&dir.keys(), OPERATOR)?,
     };
-    let listed = identity.listed_as(&name);
-    let operator = Operator { cluster: cluster.into(), net: dir.connect(identity)? };
+    let listed = identity.listed_as(name);
+    let mut operator = Operator { cluster: cluster.into(), net: dir.connect(identity)? };
     let log = operator.log();
     let mut revocations = operator.net.revoked.get();
     match log.revocations().await {
@@ -36,7 +41,8 @@ pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
             revocations.merge(&known);
             // So that a voter which has yet to stop does not count as ready.
             operator.net.revoked.add(&known);
-            check_quorum_without(&operator, &name).await?;
+            log.log_nodes().await?.impose_on(Arc::make_mut(&mut operator.cluster));
+            check_quorum_without(&operator, name).await?;
             // The key is made last, so that none is ever newer than the next revocation reaches.
             revocations.0.insert(listed.clone(), revocations.least(&listed) + 1);
             log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
@@ -44,11 +50,11 @@ pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
             files::write_json(&dir.revocations_file(), &revocations)?;
         }
         // The log may be waiting for this very node.
-        Err(error) if reissue && dir.is_revoked(&name).is_ok_and(|is_revoked| is_revoked) => {
+        Err(error) if reissue && dir.is_revoked(name).is_ok_and(|is_revoked| is_revoked) => {
             println!("the key of {name} was revoked before, and nothing more is now: {error}");
         }
         // With its file gone, nothing shows whether its newest key was revoked.
-        Err(error) if reissue && !dir.holds_key_of(&name) => {
+        Err(error) if reissue && !dir.holds_key_of(name) => {
             return Err(error).context(
                 "nothing was revoked. To replace a key's missing file without revoking anything, run `flotilla plan --add`",
             );

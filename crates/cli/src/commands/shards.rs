@@ -83,11 +83,7 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
         show(&placement, &holdings(&operator, &placement).await);
         return Ok(());
     };
-    if let Some(unknown) =
-        placement.holders.iter().find(|holder| operator.cluster.node(&holder.name).is_none())
-    {
-        bail!("config.toml lacks {}, which holds shards: use the newest copy of the directory", unknown.name);
-    }
+    check_listed(&operator.cluster, &placement)?;
     let has_nothing_to_finish = matches!(change, Change::Finish) && placement.is_settled();
     let begun = match change {
         Change::Finish => placement,
@@ -122,6 +118,13 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
     println!("{outcome}: {} nodes hold the shards, and config.toml says which", placement.holders.len());
     super::plan::print_zones(&cluster.nodes);
     Ok(())
+}
+
+pub fn check_listed(cluster: &flotilla_protocol::cluster::Cluster, placement: &Placement) -> Result<()> {
+    let Some(unknown) = placement.holders.iter().find(|it| cluster.node(&it.name).is_none()) else {
+        return Ok(());
+    };
+    bail!("config.toml lacks {}, which holds shards: use the newest copy of the directory", unknown.name)
 }
 
 impl Change {

@@ -64,6 +64,9 @@ pub struct Size {
     /// They replay each record; at least 2
     #[arg(long, value_name = "N", default_value_t = 3)]
     verifiers: usize,
+    /// Deal the nodes out to this many zones, for a workload that loses one
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    zones: Option<u8>,
     /// Where the log nodes move final records: an s3:// or file:// URL. Give two, and each is mended from the other [default: DIR/archive]
     #[arg(long, value_name = "URL")]
     archive: Vec<String>,
@@ -227,7 +230,12 @@ impl Size {
             memory_gib: memory::limit().context("cannot tell how much memory there is")?.div_ceil(1 << 30),
             roles: counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)).collect(),
         };
-        let mut nodes = layout::lay_out(&[machine], chains, &self.sharding, copies, port)?;
+        let mut nodes = Vec::new();
+        layout::add_nodes(&mut nodes, &machine, |_| false);
+        for (node, zone) in nodes.iter_mut().zip((0..self.zones.unwrap_or(0)).cycle()) {
+            node.zone = Some(format!("zone-{zone}"));
+        }
+        let mut nodes = layout::complete(nodes, chains, &self.sharding, copies, port)?;
         layout::choose_sending_gateways(&mut nodes, 0, self.full_gateways.into());
         for builder in nodes.iter_mut().filter(|node| node.role == Role::Builder) {
             builder.threads = self.builder_threads.map_or(builder.threads, usize::from);

@@ -4,6 +4,7 @@ use crate::{cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_log::{CLOCK_TOLERANCE, LogClient, Vouch, date, ledger::MAX_TIME_GAP};
 use flotilla_net::WallClock;
+use flotilla_protocol::cluster::Role;
 use futures::future::join_all;
 use nix::time::ClockId;
 use std::time::Duration;
@@ -30,7 +31,8 @@ pub async fn run(Args { dir, time }: Args) -> Result<()> {
 
 async fn vouch_for_disks(operator: &Operator) -> Result<()> {
     let (log, deadline) = (operator.log(), Instant::now() + PATIENCE);
-    let voters = || operator.cluster.nodes.iter().filter(|node| node.voter);
+    // Any of them may vote by now.
+    let voters = || operator.cluster.with_role(Role::Log);
     // A voter may begin to wait only once another has gone on.
     while Instant::now() < deadline {
         join_all(voters().map(async |node| operator.net.peer(node).call(&Vouch, ASK_TIMEOUT).await)).await;
@@ -44,7 +46,7 @@ async fn vouch_for_disks(operator: &Operator) -> Result<()> {
         }
     }
     let mut trouble = String::new();
-    for (node, state) in operator.node_states().await.into_iter().filter(|(node, _)| node.voter) {
+    for (node, state) in operator.node_states().await.into_iter().filter(|(node, _)| node.role == Role::Log) {
         let reason = operator.reason(node, state).await.unwrap_or_else(|| state.to_string());
         trouble += &format!("\n{}: {reason}", node.name);
     }

@@ -42,6 +42,17 @@ pub fn lay_out(
     for machine in machines {
         add_nodes(&mut nodes, machine, |_| false);
     }
+    complete(nodes, chains, sharding, copies, port)
+}
+
+/// Gives new nodes their votes, shards and ports.
+pub fn complete(
+    mut nodes: Vec<NodeSpec>,
+    chains: u8,
+    sharding: &Sharding,
+    copies: usize,
+    port: u16,
+) -> Result<Vec<NodeSpec>> {
     choose_voters(&mut nodes);
     sharding.place(chains, copies, &mut nodes)?;
     assign_ports(&mut nodes, 0, port)?;

@@ -9,7 +9,12 @@ use crate::{
 use flotilla_load::dev_accounts;
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, fs, path::PathBuf, process::Stdio};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+    process::Stdio,
+};
 
 struct Site {
     running: BTreeMap<String, Restarted>,
@@ -102,7 +107,7 @@ impl Site {
         for voter in self.nodes().iter().filter(|node| node.voter) {
             fs::remove_dir_all(self.dir_on(&voter.host).join("data").join(&voter.name)).unwrap();
         }
-        let hosts = self.hosts_of(Role::Chain);
+        let hosts = BTreeSet::from_iter([self.hosts_of(Role::Chain), self.hosts_of(Role::Log)].concat());
         hosts.iter().for_each(|host| self.copy("config.toml", host));
         let run = |host: &String, flags: &[&str]| {
             exits(0, flotilla(&["restore", "--dir"]).arg(self.dir_on(host)).args(flags))
@@ -172,6 +177,56 @@ fn a_cluster_gains_an_archive_machines_and_a_new_key_and_is_then_restored() {
     site.restart("gateway-1");
     site.pay_and_audit();
 
+    site.restore_without_the_voters_disks(&[]);
+    site.pay_and_audit();
+}
+
+#[test]
+fn the_log_moves_to_new_machines_and_nodes_with_the_old_config_still_find_it() {
+    let mut site = Site::planned();
+    site.add_archive();
+    site.hosts_of(Role::Log).iter().for_each(|host| site.copy("config.toml", host));
+    site.running.clear();
+    site.plan.list("more-machines.toml", &[14, 15, 16], "'log'");
+    site.plan.follow(printed("more-machines.toml"));
+    site.plan.follow(printed("ssh"));
+    site.start_the_rest();
+    site.pay_and_audit();
+
+    let (dir, config) = (site.plan.path("net"), site.plan.config());
+    let run =
+        |code, words: &str| exits(code, flotilla(&Vec::from_iter(words.split(' '))).arg("--dir").arg(&dir));
+    for (words, reason) in [
+        ("voters remove log-0", "needs 3 voters"),
+        ("voters add chain-0", "no log node named"),
+        ("remove log-0", "voters remove log-0"),
+        ("remove chain-0", "shards drain chain-0"),
+    ] {
+        let refusal = run(1, words);
+        assert!(refusal.contains(reason), "{refusal}");
+    }
+    assert_eq!(site.plan.config(), config);
+
+    site.plan.follow(printed("flotilla voters"));
+    ["voters add log-4", "voters add log-5"].iter().for_each(|words| drop(run(0, words)));
+    assert_eq!(site.plan.status().unwrap()["voters"], json!(["log-1", "log-2", "log-3", "log-4", "log-5"]));
+    for words in ["voters remove log-1", "voters remove log-2", "shards drain chain-0"] {
+        run(0, words);
+    }
+    for node in ["log-1", "log-2", "chain-0", "builder-0", "builder-1", "gateway-0", "verifier-0"] {
+        run(0, &format!("remove {node}"));
+        until("it has stopped", || site.running.get_mut(node).unwrap().0.try_wait().unwrap());
+    }
+    for node in ["builder-2", "gateway-1", "verifier-1"] {
+        assert!(run(1, &format!("remove {node}")).contains("nothing was changed"));
+    }
+    site.pay_and_audit();
+
+    site.running.clear();
+    site.start_the_rest();
+    site.pay_and_audit();
+    site.replace_machine("127.0.0.14");
+    site.pay_and_audit();
     site.restore_without_the_voters_disks(&[]);
     site.pay_and_audit();
 }

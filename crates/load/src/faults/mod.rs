@@ -6,16 +6,19 @@ mod redo;
 mod rival;
 mod rolling;
 mod settings;
+mod voters;
+mod zone;
 
 pub use process::LocalNode;
 pub use random::expand;
+pub use voters::replace_leader;
 
 use crate::{
     history::{FaultNote, HistoryError, Item, Micros},
     run::{RpcFailure, Shared},
     workload::{Fault, FaultKind, Target},
 };
-use flotilla_log::{LogClient, LogError};
+use flotilla_log::{ChangeError, LogClient, LogError};
 use flotilla_net::{
     CallError, Network,
     control::{Isolate, Probe},
@@ -62,6 +65,8 @@ pub enum FaultError {
     Process { node: String, cause: std::io::Error },
     #[error("the log did not take a fault's command: {0}")]
     Log(#[from] LogError),
+    #[error("a fault could not change the voters: {0}")]
+    Voters(#[from] ChangeError),
     #[error("a fault's transaction found no gateway: {0}")]
     Gateway(#[from] RpcFailure),
     #[error("cannot write the history: {0}")]
@@ -77,12 +82,19 @@ impl Operator {
                 (None, _) => "the cluster's directory: give --dir, or --no-faults",
                 (
                     Some(operator),
-                    Stop | Starve | RollingUpgrade | Kill | Pause | Wipe | OldDisk | Poison | RollingRestart,
+                    Stop | Starve | RollingUpgrade | Kill | Pause | Wipe | OldDisk | Poison | RollingRestart
+                    | LoseZone,
                 ) if operator.local.is_empty() => "a cluster that `flotilla up` started on this machine",
                 (Some(operator), Partition | WrongWrite | WrongReceipt | HalfCall | Poison)
                     if !operator.cluster.fault_injection =>
                 {
                     "a cluster that was made with --fault-injection"
+                }
+                (Some(operator), LoseZone) if operator.cluster.nodes.iter().any(|it| it.zone.is_none()) => {
+                    "a cluster that was made with --zones"
+                }
+                (Some(operator), ChangeVoters) if operator.cluster.with_role(Role::Log).count() < 4 => {
+                    "a cluster with at least four log nodes"
                 }
                 _ => return Ok(()),
             };
@@ -147,8 +159,11 @@ impl<'a> Injector<'a> {
         let at = (fault.at * 1e6) as Micros;
         let lead = if fault.kind == FaultKind::OldDisk { OLD_DISK_AGE } else { AIM_TIME };
         self.sleep_until(at.saturating_sub(lead)).await;
-        if fault.kind == FaultKind::RollingRestart {
-            return self.restart_each(turn, fault).await;
+        match fault.kind {
+            FaultKind::RollingRestart => return self.restart_each(turn, fault).await,
+            FaultKind::ChangeVoters => return self.change_voters(fault, at).await,
+            FaultKind::LoseZone => return self.lose_zone(turn, fault, at).await,
+            _ => {}
         }
         let note = if fault.kind == FaultKind::Reorg {
             let competing = match fault.competitor {
@@ -185,9 +200,7 @@ impl<'a> Injector<'a> {
             process()?.copy_disk().await?;
         }
         let mut note = self.begin(fault, at, Some(node)).await;
-        let undo_at = fault
-            .seconds
-            .map_or(self.shared.header.duration_us, |seconds| note.start + (seconds * 1e6) as Micros);
+        let undo_at = self.undo_time(fault, &note);
         let hold = async |note: &mut FaultNote| {
             note.applied = self.shared.now();
             self.sleep_until(undo_at).await;
@@ -259,9 +272,13 @@ impl<'a> Injector<'a> {
                 };
                 tokio::try_join!(deliver, mend)?;
             }
-            Reorg | Random | RollingRestart => unreachable!("these have no victim"),
+            Reorg | Random | RollingRestart | ChangeVoters | LoseZone => unreachable!("these have no victim"),
         }
         Ok(note)
+    }
+
+    fn undo_time(&self, fault: &Fault, note: &FaultNote) -> Micros {
+        fault.seconds.map_or(self.shared.header.duration_us, |seconds| note.start + (seconds * 1e6) as Micros)
     }
 
     /// Waits until the fault is due.

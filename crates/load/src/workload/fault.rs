@@ -67,6 +67,10 @@ pub enum FaultKind {
     Random,
     /// Kills and restarts every node in turn, each once the one before is ready. Each is down for `seconds`.
     RollingRestart,
+    /// Replaces the log's leader as a voter.
+    ChangeVoters,
+    /// Every node of the target's zone falls silent, and restarts after `seconds`.
+    LoseZone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -118,6 +122,8 @@ impl FaultKind {
             Self::Poison => "poison",
             Self::Random => "random",
             Self::RollingRestart => "rolling_restart",
+            Self::ChangeVoters => "change_voters",
+            Self::LoseZone => "lose_zone",
         }
     }
 }

@@ -5,7 +5,7 @@
 //! proposals may be lost, pass each other or be repeated, and the log still takes each item once and in order.
 
 use super::{
-    LogClient, LogError, Safety,
+    LogClient, LogError,
     choice::Choice,
     stores::Store,
     upload::{Hedging, Upload},
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
-    messages::ItemPlace,
+    messages::{ItemPlace, StoresUnder},
     patch::Patch,
 };
 use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, FrameHash, Lease, Origins, Seal};
@@ -106,11 +106,10 @@ impl Appender {
     pub(super) fn start(log: LogClient, epoch: Epoch, large_body: usize) -> Self {
         let (inputs, queued) = mpsc::channel(QUEUE);
         let (failure, error) = watch::channel(None);
-        let safety = Safety::of(&log.0.cluster);
+        let safety = log.0.stores.safety();
         let disks_have_room = safety.is_met(&log.0.stores.all(), |store| store.has_room.load(Relaxed)).into();
         let signals = Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room };
         let pipeline = Pipeline {
-            safety,
             log,
             epoch,
             large_body,
@@ -120,6 +119,7 @@ impl Appender {
             cut_off_since: Default::default(),
             last_proposal: Default::default(),
         };
+        let own_inputs = inputs.downgrade();
         let appender = Self { inputs, error, signals: pipeline.signals.clone() };
         tokio::spawn(async move {
             let ended = tokio::select! {
@@ -128,6 +128,7 @@ impl Appender {
                 ended = pipeline.append(queued) => ended,
                 ended = pipeline.beat() => ended,
                 ended = pipeline.watch_stores() => ended,
+                never = pipeline.confirm_changes(own_inputs) => match never {},
                 never = pipeline.watch_reach() => match never {},
             };
             failure.send_replace(ended.err());
@@ -199,7 +200,6 @@ struct Pipeline {
     log: LogClient,
     epoch: Epoch,
     large_body: usize,
-    safety: Safety,
     hedging: parking_lot::Mutex<Hedging>,
     signals: Arc<Signals>,
     /// Since when the oldest upload has been the oldest.
@@ -211,6 +211,10 @@ struct Pipeline {
 
 impl Pipeline {
     async fn append(&self, mut inputs: mpsc::Receiver<Input>) -> Result<(), AppendError> {
+        // A change of voters counts on each later epoch to store by it from the start.
+        while self.log.log_nodes().await.is_err() {
+            sleep(FULL_PAUSE).await;
+        }
         let (mut uploads, mut proposals) = (FuturesOrdered::new(), FuturesUnordered::new());
         // Items are numbered from 0. `stored` holds those from number `committed` on that are ready to propose.
         let (mut stored, mut flushes) = (VecDeque::new(), VecDeque::new());
@@ -265,7 +269,8 @@ impl Pipeline {
                 let patch = self.patch(&body, &abandoned).await;
                 let started = Instant::now();
                 let (stores, leader) = (&self.log.0.stores, self.log.0.leader.last_known());
-                let choice = Choice { stores, safety: &self.safety, leader, frame: hash, turn };
+                let choice =
+                    Choice { stores, safety: &stores.safety(), leader: leader.name(), frame: hash, turn };
                 let upload =
                     Upload { choice, hedging: &self.hedging, body: body.packed, origins: origins.clone() };
                 let holders = upload.run(self.large_body, patch).await;
@@ -342,20 +347,40 @@ impl Pipeline {
             };
             let stores = self.log.0.stores.all();
             let answers = join_all(stores.iter().map(|store| store.answers(PROBE_TIMEOUT))).await;
-            let is_reached = self.safety.is_met(&stores, |store| answers[usize::from(store.id)]);
+            let is_reached =
+                self.log.0.stores.safety().is_met(&stores, |store| answers[usize::from(store.id)]);
             *self.cut_off_since.lock() = (!is_reached).then_some(since);
+        }
+    }
+
+    /// While the log's nodes are changing, tells the leader once all frames that were stored before that are committed.
+    async fn confirm_changes(&self, inputs: mpsc::WeakSender<Input>) -> Infallible {
+        loop {
+            sleep(REFRESH_STORES).await;
+            let (safety, (done, flushed)) = (self.log.0.stores.safety(), oneshot::channel());
+            if let Some(inputs) = inputs.upgrade().filter(|_| safety.change.is_some())
+                && inputs.send(Input::Flush(done)).await.is_ok()
+                && flushed.await.is_ok()
+            {
+                let request = StoresUnder { epoch: self.epoch, version: safety.version };
+                _ = self.log.0.leader.call(&request, Duration::ZERO).await;
+            }
         }
     }
 
     /// Fails if a frame is stuck at full disks. No seal can pass it, so only a new epoch lets finality go on.
     async fn watch_stores(&self) -> Result<(), AppendError> {
         loop {
-            if self.log.refresh_stores().await.is_ok() {
+            if self.log.log_nodes().await.is_ok() {
                 let has_room = |store: &Store| store.alive.load(Relaxed) && store.has_room.load(Relaxed);
-                let enough = self.safety.is_met(&self.log.0.stores.all(), has_room);
+                let enough = self.log.0.stores.safety().is_met(&self.log.0.stores.all(), has_room);
                 self.signals.disks_have_room.store(enough, Relaxed);
-                let are_alive =
-                    self.safety.is_met(&self.log.0.stores.all(), |store| store.alive.load(Relaxed));
+                let are_alive = self
+                    .log
+                    .0
+                    .stores
+                    .safety()
+                    .is_met(&self.log.0.stores.all(), |store| store.alive.load(Relaxed));
                 if !enough && are_alive && self.is_stalled() {
                     return Err(AppendError::Invalid("too few of its nodes have room for a frame".into()));
                 }

@@ -16,8 +16,7 @@ const BACKLOG_BYTES: usize = 2 << 20;
 pub(super) struct Choice<'a> {
     pub stores: &'a Stores,
     pub safety: &'a Safety,
-    /// Its place among the stores, which start with the voters.
-    pub leader: usize,
+    pub leader: &'a str,
     pub frame: FrameHash,
     /// Counts frames, and spreads them over the nodes.
     pub turn: usize,
@@ -55,8 +54,9 @@ impl Choice<'_> {
     /// The best `count` nodes that have not been `tried`.
     pub fn choose(&self, count: usize, tried: impl Fn(StoreId) -> bool) -> Vec<Arc<Store>> {
         let all = self.stores.all();
-        let mut in_turn = Vec::from_iter(all.iter());
-        let leader = (all.len() >= NODES_TO_SPARE_LEADER).then(|| in_turn.remove(self.leader));
+        let mut in_turn = Vec::from_iter(all.iter().filter(|store| !store.is_retired()));
+        let leader = in_turn.iter().position(|store| store.address.name == self.leader);
+        let leader = leader.filter(|_| in_turn.len() >= NODES_TO_SPARE_LEADER).map(|at| in_turn.remove(at));
         let first = self.turn * COPIES % in_turn.len();
         in_turn.rotate_left(first);
         if self.safety.has_zones() {
@@ -83,10 +83,19 @@ impl Choice<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::messages::StoreInfo;
+    use crate::messages::{LogNodes, StoreInfo};
     use flotilla_net::testing::{TestCluster, specs};
-    use flotilla_protocol::{Params, cluster::Role, codec::hash_bytes};
+    use flotilla_protocol::{
+        Params,
+        cluster::{Cluster, NodeSpec, Role},
+        codec::hash_bytes,
+    };
     use std::collections::HashSet;
+
+    fn stores_of(test: &TestCluster, cluster: &Cluster) -> Stores {
+        let stores = cluster.nodes.iter().map(Into::into).collect();
+        Stores::new(test.operator(), &LogNodes { stores, ..LogNodes::of(cluster) })
+    }
 
     /// For five voters and one other node, with these zones and hosts.
     fn is_safe(zones: Option<[u8; 6]>, hosts: [u8; 6], holders: &[StoreId]) -> bool {
@@ -96,8 +105,8 @@ mod tests {
             node.zone = zones.map(|zones| zones[place].to_string());
             (node.voter, node.host) = (place < 5, format!("127.0.0.{}", hosts[place]));
         }
-        let stores = Stores::new(test.operator(), cluster.nodes.iter().map(Into::into));
-        Safety::of(&cluster).is_met(&stores.all(), |store| holders.contains(&store.id))
+        let stores = stores_of(&test, &cluster);
+        stores.safety().is_met(&stores.all(), |store| holders.contains(&store.id))
     }
 
     #[test]
@@ -120,10 +129,10 @@ mod tests {
             .iter_mut()
             .zip([1, 2, 3, 3, 3])
             .for_each(|(node, at)| node.host = format!("127.0.0.{at}"));
-        let stores = &Stores::new(test.operator(), cluster.nodes.iter().map(Into::into));
-        let safety = &Safety::of(&cluster);
+        let stores = &stores_of(&test, &cluster);
+        let safety = &stores.safety();
         for turn in 0..5 {
-            let choice = Choice { stores, safety, leader: 0, frame: FrameHash::ZERO, turn };
+            let choice = Choice { stores, safety, leader: "log-0", frame: FrameHash::ZERO, turn };
             let holders = choice.choose(COPIES, |_| false);
             assert_eq!(HashSet::<_>::from_iter(holders.iter().map(|it| &it.address.host)).len(), 3);
         }
@@ -136,11 +145,11 @@ mod tests {
             node.zone = Some(format!("zone-{}", place / 3));
         }
         let test = TestCluster::new(Params::default(), nodes);
-        let stores = Stores::new(test.operator(), test.cluster.nodes.iter().map(Into::into));
-        let safety = &Safety::of(&test.cluster);
+        let stores = stores_of(&test, &test.cluster);
+        let safety = &stores.safety();
         let choose = |turn: usize| {
             let frame = hash_bytes(&turn.to_le_bytes());
-            Choice { stores: &stores, safety, leader: 0, frame, turn }.choose(COPIES, |_| false)
+            Choice { stores: &stores, safety, leader: "log-0", frame, turn }.choose(COPIES, |_| false)
         };
         let zones =
             |holders: &[Arc<Store>]| HashSet::<_>::from_iter(holders.iter().map(|it| it.id / 3)).len();
@@ -151,7 +160,7 @@ mod tests {
         }
         assert!(copies[0] == 0 && copies[1..].iter().all(|copies| *copies > 240), "{copies:?}");
 
-        let info = |(place, node)| StoreInfo { address: From::from(node), alive: place < 6, has_room: true };
+        let info = |(place, node): (usize, &NodeSpec)| StoreInfo { alive: place < 6, ..node.into() };
         stores.update(&Vec::from_iter(test.cluster.nodes.iter().enumerate().map(info)));
         assert!(
             (0..100).map(choose).all(|holders| zones(&holders) == 2 && holders.iter().all(|it| it.id < 6))

@@ -23,7 +23,7 @@ use std::{
 };
 use tokio::{
     sync::watch,
-    task::JoinSet,
+    task::{AbortHandle, JoinSet},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -56,9 +56,11 @@ pub(super) async fn listen_to_all<F: Future<Output = ()> + Send + 'static>(
 ) {
     let (mut listeners, mut listening) = (JoinSet::new(), HashMap::new());
     loop {
-        _ = log.refresh_stores().await;
+        _ = log.log_nodes().await;
         for store in log.0.stores.all().iter() {
-            if listening.get(&store.id).is_none_or(|(known, _)| !Arc::ptr_eq(known, store)) {
+            if store.is_retired() {
+                listening.remove(&store.id).inspect(|(_, listener): &(_, AbortHandle)| listener.abort());
+            } else if listening.get(&store.id).is_none_or(|(known, _)| !Arc::ptr_eq(known, store)) {
                 let listener = listeners.spawn(listen(store.clone()));
                 if let Some((_, moved)) = listening.insert(store.id, (store.clone(), listener)) {
                     moved.abort();

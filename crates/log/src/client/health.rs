@@ -4,10 +4,11 @@
 //! A node reports out of turn only while it looks for the leader, or when a voter has turned slow or quick.
 
 use super::{Inner, LogClient, LogError};
-use crate::messages::{CompareBuilders, RoundTrips};
+use crate::messages::{CompareBuilders, RoundTrips, ToVoters};
 use flotilla_net::health::{Delays, RoundTrip, TOLERANCE, shared_interval};
 use flotilla_protocol::Epoch;
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -33,20 +34,29 @@ impl LogClient {
     }
 }
 
-async fn report(client: Weak<Inner>, interval: Duration) {
-    let (mut links, mut probes) = (Vec::<RoundTrip>::new(), JoinSet::new());
+async fn report(weak: Weak<Inner>, interval: Duration) {
+    let (mut links, mut probes) = (BTreeMap::<String, RoundTrip>::new(), JoinSet::new());
     let (mut due, mut reported) = (Instant::now(), Vec::new());
-    while let Some(client) = client.upgrade() {
-        links.resize_with(client.leader.voters.len(), Default::default);
-        let to_voters = Vec::from_iter(links.iter().map(|link| link.delay(Duration::ZERO)));
-        let slow = Vec::from_iter(to_voters.iter().map(|delay| *delay > TOLERANCE));
+    while let Some(client) = weak.upgrade() {
+        let voters = client.contacts.voters();
+        links =
+            voters.iter().map(|it| (it.name().into(), links.remove(it.name()).unwrap_or_default())).collect();
+        let to_voters =
+            ToVoters::from_iter(links.iter().map(|(name, it)| (name.clone(), it.delay(Duration::ZERO))));
+        let slow = Vec::from_iter(to_voters.values().map(|delay| *delay > TOLERANCE));
         client.round_trips.lock().clone_from(&to_voters);
         if Instant::now() >= due || slow != reported || client.leader.is_searching() {
             (due, reported) = (Instant::now() + interval - TICK / 2, slow);
             let report = RoundTrips { to_voters, valid_for: interval + 3 * TICK };
-            for (voter, link) in client.leader.voters.iter().cloned().zip(&links) {
-                let report = report.clone();
-                probes.spawn(link.time(async move { voter.call(&report, RoundTrip::TIMEOUT).await.is_ok() }));
+            for voter in voters.iter() {
+                let (voter, report, weak) = (voter.clone(), report.clone(), weak.clone());
+                probes.spawn(links[voter.name()].time(async move {
+                    let answer = voter.call(&report, RoundTrip::TIMEOUT).await;
+                    if let (Ok(Ok(nodes)), Some(client)) = (&answer, weak.upgrade()) {
+                        LogClient(client).adopt(nodes);
+                    }
+                    answer.is_ok()
+                }));
             }
         }
         drop(client);

@@ -3,33 +3,33 @@
 //! A slow answer alone never abandons a call. It starts a search, and the call moves only if another voter
 //! proves to lead. So a paused leader costs no more than the election, and an overloaded one gets no retries.
 
-use super::LogError;
+use super::{Contacts, LogError};
 use crate::messages::{AwaitLead, Cursor, IDLE_POLL, NotLeader};
 use flotilla_net::{CallError, Peer, Refusal};
 use flotilla_protocol::rpc::Request;
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, Shared, WeakShared},
+    future::{BoxFuture, OptionFuture, Shared, WeakShared},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// How long past its due time an answer may be before a search starts.
 const PATIENCE: Duration = Duration::from_millis(150);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// After this long a search also asks the log nodes that are not known to vote.
+const WIDEN_AFTER: Duration = Duration::from_secs(1);
 /// How long a call goes on trying.
 pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Leader {
-    pub voters: Vec<Peer>,
-    /// Sent on after every search that succeeds, even if it found the same voter.
-    known: watch::Sender<usize>,
+    finder: Finder,
     /// It ends when its last caller leaves.
     search: Mutex<Option<WeakShared<Search>>>,
     /// How far this client has followed the log. Searches tell the voters, who must not serve if they lack that.
@@ -37,16 +37,21 @@ pub(crate) struct Leader {
 }
 
 type Seen = Arc<Mutex<Option<Cursor>>>;
-type Search = BoxFuture<'static, usize>;
+type Search = BoxFuture<'static, Peer>;
 
 impl Leader {
-    pub fn new(voters: Vec<Peer>) -> Self {
-        Self { voters, known: watch::Sender::new(0), search: Mutex::default(), seen: Seen::default() }
+    pub fn new(contacts: Arc<Contacts>) -> Self {
+        let finder = Finder { known: watch::Sender::new(contacts.voters()[0].clone()), contacts };
+        Self { finder, search: Mutex::default(), seen: Seen::default() }
     }
 
     /// The voter that was last found to lead.
-    pub fn last_known(&self) -> usize {
-        *self.known.borrow()
+    pub fn last_known(&self) -> Peer {
+        self.finder.known.borrow().clone()
+    }
+
+    pub fn is(&self, voter: &Peer) -> bool {
+        self.finder.known.borrow().name() == voter.name()
     }
 
     pub fn is_searching(&self) -> bool {
@@ -61,20 +66,19 @@ impl Leader {
         let attempts = async {
             loop {
                 let target = self.last_known();
-                let voter = self.voters.get(target).ok_or(LogError::Unavailable)?;
                 tokio::select! {
                     biased;
-                    answer = voter.call(request, hold + ATTEMPT_TIMEOUT) => match answer {
+                    answer = target.call(request, hold + ATTEMPT_TIMEOUT) => match answer {
                         Ok(Ok(response)) => return Ok(response),
                         Err(CallError::Refused(refusal)) => return Err(LogError::Denied(refusal)),
-                        _ if self.last_known() != target => {}
+                        _ if !self.is(&target) => {}
                         _ => {
-                            if self.search().await == target {
+                            if self.finds(&target).await {
                                 sleep(RETRY_PAUSE).await;
                             }
                         }
                     },
-                    () = self.replaced(target, hold + PATIENCE) => {}
+                    () = self.replaced(&target, hold + PATIENCE) => {}
                 }
             }
         };
@@ -82,19 +86,23 @@ impl Leader {
     }
 
     /// Returns once another voter is known to lead. After `patience` it searches.
-    pub(super) async fn replaced(&self, target: usize, patience: Duration) {
-        let mut known = self.known.subscribe();
+    pub(super) async fn replaced(&self, target: &Peer, patience: Duration) {
+        let mut known = self.finder.known.subscribe();
         let search = async {
             sleep(patience).await;
-            while self.search().await == target {
+            while self.finds(target).await {
                 sleep(PATIENCE / 3).await;
             }
         };
         tokio::select! {
             biased;
-            _ = async { known.wait_for(|known| *known != target).await.is_ok() } => {}
+            _ = async { known.wait_for(|known| known.name() != target.name()).await.is_ok() } => {}
             () = search => {}
         }
+    }
+
+    pub(super) async fn finds(&self, voter: &Peer) -> bool {
+        self.search().await.name() == voter.name()
     }
 
     /// Waits for a voter to say that it leads. Concurrent callers share one search, which any of them drives. So one
@@ -102,7 +110,7 @@ impl Leader {
     pub(super) fn search(&self) -> Shared<Search> {
         let mut newest = self.search.lock();
         running(&newest).unwrap_or_else(|| {
-            let search = find(self.voters.clone(), self.known.clone(), self.seen.clone()).boxed().shared();
+            let search = self.finder.clone().find(self.seen.clone()).boxed().shared();
             *newest = search.downgrade();
             search
         })
@@ -113,20 +121,53 @@ fn running(search: &Option<WeakShared<Search>>) -> Option<Shared<Search>> {
     search.as_ref().and_then(WeakShared::upgrade).filter(|search| search.peek().is_none())
 }
 
-async fn find(voters: Vec<Peer>, known: watch::Sender<usize>, seen: Seen) -> usize {
-    let request = || AwaitLead(*seen.lock());
-    let claim = async |(index, voter): (usize, Peer)| {
-        // A caller whose key is revoked, or whose release is too old, goes to any voter that will tell it so.
-        while !matches!(
-            voter.call(&request(), 4 * IDLE_POLL).await,
-            Ok(Ok(())) | Err(CallError::Refused(Refusal::Revoked | Refusal::Outdated { .. }))
-        ) {
-            sleep(2 * RETRY_PAUSE).await;
-        }
-        index
-    };
-    let mut claims: FuturesUnordered<_> = voters.into_iter().enumerate().map(claim).collect();
-    let leader = claims.next().await.unwrap_or(0);
-    known.send_replace(leader);
-    leader
+#[derive(Clone)]
+struct Finder {
+    contacts: Arc<Contacts>,
+    /// Sent on after every search that succeeds, even if it found the same voter.
+    known: watch::Sender<Peer>,
+}
+
+impl Finder {
+    async fn find(self, seen: Seen) -> Peer {
+        let ask = |node: Peer, pause: Option<Duration>| {
+            let seen = seen.clone();
+            async move {
+                OptionFuture::from(pause.map(sleep)).await;
+                let request = AwaitLead(*seen.lock());
+                (node.call(&request, 4 * IDLE_POLL).await, node)
+            }
+        };
+        let (mut asked, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
+        let (mut more, mut widening) = (self.contacts.candidates(), Some(Instant::now() + WIDEN_AFTER));
+        let leader = loop {
+            for node in more.drain(..).filter(|node| asked.insert(node.name.clone())) {
+                answers.push(ask(self.contacts.peer(&node), None));
+            }
+            tokio::select! {
+                biased;
+                Some((answer, node)) = answers.next() => {
+                    match answer {
+                        Ok(Ok(nodes)) => {
+                            self.contacts.adopt(&nodes);
+                            break node;
+                        }
+                        // A caller whose key is revoked, or whose release is too old, goes to any voter that will tell it so.
+                        Err(CallError::Refused(Refusal::Revoked | Refusal::Outdated { .. })) => break node,
+                        Ok(Err(others)) => {
+                            self.contacts.hear_of(others.clone());
+                            more = others;
+                        }
+                        Err(_) => {}
+                    }
+                    answers.push(ask(node, Some(2 * RETRY_PAUSE)));
+                }
+                Some(()) = OptionFuture::from(widening.map(sleep_until)) => {
+                    (more, widening) = (self.contacts.listed(), None);
+                }
+            }
+        };
+        self.known.send_replace(leader.clone());
+        leader
+    }
 }

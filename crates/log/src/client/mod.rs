@@ -3,6 +3,7 @@
 mod appender;
 mod choice;
 mod confirmed;
+mod contacts;
 mod early;
 mod extracts;
 mod follower;
@@ -15,6 +16,7 @@ mod notices;
 pub(crate) mod objects;
 mod placement;
 mod read;
+mod reconfigure;
 mod records;
 mod safety;
 mod settings;
@@ -24,9 +26,11 @@ mod upload;
 
 pub use appender::{AppendError, Appender};
 pub use confirmed::Confirmed;
+pub(crate) use contacts::Contacts;
 pub use follower::{Follower, Select};
 pub use lineage::OtherHistory;
 pub(crate) use read::ask_for_body;
+pub use reconfigure::ChangeError;
 pub use records::RecordReader;
 pub(crate) use safety::Safety;
 pub use settings::Change;
@@ -34,7 +38,10 @@ pub use settings::Change;
 use crate::{
     cache::BodyCache,
     ledger::{Applied, Command, Rejection, Status},
-    messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ItemPlace, ListStores, Propose, Work, Workload},
+    messages::{
+        GetBody, GetStatus, GetWork, IDLE_POLL, ItemPlace, ListStores, LogNodes, Propose, ToVoters, Work,
+        Workload,
+    },
 };
 use alloy_primitives::Bytes;
 use flotilla_net::{Alarm, Network, OPERATOR, Refusal, Router};
@@ -81,6 +88,7 @@ pub struct LogClient(pub(crate) Arc<Inner>);
 pub(crate) struct Inner {
     pub leader: leader::Leader,
     pub stores: stores::Stores,
+    pub contacts: Arc<Contacts>,
     cluster: Arc<Cluster>,
     /// This node's, as its config gives them.
     cores: u16,
@@ -99,7 +107,7 @@ pub(crate) struct Inner {
     peers: Option<usize>,
     reporting: std::sync::Once,
     /// To each voter, as last [measured](health).
-    pub round_trips: parking_lot::Mutex<Vec<Duration>>,
+    pub round_trips: parking_lot::Mutex<ToVoters>,
 }
 
 type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
@@ -107,8 +115,8 @@ type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
 impl LogClient {
     /// Panics if the cluster has no voting log node.
     pub fn new(network: &Network, cluster: Arc<Cluster>) -> Self {
-        let voters: Vec<_> = crate::voters(&cluster).map(|voter| network.peer(voter)).collect();
-        assert!(!voters.is_empty(), "a cluster needs a voting log node");
+        let contacts = Arc::new(Contacts::new(network.clone(), cluster.clone()));
+        let stores = stores::Stores::new(network.clone(), &LogNodes::of(&cluster));
         let own = cluster.node(network.name());
         let builder = own.filter(|node| node.role == Role::Builder);
         Self(Arc::new(Inner {
@@ -116,9 +124,10 @@ impl LogClient {
             peers: (network.name() != OPERATOR)
                 .then(|| own.map_or(1, |node| cluster.with_role(node.role).count())),
             reporting: std::sync::Once::new(),
-            round_trips: vec![Duration::ZERO; voters.len()].into(),
-            leader: leader::Leader::new(voters),
-            stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
+            round_trips: Default::default(),
+            leader: leader::Leader::new(contacts.clone()),
+            stores,
+            contacts,
             cores: own.map_or(1, |node| node.threads as u16),
             next_read: None.into(),
             reading: Semaphore::new(READS_AT_ONCE),
@@ -150,7 +159,7 @@ impl LogClient {
     pub async fn take_epoch(&self, current: Epoch) -> Result<Lease, LogError> {
         // Its first appender must know which disks are full.
         let taking = self.propose(Command::TakeEpoch { current, nonce: rand::random() });
-        match join(self.refresh_stores(), taking).await.1? {
+        match join(self.log_nodes(), taking).await.1? {
             Applied::Leased(lease) => Ok(lease),
             _ => Err(LogError::Corrupt),
         }
@@ -243,12 +252,19 @@ impl LogClient {
 
     /// The log nodes whose disks are too full for new frames.
     pub async fn full_nodes(&self) -> Result<Vec<String>, LogError> {
-        let stores = self.0.leader.call(&ListStores, Duration::ZERO).await?;
+        let stores = self.log_nodes().await?.stores;
         Ok(stores.into_iter().filter(|store| !store.has_room).map(|store| store.address.name).collect())
     }
 
-    async fn refresh_stores(&self) -> Result<(), LogError> {
-        self.0.stores.update(&self.0.leader.call(&ListStores, Duration::ZERO).await?);
-        Ok(())
+    /// Linearizable. This client then goes by them.
+    pub async fn log_nodes(&self) -> Result<LogNodes, LogError> {
+        self.0.leader.call(&ListStores, Duration::ZERO).await.inspect(|nodes| self.adopt(nodes))
+    }
+
+    /// Takes a leader's word for which log nodes there are, unless it has had a later one.
+    pub(crate) fn adopt(&self, nodes: &LogNodes) {
+        if self.0.stores.adopt(nodes) {
+            self.0.contacts.adopt(nodes);
+        }
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     ledger::Notice,
     messages::{Abridger, Cursor, Follow, Gap, Lead, News, NotLeader, Push},
 };
-use flotilla_net::Subscription;
+use flotilla_net::{Peer, Subscription};
 use flotilla_protocol::LogIndex;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -30,7 +30,7 @@ pub(super) struct Notices<'a> {
 }
 
 struct Stream {
-    voter: usize,
+    voter: Peer,
     /// Since its first push.
     pushes: Option<Subscription<Result<Push, NotLeader>>>,
     abridger: Abridger,
@@ -66,17 +66,17 @@ impl<'a> Notices<'a> {
             }
             if !self.request.at_leader {
                 (self.turn, self.failures) = (self.turn + 1, self.failures + 1);
-            } else if leader.last_known() == stream.voter && leader.search().await == stream.voter {
+            } else if leader.is(&stream.voter) && leader.finds(&stream.voter).await {
                 sleep(RETRY_PAUSE).await;
             }
         }
     }
 
     fn choose(&mut self) -> Stream {
-        let (leader, voters) = (self.log.0.leader.last_known(), self.log.0.leader.voters.len());
-        self.request.at_leader = self.request.with_frames || self.failures >= VOTERS_TRIED.min(voters - 1);
-        let voter =
-            if self.request.at_leader { leader } else { (leader + 1 + self.turn % (voters - 1)) % voters };
+        let (leader, voters) = (self.log.0.leader.last_known(), self.log.0.contacts.voters());
+        let others = Vec::from_iter(voters.iter().filter(|voter| voter.name() != leader.name()));
+        self.request.at_leader = self.request.with_frames || self.failures >= VOTERS_TRIED.min(others.len());
+        let voter = if self.request.at_leader { leader } else { others[self.turn % others.len()].clone() };
         Stream { voter, pushes: None, abridger: Abridger::default(), opened: Instant::now() }
     }
 }
@@ -88,14 +88,14 @@ impl Stream {
         let push = async {
             let pushes = match &mut self.pushes {
                 Some(pushes) => pushes,
-                none => none.insert(leader.voters[self.voter].subscribe(request, limit).await.ok()?),
+                none => none.insert(self.voter.subscribe(request, limit).await.ok()?),
             };
             pushes.next(limit).await.ok()??.ok()
         };
         tokio::select! {
             biased;
             push = push => push,
-            () = leader.replaced(self.voter, request.beat() + LEADER_PATIENCE), if request.at_leader => None,
+            () = leader.replaced(&self.voter, request.beat() + LEADER_PATIENCE), if request.at_leader => None,
         }
     }
 }

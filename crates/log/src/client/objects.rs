@@ -82,8 +82,15 @@ impl LogClient {
     }
 
     fn in_turn(&self, name: &str) -> Vec<Arc<Store>> {
-        let mut stores = self.0.stores.all().to_vec();
-        let first = name.bytes().map(usize::from).sum::<usize>() % stores.len();
+        self.stores_from(name.bytes().map(usize::from).sum())
+    }
+
+    /// The nodes to ask for something in the archive, in order.
+    pub(super) fn stores_from(&self, turn: usize) -> Vec<Arc<Store>> {
+        // The answers keep the list up to date.
+        self.report_round_trips();
+        let mut stores = self.0.stores.remaining();
+        let first = turn % stores.len();
         stores.rotate_left(first);
         stores.sort_by_cached_key(|store| store.is_suspect());
         stores

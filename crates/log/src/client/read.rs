@@ -79,16 +79,17 @@ impl LogClient {
     }
 
     /// A record's hash vouches for any voter's answer, so readers spread over them and spare the leader.
-    pub(super) fn nearby_voter(&self, slot: Slot) -> &Peer {
-        let voters = &self.0.leader.voters;
-        &voters[(self.0.stores.salt + slot as usize % voters.len()) % voters.len()]
+    pub(super) fn nearby_voter(&self, slot: Slot) -> Peer {
+        let voters = self.0.contacts.voters();
+        voters[(self.0.stores.salt + slot as usize % voters.len()) % voters.len()].clone()
     }
 
     pub(crate) async fn lookup(&self, request: Lookup) -> Result<Found, LogError> {
         // Any voter can give a final slot, and the leader's way to the archive may be the only one that hangs.
         let elsewhere = async {
             tokio::time::sleep(LOOKUP_PATIENCE).await;
-            let calls = self.0.leader.voters.iter().map(|voter| voter.call(&request, READ_TIMEOUT));
+            let voters = self.0.contacts.voters();
+            let calls = voters.iter().map(|voter| voter.call(&request, READ_TIMEOUT));
             let mut answers: stream::FuturesUnordered<_> = calls.collect();
             while let Some(answer) = answers.next().await {
                 if let Ok(Ok(found)) = answer
@@ -112,7 +113,7 @@ impl LogClient {
         let is_recent = self.status().await.is_ok_and(|status| status.finalized < request.slot + burst);
         let deadline = Instant::now() + LISTING_SYNC;
         loop {
-            for voter in &self.0.leader.voters {
+            for voter in self.0.contacts.voters().iter() {
                 if let Ok(Ok(found @ (Found::OnLog(_) | Found::InArchive(_)))) =
                     voter.call(&request, READ_TIMEOUT).await
                 {
@@ -158,7 +159,7 @@ impl LogClient {
         if holders_known && let Ok(found) = stores.gather(frames, batch, patience, &ask).await {
             return Ok(found);
         }
-        self.refresh_stores().await?;
+        self.log_nodes().await?;
         let found = stores.gather(frames, batch, patience, &ask).await;
         found.map_err(|shortfall| if shortfall.lost { LogError::Lost } else { LogError::Unavailable })
     }
@@ -283,11 +284,7 @@ impl LogClient {
         turn: usize,
         timeout: Duration,
     ) -> Result<Vec<Bytes>, LogError> {
-        let mut stores = self.0.stores.all().to_vec();
-        let first = (self.0.stores.salt + turn) % stores.len();
-        stores.rotate_left(first);
-        stores.sort_by_cached_key(|store| store.is_suspect());
-        for store in stores {
+        for store in self.stores_from(self.0.stores.salt + turn) {
             match store.peer.call(&request, timeout).await {
                 Ok(Ok(pieces)) => return Ok(pieces),
                 // One archive's fault is not the node's.

@@ -1,50 +1,75 @@
 //! Where a body's copies must be, so that they do not fail together.
 
 use super::stores::Store;
-use crate::{SYNCED_COPIES, ledger::StoreAddress};
-use flotilla_protocol::cluster::{Cluster, Role};
+use crate::{
+    SYNCED_COPIES,
+    ledger::{Change, StoreAddress},
+    messages::{LogNodes, StoreInfo},
+};
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
 };
 
-/// Which copies make a body as safe as Raft makes its header.
+/// Which copies make a body as safe as Raft makes its header, both before and after any change that is under way.
 pub(crate) struct Safety {
+    /// That of the [`LogNodes`].
+    pub version: u64,
+    pub change: Option<Change>,
+    rules: Vec<Rule>,
+    /// Of the log nodes that have one, by name.
+    zones: HashMap<String, String>,
+}
+
+/// What one set of voters calls for.
+#[derive(PartialEq)]
+struct Rule {
     /// One more than the voters that may be lost.
     copies: usize,
     /// Whether each voter has its own machine. Then two copies on one count once.
     by_host: bool,
-    /// Of the log nodes that have one, by name.
-    zones: HashMap<String, String>,
     /// The zones without which the voters still have a quorum.
     losable: BTreeSet<String>,
 }
 
-impl Safety {
-    pub fn of(cluster: &Cluster) -> Self {
-        let voters = Vec::from_iter(crate::voters(cluster));
-        let zones =
-            cluster.with_role(Role::Log).filter_map(|node| Some((node.name.clone(), node.zone.clone()?)));
-        let zones = HashMap::<_, _>::from_iter(zones);
+impl Rule {
+    fn of(voters: Vec<&StoreInfo>, zones: &HashMap<String, String>) -> Self {
         let outside = |zone| voters.iter().filter(|voter| voter.zone.as_ref() != Some(zone)).count();
         Self {
-            copies: SYNCED_COPIES.max(voters.len() / 2 + 1),
-            by_host: BTreeSet::from_iter(voters.iter().map(|voter| &voter.host)).len() == voters.len(),
+            copies: SYNCED_COPIES.max(voters.len().div_ceil(2)),
+            by_host: BTreeSet::from_iter(voters.iter().map(|voter| &voter.address.host)).len()
+                == voters.len(),
             losable: zones.values().filter(|zone| outside(*zone) > voters.len() / 2).cloned().collect(),
-            zones,
         }
+    }
+}
+
+impl Safety {
+    pub fn of(nodes: &LogNodes) -> Self {
+        let zones =
+            nodes.stores.iter().filter_map(|node| Some((node.address.name.clone(), node.zone.clone()?)));
+        let zones = HashMap::from_iter(zones);
+        let mut rules =
+            Vec::from([None, nodes.change].map(|it| Rule::of(nodes.voters_after(it).collect(), &zones)));
+        rules.dedup();
+        Self { version: nodes.version, change: nodes.change, rules, zones }
     }
 
     /// Whether copies on these nodes, of `all`, outlast any minority of the voters and any zone that may be lost.
     pub fn is_met(&self, all: &[Arc<Store>], holds: impl Fn(&Store) -> bool) -> bool {
-        let places = |holds: &dyn Fn(&Store) -> bool| {
-            let addresses = all.iter().filter(|store| holds(store)).map(|store| &store.address);
-            BTreeSet::from_iter(addresses.map(|it| if self.by_host { &it.host } else { &it.name })).len()
-        };
-        // A node that this config lacks may be in any zone.
-        let zones = all.iter().filter(|store| holds(store)).filter_map(|store| self.zone(&store.address));
-        places(&holds) >= self.copies.min(places(&|_| true))
-            && self.losable.iter().all(|lost| zones.clone().any(|zone| zone != lost))
+        let staying =
+            all.iter().filter(|it| !it.is_retired() && self.change != Some(Change::RemoveStore(it.id)));
+        // A node that has yet to report may be in any zone.
+        let zones =
+            staying.clone().filter(|store| holds(store)).filter_map(|store| self.zone(&store.address));
+        self.rules.iter().all(|rule| {
+            let places = |holds: &dyn Fn(&Store) -> bool| {
+                let addresses = staying.clone().filter(|store| holds(store)).map(|store| &store.address);
+                BTreeSet::from_iter(addresses.map(|it| if rule.by_host { &it.host } else { &it.name })).len()
+            };
+            places(&holds) >= rule.copies.min(places(&|_| true))
+                && rule.losable.iter().all(|lost| zones.clone().any(|zone| zone != lost))
+        })
     }
 
     pub fn has_zones(&self) -> bool {

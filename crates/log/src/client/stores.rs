@@ -1,17 +1,13 @@
 //! The log's nodes as keepers of bodies, and reading from whichever of them answer.
 
-use super::hedging::Budget;
+use super::{Safety, hedging::Budget};
 use crate::{
     SYNCED_COPIES,
     ledger::{FrameRef, StoreAddress, StoreId},
-    messages::{GetBody, StoreError, StoreInfo},
+    messages::{GetBody, LogNodes, StoreError, StoreInfo},
 };
 use flotilla_net::{CallError, Network, Peer};
-use flotilla_protocol::{
-    FrameHash,
-    cluster::{NodeSpec, Role},
-    rpc::Request,
-};
+use flotilla_protocol::{FrameHash, rpc::Request};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{
@@ -56,6 +52,7 @@ pub(crate) struct Store {
     pub address: StoreAddress,
     pub alive: AtomicBool,
     pub has_room: AtomicBool,
+    retired: AtomicBool,
     /// Bytes of bodies that were sent and are not yet acknowledged.
     pub uploading: AtomicUsize,
     /// When it last acknowledged a body, or was sent one while it owed nothing.
@@ -73,8 +70,12 @@ impl Store {
         self.shunned_until.lock().is_none()
     }
 
+    pub fn is_retired(&self) -> bool {
+        self.retired.load(Relaxed)
+    }
+
     pub fn takes_more(&self) -> bool {
-        self.uploading.load(Relaxed) < MAX_UPLOADING_BYTES
+        !self.is_retired() && self.uploading.load(Relaxed) < MAX_UPLOADING_BYTES
     }
 
     /// Sends a request that has `bytes` of a body. The future must be run to its end.
@@ -130,6 +131,8 @@ pub(crate) struct Stores {
     /// Differs between nodes, to spread their reads.
     pub salt: usize,
     known: Mutex<Arc<[Arc<Store>]>>,
+    /// With how many stores a leader had then, which is 0 until one has answered.
+    safety: Mutex<(Arc<Safety>, usize)>,
     /// Bytes of bodies that are being fetched.
     downloading: AtomicU64,
     /// For asking another node while the first may yet answer.
@@ -161,23 +164,43 @@ pub(crate) struct Shortfall {
 }
 
 impl Stores {
-    pub fn new(network: Network, voters: impl Iterator<Item = StoreAddress>) -> Self {
+    pub fn new(network: Network, first: &LogNodes) -> Self {
         let salt = network.name().bytes().map(usize::from).sum();
         let stores = Self {
             network,
             salt,
             known: Mutex::new([].into()),
+            safety: Mutex::new((Safety::of(first).into(), 0)),
             downloading: 0.into(),
             hedges: Mutex::default(),
         };
-        stores.update(
-            &voters.map(|address| StoreInfo { address, alive: true, has_room: true }).collect::<Vec<_>>(),
-        );
+        stores.update(&first.stores);
         stores
     }
 
     pub fn all(&self) -> Arc<[Arc<Store>]> {
         self.known.lock().clone()
+    }
+
+    /// Without those that are retired, so a place here is no id.
+    pub fn remaining(&self) -> Vec<Arc<Store>> {
+        self.all().iter().filter(|store| !store.is_retired()).cloned().collect()
+    }
+
+    /// Its version never falls.
+    pub fn safety(&self) -> Arc<Safety> {
+        self.safety.lock().0.clone()
+    }
+
+    /// False if it has had later ones.
+    pub fn adopt(&self, nodes: &LogNodes) -> bool {
+        let mut newest = self.safety.lock();
+        let is_current = (nodes.version, nodes.stores.len()) >= (newest.0.version, newest.1);
+        if is_current {
+            self.update(&nodes.stores);
+            *newest = (Safety::of(nodes).into(), nodes.stores.len());
+        }
+        is_current
     }
 
     pub(super) fn download(&self, bytes: u64) -> Download<'_> {
@@ -192,35 +215,20 @@ impl Stores {
             let store = same.cloned().unwrap_or_else(|| self.connect(id, info.address.clone()));
             store.alive.store(info.alive, Relaxed);
             store.has_room.store(info.has_room, Relaxed);
+            store.retired.store(info.is_retired, Relaxed);
             store
         });
         *known = updated.collect();
     }
 
     fn connect(&self, id: StoreId, address: StoreAddress) -> Arc<Store> {
-        let StoreAddress { name, host, port } = address.clone();
-        let spec = NodeSpec {
-            name,
-            role: Role::Log,
-            host,
-            zone: None,
-            port,
-            metrics_port: 0,
-            sends_only: false,
-            rpc_port: None,
-            voter: false,
-            shards: Vec::new(),
-            threads: 0,
-            cache_mib: 0,
-            blocks_mib: None,
-            state_slots: None,
-        };
         Arc::new(Store {
             id,
-            peer: self.network.peer(&spec),
+            peer: self.network.peer(&address.spec()),
             address,
             alive: true.into(),
             has_room: true.into(),
+            retired: false.into(),
             uploading: 0.into(),
             heard: Instant::now().into(),
             shunned_until: Mutex::default(),
@@ -245,8 +253,9 @@ impl Stores {
         let stores = self.all();
         let suspect: Vec<_> = stores.iter().map(|store| store.is_suspect()).collect();
         let own = stores.iter().position(|store| store.peer.name() == self.network.name());
-        let candidates: Vec<_> =
+        let mut candidates: Vec<_> =
             frames.iter().map(|frame| candidates(frame, &suspect, own, self.salt)).collect();
+        candidates.iter_mut().for_each(|ids| ids.retain(|&id| !stores[id].is_retired()));
         let mut found: Vec<Option<T>> = frames.iter().map(|_| None).collect();
         let (mut missing, mut all_answered) = (frames.len(), true);
         let mut unanswered = vec![0usize; stores.len()];

@@ -72,6 +72,7 @@ pub enum Command {
     JumpTime(super::TimeJump),
     /// Replaces the settings of the version before.
     Configure(flotilla_protocol::Settings),
+    Members(super::MembersCommand),
 }
 
 impl Command {

@@ -8,6 +8,7 @@ mod branches;
 mod command;
 mod history;
 mod legacy;
+mod members;
 mod operator;
 mod placement;
 mod reorg;
@@ -21,6 +22,8 @@ pub use branches::FinalBranches;
 pub use command::*;
 pub use flotilla_protocol::SlotInfo;
 pub use history::{Clearings, DoubtId, History, HistoryId};
+pub(crate) use members::join;
+pub use members::{Change, Members, MembersCommand};
 pub(crate) use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
 pub use review::Unverified;
@@ -29,7 +32,9 @@ pub use time::{MAX_TIME_GAP, TimeJump};
 use flotilla_net::Revocations;
 use flotilla_protocol::{
     ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement, RecordHash,
-    RecordHeader, Rules, Settings, Slot, Tip, cluster::NodeSpec, codec,
+    RecordHeader, Rules, Settings, Slot, Tip,
+    cluster::{NodeSpec, Role},
+    codec,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -39,7 +44,6 @@ use std::{
 
 /// How many final slots stay in the ledger, and their bodies on the log, for the sake of slow readers.
 const RECENT_FINALS: usize = 4;
-const MAX_STORES: usize = 1024;
 
 /// A place in [`Ledger::stores`].
 pub type StoreId = u16;
@@ -55,6 +59,14 @@ pub struct StoreAddress {
 impl From<&NodeSpec> for StoreAddress {
     fn from(spec: &NodeSpec) -> Self {
         Self { name: spec.name.clone(), host: spec.host.clone(), port: spec.port }
+    }
+}
+
+impl StoreAddress {
+    /// Enough to call it by.
+    pub fn spec(&self) -> NodeSpec {
+        let Self { name, host, port } = self.clone();
+        NodeSpec::at(name, Role::Log, host, port)
     }
 }
 
@@ -156,6 +168,8 @@ pub struct Ledger {
     final_branches: FinalBranches,
     /// The operator's latest, oldest first.
     settings: VecDeque<Settings>,
+    #[serde(default)]
+    members: Members,
 }
 
 impl Ledger {
@@ -183,6 +197,7 @@ impl Ledger {
             lineage: Default::default(),
             final_branches: FinalBranches::default(),
             settings: VecDeque::new(),
+            members: Members::default(),
         }
     }
 
@@ -195,6 +210,7 @@ impl Ledger {
             Command::Reject { slot, record, whole } => self.reject(author, slot, record, whole, out),
             Command::Reorg { branch, depth, first, nonce } => self.inject(branch, depth, first, nonce, out),
             Command::Join(address) => self.join(address),
+            Command::Members(command) => self.change_members(command),
             Command::Archived(slot) => self.note_archived(slot),
             Command::Place(placement) => self.place_shards(placement),
             Command::Revoke(revocations) => self.revoke(&revocations),
@@ -228,15 +244,6 @@ impl Ledger {
             self.sealed.drain(..place.saturating_sub(RECENT_FINALS));
             self.recovery.note_final(self.finalized);
         }
-    }
-
-    fn join(&mut self, address: StoreAddress) -> Outcome {
-        match self.stores.iter().position(|known| known.name == address.name) {
-            Some(id) => self.stores[id] = address,
-            None if self.stores.len() < MAX_STORES => self.stores.push(address),
-            None => return Err(Rejection::Invalid("the log has too many nodes".into())),
-        }
-        Ok(Applied::Done)
     }
 
     fn note_archived(&mut self, slot: Slot) -> Outcome {

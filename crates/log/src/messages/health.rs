@@ -1,20 +1,22 @@
 //! What nodes tell the voters, so that each job goes to a node that [can do it](flotilla_net::health).
 
-use super::NotLeader;
+use super::{LogNodes, NotLeader};
 use flotilla_net::health::Delays;
 use flotilla_protocol::{Epoch, request};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-/// A caller's report, which it sends to every voter. The answers give it the times for the next.
+/// A caller's report, which it sends to every voter. The answers give it the times for the next, and who votes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoundTrips {
-    /// In the order of the voters.
-    pub to_voters: Vec<Duration>,
+    pub to_voters: ToVoters,
     /// If no other has come by then, the caller is gone.
     pub valid_for: Duration,
 }
-request!(RoundTrips, "log.round_trips", ());
+request!(RoundTrips, "log.round_trips", Result<LogNodes, NotLeader>);
+
+/// By name.
+pub type ToVoters = BTreeMap<String, Duration>;
 
 /// A builder's delays. The answer has those of the holder of this epoch, if it has just told them.
 #[derive(Serialize, Deserialize)]

@@ -1,14 +1,15 @@
 //! Finding the leader, and proposing to it.
 
-use super::{Cursor, NotLeader};
-use crate::ledger::{Command, Item, Outcome, Status};
+use super::{Cursor, LogNodes, NotLeader};
+use crate::ledger::{Command, Item, Outcome, Status, StoreAddress};
 use flotilla_protocol::{Branch, Epoch, Position, Slot, request};
 use serde::{Deserialize, Serialize};
 
-/// Answered as soon as the voter leads, or after [`super::IDLE_POLL`]. It says how far the caller has followed the log.
+/// Answered as soon as the node leads, or after [`super::IDLE_POLL`] with those that may.
+/// It says how far the caller has followed the log.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitLead(pub Option<Cursor>);
-request!(AwaitLead, "log.await_lead", Result<(), NotLeader>);
+request!(AwaitLead, "log.await_lead", Result<LogNodes, Vec<StoreAddress>>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Propose {

@@ -40,6 +40,7 @@ pub struct Reach {
     pub has_builder: bool,
     /// The leader has found nobody ahead of the log, and serves.
     pub is_trusted: bool,
+    pub retired: BTreeSet<String>,
     pub placement: Option<Arc<Placement>>,
 }
 

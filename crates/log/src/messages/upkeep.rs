@@ -1,27 +1,19 @@
-//! Which log nodes there are, and what the leader wants of each.
+//! What the leader wants of each log node.
 
-use super::NotLeader;
-use crate::ledger::{StoreAddress, StoreId};
+use super::{NotLeader, StoreInfo};
+use crate::ledger::StoreId;
 use flotilla_protocol::{Slot, request};
 use serde::{Deserialize, Serialize};
-
-#[derive(Serialize, Deserialize)]
-pub struct ListStores;
-request!(ListStores, "log.stores", Result<Vec<StoreInfo>, NotLeader>);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoreInfo {
-    pub address: StoreAddress,
-    pub alive: bool,
-    pub has_room: bool,
-}
 
 /// A log node's regular sign of life. The first one adds it to the log.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub host: String,
     pub port: u16,
+    pub zone: Option<String>,
     pub has_room: bool,
+    /// It has its listings and its share of the frames up to this final slot.
+    pub audited: Slot,
     /// It is a voter, and has found no other history in the archive.
     pub archive_matches: bool,
 }

@@ -77,7 +77,8 @@ impl Archiver<'_> {
 /// The live nodes whose reading counts: those on other hosts or, if the log has only one host, all others.
 fn readers(Duties { you, stores, .. }: &Duties) -> impl Iterator<Item = usize> {
     let you = usize::from(*you);
-    let is_elsewhere = move |id: usize| stores[id].address.host != stores[you].address.host;
+    let is_elsewhere =
+        move |id: usize| !stores[id].is_retired && stores[id].address.host != stores[you].address.host;
     let has_one_host = !(0..stores.len()).any(is_elsewhere);
     (you + 1..stores.len())
         .chain(0..you)
@@ -92,7 +93,7 @@ mod tests {
     fn readers_for_second(nodes: &[(&str, bool)]) -> Vec<usize> {
         let store = |&(host, alive): &(&str, bool)| {
             let address = StoreAddress { name: String::new(), host: host.into(), port: 0 };
-            StoreInfo { address, alive, has_room: true }
+            StoreInfo { alive, ..From::from(&address.spec()) }
         };
         let stores = nodes.iter().map(store).collect();
         readers(&Duties {

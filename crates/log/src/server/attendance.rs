@@ -5,7 +5,11 @@ use flotilla_protocol::{
     Rules,
     cluster::{Cluster, Role},
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::Instant;
 
 /// A node that runs is heard within this time.
@@ -34,6 +38,10 @@ impl Attendance {
 
     pub fn hear(&mut self, name: &str, release: Release, pause: Duration) {
         self.heard.insert(name.into(), (Instant::now() + ROUND + pause.min(LONGEST_PAUSE), release));
+    }
+
+    pub fn excuse(&mut self, retired: &BTreeSet<String>) {
+        self.expected = self.expected.iter().filter(|name| !retired.contains(*name)).cloned().collect();
     }
 
     /// A node counts while it is heard, even if the leader's config lacks it. A silent one may return as any release.

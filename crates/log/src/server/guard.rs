@@ -67,7 +67,7 @@ pub(super) struct Guard<'a> {
     pub has_started: bool,
     config_age: ConfigAge,
     /// By name, the voters' newest entries, as heard since the last doubt was raised.
-    lasts: Mutex<BTreeMap<&'a str, Option<LogId>>>,
+    lasts: Mutex<BTreeMap<String, Option<LogId>>>,
     /// On the operator's word, the last comparison left out a voter that may have newer entries.
     has_passed_over: AtomicBool,
 }
@@ -146,7 +146,8 @@ impl<'a> Guard<'a> {
     /// Every chain node, with the shards that the log gives it, and those in the config unless that is the older.
     async fn holders(&self) -> Result<Vec<Holder>, Error> {
         let cluster = &self.node.cluster;
-        let placed = self.reach(&GetReach::default()).await.placement.map(Arc::unwrap_or_clone);
+        let Reach { placement, retired, .. } = self.reach(&GetReach::default()).await;
+        let placed = placement.map(Arc::unwrap_or_clone);
         if !self.has_chain_nodes {
             return Ok(Vec::new());
         }
@@ -160,6 +161,7 @@ impl<'a> Guard<'a> {
                 None => holders.push(listed),
             }
         }
+        holders.retain(|holder| !retired.contains(&holder.name));
         Ok(holders)
     }
 
@@ -194,22 +196,23 @@ impl<'a> Guard<'a> {
     }
 
     async fn ask_leader(&self, request: &GetReach) -> Option<Reach> {
-        let ask = |peer: &'a flotilla_net::Peer| {
-            async { peer.call(request, ASK_TIMEOUT).await.map_err(|_| NotLeader)? }.boxed()
+        let ask = |voter| {
+            let peer = self.voter.log.0.contacts.peer(&voter);
+            async move { peer.call(request, ASK_TIMEOUT).await.map_err(|_| NotLeader)? }.boxed()
         };
-        select_ok(self.voter.peers.iter().map(ask)).await.ok().map(|(reach, _)| reach)
+        select_ok(self.voter.rejoin.candidates().into_iter().map(ask)).await.ok().map(|(reach, _)| reach)
     }
 
     /// The newest log of a quorum, unless a silent voter may have a newer one and the operator has not vouched.
     async fn ask_voters(&self, GetReach { slots, followers }: &GetReach) -> Option<Reach> {
         let request = GetHeld(GetReach { slots: slots.clone(), followers: followers.clone() });
-        let peers = &self.voter.peers;
+        let peers = self.voter.rejoin.voters();
         let answers = join_all(peers.iter().map(|peer| peer.call(&request, REPLAY_TIMEOUT))).await;
         let (mut lasts, mut logs, mut silent) = (self.lasts.lock(), Vec::new(), Vec::new());
         for (peer, answer) in peers.iter().zip(answers) {
             match answer {
                 Ok(Some(log)) => {
-                    lasts.insert(peer.name(), log.0);
+                    lasts.insert(peer.name().into(), log.0);
                     logs.push(log);
                 }
                 _ => silent.push(peer.name()),
@@ -217,7 +220,7 @@ impl<'a> Guard<'a> {
         }
         let is_quorum = logs.len() > silent.len();
         let (newest, reach) = logs.into_iter().max_by_key(|(last, reach)| (*last, reach.is_trusted))?;
-        let is_covered = |name: &&str| lasts.get(name).is_some_and(|last| *last <= newest);
+        let is_covered = |name: &&str| lasts.get(*name).is_some_and(|last| *last <= newest);
         let is_whole = silent.iter().all(is_covered);
         if is_quorum && (is_whole || self.voter.trust.get().vouched) {
             self.has_passed_over.store(!is_whole, Relaxed);
@@ -256,7 +259,11 @@ impl<'a> Guard<'a> {
                 let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
                 if reach.has_builder && is_emptied {
                     // Only a builder that has kept running knows of every frame that it made.
-                    let builders = self.node.cluster.with_role(Role::Builder);
+                    let builders = self
+                        .node
+                        .cluster
+                        .with_role(Role::Builder)
+                        .filter(|it| !reach.retired.contains(&it.name));
                     let unheard = builders.filter(|node| !request.followers.contains_key(&node.name));
                     missing.extend(unheard.map(|node| {
                         format!("{} as it ran before most voters' disks were emptied", node.name)

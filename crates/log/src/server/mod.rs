@@ -1,4 +1,4 @@
-//! A log node. Every one keeps frame bodies; voters also run Raft.
+//! A log node. Every one keeps frame bodies, and also runs Raft once it is a member.
 
 pub mod offline;
 
@@ -19,6 +19,7 @@ mod pacer;
 mod pieces;
 mod raft;
 mod reach;
+mod reconfigure;
 mod reports;
 mod roster;
 mod routes;
@@ -64,7 +65,7 @@ pub enum Error {
     Version { file: String, found: char, supported: char },
     #[error("cannot read this node's data, which a later release may have written: {0}")]
     Format(#[from] DecodeError),
-    #[error("this node's data is from a cluster with other parameters or other voters")]
+    #[error("this node's data is from a cluster with other parameters")]
     OtherCluster,
     #[error("max_unfinal_slots must be over {FINALITY_DEPTH}")]
     Window,
@@ -182,6 +183,7 @@ where
         archive: host.archive.clone(),
         unmended: Default::default(),
         may_write_archive: false.into(),
+        votes: false.into(),
         arrivals: Default::default(),
         extracts: Default::default(),
         pieces: Default::default(),
@@ -189,23 +191,19 @@ where
         log: LogClient::new(&node.net, node.cluster.clone()),
     });
     shelves.log.report_round_trips();
-    let mut router = routes::of_store(Router::new(), shelves.clone());
+    let (voter, running) =
+        Voter::open(node, &host, store, shelves.log.clone(), hangs.clone(), Halt(halt)).await?;
+    let ancestry = |archive| ancestry::Ancestry::new(archive, voter.feed.clone(), shelves.store.clone());
+    let ancestry = host.archive.clone().map(ancestry).map(Arc::new);
+    let router = raft::routes(routes::of_store(Router::new(), shelves.clone()), &voter);
+    let router = routes::of_voter(router, voter.clone(), shelves.clone(), ancestry.clone());
     let mut tasks = JoinSet::new();
-    let mut own_voter = None;
-    if let Some((voter, running)) =
-        Voter::open(node, &host, store, shelves.log.clone(), hangs.clone(), Halt(halt)).await?
-    {
-        own_voter = Some(voter.clone());
-        let ancestry = |archive| ancestry::Ancestry::new(archive, voter.feed.clone(), shelves.store.clone());
-        let ancestry = host.archive.clone().map(ancestry).map(Arc::new);
-        router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone(), ancestry.clone());
-        tasks.spawn(running);
-        if let Some((archive, ancestry)) = host.archive.clone().zip(ancestry) {
-            let mender = mend::Mender { node: node.clone(), log: shelves.log.clone() };
-            tasks.spawn(scrub::run(archive, ancestry, mender, shelves.clone()));
-        }
+    tasks.spawn(running);
+    if let Some((archive, ancestry)) = host.archive.clone().zip(ancestry) {
+        let mender = mend::Mender { node: node.clone(), log: shelves.log.clone() };
+        tasks.spawn(scrub::run(archive, ancestry, mender, shelves.clone()));
     }
-    tasks.spawn(Keeper::new(node.clone(), shelves, own_voter, hangs).run());
+    tasks.spawn(Keeper::new(node.clone(), shelves, voter, hangs).run());
     tokio::select! {
         biased;
         Some(error) = halted.recv() => Err(error),

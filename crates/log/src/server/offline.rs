@@ -36,14 +36,11 @@ fn no_halt() -> Halt {
     Halt(tokio::sync::mpsc::channel(1).0)
 }
 
-async fn open_wal(cluster: &Cluster, disk: Arc<dyn Disk>, first: &Ledger) -> Result<Wal, Error> {
-    Wal::open(disk, crate::voters(cluster).count() as u64, first, no_halt()).await
-}
-
 /// What a stopped log node holds.
 pub struct LogDisk {
     ledger: Option<Ledger>,
     last: (u64, u64),
+    voters: Vec<String>,
     /// Why a voter's ledger cannot be read.
     raft_damage: Option<Error>,
     journal: Journal,
@@ -52,20 +49,21 @@ pub struct LogDisk {
 }
 
 impl LogDisk {
+    /// A node that the config does not have as a voter has a ledger only if it has been a member.
     pub async fn open(cluster: &Cluster, data_dir: &Path, is_voter: bool) -> Result<Self, Error> {
         let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
-        let (mut ledger, mut last, mut raft_damage) = (None, (0, 0), None);
-        if is_voter {
-            match open_wal(cluster, disk.clone(), &crate::genesis(cluster)).await.and_then(|wal| wal.replay())
-            {
-                Err(damage @ Error::Corrupt { .. }) => raft_damage = Some(damage),
-                replayed => {
-                    let replayed = replayed?;
-                    last = replayed.last.map_or(last, |last| (last.leader_id.term, last.index));
-                    if *ledger.insert(replayed.feed.read(Ledger::clone)).params() != cluster.params {
-                        return Err(Error::OtherCluster);
-                    }
+        let (mut ledger, mut last, mut voters, mut raft_damage) = (None, (0, 0), Vec::new(), None);
+        match Wal::open(disk.clone(), &crate::genesis(cluster), no_halt()).await {
+            Err(damage @ Error::Corrupt { .. }) => raft_damage = Some(damage),
+            wal => {
+                let (replayed, configuration) =
+                    wal.and_then(|wal| Ok((wal.replay()?, wal.configuration())))?;
+                if replayed.feed.read(|ledger| *ledger.params() != cluster.params) {
+                    return Err(Error::OtherCluster);
                 }
+                last = replayed.last.map_or(last, |last| (last.leader_id.term, last.index));
+                ledger = (is_voter || last.1 > 0).then(|| replayed.feed.read(Ledger::clone));
+                voters = configuration.addresses().map(|(_, voter)| voter.name.clone()).collect();
             }
         }
         let opened = Journal::open(disk.clone(), "bodies", u64::MAX, no_halt()).await;
@@ -75,7 +73,7 @@ impl LogDisk {
         for (Label { slot, key }, place) in records {
             places.entry(slot).or_default().insert(key, place);
         }
-        Ok(Self { ledger, last, raft_damage, journal, is_damaged, places })
+        Ok(Self { ledger, last, voters, raft_damage, journal, is_damaged, places })
     }
 
     /// Whether a node cannot start from it. What is whole can still be read.
@@ -91,6 +89,11 @@ impl LogDisk {
     /// A voter's, counting entries that may not have been committed.
     pub fn ledger(&self) -> Option<&Ledger> {
         self.ledger.as_ref()
+    }
+
+    /// As its newest entry has them.
+    pub fn voters(&self) -> &[String] {
+        &self.voters
     }
 
     /// Its Raft term and index.
@@ -177,8 +180,8 @@ impl NewVoter {
     }
 
     /// Every frame that the ledger names must have been added. It ends with one synced write.
-    pub async fn finish(self, cluster: &Cluster, ledger: &Ledger) -> Result<(), Error> {
-        open_wal(cluster, self.disk, ledger).await.map(drop)
+    pub async fn finish(self, ledger: &Ledger) -> Result<(), Error> {
+        Wal::open(self.disk, ledger, no_halt()).await.map(drop)
     }
 }
 

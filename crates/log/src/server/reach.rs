@@ -76,5 +76,6 @@ async fn of_feed(
         has_builder: status.lease.holder.is_some(),
         is_trusted,
         placement,
+        retired: feed.read(|ledger| ledger.members().retired.clone()),
     }
 }

@@ -1,8 +1,9 @@
 //! Whom the leader has heard from. None of this is replicated, and a new leader gives everyone a fresh start.
 
 use super::{attendance::Attendance, leases::Leases};
+use crate::messages::Report;
 use flotilla_net::health::Delays;
-use flotilla_protocol::Epoch;
+use flotilla_protocol::{Epoch, Slot};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -21,7 +22,10 @@ pub(super) struct Roster {
     since: Instant,
     builder: (Epoch, Instant),
     pub leases: Leases,
-    stores: BTreeMap<Arc<str>, (Instant, bool)>,
+    /// When each last reported, whether it has room, and how far it has audited.
+    stores: BTreeMap<Arc<str>, (Instant, bool, Slot)>,
+    /// As in the newest [`StoresUnder`](crate::messages::StoresUnder) of an active builder.
+    pub stored_under: u64,
     builder_delays: Option<(Epoch, Instant, Delays)>,
 }
 
@@ -36,6 +40,7 @@ impl Roster {
             builder: (epoch, heard),
             leases,
             stores: BTreeMap::new(),
+            stored_under: 0,
             builder_delays: None,
         }
     }
@@ -61,13 +66,17 @@ impl Roster {
         acked.saturating_duration_since(self.builder.1)
     }
 
-    pub fn hear_store(&mut self, name: Arc<str>, has_room: bool) {
-        self.stores.insert(name, (Instant::now(), has_room));
+    pub fn hear_store(&mut self, name: Arc<str>, report: &Report) {
+        self.stores.insert(name, (Instant::now(), report.has_room, report.audited));
+    }
+
+    pub fn audited(&self, name: &str) -> Slot {
+        self.stores.get(name).map_or(0, |(.., audited)| *audited)
     }
 
     /// Whether it is alive, and whether it has room.
     pub fn store(&self, name: &str) -> (bool, bool) {
-        let (heard, has_room) = self.stores.get(name).copied().unwrap_or((self.since, true));
+        let (heard, has_room, _) = self.stores.get(name).copied().unwrap_or((self.since, true, 0));
         (heard.elapsed() < STORE_TIMEOUT, has_room)
     }
 }

@@ -60,7 +60,10 @@ pub(super) async fn run(
     loop {
         sleep_until(next_round).await;
         next_round = Instant::now() + ROUND;
-        if shelves.may_write_archive.load(Relaxed)
+        if !shelves.votes.load(Relaxed) {
+            // Only a voter's ledger can tell which records are the log's.
+            scrub.suspects = Suspects::default();
+        } else if shelves.may_write_archive.load(Relaxed)
             && let Ok(status) = scrub.mender.log.status().await
             && !scrub.round(status.archived).await
         {

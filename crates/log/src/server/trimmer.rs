@@ -90,7 +90,7 @@ impl Trimmer<'_> {
 
     /// Any log node's word will do, since this one may lack a mount.
     async fn are_archives_there(&self) -> bool {
-        let stores = self.mender.log.0.stores.all();
+        let stores = self.mender.log.0.stores.remaining();
         let calls = FuturesUnordered::from_iter(
             stores.iter().map(|store| store.peer.call(&CheckArchives { within: CALL_TIMEOUT }, CALL_TIMEOUT)),
         );
@@ -141,7 +141,7 @@ impl Trimmer<'_> {
 /// Whether some log node reads all of the record, since this one may lack the mount. `reader` stays with one that does.
 async fn is_read_back(mender: &Mender, reader: &mut usize, slot: Slot) -> bool {
     let Ok(Some(info)) = mender.log.header(slot).await else { return false };
-    let (request, stores) = (CheckArchived(slot, info.header.hash()), mender.log.0.stores.all());
+    let (request, stores) = (CheckArchived(slot, info.header.hash()), mender.log.0.stores.remaining());
     for _ in 0..stores.len() {
         if let Ok(Ok(())) = stores[*reader % stores.len()].peer.call(&request, CALL_TIMEOUT).await {
             return true;

@@ -1,4 +1,4 @@
-//! A voting log node: runs Raft, and knows whether it leads.
+//! Runs Raft from when this log node is a member, and knows whether it leads.
 
 use super::{
     Error, Halt, Host,
@@ -15,13 +15,12 @@ use super::{
 };
 use crate::{
     LogClient,
-    client::Safety,
     disk::Hangs,
-    ledger::{Clearings, Ledger},
-    messages::NotLeader,
+    ledger::{Change, Clearings, Ledger, Members, StoreAddress, StoreId},
+    messages::{LogNodes, NotLeader, StoreInfo},
 };
 use flotilla_net::{
-    Node, Peer,
+    Node,
     health::{Contest, RoundTrip, Stalls},
 };
 use flotilla_protocol::{Placement, cluster::Role};
@@ -32,6 +31,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use std::{
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -46,10 +46,11 @@ use tokio::{
 const CHECK_LEAD: Duration = Duration::from_millis(25);
 
 pub(super) struct Voter {
-    pub id: u64,
-    /// All voters, this one included.
-    pub peers: Vec<Peer>,
+    name: String,
+    pub links: raft::Voters,
     pub feed: Arc<Feed>,
+    /// As of the entries that it has applied.
+    voters: watch::Receiver<BTreeSet<u64>>,
     pub wal: Wal,
     pub appends: raft::Appends,
     /// Builders' items, as they go to Raft.
@@ -60,13 +61,13 @@ pub(super) struct Voter {
     mandate: Mutex<Option<Mandate>>,
     /// Kept only while this voter leads without a break, which is at least until the time beside it.
     roster: Mutex<Option<(Roster, Instant)>>,
-    /// Held while an operator's revocation is checked and written.
-    pub revoking: tokio::sync::Mutex<()>,
+    /// Held while an operator's revocation or change of nodes is checked and written.
+    pub operating: tokio::sync::Mutex<()>,
     /// This node's own client.
     pub log: LogClient,
     pub reports: Reports,
-    /// To each voter, the way that Raft calls it.
-    pub round_trips: Vec<RoundTrip>,
+    /// To each other voter, the way that Raft calls it.
+    pub round_trips: Mutex<Vec<RoundTrip>>,
     pub stalls: Stalls,
     pub ready: flotilla_net::Ready,
     pub contest: Mutex<Contest>,
@@ -82,12 +83,14 @@ pub(super) struct Voter {
     /// The chain nodes'.
     attend_pause: Duration,
     hangs: Hangs,
+    /// The config's, for log nodes that have yet to report theirs.
+    zones: BTreeMap<String, String>,
     /// That of the config.
     placement: Arc<Placement>,
 }
 
 impl Voter {
-    /// Reads the disk, and returns the voter and the future that runs it. `None` if the node does not vote.
+    /// Reads the disk, and returns the voter and the future that runs it.
     pub async fn open(
         node: &Node,
         host: &Host,
@@ -95,32 +98,27 @@ impl Voter {
         log: LogClient,
         hangs: Hangs,
         halt: Halt,
-    ) -> Result<Option<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>)>, Error> {
-        let voters: Vec<_> = crate::voters(&node.cluster).collect();
-        let Some(id) = (0..).zip(&voters).find(|(_, voter)| voter.name == node.spec.name).map(|(id, _)| id)
-        else {
-            return Ok(None);
-        };
+    ) -> Result<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>), Error> {
         let genesis = crate::genesis(&node.cluster);
-        let wal = Wal::open(host.disk.clone(), voters.len() as u64, &genesis, halt).await?;
+        let wal = Wal::open(host.disk.clone(), &genesis, halt).await?;
         let machine = Machine::new(wal.clone(), store, &genesis)?;
-        let peers: Vec<_> = voters.iter().map(|voter| node.net.peer(voter)).collect();
         let trust = Arc::<Trust>::default();
         let voter = Arc::new(Self {
-            id,
+            name: node.spec.name.clone(),
+            links: raft::Voters::new(wal.clone(), log.clone(), hangs.clone(), trust.clone()),
             feed: machine.feed.clone(),
-            rejoin: Rejoin::new(id, &peers, wal.clone(), trust.clone()),
+            voters: machine.voters.subscribe(),
+            rejoin: Rejoin::new(node.spec.name.clone(), log.0.contacts.clone(), wal.clone(), trust.clone()),
             wal: wal.clone(),
             appends: Default::default(),
             items: Default::default(),
-            peers,
             raft: OnceLock::new(),
             mandate: Mutex::default(),
             roster: Mutex::default(),
-            revoking: Default::default(),
+            operating: Default::default(),
             log,
             reports: Reports::default(),
-            round_trips: voters.iter().map(|_| RoundTrip::default()).collect(),
+            round_trips: Mutex::default(),
             stalls: Stalls::default(),
             ready: node.ready.clone(),
             contest: Contest::new(raft::HANDOVER_PATIENCE).into(),
@@ -137,27 +135,31 @@ impl Voter {
             attend_pause: crate::messages::attend_pause(&node.cluster, Role::Chain),
             expected: attendance::expected(&node.cluster),
             hangs,
+            zones: node
+                .cluster
+                .with_role(Role::Log)
+                .filter_map(|it| Some((it.name.clone(), it.zone.clone()?)))
+                .collect(),
             placement: Placement::of(&node.cluster).into(),
         });
-        Ok(Some((voter.clone(), voter.run(machine, host.clone(), node.clone()))))
+        Ok((voter.clone(), voter.run(machine, host.clone(), node.clone())))
     }
 
-    async fn run(self: Arc<Self>, machine: Machine, host: Host, node: Node) -> Result<(), Error> {
-        self.rejoin.prepare().await?;
-        let voters =
-            raft::Voters::new(self.peers.clone(), self.log.clone(), self.hangs.clone(), self.trust.clone());
+    async fn run(self: Arc<Self>, mut machine: Machine, host: Host, node: Node) -> Result<(), Error> {
+        let id = self.rejoin.prepare().await?;
+        machine.found_on(&self.rejoin.configuration()).await?;
         let raft =
-            StopOnDrop(raft::start(self.id, voters.clone(), self.wal.clone(), machine, &host.tuning).await?);
+            StopOnDrop(raft::start(id, self.links.clone(), self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
-            self.rejoin.catch_up().await;
+            self.rejoin.catch_up().await?;
             tracing::info!("caught up with the other voters");
-            raft::allow_elections(self.id, raft, &self.wal, &self.peers, &self.succession).await;
+            raft::allow_elections(id, raft, &self.wal, &self.rejoin, &self.succession).await;
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();
         let share = self.rejoin.share_clearings().map(Ok);
-        let hand_over = raft::hand_over_when_beaten(&self, raft, &voters, Safety::of(&node.cluster)).map(Ok);
+        let hand_over = raft::hand_over_when_beaten(&self, raft).map(Ok);
         tokio::select! {
             biased;
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)) => ended.map(drop),
@@ -184,7 +186,7 @@ impl Voter {
     }
 
     pub fn name(&self) -> &str {
-        self.peers[self.id as usize].name()
+        &self.name
     }
 
     /// `None` unless this voter leads. Its ledger is then up to date, because it has applied an entry of its own term.
@@ -193,7 +195,7 @@ impl Voter {
         let metrics = self.raft.get()?.metrics();
         let metrics = metrics.borrow_watched();
         let current = metrics.state.is_leader() && metrics.last_applied?.leader_id == metrics.vote.leader_id;
-        let acked = match self.peers.len() {
+        let acked = match metrics.membership_config.voter_ids().count() {
             1 => TokioInstant::now(),
             _ => metrics.last_quorum_acked?.into_inner(),
         };
@@ -244,6 +246,27 @@ impl Voter {
     pub fn unsettled(&self) -> Clearings {
         let cleared = self.trust.get().cleared.clone();
         self.feed.read(|ledger| ledger.unsettled(&cleared))
+    }
+
+    pub fn log_nodes(&self) -> Result<LogNodes, NotLeader> {
+        // Voters change only while the ledger has a change under way, so these must be no older than the ledger.
+        let (addresses, members) =
+            self.feed.read(|ledger| (ledger.stores().to_vec(), ledger.members().clone()));
+        let voters = self.voters.borrow().clone();
+        let Members { version, change, retired, zones, .. } = members;
+        self.lead(|roster, _| {
+            let describe = |(id, address): (StoreId, StoreAddress)| {
+                let ((alive, has_room), is_retired) =
+                    (roster.store(&address.name), retired.contains(&address.name));
+                let alive = alive && !is_retired && change != Some(Change::RemoveStore(id));
+                let (zone, votes) = (
+                    zones.get(&address.name).or(self.zones.get(&address.name)).cloned(),
+                    voters.contains(&id.into()),
+                );
+                StoreInfo { address, zone, alive, has_room, votes, is_retired }
+            };
+            LogNodes { version, change, stores: (0..).zip(addresses).map(describe).collect() }
+        })
     }
 
     pub fn placement(&self) -> Arc<Placement> {

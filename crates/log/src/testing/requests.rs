@@ -21,7 +21,10 @@ pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
         }),
         sample(Propose { command: Command::Append { epoch: 1, items: Vec::new() }, after: None }),
         sample(Propose { command: Command::Reject { slot: 1, record: hash, whole: false }, after: None }),
-        sample(RoundTrips { to_voters: vec![Default::default(); 3], valid_for: Default::default() }),
+        sample(RoundTrips {
+            to_voters: [("log-0".into(), Default::default())].into(),
+            valid_for: Default::default(),
+        }),
         sample(CompareBuilders { epoch: 1, delays: Default::default() }),
         sample(GetWork { seen_version: None, cores: 1, workload: Default::default() }),
         sample(Subscribe { with_frames: true }),

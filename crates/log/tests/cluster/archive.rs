@@ -422,7 +422,7 @@ pub async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
     let voter = NewVoter::create(&log.nodes.node(voter).data_dir).await.unwrap();
     let restored =
         restored_ledger(&log.nodes.cluster, Default::default(), newest, Vec::new(), None, Vec::new());
-    voter.finish(&log.nodes.cluster, &restored).await.unwrap();
+    voter.finish(&restored).await.unwrap();
 }
 
 /// The end of the archive's records, which must be whole and follow each other from genesis.

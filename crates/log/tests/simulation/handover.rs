@@ -94,8 +94,10 @@ fn a_leader_that_misses_its_heirs_election_gives_no_record_that_the_heir_has_dro
         sleep(Duration::from_millis(1)).await;
         world.net.weather.lock().cuts.extend(others("log").map(|voter| (voter, old.clone())));
 
-        let dropped = client_of(false).reorg(1, Vec::new()).await.unwrap().fork.slot() + 1;
+        let reorg = client_of(false).reorg(1, Vec::new()).await.unwrap();
+        let dropped = reorg.fork.slot() + 1;
         let answer = client_of(true).header(dropped).await;
-        assert!(!matches!(answer, Ok(Some(_))), "slot {dropped} was read after its reorg");
+        let is_dropped = matches!(answer, Ok(Some(info)) if reorg.dropped.contains(&info.header.hash()));
+        assert!(!is_dropped, "slot {dropped} was read after its reorg");
     });
 }

@@ -11,6 +11,7 @@ mod dice;
 mod disk;
 mod doubt;
 mod handover;
+mod members;
 mod network;
 mod oracle;
 mod pushes;
@@ -70,8 +71,7 @@ async fn storms_in(mut world: World) -> World {
     for _ in 0..2 {
         storm::blow(&mut world, &mut backups).await;
         world.settle().await;
-        backups =
-            world.disks.iter().map(|(name, platter)| (name.clone(), platter.lock().files.clone())).collect();
+        backups = world.backups();
     }
     world
 }

@@ -3,7 +3,7 @@
 use crate::{
     actors::Actor,
     dice::Dice,
-    disk::{Platter, SimDisk},
+    disk::{Files, Platter, SimDisk},
     network::{Name, SimNet, Weather},
     oracle::{Oracle, VOUCHED, WRONG},
 };
@@ -46,6 +46,8 @@ pub struct World {
     pub archive: Option<Archive>,
     /// Of each node's newest life.
     pub ready: BTreeMap<Name, Ready>,
+    /// Those that never start again.
+    pub gone: BTreeSet<Name>,
     tuning: Tuning,
     running: BTreeMap<Name, JoinHandle<()>>,
 }
@@ -78,6 +80,7 @@ impl World {
             oracle: Oracle::default(),
             running: BTreeMap::new(),
             ready: BTreeMap::new(),
+            gone: BTreeSet::new(),
             archive,
             cluster,
             net,
@@ -96,7 +99,7 @@ impl World {
 
     /// Does nothing to a node that is running.
     pub fn start(&mut self, name: &Name) {
-        if self.running.contains_key(name) {
+        if self.running.contains_key(name) || self.gone.contains(name) {
             return;
         }
         let spec = self.cluster.node(name).expect("a node").clone();
@@ -142,6 +145,10 @@ impl World {
         if let Some(platter) = self.disks.get(name) {
             platter.lock().lose_power(&self.dice);
         }
+    }
+
+    pub fn backups(&self) -> BTreeMap<Name, Files> {
+        self.disks.iter().map(|(name, platter)| (name.clone(), platter.lock().files.clone())).collect()
     }
 
     /// Ends the faults of the network and the disks.

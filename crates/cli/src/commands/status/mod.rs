@@ -32,7 +32,12 @@ pub struct Args {
 pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let mut operator = Operator::open(&dir)?;
     let log = operator.log();
-    let placement = match timeout(REPORT_TIMEOUT, log.placement()).await {
+    let (placement, log_nodes) =
+        tokio::join!(timeout(REPORT_TIMEOUT, log.placement()), timeout(2 * REPORT_TIMEOUT, log.log_nodes()));
+    let log_nodes = log_nodes.ok().and_then(Result::ok);
+    log_nodes.iter().for_each(|nodes| nodes.impose_on(Arc::make_mut(&mut operator.cluster)));
+    let unfinished = log_nodes.as_ref().and_then(super::voters::unfinished);
+    let placement = match placement {
         Ok(Err(denied @ LogError::Denied(_))) => return Err(denied.into()),
         answer => answer.ok().and_then(Result::ok),
     };
@@ -75,6 +80,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let age = time.now().or(time.clocks()).zip(opened).map(|(now, opened)| now.saturating_sub(opened));
     let age = age.unwrap_or_default();
     let cluster = &operator.cluster;
+    let voters = Vec::from_iter(cluster.nodes.iter().filter(|node| node.voter).map(|node| &*node.name));
     let stall = Facts {
         cluster,
         status: &status,
@@ -102,6 +108,8 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "active_builder": status.lease.holder,
             "epoch": status.lease.epoch,
             "log_leader": status.leader,
+            "voters": voters,
+            "unfinished_change": unfinished,
             "history": status.history.to_string(),
             "branch": status.branch,
             "rules": releases.rules,
@@ -131,6 +139,10 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         status.lease.epoch
     );
     println!("log leader  {}", status.leader);
+    println!("voters      {}", voters.join(", "));
+    if let Some(command) = unfinished {
+        println!("            `flotilla {command}` has not ended; if it was interrupted, run it again");
+    }
     println!(
         "slots       {} sealed, {} verified, {} final",
         status.sealed, status.verified, status.finalized

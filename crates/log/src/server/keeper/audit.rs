@@ -135,7 +135,8 @@ impl Keeper {
             Ok(Found::OnLog(listing)) if listing.info.is_final => listing,
             found => return Ok(matches!(found, Ok(Found::InArchive(_))).then(Vec::new)),
         };
-        if self.node.spec.voter && !self.shelves.store.has_listing(slot) {
+        // Any node may become a voter, which must have these.
+        if !self.shelves.store.has_listing(slot) {
             self.shelves.store.put_listing(&listing).await?.await?;
         }
         let (missing, owed) = self.missing(&listing.frames, duties, debts).await;

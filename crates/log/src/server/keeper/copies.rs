@@ -25,10 +25,11 @@ impl Keeper {
         let lacked = frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash));
         let (mut missing, mut others): (Vec<_>, Vec<_>) =
             lacked.partition(|frame| frame.holders.contains(&duties.you));
+        let safety = self.log.0.stores.safety();
         let debtors = |frame: &FrameRef, copies: &HashSet<_>| {
             let has_it = |id| copies.contains(&(id, frame.hash));
             Vec::from_iter(
-                keepers(frame, duties, &self.safety, debts, has_it).into_iter().filter(|&id| !has_it(id)),
+                keepers(frame, duties, &safety, debts, has_it).into_iter().filter(|&id| !has_it(id)),
             )
         };
         // A holder is named before it has synced, and its disk may then have hung or filled.
@@ -97,9 +98,9 @@ fn keepers(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::messages::StoreInfo;
-    use flotilla_net::testing::{cluster, specs};
-    use flotilla_protocol::{ChainSet, Params, cluster::Role};
+    use crate::messages::LogNodes;
+    use flotilla_net::testing::specs;
+    use flotilla_protocol::{ChainSet, cluster::Role};
 
     /// The nodes that should have a body whose first three hold it, given each node's machine and zone.
     fn keepers(hosts: [u8; 5], zones: Option<[u8; 5]>) -> Vec<StoreId> {
@@ -107,8 +108,8 @@ mod tests {
         for (at, node) in nodes.iter_mut().enumerate() {
             (node.host, node.zone) = (hosts[at].to_string(), zones.map(|zones| zones[at].to_string()));
         }
-        let stores = nodes.iter().map(|node| StoreInfo { address: node.into(), alive: true, has_room: true });
-        let (stores, safety) = (Vec::from_iter(stores), Safety::of(&cluster(Params::default(), nodes)));
+        let stores = Vec::from_iter(nodes.iter().map(Into::into));
+        let safety = Safety::of(&LogNodes { version: 0, change: None, stores: stores.clone() });
         let (hash, chains) = (FrameHash::ZERO, ChainSet::first(1));
         let frame = FrameRef { hash, slot: 1, holders: vec![0, 1, 2], chains, transactions: 1, bytes: 1 };
         let duties = |you| Duties {

@@ -9,7 +9,6 @@ mod repair;
 use super::{Error, Voter, routes::Shelves};
 use crate::{
     LogClient,
-    client::Safety,
     disk::Hangs,
     messages::{Duties, Report},
 };
@@ -31,9 +30,8 @@ pub(super) struct Keeper {
     node: Node,
     log: LogClient,
     shelves: Arc<Shelves>,
-    safety: Safety,
     duties: watch::Sender<Option<Arc<Duties>>>,
-    voter: Option<Arc<Voter>>,
+    voter: Arc<Voter>,
     hangs: Hangs,
     /// The node has its share of the final slots up to this one.
     audited: watch::Sender<Slot>,
@@ -41,9 +39,8 @@ pub(super) struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(node: Node, shelves: Arc<Shelves>, voter: Option<Arc<Voter>>, hangs: Hangs) -> Self {
+    pub fn new(node: Node, shelves: Arc<Shelves>, voter: Arc<Voter>, hangs: Hangs) -> Self {
         Self {
-            safety: Safety::of(&node.cluster),
             node,
             log: shelves.log.clone(),
             shelves,
@@ -90,10 +87,12 @@ impl Keeper {
         loop {
             // To the others, a node whose disk hangs is dead.
             _ = self.hangs.watch().wait_for(|hangs| *hangs == 0).await;
-            let archive_matches = self.voter.as_ref().is_some_and(|voter| voter.trust.get().archive_matches);
+            let archive_matches = self.voter.trust.get().archive_matches;
             let report = Report {
                 host: spec.host.clone(),
                 port: spec.port,
+                zone: spec.zone.clone(),
+                audited: *self.audited.borrow(),
                 has_room: store.has_room(),
                 archive_matches,
             };
@@ -103,6 +102,7 @@ impl Keeper {
                     metrics::gauge!("flotilla_log_archived_slot").set(duties.archived as f64);
                     self.log.0.stores.update(&duties.stores);
                     self.shelves.may_write_archive.store(duties.may_write_archive, Relaxed);
+                    self.shelves.votes.store(duties.stores[usize::from(duties.you)].votes, Relaxed);
                     store.cool(duties.finalized);
                     self.duties.send_replace(Some(duties.into()));
                 }

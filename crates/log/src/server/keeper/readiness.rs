@@ -8,12 +8,8 @@ use crate::{
 };
 use flotilla_net::health::{Condition, UNSERVED};
 use flotilla_protocol::Slot;
-use futures::future::OptionFuture;
 use std::convert::Infallible;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 /// What a node that has started, or come back, must still make sure of.
 #[derive(Clone, Copy)]
@@ -25,9 +21,15 @@ pub(super) enum Refill {
 }
 
 impl Keeper {
+    /// As the leader last said, or else as far as it knows itself.
+    fn votes(&self) -> bool {
+        let said = self.duties.borrow().as_ref().map(|duties| duties.stores[usize::from(duties.you)].votes);
+        said.unwrap_or_else(|| self.voter.rejoin.takes_part())
+    }
+
     /// Waits while this node is a voter that has applied less.
     async fn reach(&self, status: Status) {
-        while self.voter.as_ref().is_some_and(|voter| voter.feed.read(Ledger::index) < status.index) {
+        while self.votes() && self.voter.feed.read(Ledger::index) < status.index {
             sleep(REPORT_INTERVAL).await;
         }
     }
@@ -48,29 +50,33 @@ impl Keeper {
         loop {
             let (duties, delays) = (self.duties.borrow().clone(), self.log.0.round_trips.lock().clone());
             let alive = || duties.iter().flat_map(|duties| &duties.stores).filter(|store| store.alive);
-            let lost = crate::voters(&self.node.cluster).zip(delays).find(|(voter, delay)| {
+            let lost = delays.into_iter().find(|(voter, delay)| {
+                // The config's address is the one that was tried, though the voter may have moved.
+                let tried = self.node.cluster.node(voter).map(StoreAddress::from);
+                let is_it =
+                    |at: &StoreAddress| at.name == *voter && tried.as_ref().is_none_or(|tried| tried == at);
                 *delay >= UNSERVED
-                    && voter.name != self.node.spec.name
-                    && alive().any(|store| store.address == StoreAddress::from(*voter))
+                    && *voter != self.node.spec.name
+                    && alive().any(|store| is_it(&store.address))
             });
             if lost.is_none() {
                 reached_all = Instant::now();
             }
             let lost = lost.filter(|_| reached_all.elapsed() > 2 * STORE_TIMEOUT);
-            condition.set(lost.map(|(voter, _)| format!("it cannot reach {}", voter.name)));
+            condition.set(lost.map(|(voter, _)| format!("it cannot reach {voter}")));
             sleep(REPORT_INTERVAL).await;
         }
     }
 
     async fn watch_own_state(&self, [disk, vote, copies]: [Condition; 3]) -> Infallible {
         let (mut refill, mut audited) = (self.refill.subscribe(), self.audited.subscribe());
-        let (mut belief, mut hangs) =
-            (self.voter.as_ref().map(|voter| voter.trust.watch()), self.hangs.watch());
+        let (mut belief, mut hangs) = (self.voter.trust.watch(), self.hangs.watch());
+        let mut duties = self.duties.subscribe();
         loop {
             let (stage, reached) = (*refill.borrow_and_update(), *audited.borrow_and_update());
             let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
             disk.check(!self.hangs.any(), "its disk hangs");
-            vote.set(belief.as_mut().and_then(|belief| belief.borrow_and_update().hindrance()));
+            vote.set(belief.borrow_and_update().hindrance().filter(|_| self.votes()));
             match stage {
                 Refill::Unknown => copies.fail("it has not heard from the log's leader"),
                 Refill::Unfinal { frames } => copies.fail(&format!("it lacks {frames} recent frames{room}")),
@@ -85,7 +91,8 @@ impl Keeper {
             }
             tokio::select! {
                 biased;
-                Some(_) = OptionFuture::from(belief.as_mut().map(watch::Receiver::changed)) => {}
+                _ = belief.changed() => {}
+                _ = duties.changed() => {}
                 _ = refill.changed() => {}
                 _ = audited.changed() => {}
                 _ = hangs.changed() => {}

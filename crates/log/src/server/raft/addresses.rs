@@ -1,6 +1,6 @@
-//! Where the other voters are. One that has moved is at the address that it has reported, until this node restarts.
+//! Where another voter is. One that has moved is at the address that it has reported, until this node restarts.
 
-use crate::LogClient;
+use crate::{LogClient, ledger::StoreAddress};
 use flotilla_net::{CallError, Peer};
 use flotilla_protocol::rpc::Request;
 use std::{
@@ -8,32 +8,26 @@ use std::{
     time::Duration,
 };
 
-pub(super) struct Addresses {
-    /// By voter id: the config's address, and whether to call the reported one instead. Each failure tries the other.
-    voters: Vec<(Peer, AtomicBool)>,
+pub(super) struct Address {
+    first: Peer,
+    /// Whether to call the reported one instead. Each failure tries the other.
+    has_moved: AtomicBool,
     log: LogClient,
 }
 
-impl Addresses {
-    pub fn new(peers: Vec<Peer>, log: LogClient) -> Self {
-        Self { voters: peers.into_iter().map(|peer| (peer, false.into())).collect(), log }
+impl Address {
+    pub fn new(voter: &StoreAddress, log: LogClient) -> Self {
+        Self { first: log.0.contacts.peer(voter), has_moved: false.into(), log }
     }
 
-    /// This voter included.
-    pub fn count(&self) -> usize {
-        self.voters.len()
+    pub fn name(&self) -> &str {
+        self.first.name()
     }
 
-    pub async fn call<R: Request>(
-        &self,
-        voter: u64,
-        request: &R,
-        timeout: Duration,
-    ) -> Result<R::Response, CallError> {
-        let ((configured, has_moved), stores) = (&self.voters[voter as usize], self.log.0.stores.all());
-        let is_moved = has_moved.load(Relaxed);
-        let reported = stores.get(voter as usize).filter(|_| is_moved);
-        let answer = reported.map_or(configured, |store| &store.peer).call(request, timeout).await;
-        answer.inspect_err(|_| has_moved.store(!is_moved, Relaxed))
+    pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Response, CallError> {
+        let (is_moved, stores) = (self.has_moved.load(Relaxed), self.log.0.stores.all());
+        let reported = stores.iter().find(|store| is_moved && store.address.name == self.name());
+        let answer = reported.map_or(&self.first, |store| &store.peer).call(request, timeout).await;
+        answer.inspect_err(|_| self.has_moved.store(!is_moved, Relaxed))
     }
 }

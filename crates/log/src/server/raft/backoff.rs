@@ -2,7 +2,7 @@
 //!
 //! Raft's timeout is short and fixed, and a round takes several syncs. On slow disks each would be cut off by the next.
 
-use super::{Raft, Wal};
+use super::{Raft, Rejoin, Wal, turn_of};
 use flotilla_net::Peer;
 use flotilla_protocol::request;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -61,7 +61,7 @@ pub(in crate::server) async fn allow_elections(
     id: u64,
     raft: &Raft,
     wal: &Wal,
-    voters: &[Peer],
+    rejoin: &Rejoin,
     succession: &Succession,
 ) {
     let term = || wal.standing().0.leader_id.term;
@@ -70,8 +70,8 @@ pub(in crate::server) async fn allow_elections(
     loop {
         if term() != newest {
             (newest, began, rounds, slowest) = (term(), Instant::now(), rounds + 1, wal.lag());
-            let others = (0..).zip(voters).filter(|(other, _)| *other != id);
-            lags = others.map(|(_, voter)| voter.call(&GetLag, SECOND_ROUND)).collect();
+            let ask = |voter: Peer| async move { voter.call(&GetLag, SECOND_ROUND).await };
+            lags = rejoin.others().into_iter().map(ask).collect();
         }
         let applied = raft.metrics().borrow_watched().last_applied.map(|entry| entry.leader_id.term);
         if applied == Some(newest) {
@@ -83,7 +83,7 @@ pub(in crate::server) async fn allow_elections(
         let longest = LONGEST_ROUND * rounds.clamp(1, SYNCS_IN_ROUND);
         let time = slowest.saturating_mul(SYNCS_IN_ROUND).clamp(backoff, longest);
         // Voters differ, so that they do not all stand at once.
-        let is_due = began.elapsed() >= time.mul_f64(1.0 + id as f64 / 8.0);
+        let is_due = began.elapsed() >= time.mul_f64(1.0 + turn_of(id) as f64 / 8.0);
         raft.runtime_config().elect(is_due && !succession.is_open(applied));
         tokio::select! {
             biased;

@@ -6,7 +6,7 @@
 
 use super::{
     Vote,
-    addresses::Addresses,
+    addresses::Address,
     rejoin::{ASK_TIMEOUT, Boot, GetStanding},
 };
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
@@ -15,35 +15,29 @@ use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::watch;
 
 /// One voter's campaigns, of which only the newest is kept.
+#[derive(Default)]
 pub(super) struct Ballots {
-    voters: Arc<Addresses>,
     newest: Mutex<Option<Arc<Ballot>>>,
 }
 
 struct Ballot {
     vote: Vote,
-    givers: Mutex<BTreeMap<u64, Boot>>,
+    givers: Mutex<BTreeMap<String, (Arc<Address>, Boot)>>,
     confirmed: watch::Sender<bool>,
 }
 
 impl Ballots {
-    pub fn new(voters: Arc<Addresses>) -> Self {
-        Self { voters, newest: Mutex::default() }
-    }
-
-    /// Notes that another voter granted `vote`, and returns once it may be counted, which may be never.
-    pub async fn confirm(&self, vote: Vote, giver: u64, boot: Boot) {
+    /// Notes that another voter granted `vote`, as `needed` must. Returns once it may be counted, which may be never.
+    pub async fn confirm(&self, vote: Vote, needed: usize, giver: Arc<Address>, boot: Boot) {
         let ballot = self.ballot(vote);
         let givers = {
             let mut givers = ballot.givers.lock();
-            givers.insert(giver, boot);
+            givers.insert(giver.name().into(), (giver, boot));
             givers.clone()
         };
-        let needed = self.voters.count() / 2;
         let count = async {
             if givers.len() >= needed {
-                let asking: FuturesUnordered<_> =
-                    givers.iter().map(|(&giver, &boot)| self.is_still_in(giver, boot)).collect();
+                let asking: FuturesUnordered<_> = givers.into_values().map(is_still_in).collect();
                 if asking.filter(|same| ready(*same)).take(needed).count().await == needed {
                     ballot.confirmed.send_replace(true);
                 }
@@ -66,9 +60,8 @@ impl Ballots {
         let ballot = newest.get_or_insert_with(new);
         if ballot.vote == vote { ballot.clone() } else { new() }
     }
+}
 
-    async fn is_still_in(&self, voter: u64, boot: Boot) -> bool {
-        let standing = self.voters.call(voter, &GetStanding::default(), ASK_TIMEOUT).await;
-        standing.is_ok_and(|standing| standing.boot == boot)
-    }
+async fn is_still_in((voter, boot): (Arc<Address>, Boot)) -> bool {
+    voter.call(&GetStanding, ASK_TIMEOUT).await.is_ok_and(|standing| standing.boot == boot)
 }

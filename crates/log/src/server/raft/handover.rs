@@ -3,19 +3,23 @@
 //! The leader does the asking. Raft needs only the connections that a leader opens, so it may stay in office though
 //! nobody can call it.
 
-use super::{LEAD_EXPIRY, Raft, network::Voters};
+use super::{LEAD_EXPIRY, Raft};
 use crate::{
-    client::Safety,
+    ledger::StoreAddress,
     server::{Voter, reports::Callers},
 };
 use flotilla_net::health::{Contest, Delays, Need, RoundTrip, UNSERVED};
 use flotilla_protocol::request;
-use futures::future::{join, join_all};
+use futures::{
+    StreamExt,
+    future::{join, join_all, ready},
+    stream::FuturesUnordered,
+};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Long enough for every caller to report twice.
@@ -26,7 +30,7 @@ const TURN: Duration = Duration::from_secs(3);
 /// Followers ask too, to time their own quorum. The answer is `None` from a voter that may not lead.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetFitness {
-    pub leader: usize,
+    pub leader: String,
 }
 request!(GetFitness, "raft.fitness", Option<Fitness>);
 
@@ -38,7 +42,7 @@ pub(super) struct Fitness {
     complaints: Callers,
 }
 
-pub(super) fn fitness(voter: &Voter, leader: usize) -> Option<Fitness> {
+pub(super) fn fitness(voter: &Voter, leader: &str) -> Option<Fitness> {
     voter.is_fit_to_lead().then(|| Fitness {
         delays: own_delays(voter),
         record: voter.contest.lock().record(),
@@ -47,7 +51,8 @@ pub(super) fn fitness(voter: &Voter, leader: usize) -> Option<Fitness> {
 }
 
 fn own_delays(voter: &Voter) -> Delays {
-    let mut to_voters = Vec::from_iter(voter.round_trips.iter().map(|it| it.delay(Duration::ZERO)));
+    let mut to_voters = Vec::from_iter(voter.round_trips.lock().iter().map(|it| it.delay(Duration::ZERO)));
+    to_voters.push(Duration::ZERO);
     to_voters.sort();
     // Raft takes no write without a lease.
     let quorum =
@@ -57,26 +62,65 @@ fn own_delays(voter: &Voter) -> Delays {
     Delays(measured.into_iter().chain(voter.ready.lifetime()).collect())
 }
 
-pub(in crate::server) async fn hand_over_when_beaten(
-    voter: &Voter,
-    raft: &Raft,
-    voters: &Voters,
-    safety: Safety,
-) {
-    let (own, answers) = (voter.id as usize, Mutex::new(BTreeMap::new()));
+/// Another voter, with its id.
+type Other = (u64, StoreAddress);
+
+/// None, if this node does not vote.
+fn others(voter: &Voter) -> Vec<Other> {
+    let members = voter.rejoin.configuration();
+    let others = members.addresses().filter(|(_, it)| it.name != voter.name() && members.votes(voter.name()));
+    others.map(|(id, address)| (id, address.clone())).collect()
+}
+
+async fn fitness_of(voter: &Voter, (id, address): &Other) -> Option<Fitness> {
+    let link = voter.links.link_to(*id, || address.clone());
+    link.call(GetFitness { leader: voter.name().into() }, RoundTrip::TIMEOUT).await.ok()
+}
+
+/// If this voter leads, hands over to the first that says it can, and waits a while for that to take effect.
+pub(in crate::server) async fn step_aside(voter: &Voter) {
+    let Ok(raft) = voter.leading_raft() else { return };
+    let ask = |other: Other| async move { fitness_of(voter, &other).await.map(|_| other.0) };
+    let mut heirs = FuturesUnordered::from_iter(others(voter).into_iter().map(ask)).filter_map(ready);
+    if let Some(heir) = heirs.next().await {
+        voter.succession.hand_over(raft, heir).await;
+        _ = timeout(HANDOVER_PATIENCE, voter.leading.subscribe().wait_for(|leading| !leading)).await;
+    }
+}
+
+pub(in crate::server) async fn hand_over_when_beaten(voter: &Voter, raft: &Raft) {
+    loop {
+        let known = others(voter);
+        let changed = async {
+            while others(voter) == known {
+                sleep(INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = changed => {}
+            () = compare_with(voter, raft, &known) => {}
+        }
+    }
+}
+
+/// Here a voter is known by its place among the `others`.
+async fn compare_with(voter: &Voter, raft: &Raft, others: &[Other]) {
+    let round_trips = Vec::from_iter(others.iter().map(|_| RoundTrip::default()));
+    voter.round_trips.lock().clone_from(&round_trips);
+    let answers = Mutex::new(BTreeMap::new());
     let leads = || raft.metrics().borrow_watched().state.is_leader();
     // An heir may be unable to win. So the one that was tried last goes last.
-    let mut heirs = Vec::from_iter((0..voter.peers.len()).filter(|id| *id != own));
+    let mut heirs = Vec::from_iter(0..others.len());
     let ask = async |id: usize| {
         loop {
             let probe = async {
-                let answer =
-                    voters.link(id as u64).call(GetFitness { leader: own }, RoundTrip::TIMEOUT).await;
+                let answer = fitness_of(voter, &others[id]).await;
                 let mut answers = answers.lock();
                 answers.remove(&id);
-                answer.map(|fitness| answers.insert(id, fitness)).is_ok()
+                answer.map(|fitness| answers.insert(id, fitness)).is_some()
             };
-            voter.round_trips[id].time(probe).await;
+            round_trips[id].time(probe).await;
             sleep(INTERVAL).await;
         }
     };
@@ -86,16 +130,16 @@ pub(in crate::server) async fn hand_over_when_beaten(
         loop {
             sleep(INTERVAL).await;
             let answers = answers.lock().clone();
-            let Some(field) = leads().then(|| Field::of(voter, &answers, &heirs, &safety)) else { continue };
+            let Some(field) = leads().then(|| Field::of(voter, &answers, &heirs, others)) else { continue };
             let better = field.first(|rival| field.own.is_beaten_by(rival, &field.records));
             let other = field.first(|rival| field.own.needs_a_turn_of(rival));
             let (is_lost, is_over) =
                 (voter.contest.lock().is_lost(better.is_some()), turn.is_lost(other.is_some()));
             if let Some(heir) = better.filter(|_| is_lost).or(other.filter(|_| is_over)) {
-                tracing::warn!(heir = voter.peers[heir].name(), late = ?field.own.late().0, "this leader hands over");
+                tracing::warn!(heir = others[heir].1.name, late = ?field.own.late().0, "this leader hands over");
                 voter.contest.lock().give_way(&field.own);
                 heirs.sort_by_key(|id| *id == heir);
-                voter.succession.hand_over(raft, heir as u64).await;
+                voter.succession.hand_over(raft, others[heir].0).await;
             }
         }
     };
@@ -110,22 +154,23 @@ struct Field {
 }
 
 impl Field {
-    fn of(voter: &Voter, answers: &BTreeMap<usize, Fitness>, heirs: &[usize], safety: &Safety) -> Self {
+    fn of(voter: &Voter, answers: &BTreeMap<usize, Fitness>, heirs: &[usize], others: &[Other]) -> Self {
+        let safety = voter.log.0.stores.safety();
         let (mut callers, placement, stores) =
             (voter.reports.all(), voter.placement(), voter.log.0.stores.all());
         callers.0.extend(answers.values().flat_map(|answer| answer.complaints.0.clone()));
-        let as_leader = |id: usize, mut delays: Delays| {
+        let as_leader = |name: &str, mut delays: Delays| {
             let has_stores =
-                safety.is_met(&stores, |store| callers.round_trip(&store.address.name, id) < UNSERVED);
+                safety.is_met(&stores, |store| callers.round_trip(&store.address.name, name) < UNSERVED);
             delays.0.extend((!has_stores).then_some((Need::Stores, UNSERVED)));
-            delays.0.extend(callers.delays(id, &placement).0);
+            delays.0.extend(callers.delays(name, &placement).0);
             delays
         };
         Self {
-            own: as_leader(voter.id as usize, own_delays(voter)),
+            own: as_leader(voter.name(), own_delays(voter)),
             heirs: heirs
                 .iter()
-                .filter_map(|id| Some((*id, as_leader(*id, answers.get(id)?.delays.clone()))))
+                .filter_map(|id| Some((*id, as_leader(&others[*id].1.name, answers.get(id)?.delays.clone()))))
                 .collect(),
             records: answers.values().filter_map(|answer| answer.record.clone()).collect(),
         }

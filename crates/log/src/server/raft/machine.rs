@@ -1,6 +1,9 @@
 //! Applies committed entries to the ledger, and snapshots it.
 
-use super::{LogId, Snapshot, SnapshotMeta, Types, Wal};
+use super::{
+    Configuration, LogId, Snapshot, SnapshotMeta, Types, Wal,
+    wal::{first_snapshot, is_empty},
+};
 use crate::{
     ledger::{Applied, Ledger},
     server::{Error, feed::Feed, store::Store},
@@ -8,37 +11,55 @@ use crate::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, TryStreamExt, future::BoxFuture};
 use openraft::{
-    EntryPayload, RaftSnapshotBuilder,
+    EntryPayload, RaftSnapshotBuilder, StoredMembership,
     storage::{EntryResponder, RaftStateMachine},
     type_config::alias::StoredMembershipOf,
 };
 use parking_lot::Mutex;
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
+use tokio::sync::watch;
 
 type PendingWrite = Mutex<Option<BoxFuture<'static, io::Result<()>>>>;
 
 pub(in crate::server) struct Machine {
     pub feed: Arc<Feed>,
+    pub voters: watch::Sender<BTreeSet<u64>>,
     store: Arc<Store>,
     wal: Wal,
-    /// The membership in here never changes.
     applied: SnapshotMeta,
     /// The write of the newest final slot's listing.
     listing: PendingWrite,
 }
 
 impl Machine {
-    /// Fails if the disk is from a cluster with another genesis or other voters.
+    /// Fails if the disk is from a cluster with another genesis.
     pub fn new(wal: Wal, store: Arc<Store>, genesis: &Ledger) -> Result<Self, Error> {
         let Snapshot { meta, snapshot } = wal.snapshot();
         let ledger = Ledger::decode(&snapshot)?;
-        let voters = ledger.stores().iter().take(meta.last_membership.membership().voter_ids().count());
-        let same_voters =
-            voters.map(|voter| &voter.name).eq(genesis.stores().iter().map(|voter| &voter.name));
-        if ledger.params() != genesis.params() || !same_voters {
+        if ledger.params() != genesis.params() {
             return Err(Error::OtherCluster);
         }
-        Ok(Self { feed: Feed::new(ledger).into(), store, wal, applied: meta, listing: Mutex::default() })
+        let voters = watch::Sender::new(meta.last_membership.voter_ids().collect());
+        Ok(Self {
+            feed: Feed::new(ledger).into(),
+            voters,
+            store,
+            wal,
+            applied: meta,
+            listing: Mutex::default(),
+        })
+    }
+
+    /// An empty log must begin as its peers' did, though the config may name other voters by now.
+    pub async fn found_on(&mut self, peers: &Configuration) -> io::Result<()> {
+        let (own, founders) = (self.wal.configuration(), &peers.nodes[..peers.founders]);
+        let is_same = own.nodes.iter().map(|it| &it.name).eq(founders.iter().map(|it| &it.name));
+        if is_same || !is_empty(own.last) {
+            return Ok(());
+        }
+        let genesis = Ledger::genesis(self.feed.read(|ledger| ledger.params().clone()), founders.into());
+        let Snapshot { meta, snapshot } = first_snapshot(&genesis);
+        self.install_snapshot(&meta, snapshot).await
     }
 }
 
@@ -58,7 +79,12 @@ impl RaftStateMachine<Types> for Machine {
             self.applied.last_log_id = Some(entry.log_id);
             let (outcome, finals) = match entry.payload {
                 EntryPayload::Normal(proposal) => self.feed.apply(proposal),
-                _ => (Ok(Applied::Done), Vec::new()),
+                EntryPayload::Membership(members) => {
+                    self.voters.send_replace(members.voter_ids().collect());
+                    self.applied.last_membership = StoredMembership::new(Some(entry.log_id), members);
+                    (Ok(Applied::Done), Vec::new())
+                }
+                EntryPayload::Blank => (Ok(Applied::Done), Vec::new()),
             };
             // Later entries may mean what this release does not know.
             self.feed.read(Ledger::rules).check().map_err(io::Error::other)?;
@@ -87,6 +113,7 @@ impl RaftStateMachine<Types> for Machine {
         let ledger = Ledger::decode(&snapshot).map_err(io::Error::other)?;
         self.wal.checkpoint(Snapshot { meta: meta.clone(), snapshot }).await?;
         self.applied = meta.clone();
+        self.voters.send_replace(meta.last_membership.voter_ids().collect());
         self.feed.replace(ledger);
         Ok(())
     }

@@ -4,6 +4,7 @@ mod addresses;
 mod appends;
 mod backoff;
 mod ballot;
+mod configuration;
 mod handover;
 mod machine;
 mod mandate;
@@ -11,11 +12,13 @@ mod network;
 mod rejoin;
 #[cfg(test)]
 mod rejoin_tests;
+mod survey;
 mod wal;
 
 pub(super) use appends::Appends;
 pub(super) use backoff::{Succession, allow_elections};
-pub(super) use handover::{HANDOVER_PATIENCE, hand_over_when_beaten, succeeded};
+pub(super) use configuration::{Configuration, set_members};
+pub(super) use handover::{HANDOVER_PATIENCE, hand_over_when_beaten, step_aside, succeeded};
 pub(super) use machine::Machine;
 pub(super) use mandate::Mandate;
 pub(super) use network::{Voters, routes};
@@ -48,6 +51,11 @@ const ELECTION_STAGGER_MS: u64 = 20;
 /// An heir [is exempt](Succession::voids_lease).
 pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
 
+/// Ids grow as voters are replaced, and their waits must not. Of two that stand together, the higher id wins.
+fn turn_of(id: u64) -> u64 {
+    id % 5
+}
+
 /// Starts with elections off, until [`allow_elections`] runs.
 pub(super) async fn start(
     id: u64,
@@ -56,7 +64,7 @@ pub(super) async fn start(
     machine: Machine,
     tuning: &Tuning,
 ) -> Result<Raft, Error> {
-    let election_timeout = ELECTION_TIMEOUT_MS + id * ELECTION_STAGGER_MS;
+    let election_timeout = ELECTION_TIMEOUT_MS + turn_of(id) * ELECTION_STAGGER_MS;
     let config = Config {
         cluster_name: "flotilla".into(),
         heartbeat_interval: HEARTBEAT_MS,

@@ -1,22 +1,23 @@
 //! Raft's messages, both ways.
 
 use super::{
-    Raft, Snapshot, SnapshotMeta, Types, Vote,
-    addresses::Addresses,
+    Raft, Snapshot, SnapshotMeta, Types, Vote, Wal,
+    addresses::Address,
     appends,
     backoff::GetLag,
     ballot::Ballots,
     handover::{GetFitness, fitness},
-    rejoin::{Boot, GetEntries, GetStanding},
+    rejoin::{Boot, GetEntries, GetStanding, Warn},
 };
 use crate::{
     LogClient,
     disk::Hangs,
+    ledger::StoreAddress,
     server::{Voter, trust::Trust},
 };
 use bytes::Bytes;
-use flotilla_net::{Caller, Peer, Router};
-use flotilla_protocol::{request, rpc::Request};
+use flotilla_net::{Caller, Router};
+use flotilla_protocol::{cluster::Role, request, rpc::Request};
 use futures::{Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
@@ -27,8 +28,9 @@ use openraft::{
         VoteRequest, VoteResponse,
     },
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,7 +55,7 @@ request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 struct Transfer(TransferLeaderRequest<Types>);
 request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
 
-/// Answers other voters, and nobody else.
+/// Answers other members. Any other log node may only ask how this one stands.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, appends::receive);
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
@@ -70,7 +72,7 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         voter.rejoin.admit(vote, install).await.ok()?.ok()
     });
     let router =
-        route(router, voter, |voter, _, GetFitness { leader }| async move { fitness(&voter, leader) });
+        route(router, voter, |voter, _, GetFitness { leader }| async move { fitness(&voter, &leader) });
     let router = route(router, voter, |voter, raft, Transfer(request)| async move {
         voter.succession.begin(request.from_leader().leader_id.term);
         voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()
@@ -80,16 +82,20 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         .route_if(is_peer(voter), move |_, GetEntries(after)| std::future::ready(wal.entries_after(after)));
     let wal = voter.wal.clone();
     let router = router.route_if(is_peer(voter), move |_, GetLag| std::future::ready(wal.lag()));
-    let voter = voter.clone();
-    router.route_if(is_peer(&voter), move |_, request: GetStanding| {
+    let (voter, asked) = (voter.clone(), voter.clone());
+    let router = router.route_role(Role::Log, move |_, GetStanding| {
+        let voter = asked.clone();
+        async move { voter.rejoin.standing(None).await }
+    });
+    router.route_if(is_peer(&voter), move |_, request: Warn| {
         let voter = voter.clone();
-        async move { voter.rejoin.answer(request).await }
+        async move { voter.rejoin.heed(request).await }
     })
 }
 
 fn is_peer(voter: &Arc<Voter>) -> impl Fn(&Caller) -> bool + use<> {
     let voter = voter.clone();
-    move |caller| voter.peers.iter().any(|peer| peer.name() == &*caller.name)
+    move |caller| voter.rejoin.may_be_member(&caller.name)
 }
 
 fn route<R, T, F>(router: Router, voter: &Arc<Voter>, handler: fn(Arc<Voter>, Raft, R) -> F) -> Router
@@ -99,6 +105,7 @@ where
 {
     let voter = voter.clone();
     router.route_if(is_peer(&voter), move |_, request| {
+        voter.rejoin.wake();
         let raft = voter.raft.get().filter(|_| voter.trust.get().open.is_empty());
         let handling = raft.map(|raft| handler(voter.clone(), raft.clone(), request));
         async { handling?.await }
@@ -107,20 +114,28 @@ where
 
 #[derive(Clone)]
 pub(in crate::server) struct Voters {
-    addresses: Arc<Addresses>,
+    wal: Wal,
+    log: LogClient,
+    /// By id.
+    addresses: Arc<Mutex<BTreeMap<u64, Arc<Address>>>>,
     ballots: Arc<Ballots>,
     hangs: Hangs,
     trust: Arc<Trust>,
 }
 
 impl Voters {
-    pub fn new(peers: Vec<Peer>, log: LogClient, hangs: Hangs, trust: Arc<Trust>) -> Self {
-        let addresses = Arc::new(Addresses::new(peers, log));
-        Self { ballots: Ballots::new(addresses.clone()).into(), addresses, hangs, trust }
+    pub fn new(wal: Wal, log: LogClient, hangs: Hangs, trust: Arc<Trust>) -> Self {
+        Self { wal, log, addresses: Arc::default(), ballots: Arc::default(), hangs, trust }
     }
 
-    pub(super) fn link(&self, target: u64) -> Link {
-        Link { target, voters: self.clone() }
+    /// A node joins the log before any entry makes it a member.
+    fn link(&self, target: u64) -> Link {
+        self.link_to(target, || self.wal.configuration().nodes.swap_remove(target as usize))
+    }
+
+    pub(super) fn link_to(&self, id: u64, address: impl FnOnce() -> StoreAddress) -> Link {
+        let new = || Address::new(&address(), self.log.clone()).into();
+        Link { target: self.addresses.lock().entry(id).or_insert_with(new).clone(), voters: self.clone() }
     }
 }
 
@@ -133,7 +148,7 @@ impl RaftNetworkFactory<Types> for Voters {
 }
 
 pub(in crate::server) struct Link {
-    target: u64,
+    target: Arc<Address>,
     voters: Voters,
 }
 
@@ -150,7 +165,7 @@ impl Link {
         if self.voters.hangs.any() {
             return Err(Unreachable::from_string("this voter's disk hangs"));
         }
-        let answer = self.voters.addresses.call(self.target, &request, timeout).await;
+        let answer = self.target.call(&request, timeout).await;
         let answer = answer.map_err(|error| Unreachable::new(&error))?;
         answer.ok_or_else(|| Unreachable::from_string("the voter is not taking part"))
     }
@@ -186,7 +201,10 @@ impl RaftNetworkV2<Types> for Link {
         let vote = request.vote;
         let (response, boot) = self.call(Canvass { request, binding: true }, VOTE_TIMEOUT).await?;
         if response.vote_granted {
-            let confirming = timeout(TIMEOUT, self.voters.ballots.confirm(vote, self.target, boot));
+            let members = self.voters.wal.configuration();
+            let needed = members.quorum() - usize::from(members.voters.contains(&vote.leader_id.node_id));
+            let confirming =
+                timeout(TIMEOUT, self.voters.ballots.confirm(vote, needed, self.target.clone(), boot));
             confirming.await.map_err(|late| Unreachable::new(&late))?;
         }
         Ok(response)

@@ -9,13 +9,21 @@
 //! Only a peer that is *sure* counts towards "enough", since one that has just started may have forgotten as much.
 //! With too few of those, the voter waits for every peer, and raises a [doubt](crate::server::trust) with them all.
 //!
-//! With more than three voters, "enough" may leave out the leader, which could still be counting a forgotten
-//! acknowledgement towards a quorum. Then the peers that did answer are first made to *bar* that leader. It may
-//! also leave out a candidate that holds a forgotten vote, which [`super::ballot`] deals with.
+//! "Enough" may leave out the leader, which could still be counting a forgotten acknowledgement towards a quorum. So
+//! the peers that did answer are first made to *bar* any leader that did not. It may also leave out a candidate that
+//! holds a forgotten vote, which [`super::ballot`] deals with.
+//!
+//! Nor can a node tell from its disk or its config who votes, so the same [survey](super::survey) finds that out. One
+//! that is no member waits until a member calls on it.
 
-use super::{Entry, LogId, Types, Vote, Wal};
+use super::{
+    Configuration, Entry, LogId, MAX_ENTRIES_SENT, Types, Vote, Wal,
+    survey::{Answers, Survey},
+    wal::is_empty,
+};
 use crate::{
-    ledger::{Clearings, RESTORE_STRIDE},
+    client::Contacts,
+    ledger::{Clearings, RESTORE_STRIDE, StoreAddress},
     server::{
         Error,
         trust::{Doubt, Trust},
@@ -32,12 +40,15 @@ use openraft::{storage::RaftLogStorage, type_config::alias::LeaderIdOf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
-    sync::RwLock,
+    sync::{Notify, RwLock},
     time::{Instant, sleep, timeout_at},
 };
 
@@ -54,23 +65,33 @@ type LeaderId = LeaderIdOf<Types>;
 /// Tells one start of a voter from all others.
 pub(super) type Boot = u64;
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct GetStanding {
+#[derive(Serialize, Deserialize)]
+pub(super) struct GetStanding;
+request!(GetStanding, "raft.standing", Standing);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Warn {
     /// Before answering, stop taking messages from this leader and all earlier ones.
     pub bar: Option<LeaderId>,
     pub doubt: Option<Doubt>,
 }
-request!(GetStanding, "raft.standing", Standing);
+request!(Warn, "raft.warn", Standing);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Standing {
     pub boot: Boot,
     pub vote: Vote,
-    pub last: Option<LogId>,
+    pub configuration: Configuration,
     pub floor: Option<LogId>,
     pub barred: Option<LeaderId>,
     pub is_sure: bool,
     pub cleared: Clearings,
+}
+
+impl Standing {
+    pub fn last(&self) -> Option<LogId> {
+        self.configuration.last
+    }
 }
 
 /// Some of the entries that follow this one, if the voter has it.
@@ -78,13 +99,15 @@ pub(super) struct Standing {
 pub(super) struct GetEntries(pub LogId);
 request!(GetEntries, "raft.entries", Vec<Entry>);
 
-/// By voter id.
-type Answers = BTreeMap<u64, Standing>;
-
 pub(in crate::server) struct Rejoin {
-    id: u64,
+    name: String,
     pub(super) boot: Boot,
-    others: BTreeMap<u64, Peer>,
+    contacts: Arc<Contacts>,
+    /// That of the last survey.
+    heard: Mutex<Configuration>,
+    /// False while it waits to be called on.
+    takes_part: AtomicBool,
+    called: Notify,
     wal: Wal,
     trust: Arc<Trust>,
     floor: Mutex<Option<LogId>>,
@@ -93,12 +116,14 @@ pub(in crate::server) struct Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(id: u64, voters: &[Peer], wal: Wal, trust: Arc<Trust>) -> Self {
-        let others = (0..).zip(voters.iter().cloned()).filter(|(other, _)| *other != id).collect();
+    pub fn new(name: String, contacts: Arc<Contacts>, wal: Wal, trust: Arc<Trust>) -> Self {
         Self {
-            id,
+            takes_part: wal.configuration().member(&name).is_some().into(),
+            name,
             boot: rand::random(),
-            others,
+            contacts,
+            heard: Mutex::default(),
+            called: Notify::new(),
             wal,
             trust,
             floor: Mutex::default(),
@@ -106,27 +131,80 @@ impl Rejoin {
         }
     }
 
-    pub(super) async fn answer(&self, GetStanding { bar, doubt }: GetStanding) -> Standing {
+    /// That of its own log, once that has caught up with its peers'.
+    pub fn configuration(&self) -> Configuration {
+        let mut newest = self.wal.configuration();
+        newest.update(&self.heard.lock());
+        newest
+    }
+
+    pub fn voters(&self) -> Vec<Peer> {
+        self.configuration().addresses().map(|(_, voter)| self.contacts.peer(voter)).collect()
+    }
+
+    pub fn others(&self) -> Vec<Peer> {
+        self.voters().into_iter().filter(|voter| voter.name() != self.name).collect()
+    }
+
+    /// Its voters, and any that it has only been told of.
+    pub fn candidates(&self) -> Vec<StoreAddress> {
+        let known = self.configuration();
+        let told = self.contacts.candidates().into_iter().filter(|other| !known.votes(&other.name));
+        known.addresses().map(|(_, voter)| voter.clone()).chain(told).collect()
+    }
+
+    /// A voter whose log is behind must still answer one that was added meanwhile.
+    pub fn may_be_member(&self, name: &str) -> bool {
+        self.contacts.is_candidate(name) || self.configuration().member(name).is_some()
+    }
+
+    pub fn takes_part(&self) -> bool {
+        self.takes_part.load(Relaxed)
+    }
+
+    pub(super) fn wake(&self) {
+        self.called.notify_one();
+    }
+
+    pub(super) async fn heed(&self, Warn { bar, doubt }: Warn) -> Standing {
+        self.wake();
         doubt.into_iter().for_each(|doubt| self.trust.raise(doubt));
+        self.standing(bar).await
+    }
+
+    pub(super) async fn standing(&self, bar: Option<LeaderId>) -> Standing {
         let barred = self.raise_bar(bar).await;
-        let (vote, last) = self.wal.standing();
+        let (configuration, vote) = (self.wal.configuration(), self.wal.standing().0);
         let (floor, belief) = (*self.floor.lock(), self.trust.get());
         let (is_sure, cleared) = (belief.is_sure(), belief.cleared.clone());
-        Standing { boot: self.boot, vote, last, floor, barred, is_sure, cleared }
+        Standing { boot: self.boot, vote, configuration, floor, barred, is_sure, cleared }
+    }
+
+    /// Whether a node is sure, and has nearly all of this one's log. `None` if it does not answer.
+    pub async fn is_current(&self, node: &StoreAddress) -> Option<bool> {
+        let index = |last: Option<LogId>| last.map_or(0, |last| last.index);
+        let own = index(self.wal.standing().1);
+        let other = self.contacts.peer(node).call(&GetStanding, ASK_TIMEOUT).await.ok()?;
+        Some(other.is_sure && index(other.last()) + MAX_ENTRIES_SENT >= own)
     }
 
     /// Takes over what other voters have cleared, for ever. They may reach an archive or a node that this one cannot.
     pub async fn share_clearings(&self) {
-        let share = async |peer: &Peer| {
-            loop {
-                _ = self.trust.watch().wait_for(|belief| !belief.open.is_empty()).await;
-                if let Ok(standing) = peer.call(&GetStanding::default(), ASK_TIMEOUT).await {
+        let share = |peer: Peer| async move {
+            while !self.trust.get().open.is_empty() {
+                if let Ok(standing) = peer.call(&GetStanding, ASK_TIMEOUT).await {
                     self.trust.clear(&standing.cleared);
                 }
                 sleep(4 * RETRY_PAUSE).await;
             }
         };
-        join_all(self.others.values().map(share)).await;
+        loop {
+            _ = self.trust.watch().wait_for(|belief| !belief.open.is_empty()).await;
+            let others = self.candidates().into_iter().filter(|other| other.name != self.name);
+            let sharing = join_all(others.map(|other| share(self.contacts.peer(&other))));
+            _ = timeout_at(Instant::now() + WAIT_FOR_ALL, sharing).await;
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     async fn raise_bar(&self, bar: Option<LeaderId>) -> Option<LeaderId> {
@@ -153,40 +231,42 @@ impl Rejoin {
         log >= *self.floor.lock()
     }
 
-    /// Must finish before Raft starts.
-    pub async fn prepare(&self) -> Result<(), Error> {
-        let answers = self.survey().await;
-        let (own, last) = self.wal.standing();
-        // Logs that began at different restores share no entry, and Raft would overwrite one with the other.
-        let logs =
-            answers.values().map(|peer| peer.last).chain([last]).flatten().filter(|last| last.index > 0);
-        if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
-            return Err(Error::MixedRestores);
-        }
-        answers.values().for_each(|peer| self.trust.clear(&peer.cleared));
-        self.doubt_unless_sure(&answers).await;
-        *self.floor.lock() = self.floor_of(&answers);
-        let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
+    /// Gives this node's id, once it is a member and Raft may start.
+    pub async fn prepare(&self) -> Result<u64, Error> {
+        let (id, survey) = self.survey().await?;
+        survey.answers.values().for_each(|peer| self.trust.clear(&peer.cleared));
+        self.doubt_unless_sure(&survey).await;
+        *self.floor.lock() = survey.floor();
+        let own = self.wal.standing().0;
+        let leader_id = survey.answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
-        if leader_id > own.leader_id || leader_id.node_id == self.id {
+        if leader_id > own.leader_id || leader_id.node_id == id {
             self.wal.clone().save_vote(&Vote { leader_id, committed: false }).await?;
         }
-        if !self.are_sure(&answers) {
-            self.extend_log(&answers).await?;
+        if !survey.is_sure() {
+            self.extend_log(&survey).await?;
         }
-        Ok(())
+        Ok(id)
+    }
+
+    /// Those that answered, with their answers.
+    fn peers_of<'a>(&self, survey: &'a Survey) -> Vec<(Peer, &'a Standing)> {
+        let voters = survey.configuration.addresses();
+        voters.filter_map(|(_, it)| Some((self.contacts.peer(it), survey.answers.get(&it.name)?))).collect()
     }
 
     /// Raft copies nothing in a doubt, so the log would wait for a voter that alone had the newest entries and died
     /// meanwhile. This log takes them only if they continue it, so it outranks none that their source does not. An
     /// empty one stays empty.
-    async fn extend_log(&self, answers: &Answers) -> Result<(), Error> {
-        let Some((id, newest)) = answers.iter().max_by_key(|(_, peer)| peer.last) else { return Ok(()) };
+    async fn extend_log(&self, survey: &Survey) -> Result<(), Error> {
+        let Some((peer, newest)) = self.peers_of(survey).into_iter().max_by_key(|(_, it)| it.last()) else {
+            return Ok(());
+        };
         while let Some(last) =
-            self.wal.standing().1.filter(|last| last.index > 0 && Some(*last) < newest.last)
+            self.wal.standing().1.filter(|last| last.index > 0 && Some(*last) < newest.last())
         {
-            let mut entries = self.others[id].call(&GetEntries(last), ASK_TIMEOUT).await.unwrap_or_default();
-            entries.retain(|entry| Some(entry.log_id) <= newest.last);
+            let mut entries = peer.call(&GetEntries(last), ASK_TIMEOUT).await.unwrap_or_default();
+            entries.retain(|entry| Some(entry.log_id) <= newest.last());
             if entries.is_empty() {
                 break;
             }
@@ -196,15 +276,15 @@ impl Rejoin {
     }
 
     /// Returns once this voter has reached its floor and may stand for election.
-    pub async fn catch_up(&self) {
+    pub async fn catch_up(&self) -> Result<(), Error> {
         // The floor may be an entry that was never committed and has since been lost, so it is asked for again.
         let lower_floor = async {
             loop {
                 sleep(10 * RETRY_PAUSE).await;
-                let answers = self.survey().await;
-                let fresh = self.floor_of(&answers);
+                let (_, survey) = self.survey().await?;
+                let fresh = survey.floor();
                 if fresh < *self.floor.lock() {
-                    self.doubt_unless_sure(&answers).await;
+                    self.doubt_unless_sure(&survey).await;
                     *self.floor.lock() = fresh;
                 }
             }
@@ -216,115 +296,117 @@ impl Rejoin {
         };
         tokio::select! {
             biased;
-            () = reached => {}
-            () = lower_floor => {}
+            () = reached => self.trust.catch_up(),
+            failure = lower_floor => return failure,
         }
-        self.trust.catch_up();
-    }
-
-    fn quorum(&self) -> usize {
-        let voters = self.others.len() + 1;
-        voters / 2 + 1
-    }
-
-    /// Whether every quorum has a member among these peers that has forgotten nothing.
-    fn are_sure(&self, answers: &Answers) -> bool {
-        answers.values().filter(|peer| peer.is_sure).count() + self.quorum() > self.others.len() + 1
+        Ok(())
     }
 
     /// Returns once all these peers have the doubt, so that no leader that this voter helps is without it.
-    async fn doubt_unless_sure(&self, answers: &Answers) {
-        if self.are_sure(answers) {
+    async fn doubt_unless_sure(&self, survey: &Survey) {
+        if survey.is_sure() {
             return;
         }
-        let logs = answers.values().map(|peer| peer.last).chain([self.wal.standing().1]);
-        let empty = logs.filter(|last| last.is_none_or(|last| last.index == 0)).count();
-        let doubt = Doubt::new(empty >= self.quorum());
+        let logs = survey.answers.values().map(Standing::last).chain([self.wal.standing().1]);
+        let doubt = Doubt::new(logs.filter(|last| is_empty(*last)).count() >= survey.configuration.quorum());
         self.trust.raise(doubt);
-        let request = GetStanding { bar: None, doubt: Some(doubt) };
-        let tell = async |id| {
-            while self.others[id].call(&request, ASK_TIMEOUT).await.is_err() && !self.trust.get().vouched {
-                self.trust.wait_for(self.others[id].name());
+        let request = &Warn { bar: None, doubt: Some(doubt) };
+        let tell = |peer: Peer| async move {
+            while peer.call(request, ASK_TIMEOUT).await.is_err() && !self.trust.get().vouched {
+                self.trust.wait_for(peer.name());
                 sleep(RETRY_PAUSE).await;
             }
         };
-        join_all(answers.keys().map(tell)).await;
+        let (peers, _): (Vec<_>, Vec<_>) = self.peers_of(survey).into_iter().unzip();
+        join_all(peers.into_iter().map(tell)).await;
     }
 
-    /// A peer that is itself catching up stands in with its floor for peers that did not answer.
-    fn floor_of(&self, answers: &Answers) -> Option<LogId> {
-        let complete = answers.len() == self.others.len();
-        answers
-            .values()
-            .map(|peer| if complete { peer.last } else { peer.last.max(peer.floor) })
-            .max()
-            .flatten()
-    }
-
-    async fn survey(&self) -> Answers {
+    /// Waits until this node is a member and has enough answers. Gives its id too.
+    async fn survey(&self) -> Result<(u64, Survey), Error> {
         loop {
-            let answers = self.ask_around().await;
-            let answers = if answers.len() == self.others.len() {
-                Some(answers)
-            } else {
-                self.bar_silent(answers).await
-            };
-            if let Some(answers) = answers.filter(|answers| self.are_enough(answers)) {
+            if !self.takes_part() {
+                sleep(10 * RETRY_PAUSE).await;
+                self.called.notified().await;
+                self.takes_part.store(true, Relaxed);
+            }
+            let first = self.ask_around().await?;
+            self.heard.lock().clone_from(&first.configuration);
+            let is_enough = |survey: &Survey| survey.is_enough(self.trust.get().vouched);
+            if first.configuration.member(&self.name).is_none() {
+                self.takes_part.store(false, Relaxed);
+            } else if !is_enough(&first) {
+                let silent =
+                    self.others().into_iter().filter(|peer| !first.answers.contains_key(peer.name()));
+                let silent = Vec::from_iter(silent.map(|peer| peer.name().to_owned()));
+                if !silent.is_empty() {
+                    self.trust.wait_for(&silent.join(", "));
+                }
+            } else if let Some(survey) = self.bar_silent(first).await.filter(is_enough)
+                && let Some(id) = survey.configuration.member(&self.name)
+            {
                 // Bars are kept in memory only, so a voter that restarts takes them back from its peers.
-                self.raise_bar(answers.values().map(|peer| peer.barred).max().flatten()).await;
-                return answers;
+                self.raise_bar(survey.answers.values().map(|peer| peer.barred).max().flatten()).await;
+                self.heard.lock().clone_from(&survey.configuration);
+                return Ok((id, survey));
             }
+            sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// All, or enough that are sure. On the operator's word, any quorum will do.
-    fn are_enough(&self, answers: &Answers) -> bool {
-        let is_vouched = self.trust.get().vouched && answers.len() + 1 >= self.quorum();
-        answers.len() == self.others.len() || self.are_sure(answers) || is_vouched
-    }
-
-    async fn ask_around(&self) -> Answers {
-        loop {
-            let mut asking: FuturesUnordered<_> =
-                self.others.iter().map(|(&id, peer)| ask(id, peer)).collect();
-            let (mut answers, deadline) = (Answers::new(), Instant::now() + WAIT_FOR_ALL);
-            while let Ok(Some((id, answer))) = timeout_at(deadline, asking.next()).await {
-                answers.insert(id, answer);
+    /// Waits a while for every voter of the newest log that it hears of.
+    async fn ask_around(&self) -> Result<Survey, Error> {
+        let (mut newest, deadline) = (self.wal.configuration(), Instant::now() + WAIT_FOR_ALL);
+        let (mut asked, mut asking) = (BTreeSet::from([self.name.clone()]), FuturesUnordered::new());
+        let (own, mut more, mut answers) = (newest.last, self.candidates(), Answers::new());
+        while newest.addresses().any(|(_, it)| it.name != self.name && !answers.contains_key(&it.name)) {
+            more.extend(newest.addresses().map(|(_, voter)| voter.clone()));
+            for voter in more.drain(..).filter(|voter| asked.insert(voter.name.clone())) {
+                asking.push(ask(self.contacts.peer(&voter)));
             }
-            if self.are_enough(&answers) {
-                return answers;
-            }
-            let silent = self.others.iter().filter(|(id, _)| !answers.contains_key(id));
-            self.trust.wait_for(&Vec::from_iter(silent.map(|(_, peer)| peer.name())).join(", "));
+            let Ok(Some((name, answer))) = timeout_at(deadline, asking.next()).await else { break };
+            newest.update(&answer.configuration);
+            answers.insert(name, answer);
         }
+        // Logs that began at different restores share no entry, and Raft would overwrite one with the other.
+        let logs =
+            answers.values().map(Standing::last).chain([own]).filter(|last| !is_empty(*last)).flatten();
+        if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
+            return Err(Error::MixedRestores);
+        }
+        Ok(Survey::new(&self.name, newest, answers))
     }
 
     /// Has the same peers bar each silent voter from any term in which it may have been elected, and gives their
     /// answers as of then. A quorum held the vote for such a term, so the highest vote among them is no lower.
-    async fn bar_silent(&self, answers: Answers) -> Option<Answers> {
-        let highest = answers.values().map(|peer| peer.vote.leader_id).max()?;
-        let silent = self.others.keys().filter(|id| !answers.contains_key(id));
-        let bar = silent.filter_map(|&id| newest_term_of(id, highest)).max();
-        let ask_again = answers.keys().map(|&id| async move {
-            self.others[&id]
-                .call(&GetStanding { bar, doubt: None }, ASK_TIMEOUT)
-                .await
-                .map(|answer| (id, answer))
+    async fn bar_silent(&self, survey: Survey) -> Option<Survey> {
+        let highest = survey.answers.values().map(|peer| peer.vote.leader_id).max();
+        let bar = highest.and_then(|highest| {
+            let holder = survey.configuration.nodes.get(highest.node_id as usize);
+            let is_heard =
+                holder.is_some_and(|it| it.name == self.name || survey.answers.contains_key(&it.name));
+            if is_heard { just_below(highest) } else { Some(highest) }
         });
-        Some(try_join_all(ask_again).await.ok()?.into_iter().collect())
+        let ask_again = |peer: Peer| async move {
+            peer.call(&Warn { bar, doubt: None }, ASK_TIMEOUT)
+                .await
+                .map(|answer| (peer.name().into(), answer))
+        };
+        let (peers, _): (Vec<_>, Vec<_>) = self.peers_of(&survey).into_iter().unzip();
+        let answers = try_join_all(peers.into_iter().map(ask_again)).await.ok()?;
+        Some(Survey::new(&self.name, survey.configuration, answers.into_iter().collect()))
     }
 }
 
-/// The greatest id, up to `highest`, under which `voter` could lead.
-pub(super) fn newest_term_of(voter: u64, highest: LeaderId) -> Option<LeaderId> {
-    let term = highest.term.checked_sub((voter > highest.node_id).into())?;
-    Some(Vote::new(term, voter).leader_id)
+/// No lower than any other id under which a voter may lead, even one that this node has never heard of.
+pub(super) fn just_below(highest: LeaderId) -> Option<LeaderId> {
+    let term = highest.term.checked_sub((highest.node_id == 0).into())?;
+    Some(Vote::new(term, highest.node_id.checked_sub(1).unwrap_or(NOBODY)).leader_id)
 }
 
-async fn ask(id: u64, peer: &Peer) -> (u64, Standing) {
+async fn ask(peer: Peer) -> (String, Standing) {
     loop {
-        match peer.call(&GetStanding::default(), ASK_TIMEOUT).await {
-            Ok(standing) => return (id, standing),
+        match peer.call(&GetStanding, ASK_TIMEOUT).await {
+            Ok(standing) => return (peer.name().into(), standing),
             Err(_) => sleep(RETRY_PAUSE).await,
         }
     }

@@ -1,8 +1,8 @@
 use super::{
     Vote,
-    addresses::Addresses,
+    addresses::Address,
     ballot::Ballots,
-    rejoin::{Standing, newest_term_of},
+    rejoin::{Standing, just_below},
 };
 use bytes::Bytes;
 use flotilla_net::{CallError, Caller, Channel, Network, Transport, testing::specs};
@@ -25,7 +25,7 @@ impl Channel for Running {
         let standing = Standing {
             boot: 1,
             vote: Vote::new(0, 0),
-            last: None,
+            configuration: Default::default(),
             floor: None,
             barred: None,
             is_sure: true,
@@ -43,9 +43,9 @@ async fn counted(confirming: impl Future) -> bool {
 async fn a_vote_from_before_its_givers_restart_elects_nobody() {
     let network = Network::simulated(Caller::operator(), Arc::new(Running));
     let cluster = flotilla_net::testing::cluster(Default::default(), specs(Role::Log, 5));
-    let peers = cluster.nodes.iter().map(|voter| network.peer(voter)).collect();
-    let ballots = Ballots::new(Addresses::new(peers, crate::LogClient::new(&network, cluster.into())).into());
-    let grant = |term, giver, boot| ballots.confirm(Vote::new(term, 0), giver, boot);
+    let (log, ballots) = (crate::LogClient::new(&network, cluster.clone().into()), Ballots::default());
+    let address = |giver: usize| Address::new(&From::from(&cluster.nodes[giver]), log.clone()).into();
+    let grant = |term, giver, boot| ballots.confirm(Vote::new(term, 0), 2, address(giver), boot);
 
     assert!(!counted(grant(1, 1, 1)).await, "two votes of five");
     assert!(!counted(grant(2, 2, 1)).await, "the other vote was for an earlier campaign");
@@ -57,8 +57,11 @@ async fn a_vote_from_before_its_givers_restart_elects_nobody() {
 #[test]
 fn a_silent_voter_is_barred_from_every_term_that_it_may_have_won() {
     let leader = |term, voter| Vote::new(term, voter).leader_id;
-    assert_eq!(newest_term_of(2, leader(7, 2)), Some(leader(7, 2)));
-    assert_eq!(newest_term_of(1, leader(7, 2)), Some(leader(7, 1)));
-    assert_eq!(newest_term_of(3, leader(7, 2)), Some(leader(6, 3)), "the leader of term 7 goes on");
-    assert_eq!(newest_term_of(3, leader(0, 0)), None);
+    for (term, voter) in [(7, 2), (7, 0)] {
+        let bar = just_below(leader(term, voter)).unwrap();
+        assert!(bar < leader(term, voter), "the leader of term 7 goes on");
+        let others = [(7, 0), (7, 1), (6, 3), (6, 1000)].map(|(term, voter)| leader(term, voter));
+        assert!(others.iter().all(|other| (*other <= bar) == (*other < leader(term, voter))));
+    }
+    assert_eq!(just_below(leader(0, 0)), None);
 }

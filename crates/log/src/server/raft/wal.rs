@@ -3,13 +3,13 @@
 //! Each snapshot is written as a checkpoint of the whole state at the start of a new segment. Once that is
 //! synced, older segments are deleted. Recovery starts at the last checkpoint.
 
-use super::{Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote};
+use super::{Configuration, Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote};
 use crate::{
     disk::{
         Disk,
         journal::{Journal, Label, Place, Write},
     },
-    ledger::{Ledger, Listing},
+    ledger::{Command, Ledger, Listing, Proposal, StoreAddress, join},
     server::{Error, Halt, feed::Feed},
 };
 use bytes::Bytes;
@@ -39,20 +39,37 @@ struct State {
     snapshot: (SnapshotMeta, Bytes),
     purged: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
+    #[serde(skip)]
+    stores: Stores,
+}
+
+/// Every voter starts from the same snapshot, so a cluster needs no step to initialise it. A restored one comes after
+/// genesis, so that a voter with an empty disk is sent it. Each of the ledger's stores votes.
+pub(super) fn first_snapshot(ledger: &Ledger) -> Snapshot {
+    let nobody = LeaderIdOf::<Types> { term: ledger.first_term(), node_id: 0 };
+    let first = Some(LogId::new(nobody, ledger.sealed_slot()));
+    let members = Membership::new_with_defaults(vec![(0..ledger.stores().len() as u64).collect()], []);
+    let meta = SnapshotMeta { last_log_id: first, last_membership: StoredMembership::new(first, members) };
+    Snapshot { meta, snapshot: ledger.encode().into() }
+}
+
+/// Whether a log that ends with this has nothing after genesis.
+pub(super) fn is_empty(last: Option<LogId>) -> bool {
+    last.is_none_or(|last| last.index == 0)
+}
+
+/// A snapshot's stores, and how many it says the log began with.
+type Stores = (Vec<StoreAddress>, Option<usize>);
+
+fn stores_of(ledger: &Ledger) -> Stores {
+    (ledger.stores().into(), ledger.members().founders)
 }
 
 impl State {
-    /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it. A restored one comes
-    /// after genesis, so that a voter with an empty disk is sent it.
-    fn first(voters: u64, ledger: &Ledger) -> Self {
-        let slot = ledger.sealed_slot();
-        let nobody = LeaderIdOf::<Types> { term: ledger.first_term(), node_id: 0 };
-        let first = Some(LogId::new(nobody, slot));
-        let members = Membership::new_with_defaults(vec![(0..voters).collect()], []);
-        let meta =
-            SnapshotMeta { last_log_id: first, last_membership: StoredMembership::new(first, members) };
-        let vote = Vote { leader_id: nobody, committed: false };
-        Self { vote, snapshot: (meta, ledger.encode().into()), purged: first, entries: BTreeMap::new() }
+    fn first(ledger: &Ledger) -> Self {
+        let Snapshot { meta, snapshot } = first_snapshot(ledger);
+        let (vote, purged) = (Vote::new(ledger.first_term(), 0), meta.last_log_id);
+        Self { vote, snapshot: (meta, snapshot), purged, entries: BTreeMap::new(), stores: Stores::default() }
     }
 
     fn apply(&mut self, change: Change) {
@@ -66,13 +83,34 @@ impl State {
         }
     }
 
+    fn after_snapshot(&self) -> impl Iterator<Item = &Entry> {
+        let covered = self.snapshot.0.last_log_id;
+        let later = self.entries.range(covered.map_or(0, |covered| covered.index + 1)..);
+        later.map(|(_, entry)| entry).filter(move |entry| Some(entry.log_id) > covered)
+    }
+
     /// The state with nothing that the snapshot covers.
     fn compacted(&self) -> Self {
-        let purged = self.snapshot.0.last_log_id;
-        let later = self.entries.range(purged.map_or(0, |purged| purged.index + 1)..);
-        let later = later.filter(|(_, entry)| Some(entry.log_id) > purged);
-        let entries = later.map(|(&index, entry)| (index, entry.clone())).collect();
-        Self { vote: self.vote, snapshot: self.snapshot.clone(), purged, entries }
+        let entries = self.after_snapshot().map(|entry| (entry.log_id.index, entry.clone())).collect();
+        let (snapshot, stores) = (self.snapshot.clone(), self.stores.clone());
+        Self { vote: self.vote, purged: snapshot.0.last_log_id, snapshot, entries, stores }
+    }
+
+    fn configuration(&self) -> Configuration {
+        let (meta, (mut nodes, founders)) = (&self.snapshot.0, self.stores.clone());
+        let (mut since, mut members) = (*meta.last_membership.log_id(), meta.last_membership.membership());
+        let founders = founders.unwrap_or(members.voter_ids().count());
+        for entry in self.after_snapshot() {
+            match &entry.payload {
+                EntryPayload::Membership(next) => (since, members) = (Some(entry.log_id), next),
+                EntryPayload::Normal(Proposal { command: Command::Join(node), .. }) => {
+                    _ = join(&mut nodes, node.clone())
+                }
+                _ => {}
+            }
+        }
+        let (voters, learners) = (members.voter_ids().collect(), members.non_write_voter_ids().collect());
+        Configuration { last: self.last().max(meta.last_log_id), since, nodes, voters, learners, founders }
     }
 
     fn last(&self) -> Option<LogId> {
@@ -107,16 +145,23 @@ struct Syncs {
 
 impl Wal {
     /// `first` is the ledger to start from if the disk is empty.
-    pub async fn open(disk: Arc<dyn Disk>, voters: u64, first: &Ledger, halt: Halt) -> Result<Self, Error> {
+    pub async fn open(disk: Arc<dyn Disk>, first: &Ledger, halt: Halt) -> Result<Self, Error> {
         let (journal, records) = Journal::open(disk, "raft", u64::MAX, halt).await?;
-        let mut state = State::first(voters, first);
+        let mut state = State::first(first);
         for (_, place) in &records {
             state.apply(codec::decode(&journal.read(*place).await?)?);
         }
+        let stored = Ledger::decode(&state.snapshot.1)?;
+        // An empty log may have been written under an earlier config.
+        let is_new = records.is_empty()
+            || is_empty(state.last())
+                && stored.params() == first.params()
+                && stored.stores() != first.stores();
+        state.stores = stores_of(&stored);
         let wal =
             Self { journal, state: Arc::new(state.into()), replay: Arc::default(), syncs: Arc::default() };
-        if records.is_empty() {
-            wal.checkpoint(wal.snapshot()).await?;
+        if is_new {
+            wal.checkpoint(first_snapshot(first)).await?;
         }
         Ok(wal)
     }
@@ -142,6 +187,10 @@ impl Wal {
     pub(super) fn standing(&self) -> (Vote, Option<LogId>) {
         let state = self.state.lock();
         (state.vote, state.last().max(state.snapshot.0.last_log_id))
+    }
+
+    pub fn configuration(&self) -> Configuration {
+        self.state.lock().configuration()
     }
 
     /// How long the last change took to become durable.
@@ -175,11 +224,12 @@ impl Wal {
     /// Makes the snapshot durable, unless there is a newer one.
     pub(super) async fn checkpoint(&self, Snapshot { meta, snapshot }: Snapshot) -> io::Result<()> {
         *self.replay.lock() = None;
+        let stores = stores_of(&Ledger::decode(&snapshot).map_err(io::Error::other)?);
         let turn = self.journal.reserve().await?;
         let durable = {
             let mut state = self.state.lock();
             if meta.last_log_id >= state.snapshot.0.last_log_id {
-                state.snapshot = (meta, snapshot);
+                (state.snapshot, state.stores) = ((meta, snapshot), stores);
             }
             let checkpoint = codec::encode(&Change::Checkpoint(state.compacted().into()));
             let (write, durable) = Write::new(Label::default(), checkpoint.into());
@@ -267,7 +317,6 @@ impl RaftLogStorage<Types> for Wal {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::{Command, Proposal};
     use alloy_primitives::hex;
 
     /// openraft promises no stable encoding of its types. If an upgrade of it fails this, released disks need a reader.
@@ -286,6 +335,7 @@ mod tests {
             vote,
             snapshot: (SnapshotMeta { last_log_id: Some(id(6)), last_membership }, vec![0xee].into()),
             purged: Some(id(5)),
+            stores: Stores::default(),
             entries: [(7, entries[0].clone())].into(),
         };
         let changes = [

@@ -13,7 +13,7 @@ const BASES_AT_ONCE: usize = 16;
 
 pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
     Routes(router, shelves)
-        .add(Some(Role::Log), |node, _, HasBodies(frames)| async move {
+        .add(None, |node, _, HasBodies(frames)| async move {
             frames.iter().map(|frame| node.store.has_body(frame)).collect()
         })
         .add(None, |node, _, GetBody(hash)| async move { node.store.body(hash).await })

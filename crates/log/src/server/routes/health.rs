@@ -12,6 +12,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             if let Some(role) = caller.role {
                 voter.reports.note(caller.name, role, report);
             }
+            voter.log_nodes()
         })
         .add(Some(Role::Builder), |voter, caller, CompareBuilders { epoch, delays }| async move {
             let is_holder = voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch));

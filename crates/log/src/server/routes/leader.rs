@@ -22,7 +22,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         .add(None, |voter, caller, AwaitLead(seen)| async move {
             seen.into_iter().for_each(|seen| voter.trust.hear(&caller.name, seen));
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
-            voter.lead(|_, _| ())
+            voter.log_nodes().map_err(|NotLeader| voter.rejoin.candidates())
         })
         .add(None, |voter, caller, Propose { command, after }| async move {
             if !may_propose(&voter, &caller, &command) {
@@ -48,11 +48,10 @@ fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
             caller.role == Some(Role::Verifier)
         }
         Command::Reorg { .. } | Command::Place(_) | Command::Configure(_) => caller.is_operator(),
-        Command::Revoke(_) => {
-            caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)
-        }
+        Command::Revoke(_) => caller.is_operator() || voter.wal.configuration().votes(&caller.name),
         Command::Archived(_) => caller.role == Some(Role::Log),
         Command::Join(_)
+        | Command::Members(_)
         | Command::JumpTime(_)
         | Command::Branch { .. }
         | Command::Reopen(_)
@@ -80,7 +79,7 @@ pub(super) async fn propose(voter: &Voter, caller: &Caller, command: Command) ->
         && caller.is_operator()
     {
         // The operator has made sure of a quorum only without the keys that it knew to be revoked.
-        _turn = Some(voter.revoking.lock().await);
+        _turn = Some(voter.operating.lock().await);
         if !voter.read_confirmed(|ledger| revocations.covers(ledger.revocations())).await? {
             return Ok(Err(Rejection::Invalid("another key has just been revoked".into())));
         }

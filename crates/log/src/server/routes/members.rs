@@ -1,7 +1,7 @@
 //! Tells every node the placement, the rules and the revoked keys.
 
 use super::Routes;
-use crate::{ledger::Ledger, messages::*, server::Voter};
+use crate::{messages::*, server::Voter};
 use flotilla_net::{Caller, Revocations, Router};
 use flotilla_protocol::{Placement, Rules};
 use std::sync::Arc;
@@ -14,8 +14,12 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             voter.read_confirmed(|ledger| ledger.revocations().clone()).await
         })
         .add(None, |voter, _, GetReleases| async move {
-            let rules = voter.feed.read(Ledger::rules);
-            voter.lead(|roster, _| roster.attendance.releases(rules))
+            let (rules, retired) =
+                voter.feed.read(|ledger| (ledger.rules(), ledger.members().retired.clone()));
+            voter.lead(|roster, _| {
+                roster.attendance.excuse(&retired);
+                roster.attendance.releases(rules)
+            })
         })
         .0
 }

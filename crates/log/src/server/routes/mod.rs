@@ -8,6 +8,7 @@ mod health;
 mod leader;
 mod listings;
 mod members;
+mod nodes;
 mod reach;
 mod time;
 mod upkeep;
@@ -40,6 +41,14 @@ impl<S: Send + Sync + 'static> Routes<S> {
         let allowed = move |caller: &Caller| only.is_none() || only == caller.role;
         Self(self.0.route_if(allowed, move |caller, request| handler(state.clone(), caller, request)), self.1)
     }
+
+    fn add_for_operator<R: Request, F>(self, handler: fn(Arc<S>, R) -> F) -> Self
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let state = self.1.clone();
+        Self(self.0.route_operator(move |request| handler(state.clone(), request)), self.1)
+    }
 }
 
 /// What a node can read without Raft.
@@ -50,6 +59,7 @@ pub(super) struct Shelves {
     pub unmended: AtomicU64,
     /// As in the newest [`crate::messages::Duties`].
     pub may_write_archive: AtomicBool,
+    pub votes: AtomicBool,
     pub arrivals: Arrivals,
     pub extracts: super::extracts::Extracts,
     pub pieces: Pieces,
@@ -74,6 +84,7 @@ pub(super) fn of_voter(
     let router = leader::add(router, voter.clone());
     let router = health::add(router, voter.clone());
     let router = members::add(router, voter.clone());
+    let router = nodes::add(router, voter.clone());
     let router = time::add(router, voter.clone());
     let router = upkeep::add(router, voter.clone());
     let router = work::add(router, voter.clone());

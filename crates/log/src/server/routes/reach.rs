@@ -10,16 +10,16 @@ use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
-    let trust = voter.trust.clone();
-    let router = router.route_operator(move |Vouch| {
-        trust.vouch();
-        std::future::ready(())
-    });
-    let trust = voter.trust.clone();
-    let router = router.route_operator(move |AnswerFor(name, progress)| {
-        trust.hear_for(name, progress);
-        std::future::ready(())
-    });
+    let router = Routes(router, voter.clone())
+        .add_for_operator(|voter, Vouch| async move {
+            if voter.rejoin.takes_part() {
+                voter.trust.vouch();
+            }
+        })
+        .add_for_operator(
+            |voter, AnswerFor(name, progress)| async move { voter.trust.hear_for(name, progress) },
+        )
+        .0;
     Routes(router, Arc::new((voter, shelves)))
         .add(Some(Role::Log), |node, _, request| async move {
             reach::of_leader(&node.0, &node.1.store, request).await

@@ -2,7 +2,7 @@
 
 use super::{Routes, leader::propose};
 use crate::{
-    ledger::{Command, StoreAddress},
+    ledger::{Command, MembersCommand, StoreAddress},
     messages::*,
     server::Voter,
 };
@@ -15,31 +15,21 @@ use std::sync::Arc;
 const ARCHIVE_TURN: u64 = 8;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
-    Routes(router, voter)
-        .add(None, |voter, _, ListStores| async move { stores(&voter) })
-        .add(Some(Role::Log), report)
-        .0
-}
-
-fn stores(voter: &Voter) -> Result<Vec<StoreInfo>, NotLeader> {
-    let addresses = voter.feed.read(|ledger| ledger.stores().to_vec());
-    voter.lead(|roster, _| {
-        let describe = |address: StoreAddress| {
-            let (alive, has_room) = roster.store(&address.name);
-            StoreInfo { address, alive, has_room }
-        };
-        addresses.into_iter().map(describe).collect()
-    })
+    Routes(router, voter).add(Some(Role::Log), report).0
 }
 
 async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Duties, NotLeader> {
-    voter.lead(|roster, _| roster.hear_store(caller.name.clone(), report.has_room))?;
+    voter.lead(|roster, _| roster.hear_store(caller.name.clone(), &report))?;
     let address = StoreAddress { name: caller.name.to_string(), host: report.host, port: report.port };
+    if voter.feed.read(|ledger| ledger.members().zones.get(&address.name) != report.zone.as_ref()) {
+        let zone = MembersCommand::Zone(address.name.clone(), report.zone);
+        _ = propose(&voter, &caller, Command::Members(zone)).await?;
+    }
     if !voter.feed.read(|ledger| ledger.stores().contains(&address)) {
         tracing::info!(?address, "a log node is joining");
         _ = propose(&voter, &caller, Command::Join(address.clone())).await?;
     }
-    let stores = stores(&voter)?;
+    let stores = voter.log_nodes()?.stores;
     let you = stores.iter().position(|store| store.address == address).ok_or(NotLeader)?;
     if report.archive_matches {
         voter.trust.accept_archive();

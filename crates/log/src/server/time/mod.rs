@@ -89,14 +89,15 @@ pub(super) async fn keep(voter: &Voter) -> ! {
 async fn correct(voter: &Voter) -> Option<Duration> {
     let began = Instant::now();
     let ask = async |peer: &Peer| Some((peer.call(&ReadClocks, READ_TIMEOUT).await.ok()?, Instant::now()));
-    let answers = join_all(voter.peers.iter().filter(|peer| peer.name() != voter.name()).map(ask)).await;
+    let others = voter.rejoin.others();
+    let answers = join_all(others.iter().map(ask)).await;
     let mut last = voter.time.last.lock();
     let now = Instant::now();
     // A voter that was paused meanwhile cannot tell how old the answers are.
     let answers = answers.into_iter().flatten().filter(|_| now - began <= 2 * READ_TIMEOUT);
     let own = Reading { wall: voter.time.wall.now(), count: last.as_of(now).count };
     let readings = answers.map(|(reading, received)| reading.after(now - received)).chain([own]);
-    let round = Round::new(readings.collect(), voter.peers.len());
+    let round = Round::new(readings.collect(), others.len() + 1);
     *last = Correction { at: now, count: round.steer(own.count, now - last.at), median: round.median() };
     round.sure_median()
 }
