@@ -32,7 +32,7 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
     let log = LogClient::new(&node.net, node.cluster.clone());
     let pause = attend_pause(&node.cluster, node.spec.role);
     let mut request = Attend { release, revocations: None, pause };
-    let (mut listed, mut kept) = (Revocations::default(), node.net.revoked.get());
+    let mut kept = node.net.revoked.get();
     loop {
         let (network, revocations) = match log.0.leader.call(&request, ATTEND_POLL).await {
             Ok(answer) => answer,
@@ -47,18 +47,14 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
             return Dismissal::Rules { network, own: request.release.rules };
         }
         node.net.version.raise(network);
-        if let Some(revocations) = revocations {
-            (request.revocations, listed) = (Some(revocations.version()), revocations);
+        if let Some(listed) = revocations {
+            request.revocations = Some(listed.version());
             node.net.revoked.add(&listed);
         }
         let known = node.net.revoked.get();
         if kept.merge(&known) {
             tracing::warn!(revocations = ?known, "keys have been revoked");
-            keep(known.clone()).await;
-        }
-        // A log that was restored from its archive has forgotten them.
-        if node.spec.voter && !listed.covers(&known) && log.revoke(known).await.is_err() {
-            sleep(ATTEND_POLL).await;
+            keep(known).await;
         }
         sleep(pause).await;
     }

@@ -15,7 +15,7 @@ use alloy_primitives::B256;
 use flotilla_archive::Archive;
 use flotilla_log::{
     ledger::{FinalBranches, History, HistoryId, Ledger},
-    server::offline::{NewVoter, restored_ledger},
+    server::offline::{ARCHIVED_REVOCATIONS, NewVoter, restored_ledger},
 };
 use flotilla_protocol::{RecordHeader, Slot, SlotInfo, Split, cluster::Cluster, codec};
 use serde::{Deserialize, Serialize};
@@ -188,11 +188,24 @@ async fn new_log(
     let history = History { id: HistoryId::of(&(&drawn, fork)), parent: parent.id, fork, branch };
     let times = Vec::from_iter(listings.iter().map(|listing| listing.info.header.env.timestamp));
     let mut ledger = restored_ledger(cluster, history, newest, listings, owed, splits(cluster, &path));
+    keep_revocations(round, &mut ledger).await?;
     ledger.set_final_branches(branches_of(&path));
     let pauses = path.pauses(cluster.params.slot_ms, times.into_iter().chain([ledger.latest_timestamp()]));
     ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger), pauses.into_iter());
     ledger.keep_settings_of(ledgers.iter().map(|last| &last.ledger));
     Ok((ledger, pieces, redone))
+}
+
+/// A key stays revoked whichever history is kept. A list that the log would have refused is left out.
+async fn keep_revocations(round: &Round<'_>, ledger: &mut Ledger) -> Result<()> {
+    for (_, name) in round.archive.left(ARCHIVED_REVOCATIONS).await? {
+        _ = ledger.revoke(&round.archive.take(ARCHIVED_REVOCATIONS, &name).await?);
+    }
+    let planned = round.last_plans.iter().filter_map(|plan| Some(&plan.log.as_ref()?.ledger));
+    for earlier in round.inventories.values().filter_map(|it| it.ledger.as_ref()).chain(planned) {
+        _ = ledger.revoke(Ledger::decode(earlier)?.revocations());
+    }
+    Ok(())
 }
 
 fn branches_of(path: &Path) -> FinalBranches {

@@ -90,3 +90,18 @@ fn a_new_authoritys_keys_are_revoked_only_under_it() {
     fs::write(authority, pem.split_once('\n').unwrap().1).unwrap();
     assert!(exits(1, &mut cluster.command(&["revoke", "gateway-1", "--reissue"])).contains("did not sign"));
 }
+
+#[test]
+fn a_restore_keeps_revocations_when_only_the_archive_is_left() {
+    let mut cluster = Cluster::up(&["--slot-ms=200", "--chain-nodes=2"]);
+    let dir = cluster.dir.path().to_owned();
+    let stolen = cluster.peer("gateway-1", "log-0");
+    exits(0, &mut cluster.command(&["revoke", "gateway-1", "--reissue"]));
+    crate::directory::trade_and_archive(&cluster, 0);
+    assert!(cluster.stop());
+    fs::remove_dir_all(dir.join("data")).unwrap();
+    fs::remove_file(dir.join("revoked.json")).unwrap();
+    exits(0, &mut cluster.command(&["restore"]));
+    cluster.resume(&[]);
+    crate::operations::await_refusal(&stolen);
+}

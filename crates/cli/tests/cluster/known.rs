@@ -6,10 +6,7 @@ use crate::{
 };
 use flotilla_load::dev_accounts;
 use flotilla_protocol::rpc::builder::Misbehave;
-use std::{
-    fs,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 const SMALL: [&str; 6] = ["--chains", "7", "--slot-ms", "500", "--fault-injection", "--chain-nodes=2"];
 
@@ -24,10 +21,6 @@ fn within(seconds: u64, mut is_true: impl FnMut() -> bool) -> bool {
         "the time is up",
         || if is_true() { Some(true) } else { (Instant::now() > deadline).then_some(false) },
     )
-}
-
-fn log_of(cluster: &Cluster, node: &str) -> String {
-    fs::read_to_string(cluster.dir.path().join(format!("logs/{node}.log"))).unwrap()
 }
 
 #[test]
@@ -48,15 +41,4 @@ fn known_k15_a_transaction_that_killed_a_builder_spares_the_next_though_its_gate
         cluster.gateway(0).offer(&poison).is_none() && successor.0.try_wait().unwrap().is_some()
     });
     assert!(!dies, "K15: the successor ran it untried");
-}
-
-#[test]
-#[should_panic(expected = "K23:")]
-fn known_k23_a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
-    let cluster = small(&["--builders", "1", "--verifiers", "2"]);
-    cluster.node("verifier-1").kill();
-    cluster.arm("builder-0", Misbehave::WrongWrite);
-    until("it has a receipt", || cluster.gateway(0).offer(&payment(0, 0, 1, 1)));
-    until("it is rejected", || log_of(&cluster, "verifier-0").contains("invalid record").then_some(()));
-    assert!(within(10, || cluster.status()["branch"] != 0), "K23: finality waits for the other verifier");
 }

@@ -135,7 +135,7 @@ fn refusal(peer: &Peer) -> Option<String> {
     RUNTIME.block_on(peer.call(&Ping, Duration::from_secs(30))).err().map(|error| error.to_string())
 }
 
-fn await_refusal(peer: &Peer) {
+pub fn await_refusal(peer: &Peer) {
     until(&format!("{peer:?} refuses"), || refusal(peer).filter(|why| why.contains("key has been revoked")));
 }
 

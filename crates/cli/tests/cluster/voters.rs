@@ -1,10 +1,12 @@
-//! Voters that cannot know whether they are behind.
+//! What the log waits for, and what it does without.
 
 use crate::{
     fees_paid,
+    gateways::payment,
     harness::{Cluster, Restarted, exits, until},
     trade,
 };
+use flotilla_protocol::rpc::builder::Misbehave;
 use serde_json::Value;
 use std::fs;
 
@@ -54,4 +56,21 @@ fn a_network_that_has_run_does_not_start_again_from_genesis() {
     fs::rename(dir.join("elsewhere"), dir.join("data")).unwrap();
     cluster.resume(&[]);
     assert_eq!(fees_paid(&cluster.gateway(0), "latest"), 1);
+}
+
+#[test]
+fn a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
+    let cluster = Cluster::up(&[
+        "--chains=7",
+        "--slot-ms=500",
+        "--fault-injection",
+        "--chain-nodes=2",
+        "--verifiers=2",
+    ]);
+    cluster.node("verifier-1").kill();
+    cluster.arm(cluster.status()["active_builder"].as_str().unwrap(), Misbehave::WrongWrite);
+    let signed = payment(0, 0, 1, 1);
+    until("it has a receipt", || cluster.gateway(0).offer(&signed));
+    cluster.gateway(0).reaches("final", &signed);
+    assert_eq!(cluster.status()["branch"], 1);
 }

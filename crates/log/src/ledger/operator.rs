@@ -12,7 +12,7 @@ impl Ledger {
         &self.revocations
     }
 
-    pub(super) fn revoke(&mut self, more: &Revocations) -> Outcome {
+    pub fn revoke(&mut self, more: &Revocations) -> Outcome {
         let step = |(name, least): (&String, &u64)| least.saturating_sub(self.revocations.least(name));
         let mut merged = self.revocations.clone();
         merged.merge(more);

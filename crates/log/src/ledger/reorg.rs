@@ -48,6 +48,12 @@ impl Recovery {
         })
     }
 
+    pub fn follows_rejection_after(&self, fork: Slot) -> bool {
+        self.reorg
+            .as_ref()
+            .is_some_and(|(reorg, _)| reorg.redo.after_invalid_record && reorg.fork.slot() == fork)
+    }
+
     pub fn note_frame(&mut self, slot: Slot, cursor: u64) {
         self.cursor = cursor.clamp(self.cursor, self.total);
         if self.cursor == self.total {

@@ -3,6 +3,8 @@
 //! Usually one verdict for each chain, from any verifiers, makes a record verified if they join up. If they
 //! don't, or anyone rejects the record, it is disputed, and only two verifiers that each replayed all of it and
 //! agree can settle that. Opinions of a record that is already verified, or no longer exists, are ignored.
+//!
+//! A verifier that is alone can have a record dropped, which makes nothing final. It can never have one accepted.
 
 use super::{Applied, Effects, Ledger, Notice, Outcome, Rejection, reorg::Cause};
 use alloy_primitives::B256;
@@ -98,6 +100,16 @@ impl Ledger {
                 before: previous.listing.info.roots.clone(),
             }
         })
+    }
+
+    /// The oldest unverified record, if this verifier has rejected all of it and no other has judged it. One that
+    /// replaces a rejected record does not count, or a faulty verifier could have receipts revoked without end.
+    pub fn rejected_only_by(&self, verifier: &str) -> Option<(Slot, RecordHash)> {
+        let sealed =
+            self.held(self.verified + 1).filter(|_| !self.recovery.follows_rejection_after(self.verified))?;
+        let Review { accepted_by, rejected_by, .. } = &sealed.review;
+        (accepted_by.is_empty() && rejected_by.iter().eq([verifier]))
+            .then_some((self.verified + 1, sealed.hash))
     }
 
     /// Changes the record's review, if it is still under one.

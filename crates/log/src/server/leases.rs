@@ -19,6 +19,7 @@ const SUSPENSION: Duration = Duration::from_secs(1);
 
 pub(super) struct Leases {
     slot: Duration,
+    since: Instant,
     verifiers: BTreeMap<Arc<str>, Verifier>,
     leases: Vec<Lease>,
 }
@@ -45,7 +46,7 @@ struct Lease {
 impl Leases {
     /// The `expected` verifiers, with their cores, count as just heard.
     pub fn new(slot: Duration, expected: &[(Arc<str>, u16)]) -> Self {
-        let mut leases = Self { slot, verifiers: BTreeMap::new(), leases: Vec::new() };
+        let mut leases = Self { slot, since: Instant::now(), verifiers: BTreeMap::new(), leases: Vec::new() };
         expected.iter().for_each(|(name, cores)| _ = leases.hear(name, *cores));
         leases
     }
@@ -86,6 +87,12 @@ impl Leases {
         takers.rotate_left(first);
         takers.sort_by_cached_key(|(name, cores)| self.backlog(name) / u32::from(*cores));
         takers
+    }
+
+    /// Whether no other verifier has asked for work for this long.
+    pub fn is_alone(&self, name: &str, time: Duration) -> bool {
+        self.since.elapsed() > time
+            && self.verifiers.iter().all(|(other, it)| **other == *name || it.heard.elapsed() > time)
     }
 
     fn hear(&mut self, name: &Arc<str>, cores: u16) -> &mut Verifier {

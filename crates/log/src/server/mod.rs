@@ -21,6 +21,7 @@ mod raft;
 mod reach;
 mod reconfigure;
 mod reports;
+mod revocations;
 mod roster;
 mod routes;
 mod scrub;

@@ -102,6 +102,7 @@ impl Voter {
         let genesis = crate::genesis(&node.cluster);
         let wal = Wal::open(host.disk.clone(), &genesis, halt).await?;
         let machine = Machine::new(wal.clone(), store, &genesis)?;
+        machine.feed.read(|ledger| node.net.revoked.add(ledger.revocations()));
         let trust = Arc::<Trust>::default();
         let voter = Arc::new(Self {
             name: node.spec.name.clone(),
@@ -163,6 +164,7 @@ impl Voter {
         tokio::select! {
             biased;
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)) => ended.map(drop),
+            never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
             never = time::keep(&self) => never,
             never = self.stalls.measure() => match never {},
             never = self.ready.on_stop(raft::succeeded(raft)) => match never {},

@@ -188,10 +188,9 @@ async fn a_seal_into_the_future_or_into_unknown_rules_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N115:")]
-async fn known_n115_a_voters_key_cannot_revoke_another() {
+async fn a_voters_key_cannot_revoke_another() {
     let log = start(config(3)).await;
     let revocations = flotilla_net::Revocations([("gateway-0".into(), 1)].into());
     let answer = log.client("log-0").revoke(revocations).await;
-    assert_eq!(answer, Err(LogError::Refused(Rejection::Forbidden)), "N115: only the operator revokes");
+    assert_eq!(answer, Err(LogError::Refused(Rejection::Forbidden)));
 }

@@ -25,7 +25,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             voter.log_nodes().map_err(|NotLeader| voter.rejoin.candidates())
         })
         .add(None, |voter, caller, Propose { command, after }| async move {
-            if !may_propose(&voter, &caller, &command) {
+            if !may_propose(&caller, &command) {
                 return Ok(Err(Rejection::Forbidden));
             }
             if let Some(after) = after {
@@ -41,14 +41,14 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         .0
 }
 
-fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
+fn may_propose(caller: &Caller, command: &Command) -> bool {
     match command {
         Command::TakeEpoch { .. } | Command::Append { .. } => caller.role == Some(Role::Builder),
         Command::Verdicts(_) | Command::Share(_) | Command::Reject { .. } => {
             caller.role == Some(Role::Verifier)
         }
         Command::Reorg { .. } | Command::Place(_) | Command::Configure(_) => caller.is_operator(),
-        Command::Revoke(_) => caller.is_operator() || voter.wal.configuration().votes(&caller.name),
+        Command::Revoke(_) => caller.is_operator(),
         Command::Archived(_) => caller.role == Some(Role::Log),
         Command::Join(_)
         | Command::Members(_)
@@ -75,9 +75,7 @@ pub(super) async fn propose(voter: &Voter, caller: &Caller, command: Command) ->
     }
     begin_history(voter).await?;
     let mut _turn = None;
-    if let Command::Revoke(revocations) = &command
-        && caller.is_operator()
-    {
+    if let Command::Revoke(revocations) = &command {
         // The operator has made sure of a quorum only without the keys that it knew to be revoked.
         _turn = Some(voter.operating.lock().await);
         if !voter.read_confirmed(|ledger| revocations.covers(ledger.revocations())).await? {

@@ -1,15 +1,17 @@
 //! Shows verifiers their work.
 
-use super::Routes;
-use crate::{messages::*, server::Voter};
+use super::{Routes, write};
+use crate::{ledger::Command, messages::*, server::Voter};
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// Verifiers work on this many milliseconds of slots at once, within these numbers. That bounds their memory.
 const WORK_AHEAD_MS: u64 = 4000;
 const LEAST_RECORDS: u64 = 3;
 const MOST_RECORDS: u64 = 8;
+/// A rejection waits for a second one until the other verifiers have been silent for this long.
+const JURY_WAIT: Duration = Duration::from_secs(5);
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter).add(Some(Role::Verifier), work).0
@@ -20,6 +22,16 @@ async fn work(
     caller: Caller,
     GetWork { seen_version, cores, workload }: GetWork,
 ) -> Result<Work, NotLeader> {
+    if let Some((slot, record)) = voter.feed.read(|ledger| ledger.rejected_only_by(&caller.name))
+        && voter.lead(|roster, _| roster.leases.is_alone(&caller.name, JURY_WAIT))?
+    {
+        tracing::warn!(
+            slot,
+            verifier = &*caller.name,
+            "dropping a record that the only live verifier rejects"
+        );
+        _ = write(&voter, voter.name(), Command::Reject { slot, record, whole: true }).await?;
+    }
     let work = lease(&voter, &caller, cores, &workload)?;
     if Some(work.version) != seen_version {
         return Ok(work);
