@@ -40,7 +40,7 @@ class Cluster:
         machines.write_text(
             "".join(
                 f'[[machine]]\nhost = "{host.address}"\ncores = {cores}\nmemory_gib = {4 * cores}\n'
-                f"roles = {json.dumps(roles)}\n"
+                f"roles = {json.dumps(roles)}\n" + (f'zone = "{host.zone}"\n' if host.zone else "")
                 for host, (cores, roles) in zip(self.lab.hosts, self.layout, strict=True)
             )
         )

@@ -62,6 +62,12 @@ class Faults:
             return dict.fromkeys(self.cluster.host_of, targets)
         status = self.cluster.settled(RECOVERY_S)
         leaders = {"builder": status["active_builder"], "log_leader": status["log_leader"]}
+        if targets.startswith("zone_of_"):
+            zone = self.cluster.host_of[leaders[targets.removeprefix("zone_of_")]].zone
+            if zone is None:
+                raise ValueError(f"{targets} needs --zones-ms")
+            jobs = {name: target for target, name in leaders.items()}
+            return {name: jobs.get(name, "") for name, host in self.cluster.host_of.items() if host.zone == zone}
 
         def node(target: str) -> str:
             role = {"standby": "builder", "log_follower": "log"}.get(target, target)

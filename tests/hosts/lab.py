@@ -22,6 +22,7 @@ TUNSETIFF, IFF_TAP, IFF_NO_PI = 0x400454CA, 0x2, 0x1000
 
 SUBNET = "198.18.0"  # Set aside for tests by RFC 2544.
 DISK_BYTES = 32 << 30  # Sparse.
+ZONES = ["zone0", "zone1", "zone2"]
 
 
 def run(*command: str | Path, stdin: str | None = None) -> str:
@@ -77,6 +78,8 @@ class Links:
     pair_cap: int
     host_cap: int = 1000
     delay: Delay | None = None
+    # With this, hosts are dealt out to zones, and clients are halfway between any two.
+    zone_delay: Delay | None = None
 
 
 class Host:
@@ -84,6 +87,7 @@ class Host:
         self.links = links
         self.switch = switch
         self.port = f"host{number}"
+        self.zone = ZONES[number % len(ZONES)] if links.zone_delay else None
         self.namespace = f"{switch}-{number}"
         self.address = f"{SUBNET}.{number}"
         self.mac = f"02:00:00:00:00:{number:02x}"
@@ -106,7 +110,7 @@ class Host:
             self.processes.append(self.links.delay.join((self.switch, self.port), (self.namespace, "eth0")))
         else:
             ip(self.switch, f"link add {self.port} type veth peer name eth0 netns {self.namespace}")
-        ip(self.switch, f"link set {self.port} mtu 60000 master bridge0 up")
+        ip(self.switch, f"link set {self.port} mtu 60000 master {self.zone or 'bridge0'} up")
         ip(
             self.namespace,
             "link set lo up",
@@ -156,6 +160,8 @@ class Lab:
     def __init__(self, count: int, root: Path, links: Links) -> None:
         self.switch = f"flotilla-{os.getpid()}"
         self.hosts = [Host(self.switch, number, root, links) for number in range(1, count + 1)]
+        self.zone_delay = links.zone_delay
+        self.zone_links: list[subprocess.Popen[bytes]] = []
         self.as_client = ["nsenter", f"--net=/run/netns/{self.switch}"]
 
     def __enter__(self) -> Self:
@@ -166,10 +172,23 @@ class Lab:
             f"address add {SUBNET}.254/24 dev bridge0",
             "link set bridge0 mtu 60000 up",
         )
+        if self.zone_delay:
+            for zone in ZONES:
+                self.zone_links.append(self.zone_delay.join((self.switch, f"{zone}in"), (self.switch, f"{zone}out")))
+                ip(
+                    self.switch,
+                    f"link add {zone} type bridge",
+                    f"link set {zone}in mtu 60000 master {zone} up",
+                    f"link set {zone}out mtu 60000 master bridge0 up",
+                    f"link set {zone} mtu 60000 up",
+                )
         return self
 
     def __exit__(self, *_: object) -> None:
         self.cut_power([host for host in self.hosts if host.is_on])
+        for link in self.zone_links:
+            link.kill()
+            link.wait()
         run("ip", "netns", "delete", self.switch)
 
     def unplug(self, hosts: Sequence[Host]) -> None:

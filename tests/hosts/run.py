@@ -12,7 +12,7 @@ from pathlib import Path
 
 from cluster import Cluster
 from faults import Faults
-from lab import Lab, Links, run
+from lab import Delay, Lab, Links, run
 from lying_disk import LyingDisk
 
 LAYOUT = [(8, ["builder"])] * 2 + [(4, ["gateway"])] * 2 + [(2, ["log"])] * 5 + [(6, ["chain", "verifier"])] * 3
@@ -42,6 +42,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31), help="for traffic and faults")
     parser.add_argument("--faults", nargs="*", default=EVERY_KIND, help="KIND:TARGET[+TARGET], reorg, or random")
     parser.add_argument("--link", type=int, default=35, help="MB/s from one host to another")
+    parser.add_argument("--zones-ms", type=float, help="make three zones, with this round trip between any two")
     parser.add_argument("--uniswap", type=Path, help="node_modules with Uniswap's bytecode")
     parser.add_argument("--dir", type=Path, help="keep logs, the history and the reports in this new folder")
     parser.add_argument("--without-fsync", action="store_true", help="plant a fault, which must fail the run")
@@ -87,7 +88,9 @@ def main() -> int:
     with contextlib.ExitStack() as stack:
         root = options.dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         root.mkdir(exist_ok=not options.dir)
-        return test(options, stack.enter_context(Lab(len(LAYOUT), root, Links(options.link))), root)
+        zone_delay = None if options.zones_ms is None else Delay(root, options.zones_ms / 2, 0, 0)
+        lab = Lab(len(LAYOUT), root, Links(options.link, zone_delay=zone_delay))
+        return test(options, stack.enter_context(lab), root)
 
 
 if __name__ == "__main__":
