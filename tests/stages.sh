@@ -2,7 +2,7 @@
 # What tests/run, tests/quick and .ci/run share. They source it from the repository's root.
 
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-export PATH=$PATH:$target/tools/bin:$target/seaweedfs/bin
+export PATH=$PATH:$target/tools/bin:$target/seaweedfs/bin:$target/prometheus/bin
 # Only with this can Tokio be seeded, so that a simulation repeats.
 [[ ${RUSTFLAGS:-} == *tokio_unstable* ]] || export RUSTFLAGS="${RUSTFLAGS:-} --cfg tokio_unstable"
 

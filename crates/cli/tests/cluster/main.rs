@@ -6,6 +6,7 @@ mod budgets;
 mod chain_ids;
 mod clocks;
 mod commands;
+mod dashboard;
 mod directory;
 mod examples;
 mod extracts;
