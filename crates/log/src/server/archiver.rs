@@ -3,7 +3,10 @@
 //! The writer's word is not enough: a store may lose a write, and a machine may have its own copy of a directory. So a
 //! record counts as archived only once another machine has read all of it back from every archive.
 
-use super::{Archive, ArchiveError};
+use super::{
+    Archive, ArchiveError,
+    ownership::{self, Unproved},
+};
 use crate::{
     LogClient, LogError,
     ledger::Command,
@@ -24,6 +27,8 @@ pub(super) enum Failure {
     Log(#[from] LogError),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Unproved(#[from] Unproved),
     #[error(
         "no other machine can read it back, so the archive is slow or this node does not share theirs: {0:?}"
     )]
@@ -41,9 +46,17 @@ impl Archiver<'_> {
         let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
         let header = info.header.clone();
         let record = self.log.read_record(slot, header.hash(), self.node.cluster.params.all_chains()).await?;
+        let prove = || {
+            let all = std::slice::from_ref(self.archive);
+            let proof = ownership::prove(self.node, self.log, all, self.archive, duties.archived);
+            tokio::time::timeout(self.patience(&header, duties), proof)
+        };
+        prove().await.or(Err(ArchiveError::Silent))??;
         let write = tokio::time::timeout(self.patience(&header, duties), self.archive.write(info, record));
         write.await.or(Err(ArchiveError::Silent))??;
         self.confirm(&header, duties).await?;
+        // If the mount was swapped meanwhile, this record must not make the other archive pass for the log's.
+        prove().await.or(Err(ArchiveError::Silent))??;
         self.log.propose(Command::Archived(slot)).await?;
         Ok(())
     }

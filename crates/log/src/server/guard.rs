@@ -8,7 +8,7 @@
 use super::{
     Archive, ArchiveError, Error,
     config_age::ConfigAge,
-    ownership::{Witnesses, newest_in},
+    ownership::{Witnesses, ends_of},
     raft::LogId,
     reach::GetHeld,
     trust::Doubts,
@@ -370,7 +370,7 @@ impl<'a> Guard<'a> {
                     // A damaged record shows no history, and stays until the log writes it again.
                     if error.is_loss()
                         && reach.is_trusted
-                        && let Ok(ends) = ends_of(archive, &reach).await
+                        && let Ok(ends) = ends_of(archive, reach.archived).await
                     {
                         self.accept_if_own(archive, ends).await?;
                     }
@@ -397,7 +397,8 @@ impl<'a> Guard<'a> {
         // Chain nodes give no header while the log is in doubt.
         let holders = if self.is_in_doubt() || ends.is_empty() { Vec::new() } else { self.holders().await? };
         let chain_nodes = holders.iter().map(|holder| self.node.net.peer(&holder.spec())).collect();
-        let proof = Witnesses { archive, chain_nodes }.prove(&reach.anchor, &ends).await;
+        let proof =
+            Witnesses { archives: slice::from_ref(archive), chain_nodes }.prove(&reach.anchor, &ends).await;
         match proof {
             Ok(()) => self.voter.trust.accept_archive(),
             Err(error @ ArchiveError::OtherRecord(_)) => return Err(error.into()),
@@ -427,20 +428,11 @@ async fn probe(
         }
     }
     // An archive that another history has written may end before any of those slots.
-    let ends = ends_of(archive, reach).await?;
+    let ends = ends_of(archive, reach.archived).await?;
     match ends.iter().max_by_key(|end| end.slot()) {
         Some(newest) if reach.branches.exclude(&newest.env) => Err(ArchiveError::OtherRecord(newest.slot())),
         _ => Ok((later, ends)),
     }
-}
-
-/// Each archive's newest record among those that the log has archived.
-async fn ends_of(archive: &Archive, reach: &Reach) -> Result<Vec<Arc<RecordHeader>>, ArchiveError> {
-    let mut ends = Vec::new();
-    for copy in archive.copies() {
-        ends.extend(newest_in(&copy, reach.archived).await?);
-    }
-    Ok(ends)
 }
 
 impl Reach {

@@ -2,7 +2,10 @@
 //!
 //! The copy comes from the log's disks, the other archive or the chain nodes, and is checked against the log's hash.
 
-use super::{Archive, ArchiveError};
+use super::{
+    Archive, ArchiveError,
+    ownership::{self, Unproved},
+};
 use crate::{LogClient, LogError, SlotInfo, messages::GetFinalHeader};
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::{
@@ -25,6 +28,8 @@ enum Failure {
     NoCopy,
     #[error("it has another history's record there, which stays until it has the log's next one")]
     OtherHistory,
+    #[error(transparent)]
+    Unproved(#[from] Unproved),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -50,7 +55,7 @@ impl Mender {
     }
 
     async fn mend(&self, copies: &[Archive], slot: Slot) -> Result<Outcome, Failure> {
-        let (hash, mut lacking, mut is_contested) = (self.own_hash(slot).await?, Vec::new(), false);
+        let (hash, mut lacking, mut failure) = (self.own_hash(slot).await?, Vec::new(), None);
         let checks = join_all(Vec::from_iter(copies.iter().map(|copy| copy.check_exact(slot)))).await;
         for (copy, check) in copies.iter().zip(checks) {
             match check {
@@ -58,7 +63,7 @@ impl Mender {
                 // Unless the archive goes on with this log's history, the log may be the one that was given up.
                 Ok(_) => match copy.info_if(slot + 1, |child| child.env.parent == hash).await {
                     Ok(_) => lacking.push(copy),
-                    Err(_) => is_contested = true,
+                    Err(_) => failure = Some(Failure::OtherHistory),
                 },
                 Err(error) if error.is_loss() => lacking.push(copy),
                 Err(error) => return Err(error.into()),
@@ -66,16 +71,18 @@ impl Mender {
         }
         if !lacking.is_empty() {
             let (info, record) = self.find_copy(slot, hash).await?;
+            let archived = self.log.status().await?.archived;
             for archive in &lacking {
+                if let Err(error) = ownership::prove(&self.node, &self.log, copies, archive, archived).await {
+                    failure = Some(error.into());
+                    continue;
+                }
                 archive.replace(info.clone(), record.clone()).await?;
                 metrics::counter!("flotilla_log_archive_mended_total").increment(1);
                 tracing::warn!(slot, %archive, "the archive lacked a record, which has been written again");
             }
         }
-        if is_contested {
-            return Err(Failure::OtherHistory);
-        }
-        Ok(if lacking.is_empty() { Outcome::Whole } else { Outcome::Mended })
+        failure.map_or(Ok(if lacking.is_empty() { Outcome::Whole } else { Outcome::Mended }), Err)
     }
 
     /// The child names a record even if that is lost.

@@ -180,6 +180,7 @@ where
     let store =
         Arc::new(Store::open(host.disk.clone(), cache_bytes, &host.tuning, Halt(halt.clone())).await?);
     let shelves = Arc::new(Shelves {
+        node: node.clone(),
         store: store.clone(),
         archive: host.archive.clone(),
         unmended: Default::default(),

@@ -1,21 +1,69 @@
 //! Proves by hashes that each archive ends with one of the log's own records.
 //!
 //! A copy of the cluster has the same archive ids and branches, so nothing less tells its records from the log's. The
-//! log writes only to archives that are empty or proved.
+//! log writes only to archives that are empty or proved. A mount can be swapped at any time, so that is proved at the
+//! start and again for each record that is written.
 
 use super::{
     Archive, ArchiveError,
     ancestry::{CHAIN, WINDOW, listed_hash},
     mend::header_on_chain_nodes,
 };
-use flotilla_net::Peer;
+use crate::{LogClient, LogError};
+use flotilla_net::{Node, Peer};
 use flotilla_protocol::{RecordHeader, Rules, Slot};
 use std::sync::Arc;
 
 type Header = Arc<RecordHeader>;
 
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Unproved {
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(
+        "an archive ends with another history's record, of slot {0}, so nothing is archived; put the right one back"
+    )]
+    Foreign(Slot),
+}
+
+/// For a log that serves, and has archived up to this slot in `all` these archives. Proves one or both of them.
+pub(super) async fn prove(
+    node: &Node,
+    log: &LogClient,
+    all: &[Archive],
+    archive: &Archive,
+    archived: Slot,
+) -> Result<(), Unproved> {
+    let ends = ends_of(archive, archived).await?;
+    let own = match log.header(archived + 1).await? {
+        Some(next) => next.header,
+        // A restored log may have sealed nothing since.
+        None => log.header(archived).await?.ok_or(LogError::NotFound)?.header,
+    };
+    let mut chain_nodes = Vec::new();
+    if ends.iter().any(|end| end.slot() < archived) {
+        let holders = log.placement().await?.addressed_by(&node.cluster).holders;
+        chain_nodes.extend(holders.iter().map(|holder| node.net.peer(&holder.spec())));
+    }
+    Witnesses { archives: all, chain_nodes }.prove(&own, &ends).await.map_err(|error| match error {
+        ArchiveError::OtherRecord(slot) | ArchiveError::Diverged(slot) => Unproved::Foreign(slot),
+        other => other.into(),
+    })
+}
+
+/// Each archive's newest record among those that the log has `archived`.
+pub(super) async fn ends_of(archive: &Archive, archived: Slot) -> Result<Vec<Header>, ArchiveError> {
+    let mut ends = Vec::new();
+    for copy in archive.copies() {
+        ends.extend(newest_in(&copy, archived).await?);
+    }
+    Ok(ends)
+}
+
 /// The newest record up to `archived` that an archive has undamaged.
-pub(super) async fn newest_in(archive: &Archive, archived: Slot) -> Result<Option<Header>, ArchiveError> {
+async fn newest_in(archive: &Archive, archived: Slot) -> Result<Option<Header>, ArchiveError> {
     let read = async |slot| match archive.info(slot).await {
         Err(error) if error.is_loss() => Ok(None),
         found => found.map(|info| Some(info.header)),
@@ -36,7 +84,7 @@ pub(super) async fn newest_in(archive: &Archive, archived: Slot) -> Result<Optio
 
 /// Where the headers between the log and an archive's end may be.
 pub(super) struct Witnesses<'a> {
-    pub archive: &'a Archive,
+    pub archives: &'a [Archive],
     pub chain_nodes: Vec<Peer>,
 }
 
@@ -73,9 +121,11 @@ impl Witnesses<'_> {
 
     async fn ancestor(&self, of: &RecordHeader, slot: Slot) -> Option<Header> {
         let is_listed = |header: &RecordHeader| header.evm_hash(CHAIN) == listed_hash(of, slot);
-        match self.archive.info_if(slot, is_listed).await {
-            Ok(info) => Some(info.header),
-            Err(_) => Some(header_on_chain_nodes(&self.chain_nodes, slot, is_listed).await?.header),
+        for archive in self.archives {
+            if let Ok(info) = archive.info_if(slot, is_listed).await {
+                return Some(info.header);
+            }
         }
+        Some(header_on_chain_nodes(&self.chain_nodes, slot, is_listed).await?.header)
     }
 }

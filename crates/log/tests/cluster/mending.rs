@@ -2,6 +2,7 @@
 
 use crate::{archive::chain_node, support::*};
 use flotilla_log::{
+    CheckArchives,
     server::Tuning,
     testing::{TestLog, archive_in, made_up_frame},
 };
@@ -10,6 +11,7 @@ use flotilla_protocol::{RecordHeader, Slot};
 use std::{
     fs,
     path::{Path, PathBuf},
+    process::Command,
     sync::Arc,
     time::Duration,
 };
@@ -232,6 +234,30 @@ async fn the_log_writes_its_copy_over_another_historys_record_before_it_deletes_
     log.start_all().await;
     drop_from_every_node(&mut log, &mut builder, 2).await;
     assert!(fs::read(path).unwrap() == own, "the last copies were deleted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_log_leaves_the_archive_of_its_copy_alone_and_says_why() {
+    let (log, mut builder, [mount]) = with_archived_slots(small_segments()).await;
+    let (archived, [other, away]) =
+        (caught_up(&builder).await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    assert!(Command::new("cp").arg("-aT").args([mount.path(), other.path()]).status().unwrap().success());
+    (archived - 2..=archived).for_each(|slot| fs::remove_file(record(&log, &other, slot)).unwrap());
+    replace_record(&log, &other, archived - 3).await;
+    let contents = |dir| Vec::from_iter((1..archived + 9).map(|slot| fs::read(record(&log, dir, slot)).ok()));
+    let untouched = contents(&other);
+    fs::rename(&mount, &away).and_then(|()| fs::rename(&other, &mount)).unwrap();
+
+    builder.verified_slots(&log, 4).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(contents(&mount) == untouched, "the other archive was written");
+    assert_eq!(builder.log.status().await.unwrap().archived, archived);
+    let (voter, within) = (log.nodes.operator().peer(&log.nodes.cluster.nodes[0]), Duration::from_secs(9));
+    let fault = voter.call(&CheckArchives { within }, within).await.unwrap().unwrap_err().to_string();
+    assert!(fault.contains("another history's record"), "{fault}");
+
+    fs::rename(&mount, &other).and_then(|()| fs::rename(&away, &mount)).unwrap();
+    assert!(caught_up(&builder).await > archived);
 }
 
 /// Another directory, which `fill` prepares, takes the place of the last archive for a while.

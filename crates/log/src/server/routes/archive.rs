@@ -3,7 +3,10 @@
 use super::{Routes, Shelves};
 use crate::{
     messages::*,
-    server::{Archive, ArchiveError},
+    server::{
+        Archive, ArchiveError,
+        ownership::{self, Unproved},
+    },
 };
 use bytes::Bytes;
 use flotilla_net::Router;
@@ -14,6 +17,19 @@ use tokio::time::timeout;
 impl Shelves {
     fn archive(&self) -> Result<&Archive, StoreError> {
         self.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))
+    }
+
+    /// Fails if an archive is shown to be another history's.
+    async fn own_archive(&self) -> Result<&Archive, StoreError> {
+        let archive = self.archive()?;
+        let proof = async {
+            let archived = self.log.status().await?.archived;
+            ownership::prove(&self.node, &self.log, std::slice::from_ref(archive), archive, archived).await
+        };
+        match proof.await {
+            Err(foreign @ Unproved::Foreign(_)) => Err(StoreError::Failed(foreign.to_string())),
+            _ => Ok(archive),
+        }
     }
 
     fn source(&self, source: Source) -> Result<Archive, StoreError> {
@@ -50,7 +66,12 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
             }
         })
         .add(None, |node, _, CheckArchives { within }| async move {
-            timeout(within, node.archive()?.check_id()).await.or(Err(ArchiveError::Silent))??;
+            let (id, own) = tokio::join!(
+                timeout(within, node.archive()?.check_id()),
+                timeout(within, node.own_archive())
+            );
+            id.or(Err(ArchiveError::Silent))??;
+            own.ok().transpose()?;
             Ok(node.unmended.load(Relaxed))
         })
         .add(Some(Role::Chain), |node, _, CheckObject { name, hash }| async move {
@@ -58,7 +79,7 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
         })
         .add(Some(Role::Chain), |node, _, PutObject { name, bytes }| async move {
             node.pacer.pace(bytes.len()).await;
-            Ok(node.archive()?.put_object(&name, bytes).await?)
+            Ok(node.own_archive().await?.put_object(&name, bytes).await?)
         })
         .add(Some(Role::Chain), |node, _, GetObject { name, range, source }| async move {
             let found = match node.source(source) {

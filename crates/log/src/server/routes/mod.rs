@@ -53,6 +53,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
 
 /// What a node can read without Raft.
 pub(super) struct Shelves {
+    pub node: flotilla_net::Node,
     pub store: Arc<Store>,
     pub archive: Option<Archive>,
     /// How many archived records the scrub could not mend.
