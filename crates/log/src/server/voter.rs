@@ -163,12 +163,24 @@ impl Voter {
         let hand_over = raft::hand_over_when_beaten(&self, raft).map(Ok);
         tokio::select! {
             biased;
-            ended = try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)) => ended.map(drop),
+            ended = try_join5(catch_up, share, guard, hand_over, self.watch_raft(raft)) => ended.map(drop),
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
             never = time::keep(&self) => never,
             never = self.stalls.measure() => match never {},
-            never = self.ready.on_stop(raft::succeeded(raft)) => match never {},
+            never = self.ready.on_stop(self.leave(raft)) => match never {},
         }
+    }
+
+    async fn leave(&self, raft: &Raft) {
+        raft::succeeded(raft).await;
+        let is_noted = self.rejoin.leave(raft).await.is_some();
+        tracing::info!(is_noted, "left the other voters");
+    }
+
+    /// Raft may end first only when the node is stopping.
+    async fn watch_raft(&self, raft: &Raft) -> Result<(), Error> {
+        let ended = self.watch_lead(raft).await;
+        if self.ready.is_stopping() { Ok(()) } else { ended }
     }
 
     async fn watch_lead(&self, raft: &Raft) -> Result<(), Error> {

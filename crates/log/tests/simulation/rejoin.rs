@@ -201,9 +201,56 @@ fn a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt() {
     });
 }
 
+async fn stop(world: &mut World, name: &Name) {
+    world.ready[name].stop().await;
+    world.cut_power(name);
+}
+
+#[test]
+fn a_bare_quorum_serves_again_after_each_of_its_voters_is_stopped_and_started() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (mut world, logs) = leave_behind(dice.clone(), dice.pick(&[3, 5])).await;
+        let (quorum, dead) = logs.split_at(logs.len() / 2 + 1);
+        dead.iter().for_each(|name| world.cut_power(name));
+        world.calm();
+        for name in quorum {
+            stop(&mut world, name).await;
+            sleep(dice.millis(3000)).await;
+            world.start(name);
+            let receipts = world.oracle.lock().receipts.len();
+            world.wait_for("new receipts", |_| world.oracle.lock().receipts.len() > receipts + 10).await;
+        }
+        world.settle().await;
+    });
+}
+
+/// This is why a voter that crashed must wait: the one that is behind sees the same if the disk is the newest.
+#[test]
+fn an_old_disk_waits_for_the_voter_that_has_its_entries_though_it_once_stopped_in_good_order() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (mut world, logs) = leave_behind(dice, 3).await;
+        let [ahead, forgetful, behind] = &logs[..] else { unreachable!() };
+        connect_only(&world, &[(forgetful, behind)]);
+        stop(&mut world, forgetful).await;
+        let backup = world.disks[forgetful].lock().files.clone();
+        world.settle().await;
+
+        world.oracle.lock().careful = true;
+        connect_only(&world, &[(ahead, forgetful)]);
+        let receipts = world.oracle.lock().receipts.len();
+        world.wait_for("new receipts", |_| world.oracle.lock().receipts.len() > receipts + 10).await;
+        [ahead, forgetful].iter().for_each(|name| world.cut_power(name));
+        world.disks[forgetful].lock().files = backup;
+        world.calm();
+        world.start(forgetful);
+        assert_waits(&world, forgetful, &format!("waits for {ahead}")).await;
+        world.settle().await;
+    });
+}
+
 #[test]
 #[should_panic(expected = "K22:")]
-fn known_k22_two_voters_of_three_serve_after_one_of_them_restarts() {
+fn known_k22_two_voters_of_three_serve_after_one_of_them_crashes() {
     crate::simulate(0, async |dice| {
         let mut world = World::new(dice, 3, 0);
         world.oracle.lock().careful = true;

@@ -7,7 +7,8 @@
 use super::{
     Vote,
     addresses::Address,
-    rejoin::{ASK_TIMEOUT, Boot, GetStanding},
+    rejoin::ASK_TIMEOUT,
+    standing::{Boot, GetStanding},
 };
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use parking_lot::Mutex;

@@ -5,6 +5,7 @@ mod appends;
 mod backoff;
 mod ballot;
 mod configuration;
+mod farewell;
 mod handover;
 mod machine;
 mod mandate;
@@ -12,6 +13,7 @@ mod network;
 mod rejoin;
 #[cfg(test)]
 mod rejoin_tests;
+mod standing;
 mod survey;
 mod wal;
 

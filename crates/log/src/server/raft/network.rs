@@ -6,8 +6,9 @@ use super::{
     appends,
     backoff::GetLag,
     ballot::Ballots,
+    farewell::Leave,
     handover::{GetFitness, fitness},
-    rejoin::{Boot, GetEntries, GetStanding, Warn},
+    standing::{Boot, GetEntries, GetStanding, Warn},
 };
 use crate::{
     LogClient,
@@ -82,14 +83,18 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         .route_if(is_peer(voter), move |_, GetEntries(after)| std::future::ready(wal.entries_after(after)));
     let wal = voter.wal.clone();
     let router = router.route_if(is_peer(voter), move |_, GetLag| std::future::ready(wal.lag()));
-    let (voter, asked) = (voter.clone(), voter.clone());
-    let router = router.route_role(Role::Log, move |_, GetStanding| {
-        let voter = asked.clone();
-        async move { voter.rejoin.standing(None).await }
+    let keeper = voter.clone();
+    let router = router.route_if(is_peer(voter), move |caller, request: Leave| {
+        std::future::ready(keeper.rejoin.farewells.keep(&caller.name, request))
     });
-    router.route_if(is_peer(&voter), move |_, request: Warn| {
+    let (voter, asked) = (voter.clone(), voter.clone());
+    let router = router.route_role(Role::Log, move |caller, GetStanding| {
+        let voter = asked.clone();
+        async move { voter.rejoin.standing(&caller.name, None).await }
+    });
+    router.route_if(is_peer(&voter), move |caller, request: Warn| {
         let voter = voter.clone();
-        async move { voter.rejoin.heed(request).await }
+        async move { voter.rejoin.heed(&caller.name, request).await }
     })
 }
 

@@ -17,28 +17,28 @@
 //! that is no member waits until a member calls on it.
 
 use super::{
-    Configuration, Entry, LogId, MAX_ENTRIES_SENT, Types, Vote, Wal,
+    Configuration, LogId, MAX_ENTRIES_SENT, Raft, Vote, Wal,
+    farewell::{Farewell, Farewells, Leave},
+    standing::{Boot, GetEntries, GetStanding, LeaderId, Standing, Warn},
     survey::{Answers, Survey},
     wal::is_empty,
 };
 use crate::{
     client::Contacts,
-    ledger::{Clearings, RESTORE_STRIDE, StoreAddress},
+    ledger::{RESTORE_STRIDE, StoreAddress},
     server::{
         Error,
         trust::{Doubt, Trust},
     },
 };
 use flotilla_net::Peer;
-use flotilla_protocol::request;
 use futures::{
     StreamExt,
-    future::{join_all, try_join_all},
+    future::{join_all, ready, try_join_all},
     stream::FuturesUnordered,
 };
-use openraft::{storage::RaftLogStorage, type_config::alias::LeaderIdOf};
+use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
     sync::{
@@ -60,45 +60,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// office with no term to lead.
 const NOBODY: u64 = u64::MAX;
 
-/// A term and who leads it, or hopes to. These are totally ordered.
-type LeaderId = LeaderIdOf<Types>;
-/// Tells one start of a voter from all others.
-pub(super) type Boot = u64;
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct GetStanding;
-request!(GetStanding, "raft.standing", Standing);
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Warn {
-    /// Before answering, stop taking messages from this leader and all earlier ones.
-    pub bar: Option<LeaderId>,
-    pub doubt: Option<Doubt>,
-}
-request!(Warn, "raft.warn", Standing);
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Standing {
-    pub boot: Boot,
-    pub vote: Vote,
-    pub configuration: Configuration,
-    pub floor: Option<LogId>,
-    pub barred: Option<LeaderId>,
-    pub is_sure: bool,
-    pub cleared: Clearings,
-}
-
-impl Standing {
-    pub fn last(&self) -> Option<LogId> {
-        self.configuration.last
-    }
-}
-
-/// Some of the entries that follow this one, if the voter has it.
-#[derive(Serialize, Deserialize)]
-pub(super) struct GetEntries(pub LogId);
-request!(GetEntries, "raft.entries", Vec<Entry>);
-
 pub(in crate::server) struct Rejoin {
     name: String,
     pub(super) boot: Boot,
@@ -108,6 +69,7 @@ pub(in crate::server) struct Rejoin {
     /// False while it waits to be called on.
     takes_part: AtomicBool,
     called: Notify,
+    pub(super) farewells: Farewells,
     wal: Wal,
     trust: Arc<Trust>,
     floor: Mutex<Option<LogId>>,
@@ -124,6 +86,7 @@ impl Rejoin {
             contacts,
             heard: Mutex::default(),
             called: Notify::new(),
+            farewells: Farewells::default(),
             wal,
             trust,
             floor: Mutex::default(),
@@ -166,18 +129,28 @@ impl Rejoin {
         self.called.notify_one();
     }
 
-    pub(super) async fn heed(&self, Warn { bar, doubt }: Warn) -> Standing {
+    pub(super) async fn heed(&self, caller: &str, Warn { boot, bar, doubt }: Warn) -> Standing {
         self.wake();
         doubt.into_iter().for_each(|doubt| self.trust.raise(doubt));
-        self.standing(bar).await
+        self.farewells.note_start(caller, boot);
+        self.standing(caller, bar).await
     }
 
-    pub(super) async fn standing(&self, bar: Option<LeaderId>) -> Standing {
+    pub(super) async fn standing(&self, caller: &str, bar: Option<LeaderId>) -> Standing {
         let barred = self.raise_bar(bar).await;
         let (configuration, vote) = (self.wal.configuration(), self.wal.standing().0);
         let (floor, belief) = (*self.floor.lock(), self.trust.get());
         let (is_sure, cleared) = (belief.is_sure(), belief.cleared.clone());
-        Standing { boot: self.boot, vote, configuration, floor, barred, is_sure, cleared }
+        Standing {
+            boot: self.boot,
+            vote,
+            configuration,
+            floor,
+            barred,
+            is_sure,
+            cleared,
+            kept: self.farewells.of(caller),
+        }
     }
 
     /// Whether a node is sure, and has nearly all of this one's log. `None` if it does not answer.
@@ -235,6 +208,7 @@ impl Rejoin {
     pub async fn prepare(&self) -> Result<u64, Error> {
         let (id, survey) = self.survey().await?;
         survey.answers.values().for_each(|peer| self.trust.clear(&peer.cleared));
+        survey.farewell.iter().for_each(|own| self.trust.clear(&own.cleared));
         self.doubt_unless_sure(&survey).await;
         *self.floor.lock() = survey.floor();
         let own = self.wal.standing().0;
@@ -247,6 +221,34 @@ impl Rejoin {
             self.extend_log(&survey).await?;
         }
         Ok(id)
+    }
+
+    /// Stops Raft, and leaves a [farewell](super::farewell) with the first peers to answer. `None` if too few do.
+    pub async fn leave(&self, raft: &Raft) -> Option<()> {
+        raft.shutdown().await.ok()?;
+        let (standing, members) = (self.wal.standing(), self.wal.configuration());
+        // This syncs every earlier write too.
+        self.wal.clone().save_vote(&standing.0).await.ok()?;
+        let ask = |(_, voter)| {
+            let peer = self.contacts.peer(voter);
+            async move {
+                let answer = peer.call(&GetStanding, ASK_TIMEOUT).await.ok()?;
+                (answer.is_sure && peer.name() != self.name).then_some((peer, answer.kept.ticket))
+            }
+        };
+        let answers = FuturesUnordered::from_iter(members.addresses().map(ask)).filter_map(ready);
+        let peers: Vec<_> = answers.take(members.quorum() - 1).collect().await;
+        let belief = self.trust.get().clone();
+        if !belief.is_sure() || !members.votes(&self.name) || peers.len() + 1 < members.quorum() {
+            return None;
+        }
+        let keepers = peers.iter().map(|(peer, _)| peer.name().into()).collect();
+        let farewell =
+            &Farewell { boot: self.boot, standing, members: members.since, cleared: belief.cleared, keepers };
+        let tell = |(peer, ticket): (Peer, u64)| async move {
+            peer.call(&Leave { farewell: farewell.clone(), ticket }, ASK_TIMEOUT).await == Ok(true)
+        };
+        (!join_all(peers.into_iter().map(tell)).await.contains(&false)).then_some(())
     }
 
     /// Those that answered, with their answers.
@@ -310,7 +312,7 @@ impl Rejoin {
         let logs = survey.answers.values().map(Standing::last).chain([self.wal.standing().1]);
         let doubt = Doubt::new(logs.filter(|last| is_empty(*last)).count() >= survey.configuration.quorum());
         self.trust.raise(doubt);
-        let request = &Warn { bar: None, doubt: Some(doubt) };
+        let request = &Warn { boot: self.boot, bar: None, doubt: Some(doubt) };
         let tell = |peer: Peer| async move {
             while peer.call(request, ASK_TIMEOUT).await.is_err() && !self.trust.get().vouched {
                 self.trust.wait_for(peer.name());
@@ -373,7 +375,7 @@ impl Rejoin {
         if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
             return Err(Error::MixedRestores);
         }
-        Ok(Survey::new(&self.name, newest, answers))
+        Ok(Survey::new(&self.name, self.wal.standing(), newest, answers))
     }
 
     /// Has the same peers bar each silent voter from any term in which it may have been elected, and gives their
@@ -387,13 +389,18 @@ impl Rejoin {
             if is_heard { just_below(highest) } else { Some(highest) }
         });
         let ask_again = |peer: Peer| async move {
-            peer.call(&Warn { bar, doubt: None }, ASK_TIMEOUT)
+            peer.call(&Warn { boot: self.boot, bar, doubt: None }, ASK_TIMEOUT)
                 .await
                 .map(|answer| (peer.name().into(), answer))
         };
         let (peers, _): (Vec<_>, Vec<_>) = self.peers_of(&survey).into_iter().unzip();
         let answers = try_join_all(peers.into_iter().map(ask_again)).await.ok()?;
-        Some(Survey::new(&self.name, survey.configuration, answers.into_iter().collect()))
+        Some(Survey::new(
+            &self.name,
+            self.wal.standing(),
+            survey.configuration,
+            answers.into_iter().collect(),
+        ))
     }
 }
 

@@ -1,9 +1,4 @@
-use super::{
-    Vote,
-    addresses::Address,
-    ballot::Ballots,
-    rejoin::{Standing, just_below},
-};
+use super::{Vote, addresses::Address, ballot::Ballots, rejoin::just_below, standing::Standing};
 use bytes::Bytes;
 use flotilla_net::{CallError, Caller, Channel, Network, Transport, testing::specs};
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -29,6 +24,7 @@ impl Channel for Running {
             floor: None,
             barred: None,
             is_sure: true,
+            kept: Default::default(),
             cleared: [].into(),
         };
         Box::pin(async move { Ok(flotilla_net::tagged::encode(&standing)) })
