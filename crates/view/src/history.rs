@@ -108,6 +108,11 @@ impl Journal {
         self.find(newest, stamp).map_or(newest, |(chunk, offset)| &mut self.chunks[chunk].1[offset].version)
     }
 
+    /// The entries of the last so many writes.
+    pub fn last(&self, count: usize) -> impl Iterator<Item = EntryId> {
+        self.chunks.iter().flat_map(|(_, chunk)| chunk).rev().take(count).map(|replaced| replaced.entry)
+    }
+
     /// Takes back the last write, if `is_abandoned` says so of its entry.
     pub fn pop_if(&mut self, is_abandoned: impl FnOnce(EntryId) -> bool) -> Option<Replaced> {
         let replaced = self.chunks.back_mut()?.1.pop_if(|last| is_abandoned(last.entry))?;

@@ -99,8 +99,7 @@ impl Stripe {
     pub fn prefetch<'a>(places: impl Iterator<Item = (&'a Self, Hash)> + Clone) {
         index::prefetch(places.clone().map(|(stripe, hash)| (stripe.index.segment(hash), hash)));
         let both_lines = |(stripe, hash): (&Self, Hash)| {
-            let entry = &stripe.entries[stripe.index.candidates(hash).next()?];
-            Some(u64::from(entry.chain.number()) ^ entry.newest.since)
+            Some(stripe.entries[stripe.index.candidates(hash).next()?].both_lines())
         };
         black_box(places.filter_map(both_lines).fold(0, u64::wrapping_add));
     }
@@ -130,17 +129,27 @@ impl Stripe {
 
     /// Undoes every write after `stamp`.
     pub fn rewind(&mut self, stamp: Stamp) {
+        let (mut unknown, mut undone) = ((Vec::new(), Vec::new()), 0usize);
         while let Some(Replaced { entry: id, version }) =
             self.journal.pop_if(|id| self.entries[id].newest.since > stamp)
         {
+            if undone.is_multiple_of(BATCH) {
+                black_box(
+                    self.journal
+                        .last(BATCH)
+                        .map(|id| self.entries[id].both_lines())
+                        .fold(0, u64::wrapping_add),
+                );
+            }
+            undone += 1;
             let entry = &mut self.entries[id];
             self.usage.remove(&mem::replace(&mut entry.newest, version));
             self.usage.add(&entry.newest);
             if entry.newest.value.is_unknown() {
-                self.index.remove(self.index.hash(entry.chain, &entry.key), id);
-                self.entries.vacant.push(id);
+                unknown.extend([(self.index.hash(entry.chain, &entry.key), id)]);
             }
         }
+        self.vacate(unknown);
     }
 
     /// Unpins the keys that were last written at or before `horizon`.
@@ -196,11 +205,23 @@ impl Stripe {
                 evicted.extend([(self.index.hash(entry.chain, &entry.key), self.hand as EntryId)]);
             }
         }
+        self.vacate(evicted);
+    }
+
+    fn vacate(&mut self, evicted: (Vec<Hash>, Vec<EntryId>)) {
         for (hashes, ids) in evicted.0.chunks(BATCH).zip(evicted.1.chunks(BATCH)) {
             index::prefetch(hashes.iter().map(|hash| (self.index.segment(*hash), *hash)));
             hashes.iter().zip(ids).for_each(|(hash, id)| self.index.remove(*hash, *id));
         }
         self.entries.vacant.extend(evicted.1);
+    }
+}
+
+impl Entry {
+    /// Reads a little of each.
+    #[inline]
+    fn both_lines(&self) -> u64 {
+        u64::from(self.chain.number()) ^ self.newest.since
     }
 }
 

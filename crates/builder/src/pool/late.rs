@@ -79,7 +79,12 @@ impl Pool {
             return Vec::new();
         }
         self.deadline.next_sweep = Some(now + SWEEP + SWEEP_PER_SENDER * self.queues.len() as u32);
-        if self.deadline.oldest.is_none_or(|oldest| oldest > cutoff) {
+        let is_spared = |since| self.deadline.spared.as_ref().is_some_and(|spared| spared.contains(&since));
+        if self
+            .deadline
+            .oldest
+            .is_none_or(|oldest| oldest > cutoff || (is_spared(oldest) && is_spared(cutoff)))
+        {
             return Vec::new();
         }
         let timed = self.queues.values().filter(|queue| !matches!(queue.wait, Wait::Nonce(_)));

@@ -42,7 +42,7 @@ impl Source {
         Self { start, content }
     }
 
-    fn places(&self) -> usize {
+    pub fn places(&self) -> usize {
         if let Content::Abandoned(_, ranks) = &self.content { ranks.clone().count() } else { 1 }
     }
 }

@@ -1,7 +1,7 @@
 //! Reads a redo's abandoned frames back from the log.
 
 use super::{
-    AbandonedTapes, Chunk, OwedKeys, RedoStart, Slots, Source, chunk::Content, owed::Listing,
+    AbandonedTapes, Chunk, OwedKeys, RedoStart, Source, chunk::Content, owed::Gathering,
     queue::REUSED_TRANSACTIONS,
 };
 use crate::{
@@ -74,14 +74,12 @@ impl Loader {
 
     /// Finds every key and signer that the redo has yet to get past.
     pub async fn owed_keys(self, start: RedoStart) -> OwedKeys {
-        let mut all = OwedKeys::with_room_for(start.redo.transactions() as usize);
-        let (slots, ids) = (Slots::of(&start.redo), self.chain_ids);
-        let list = move |sources: Vec<Source>| Vec::from_iter(sources.iter().map(|it| Listing::of(it, ids)));
-        let mut listed = pin!(self.read(groups(start.key_sources(), &start.tapes), list));
-        while let Some(group) = listed.next().await {
-            group.into_iter().for_each(|listing| all.add(listing, &slots));
-        }
-        all
+        let all = Arc::new(Gathering::new(&start.redo));
+        let (shared, ids) = (all.clone(), self.chain_ids);
+        self.read(groups(start.key_sources(), &start.tapes), move |sources| shared.add(&sources, ids))
+            .count()
+            .await;
+        all.finish()
     }
 
     /// What the redone frames of the cursor's slot read. Later frames do not list those keys again, and a trial would take

@@ -4,25 +4,37 @@
 //! counts as one more key, which each of its transactions writes, because one private key spends on every chain.
 
 use super::{Slots, Source, chunk::Content};
-use crate::{
-    digest,
-    pending::{Pending, Sender},
-};
+use crate::{digest, pending::Pending};
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, ChainIds, Key, ListedPart, Transaction};
+use flotilla_protocol::{Chain, ChainIds, Key, ListedPart, Redo, Transaction};
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, quality::FixedState};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
-use std::{hash::BuildHasher, ops::Range};
+use std::{hash::BuildHasher, mem::take, ops::Range};
+
+const STRIPES: usize = 32;
 
 /// Every `until` is the redo's cursor at which something is no longer owed, and zero if it never was.
 #[derive(Default)]
 pub struct OwedKeys {
-    /// By fingerprint. A collision only makes a new transaction wait.
-    keys: HashMap<u64, Until>,
-    signers: HashMap<Address, SmallVec<[Sends; 1]>>,
+    stripes: Box<[Stripe; STRIPES]>,
     /// The gas that each abandoned frame used, with the place after its last.
     gas: Vec<(u64, u64)>,
+}
+
+/// [`OwedKeys`], while many threads add to it in any order.
+pub struct Gathering {
+    stripes: [Mutex<Stripe>; STRIPES],
+    gas: Mutex<Vec<(u64, u64)>>,
+    slots: Slots,
+}
+
+#[derive(Default)]
+struct Stripe {
+    /// By fingerprint, the two fields of [`Until`]. A collision only makes a new transaction wait.
+    keys: HashMap<u64, [u32; 2]>,
+    signers: HashMap<Address, SmallVec<[Sends; 1]>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,88 +51,116 @@ struct Sends {
     until: u64,
 }
 
-/// What one abandoned frame, or one competing transaction, adds to [`OwedKeys`]. Many are decoded side by side.
+/// What some sources add to one stripe.
 #[derive(Default)]
-pub struct Listing {
-    /// The place after its last.
-    end: u64,
-    gas: u64,
-    /// Each with whether it was written.
-    keys: Vec<(u64, bool)>,
-    nonces: Vec<(Sender, u64)>,
+struct Listing {
+    keys: Vec<(u64, Until)>,
+    sends: Vec<(Address, Sends)>,
 }
 
 fn fingerprint(key: &ChainKey) -> u64 {
     FixedState::default().hash_one(key)
 }
 
-impl Listing {
+fn stripe_of(signer: Address) -> usize {
+    usize::from(signer[19]) % STRIPES
+}
+
+impl Gathering {
+    /// Nothing passes until it is complete, and growing would rehash it many times.
+    pub fn new(redo: &Redo) -> Self {
+        let transactions = redo.transactions() as usize / STRIPES;
+        let stripe = |_| {
+            let mut stripe = Stripe::default();
+            stripe.keys.reserve(3 * transactions);
+            stripe.signers.reserve(transactions / 2);
+            Mutex::new(stripe)
+        };
+        Self { stripes: std::array::from_fn(stripe), gas: Mutex::default(), slots: Slots::of(redo) }
+    }
+
     /// A competing transaction lists no keys, since nothing passes it.
-    pub fn of(Source { start, content }: &Source, ids: ChainIds) -> Self {
-        match content {
-            Content::Competing(raw) => {
-                let sent =
-                    Transaction::recover(raw.clone(), ids).map(|it| ((it.home, it.signer), it.nonce()));
-                Self { end: start + 1, nonces: Vec::from_iter(sent), ..Self::default() }
+    pub fn add(&self, sources: &[Source], ids: ChainIds) {
+        let mut listings: [Listing; STRIPES] = Default::default();
+        for source in sources {
+            let (until, mut sends) = (source.start + source.places() as u64, Vec::new());
+            match &source.content {
+                Content::Competing(raw) => sends.extend(
+                    Transaction::recover(raw.clone(), ids).map(|it| (it.home, it.signer, it.nonce())),
+                ),
+                Content::Abandoned(frame, _) => {
+                    self.gas.lock().push((until, frame.header.gas_used()));
+                    let used = self.slots.around(until - 1).end;
+                    for ListedPart { chain, changes, senders, .. } in digest::listed(frame) {
+                        let reads = changes.reads.iter().map(|key| (key, 0));
+                        // Code is kept under its hash, so writing it changes nothing that another transaction reads.
+                        let written = |key: &Key| if matches!(key, Key::Code(_)) { 0 } else { used };
+                        for (key, written) in
+                            reads.chain(changes.writes.iter().map(|(key, _)| (key, written(key))))
+                        {
+                            let key = fingerprint(&(chain, *key));
+                            listings[key as usize % STRIPES].keys.push((key, Until { used, written }));
+                        }
+                        sends.extend(
+                            senders
+                                .into_iter()
+                                .filter_map(|(signer, nonce, _)| Some((chain, signer, nonce?))),
+                        );
+                    }
+                }
             }
-            Content::Abandoned(frame, ranks) => {
-                let end = start + ranks.end - ranks.start;
-                let mut listing = Self { end, gas: frame.header.gas_used(), ..Self::default() };
-                digest::listed(frame).into_iter().for_each(|part| listing.add(part));
-                listing
+            for (home, signer, highest_nonce) in sends {
+                listings[stripe_of(signer)].sends.push((signer, Sends { home, highest_nonce, until }));
             }
+        }
+        for (stripe, Listing { keys, sends }) in self.stripes.iter().zip(listings) {
+            let stripe = &mut *stripe.lock();
+            keys.into_iter().for_each(|(key, until)| stripe.add_key(key, until));
+            sends.into_iter().for_each(|(signer, sends)| stripe.add_sends(signer, sends));
         }
     }
 
-    fn add(&mut self, ListedPart { chain, changes, senders, .. }: ListedPart) {
-        let reads = changes.reads.iter().map(|key| (key, false));
-        // Code is kept under its hash, so writing it changes nothing that another transaction reads.
-        let writes = changes.writes.iter().map(|(key, _)| (key, !matches!(key, Key::Code(_))));
-        self.keys
-            .extend(reads.chain(writes).map(|(key, is_written)| (fingerprint(&(chain, *key)), is_written)));
-        self.nonces
-            .extend(senders.into_iter().filter_map(|(signer, nonce, _)| Some(((chain, signer), nonce?))));
+    pub fn finish(&self) -> OwedKeys {
+        let stripes = self.stripes.each_ref().map(|stripe| take(&mut *stripe.lock()));
+        OwedKeys { stripes: stripes.into(), gas: take(&mut self.gas.lock()) }
+    }
+}
+
+impl Stripe {
+    fn add_key(&mut self, key: u64, Until { used, written }: Until) {
+        for (known, until) in self.keys.entry(key).or_default().iter_mut().zip([used, written]) {
+            *known = u32::try_from(until).expect("no more transactions fit in memory").max(*known);
+        }
+    }
+
+    fn add_sends(&mut self, signer: Address, more: Sends) {
+        let homes = self.signers.entry(signer).or_default();
+        let Some(sends) = homes.iter_mut().find(|sends| sends.home == more.home) else {
+            return homes.push(more);
+        };
+        (sends.highest_nonce, sends.until) =
+            (sends.highest_nonce.max(more.highest_nonce), sends.until.max(more.until));
     }
 }
 
 impl OwedKeys {
-    /// Nothing passes until it is complete, and growing would rehash it many times.
-    pub fn with_room_for(transactions: usize) -> Self {
-        let mut owed = Self::default();
-        owed.keys.reserve(2 * transactions);
-        owed.signers.reserve(transactions / 2);
-        owed
-    }
-
-    /// Listings must come in order of place.
-    pub fn add(&mut self, Listing { end, gas, keys, nonces }: Listing, slots: &Slots) {
-        assert!(self.gas.last().is_none_or(|(last, _)| *last < end), "listings come in order");
-        let slot_end = slots.around(end - 1).end;
-        for (key, is_written) in keys {
-            let until = self.keys.entry(key).or_default();
-            *until = Until { used: slot_end, written: if is_written { slot_end } else { until.written } };
-        }
-        nonces.into_iter().for_each(|(sender, nonce)| self.add_send(sender, nonce, end));
-        self.gas.push((end, gas));
-    }
-
-    pub fn add_send(&mut self, (home, signer): Sender, nonce: u64, until: u64) {
-        let homes = self.signers.entry(signer).or_default();
-        match homes.iter_mut().find(|sends| sends.home == home) {
-            Some(sends) => (sends.highest_nonce, sends.until) = (sends.highest_nonce.max(nonce), until),
-            None => homes.push(Sends { home, highest_nonce: nonce, until }),
-        }
+    #[cfg(test)]
+    pub fn add_send(&mut self, (home, signer): crate::pending::Sender, highest_nonce: u64, until: u64) {
+        self.stripes[stripe_of(signer)].add_sends(signer, Sends { home, highest_nonce, until });
     }
 
     /// Notes a key that a revoked transaction reads on the new branch.
     pub(super) fn add_read(&mut self, key: &ChainKey, until: u64) {
-        let known = self.keys.entry(fingerprint(key)).or_default();
-        known.used = known.used.max(until);
+        let key = fingerprint(key);
+        self.stripes[key as usize % STRIPES].add_key(key, Until { used: until, written: 0 });
     }
 
     #[inline]
     pub fn until(&self, key: &ChainKey) -> Until {
-        self.keys.get(&fingerprint(key)).copied().unwrap_or_default()
+        let key = fingerprint(key);
+        let [used, written] =
+            self.stripes[key as usize % STRIPES].keys.get(&key).copied().unwrap_or_default();
+        Until { used: used.into(), written: written.into() }
     }
 
     pub fn signer_until(&self, signer: Address) -> u64 {
@@ -141,7 +181,7 @@ impl OwedKeys {
     }
 
     fn sends_of(&self, signer: Address) -> impl Iterator<Item = &Sends> {
-        self.signers.get(&signer).into_iter().flatten()
+        self.stripes[stripe_of(signer)].signers.get(&signer).into_iter().flatten()
     }
 
     /// What [`Loader::owed_keys`](super::Loader::owed_keys) gives, on this thread.
@@ -150,10 +190,11 @@ impl OwedKeys {
         start: &super::RedoStart,
         body: impl Fn(&flotilla_protocol::FrameHash) -> std::sync::Arc<flotilla_protocol::Frame>,
     ) -> Self {
-        let (mut all, slots) = (Self::default(), Slots::of(&start.redo));
-        for source in start.key_sources() {
-            all.add(Listing::of(&Source::new(source, &body), ChainIds::TEST), &slots);
-        }
-        all
+        let all = Gathering::new(&start.redo);
+        all.add(
+            &Vec::from_iter(start.key_sources().map(|source| Source::new(source, &body))),
+            ChainIds::TEST,
+        );
+        all.finish()
     }
 }

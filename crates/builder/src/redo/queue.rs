@@ -192,7 +192,7 @@ impl RedoQueue {
             let offer = Vec::from_iter(next.enumerate().map_while(|(index, item)| {
                 item.runnable().filter(|_| index == 0 || !item.needs_review).cloned()
             }));
-            let ran = execute(&Base { view: setting.view, plan: None }, &offer, setting.limits);
+            let ran = execute(&Base { view: setting.view, overlay: None }, &offer, setting.limits);
             progress = self.settle(offer.len(), ran, setting);
             progress.garbage.0.extend(offer);
         }

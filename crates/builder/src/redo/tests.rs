@@ -4,7 +4,7 @@ mod bench;
 mod costly;
 mod deadlines;
 
-use super::{Chunk, OwedKeys, RUN_AHEAD, RedoStart, Slots, Source, chunk::Content, owed::Listing};
+use super::{Chunk, OwedKeys, RUN_AHEAD, RedoStart, Source, chunk::Content, owed::Gathering};
 use crate::{
     assembler::{Linker, Lister},
     effect::{Effect, Job},

@@ -117,8 +117,7 @@ fn redo(
         }
         let gas_used = (0..all).filter(|rank| plan.stands[*rank]).map(|rank| rerunner.old_gas(rank)).sum();
         let limits = Limits { gas: limits.gas.checked_sub(gas_used)?, load, ..limits };
-        plan.pay_tips(view)?;
-        let reruns = rerunner.rerun(&Base { view, plan: Some(&plan) }, &ranks, limits)?;
+        let reruns = rerunner.rerun(&plan.base(view)?, &ranks, limits)?;
         if plan.holds_after(&reruns.tape)? {
             let changes = plan.merge(reruns.batch.changes, view, differing)?;
             let mut tape = plan.tape(&reruns.tape);

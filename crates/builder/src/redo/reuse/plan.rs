@@ -24,8 +24,8 @@ pub struct Plan<'a> {
     pub stands: Vec<bool>,
     /// By key.
     conflicts: Vec<Conflicts>,
-    /// The accounts that are only credited, once those that stand have paid.
-    credited: HashMap<KeyId, Value>,
+    /// What those that stand leave in the keys that reruns are known to use, and in the accounts that are only credited.
+    overlay: HashMap<ChainKey, Value>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +41,7 @@ struct Conflicts {
 /// The state that reruns start from: the view, and the writes of those that stand.
 pub struct Base<'a> {
     pub view: &'a View,
-    pub plan: Option<&'a Plan<'a>>,
+    pub overlay: Option<&'a HashMap<ChainKey, Value>>,
 }
 
 impl<'a> Plan<'a> {
@@ -55,7 +55,7 @@ impl<'a> Plan<'a> {
         }));
         uses.credited.iter().for_each(|id| conflicts[*id as usize].is_credited = true);
         let stands = vec![true; uses.transactions()];
-        let mut plan = Self { old, uses, stands, conflicts, credited: HashMap::default() };
+        let mut plan = Self { old, uses, stands, conflicts, overlay: HashMap::default() };
         for (ranks, taped) in &uses.frames {
             taped.tape.random.iter().for_each(|rank| plan.rerun(ranks.start + rank));
         }
@@ -67,23 +67,30 @@ impl<'a> Plan<'a> {
         (0..self.stands.len()).filter(|rank| !self.stands[*rank])
     }
 
-    /// Takes in the keys that the reruns have really used, and says whether all the others still stand.
+    /// Takes in the keys that the reruns have really used, and says whether they saw the right values and all others still stand.
     /// `None` if one has used an account that was only credited.
     pub fn holds_after(&mut self, tape: &Tape) -> Option<bool> {
-        let (reruns, mut is_news) = (Vec::from_iter(self.reruns()), false);
-        for (place, rank) in reruns.iter().enumerate() {
+        let reruns =
+            Vec::from_iter((0..).zip(self.uses.tapes()).filter(|(rank, _)| !self.stands[*rank as usize]));
+        let (count, mut is_news, mut was_misled) = (reruns.len(), false, false);
+        for (place, (rank, (old, old_rank))) in reruns.into_iter().enumerate() {
+            if tape.uses(place).eq(old.uses(old_rank)) {
+                continue;
+            }
             for (id, how) in tape.uses(place).filter_map(|(key, how)| Some((*self.old.ids.get(&key)?, how))) {
+                let Conflicts { used, is_credited, .. } = self.conflicts[id as usize];
+                was_misled |= used == NEVER && !is_credited && self.standing(id).is_some();
                 is_news |= match (self.conflicts[id as usize].is_credited, how) {
                     (true, Use::Read | Use::Write) => return None,
-                    (false, Use::Credit) => self.conflicts[id as usize].note(Use::Write, *rank as u32),
-                    _ => self.conflicts[id as usize].note(how, *rank as u32),
+                    (false, Use::Credit) => self.conflicts[id as usize].note(Use::Write, rank),
+                    _ => self.conflicts[id as usize].note(how, rank),
                 };
             }
         }
         if is_news {
             self.follow_conflicts();
         }
-        Some(self.reruns().count() == reruns.len())
+        Some(!was_misled && self.reruns().count() == count)
     }
 
     fn rerun(&mut self, rank: u32) {
@@ -111,8 +118,8 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// Pays the tips of those that stand. `None` if the view lacks an account.
-    pub fn pay_tips(&mut self, view: &View) -> Option<()> {
+    /// `None` if the view lacks an account that is credited.
+    pub fn base<'b>(&'b mut self, view: &'b View) -> Option<Base<'b>> {
         let (mut sums, uses) = (HashMap::<KeyId, U256>::default(), self.uses);
         let payers = (0..).zip(uses.tapes()).take_while(|_| !uses.credited.is_empty());
         for (rank, (tape, own)) in payers.filter(|(rank, _)| self.stands[*rank as usize]) {
@@ -122,10 +129,16 @@ impl<'a> Plan<'a> {
         let paid = |(id, sum): (KeyId, U256)| {
             let (chain, key) = self.old.keys[id as usize].key?;
             let account = view.get(chain, &key)?.as_account();
-            Some((id, Value::account(Account { balance: account.balance.checked_add(sum)?, ..account })))
+            Some((
+                (chain, key),
+                Value::account(Account { balance: account.balance.checked_add(sum)?, ..account }),
+            ))
         };
-        self.credited = sums.into_iter().map(paid).collect::<Option<_>>()?;
-        Some(())
+        let used = (0..).zip(&self.conflicts).filter(|(_, conflicts)| conflicts.used != NEVER);
+        let written =
+            used.filter_map(|(id, _)| self.old.keys[id as usize].key.zip(Some(self.standing(id)?.0.clone())));
+        self.overlay = written.map(Some).chain(sums.into_iter().map(paid)).collect::<Option<_>>()?;
+        Some(Base { view, overlay: Some(&self.overlay) })
     }
 
     /// The last value that those which stand write to a key, and whether they had changed it before.
@@ -134,7 +147,7 @@ impl<'a> Plan<'a> {
         let (Conflicts { is_credited, written, .. }, versions) =
             (self.conflicts[id as usize], self.old.versions(id));
         if is_credited {
-            return self.credited.get(&id).map(|value| (value, false));
+            return self.overlay.get(&self.old.keys[id as usize].key?).map(|value| (value, false));
         }
         versions.iter().rposition(|(end, _)| *end <= written).map(|last| (&versions[last].1, last > 0))
     }
@@ -147,7 +160,8 @@ impl<'a> Plan<'a> {
         view: &View,
         differing: &mut HashSet<Fingerprint>,
     ) -> Option<BTreeMap<Chain, Changes>> {
-        let mut merged: [Changes; MAX_CHAINS as usize] = std::array::from_fn(|_| Changes::default());
+        let room = |keys: &usize| Changes { reads: Vec::new(), writes: Vec::with_capacity(*keys) };
+        let mut merged = Vec::from_iter(self.old.listed.iter().map(room));
         let (mut rewritten, mut new_keys) = (vec![None; self.old.keys.len()], Vec::new());
         for (chain, Changes { reads, writes }) in &reruns {
             let reads = reads.iter().map(|key| (key, None));
@@ -159,9 +173,12 @@ impl<'a> Plan<'a> {
                 }
             }
         }
-        let mut list = |(chain, key): ChainKey, value: Option<&Value>| match value {
-            Some(value) => merged[chain.index()].writes.push((key, value.clone())),
-            None => merged[chain.index()].reads.push(key),
+        let mut list = |(chain, key): ChainKey, value: Option<&Value>| {
+            let Changes { reads, writes } = &mut merged[chain.index()];
+            match value {
+                Some(value) => writes.push((key, value.clone())),
+                None => reads.push(key),
+            }
         };
         let (mut agreeing, mut disagreeing) = (Vec::new(), Vec::new());
         for ((id, old), rewritten) in (0..).zip(&self.old.keys).zip(rewritten) {
@@ -239,9 +256,8 @@ impl Conflicts {
 impl StateReader for Base<'_> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let standing =
-            self.plan.and_then(|plan| plan.standing(*plan.old.ids.get(&Fingerprint::new(chain, key))?));
-        standing.map(|(value, _)| value.clone()).or_else(|| self.view.get(chain, key))
+        let standing = self.overlay.and_then(|overlay| overlay.get(&(chain, *key)));
+        standing.cloned().or_else(|| self.view.get(chain, key))
     }
 
     fn prefetch(&self, keys: &[ChainKey]) {

@@ -25,6 +25,8 @@ pub struct Precedent {
     pub places: Range<u64>,
     /// Those that the frames list come first, in order of chain and key.
     pub keys: Vec<OldKey>,
+    /// How many of those each chain has, by its index.
+    pub listed: Vec<usize>,
     pub ids: HashMap<Fingerprint, KeyId>,
     /// What frames wrote, each with the rank after its frame's last.
     versions: Vec<(u32, Value)>,
@@ -110,6 +112,7 @@ impl Precedent {
             listed.extend(writes.iter().map(|(key, value)| (key, *end, Some(value))));
         }
         listed.sort_by_key(|(key, ..)| *key);
+        let known = self.keys.len();
         for same in listed.chunk_by(|one, next| one.0 == next.0) {
             let (key, first) = ((chain, *same[0].0), self.versions.len() as u32);
             self.versions.extend(same.iter().filter_map(|(_, end, value)| Some((*end, value.cloned()?))));
@@ -119,6 +122,7 @@ impl Precedent {
             self.ids.insert(fingerprint, self.keys.len() as KeyId);
             self.keys.push(OldKey { fingerprint, key: Some(key), versions });
         }
+        self.listed.push(self.keys.len() - known);
     }
 
     fn id(&mut self, fingerprint: Fingerprint) -> KeyId {

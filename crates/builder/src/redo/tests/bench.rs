@@ -213,9 +213,9 @@ impl Bench {
     }
 
     pub fn owe_at(&mut self, start: u64, owed: &Arc<Transaction>) {
-        let (mut keys, slots) = (OwedKeys::default(), Slots::of(&self.start.as_ref().unwrap().redo));
-        keys.add(Listing::of(&Source { start, ..source(owed) }, ChainIds::TEST), &slots);
-        self.handle(Input::Run(RunNews::OwedKeys(keys)));
+        let keys = Gathering::new(&self.start.as_ref().unwrap().redo);
+        keys.add(&[Source { start, ..source(owed) }], ChainIds::TEST);
+        self.handle(Input::Run(RunNews::OwedKeys(keys.finish())));
     }
 
     pub fn load(&mut self, owed: &Arc<Transaction>) {
