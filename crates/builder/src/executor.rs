@@ -78,8 +78,19 @@ impl Executor {
     /// Runs long transactions aside, by a clock so coarse that each call answers one of their questions.
     #[cfg(test)]
     pub fn stepping(params: &Params) -> Self {
+        Self::with_clock_step(params, Duration::from_millis(1))
+    }
+
+    /// The real engine, by the clock of [`Self::serial`].
+    #[cfg(test)]
+    pub fn counting(params: &Params) -> Self {
+        Self::with_clock_step(params, Duration::from_micros(50))
+    }
+
+    #[cfg(test)]
+    fn with_clock_step(params: &Params, step: Duration) -> Self {
         let fast = Engine::parallel(params.clone(), Options::new(NonZeroUsize::MIN)).unwrap();
-        let clock = Clock::stepping(Duration::from_millis(1));
+        let clock = Clock::stepping(step);
         Self { fast: fast.with_clock(clock), ..Self::serial(params) }
     }
 

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 const REORG_FAULT: Duration = Duration::from_secs(6);
 /// A forecast must leave this much of the longest wait to spare.
 const MARGIN: Duration = Duration::from_secs(1);
+/// The oldest sends need the redo to end in time. The newest came later, so the backlog may take this much longer.
+const LATE_BACKLOG: Duration = Duration::from_secs(2);
 
 impl Term {
     /// Lets sends wait for a redo, and for the backlog that it leaves, for as long as both will end in time.
@@ -31,7 +33,10 @@ impl Term {
             forecast.observe(left.unwrap_or(0), now);
             let elapsed = now.saturating_duration_since(*reorged_at);
             let time = tuning.longest_wait.checked_sub(MARGIN + elapsed);
-            fits = time.map_or(fits, |time| forecast.fits(self.pool.len(), time));
+            let with_backlog = |time: Duration| (time + LATE_BACKLOG).min(tuning.longest_wait - MARGIN);
+            fits = time.map_or(fits, |time| {
+                Some(forecast.fits(0, time)? && forecast.fits(self.pool.len(), with_backlog(time))?)
+            });
             if elapsed < REORG_FAULT {
                 self.gauge.disturb(now);
             }

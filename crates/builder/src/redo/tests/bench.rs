@@ -40,6 +40,10 @@ impl Bench {
         Self::with(Executor::serial)
     }
 
+    pub fn parallel() -> Self {
+        Self::with(|params| Executor::new(params, 2, Arc::default()).unwrap())
+    }
+
     pub fn with(executor: fn(&Params) -> Executor) -> Self {
         let (params, now) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
         let sequencer = Sequencer::new("this".into(), params.clone(), 1, executor(&params), now);

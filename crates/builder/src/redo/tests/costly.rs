@@ -45,6 +45,11 @@ const SPIN: Bytes = bytes!("5b5a620aae60105f57");
 /// Reads the timestamp.
 const CLOCK: Address = Address::repeat_byte(0xc9);
 const TIME: Bytes = bytes!("42");
+/// Reads 56 slots as [`CHASER`] does, starting where the last call stopped.
+const WALKER: Address = Address::repeat_byte(0xce);
+static WALK: LazyLock<Bytes> = LazyLock::new(|| {
+    [&hex!("5f54")[..], &hex!("5f5260205f20805401").repeat(56), &hex!("5f55")].concat().into()
+});
 /// The user with no coin.
 const PAYEE: u8 = 4;
 
@@ -59,13 +64,14 @@ fn state(key: &Key) -> Value {
         Key::Account(ORACLE) => Value::account(contract(&TELL)),
         Key::Account(CLOCK) => Value::account(contract(&TIME)),
         Key::Account(SPINNER) => Value::account(contract(&SPIN)),
+        Key::Account(WALKER) => Value::account(contract(&WALK)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
         Key::Code(hash) => {
-            let known = [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, TELL, SPIN, TIME];
+            let known = [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, TELL, SPIN, TIME, WALK.clone()];
             known.into_iter().find(|it| keccak256(it) == hash).map_or(Value::Absent, Value::Code)
         }
-        Key::Storage(CHASER | READER | LOTTERY | BURNER, slot) => Value::Word(slot | U256::ONE),
+        Key::Storage(CHASER | READER | LOTTERY | BURNER | WALKER, slot) => Value::Word(slot | U256::ONE),
         Key::Storage(..) => Value::Absent,
     }
 }
@@ -151,6 +157,17 @@ fn nothing_revoked_passes_a_call_that_has_turned_slow() {
 
 fn draws(count: u8) -> Vec<(Arc<Transaction>, u64)> {
     (10..10 + count).map(|user| (call(user, 0, LOTTERY), 50_000)).collect()
+}
+
+#[test]
+fn a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds_and_so_answers_a_resend() {
+    let owed = many_draws();
+    let mut bench = redo_on(Bench::with(Executor::counting), &owed);
+    let start = bench.now;
+    bench.submit([&owed[719].0]);
+    assert_eq!(bench.finish(&owed).len(), owed.len());
+    assert!(bench.now - start <= Duration::from_secs(10), "it took {:?}", bench.now - start);
+    assert!(!bench.refusals.contains(&Refusal::AwaitsRedo));
 }
 
 /// Three from each of 240 users.

@@ -4,9 +4,9 @@ use super::*;
 
 #[test]
 #[should_panic(expected = "K17:")]
-fn known_k17_a_redo_of_calls_that_cost_what_they_did_ends_in_seventeen_seconds() {
-    let owed = many_draws();
-    let mut bench = redo(&owed);
+fn known_k17_a_redo_of_calls_whose_cold_keys_all_follow_from_each_other_ends_in_seventeen_seconds() {
+    let owed = Vec::from_iter((10..90).map(|user| (call(user, 0, WALKER), 200_000)));
+    let mut bench = redo_on(Bench::with(Executor::counting), &owed);
     bench.run_for(17.0);
     assert!(bench.is_redone(), "K17: {} of {} are redone", bench.executed.len(), owed.len());
 }
@@ -20,26 +20,6 @@ fn known_k32_a_takeover_just_after_a_reorg_serves_strangers_however_long_its_fra
     bench.submit([&send]);
     bench.run_for(2.0);
     assert_eq!(bench.executed, [send.hash], "K32: nothing passes until the redo's keys are known");
-}
-
-#[test]
-#[should_panic(expected = "K33:")]
-fn known_k33_a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds() {
-    let owed = many_draws();
-    let mut bench = redo(&owed);
-    let start = bench.now;
-    assert_eq!(bench.finish(&owed).len(), owed.len());
-    assert!(bench.now - start <= Duration::from_secs(10), "K33: it took {:?}", bench.now - start);
-}
-
-#[test]
-#[should_panic(expected = "K37:")]
-fn known_k37_a_resend_of_a_revoked_transaction_has_its_receipt_in_ten_seconds() {
-    let owed = many_draws();
-    let mut bench = redo(&owed);
-    bench.submit([&owed[719].0]);
-    bench.run_for(10.0);
-    assert!(bench.executed.contains(&owed[719].0.hash), "K37: it was only told that it awaits the redo");
 }
 
 /// One of its causes. No rate can be shown in the bench's time.

@@ -111,9 +111,9 @@ fn reused_results_equal_serial_execution_through_two_reorgs() {
     let [mut reused, mut same, mut changed, mut other_paths, mut failed, mut dropped] = [0; 6];
     for seed in 0..32 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let parallel = Bench::with(|params| Executor::new(params, 2, Arc::default()).unwrap());
         let frames_in_a_group = rng.random_range(1..12);
-        let mut bench = Bench { commits: true, state: with_contracts, frames_in_a_group, ..parallel };
+        let mut bench =
+            Bench { commits: true, state: with_contracts, frames_in_a_group, ..Bench::parallel() };
         let settings = Settings { fee_recipient: Some(RECIPIENT), ..Params::default().settings(None) };
         bench.settings = (seed % 2 == 1).then_some(settings);
         bench.reorg_with(Vec::new());
@@ -146,7 +146,6 @@ fn reused_results_equal_serial_execution_through_two_reorgs() {
         }
     }
     let reached = [reused, same, changed, other_paths, failed, dropped];
-    eprintln!("{reached:?}");
     assert!(reached.iter().all(|count| *count > 0) && reused > 2_000, "{reached:?}");
 }
 

@@ -22,8 +22,7 @@ fn a_redo_after_competitors_equals_serial_execution() {
         for _ in 0..20 {
             before.submit([(); 8].map(|()| anything(&mut rng, &before)).each_ref());
         }
-        let parallel = Bench::with(|params| Executor::new(params, 2, Arc::default()).unwrap());
-        let mut bench = Bench { commits: true, state, ..parallel };
+        let mut bench = Bench { commits: true, state, ..Bench::parallel() };
         bench.take_over();
         bench.abandon_for(&first, &before.frames);
         bench.load_all();

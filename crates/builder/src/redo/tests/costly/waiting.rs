@@ -51,3 +51,20 @@ fn a_resend_of_a_revoked_transaction_is_told_so_in_ten_seconds() {
         assert_eq!(bench.refusals, [Refusal::AwaitsRedo]);
     }
 }
+
+#[test]
+fn a_backlog_may_outlast_the_time_that_its_redo_had() {
+    let payments = |user, nonces: Range<u64>| nonces.map(move |nonce| sign(user, nonce, address(2), 1));
+    let frame =
+        |at: u64| frame_of(&Vec::from_iter(payments(0, 10 * at..10 * at + 10).map(|it| (it, 21_000))));
+    let mut bench = idle();
+    bench.abandon(&Vec::from_iter((0..45).map(frame)));
+    // The redo takes 4.5 s, and the backlog is forecast to take 3.6 s more.
+    for source in 0..45 {
+        let sends = payments(10 + 2 * source as u8, 0..4).map(|it| Pending::new(it, 0, bench.now));
+        bench.sequencer.handle(Input::Submitted { epoch: 1, transactions: sends.collect() }, bench.now);
+        bench.load_sources(source..source + 1);
+    }
+    bench.run_for(1.0);
+    assert_eq!((bench.refusals, bench.executed.len()), (vec![], 630));
+}
