@@ -55,6 +55,7 @@ fn each_slot_keeps_its_fee_through_a_reorg_and_a_takeover_and_outsiders_verify_i
     assert!(refusal(&cluster, 3).contains("base fee"));
     assert_eq!(gateway.call(HOME, "eth_gasPrice", json!([])), hex(10u64.pow(15)));
     run(&cluster, 0, "pause");
+    assert_eq!(gateway.call(HOME, "flotilla_getStatus", json!([]))["paused"], true);
     let builders = ["builder-0", "builder-1"].map(|name| cluster.node(name));
     builders.iter().for_each(|node| node.suspend());
     let status = cluster.status();

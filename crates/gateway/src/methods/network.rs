@@ -48,6 +48,7 @@ impl Api {
             "builderActive": lease.holder.is_some() && progress.hears_builder(now),
             "sealedAgoMs": (now - progress.sealed_at).as_millis(),
             "redoing": ledger.is_redoing(),
+            "paused": open.settings.is_some_and(|settings| settings.paused),
             "stall": progress.stall(&self.mirror.params, heights, now),
             "reorgs": Vec::from_iter(reorgs),
         })))

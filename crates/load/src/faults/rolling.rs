@@ -39,10 +39,11 @@ impl<'a> Injector<'a> {
     async fn roll(&self, turn: u64, fault: &Fault) -> Result<(), FaultError> {
         let status = self.log.status().await?;
         let mut nodes: Vec<_> = self.operator.cluster.nodes.iter().collect();
-        // These two go last, so that each job changes hands once.
+        // The last two change hands only once this way. The builder's heir has only just started, which is the hardest case.
         nodes.sort_by_key(|node| match target_of(node, &status) {
-            Some(Target::Builder) => 1,
-            Some(Target::LogLeader) => 2,
+            Some(Target::Standby) => 1,
+            Some(Target::Builder) => 2,
+            Some(Target::LogLeader) => 3,
             _ => 0,
         });
         self.sleep_until((fault.at * 1e6) as Micros).await;
