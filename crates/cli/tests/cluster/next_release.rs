@@ -63,18 +63,21 @@ fn a_network_rolls_forward_and_back_and_moves_to_new_rules_only_once_its_last_no
     }
     assert_eq!(load.0.try_wait().unwrap(), None, "the load has ended too soon");
     let Fleet { cluster, mut running, mut outages } = fleet;
+    // A leader that has had a break takes some seconds to hear from every node again.
+    let shows = |line: String| {
+        until(&line, || exits(0, &mut cluster.command(&["status"])).contains(&line).then_some(()))
+    };
     let holds_for_a_while = || {
         await_slots(&cluster, 14);
-        let printed = exits(0, &mut cluster.command(&["status"]));
-        assert!(
-            printed.contains(&format!("rules       {NEWEST}; the move to {NEXT} waits for {LAST}\n")),
-            "{printed}"
-        );
-        printed
+        shows(format!("rules       {NEWEST}; the move to {NEXT} waits for {LAST}\n"));
     };
-    assert!(holds_for_a_while().contains(&format!("with rules up to {NEWEST}: {LAST}\n")));
+    holds_for_a_while();
+    shows(format!("{} with rules up to {NEWEST}: {LAST}\n", env!("CARGO_PKG_VERSION")));
     assert!(scrape(&cluster, LAST).contains(&format!("flotilla_node_newest_rules {NEWEST}\n")));
-    assert_eq!(listed(&cluster, LAST).unwrap()["version"], env!("CARGO_PKG_VERSION"));
+    assert_eq!(
+        until("it is heard", || listed(&cluster, LAST).filter(|it| it["rules"] == NEWEST))["version"],
+        env!("CARGO_PKG_VERSION")
+    );
     outages += &timed(LAST, || {
         running.remove(LAST);
         holds_for_a_while();
