@@ -61,6 +61,30 @@ impl Env {
         self
     }
 
+    /// Whether only the slot differs. Otherwise no result or program of one holds in the other.
+    pub fn has_constants_of(&self, other: &Self) -> bool {
+        let constants = |env: &Self| {
+            let Self {
+                chains,
+                rules,
+                coinbase,
+                base_fee,
+                burns_base_fee,
+                gas_limit,
+                chain_ids,
+                always_tips,
+                slot: _,
+                timestamp: _,
+                prevrandao: _,
+                ancestor_hash: _,
+                overridden_code: _,
+                random_readers: _,
+            } = *env;
+            (chains, rules, coinbase, base_fee, burns_base_fee, gas_limit, chain_ids, always_tips)
+        };
+        constants(self) == constants(other) && self.overridden_code == other.overridden_code
+    }
+
     /// The chain of this network that has this id.
     pub fn chain(&self, chain_id: U256) -> Option<Chain> {
         Chain::from_word(chain_id, self.chain_ids).filter(|chain| self.chains.contains(*chain))

@@ -30,14 +30,14 @@ use crate::{
     roll::Roll,
     scout::Guide,
 };
-use alloy_primitives::{Address, TxHash};
+use alloy_primitives::TxHash;
 use aside::Aside;
 use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
 use contention::Contention;
 
 use flotilla_machine::Machine;
-use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
+use flotilla_protocol::{Batch, StateReader, Transaction};
 use guess::{Scratch, Setting};
 use lessons::Lessons;
 use lookahead::Line;
@@ -64,7 +64,7 @@ pub struct Parallel {
     scratch: Vec<Mutex<Scratch>>,
     pub library: Library,
     /// What the library's programs take to be constant.
-    constants: Option<Constants>,
+    constants: Option<flotilla_machine::Env>,
     lessons: Lessons,
     /// By root, since the last review.
     tallies: Vec<Tally>,
@@ -86,8 +86,6 @@ pub struct Parallel {
     setbacks: Setbacks,
     pub stats: Stats,
 }
-
-type Constants = (Rules, ChainSet, Address, [u64; 3]);
 
 impl Parallel {
     pub fn start(options: Options) -> io::Result<Self> {
@@ -168,9 +166,8 @@ impl Parallel {
         limits: Limits,
     ) -> Outcome {
         let (env, roll) = (plain.env, Roll::new(limits, plain.clock));
-        let constants =
-            Some((env.rules, env.chains, env.coinbase, [env.base_fee, env.gas_limit, env.chain_ids.base]));
-        if std::mem::replace(&mut self.constants, constants) != constants {
+        if !self.constants.as_ref().is_some_and(|known| known.has_constants_of(env)) {
+            self.constants = Some(env.clone());
             self.guide.withdraw(self.library.clear());
             self.lessons.forget_gaps();
         }

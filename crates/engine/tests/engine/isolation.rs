@@ -327,6 +327,19 @@ fn one_that_read_the_slot_executes_if_a_seal_waits_for_it() {
     assert_eq!(end_across_slots(&mut duel(), GRINDER, true), None);
 }
 
+#[test]
+fn a_long_call_runs_again_after_a_change_of_settings() {
+    let first = flotilla_protocol::Settings { base_fee: 7, ..Params::default().settings(None) };
+    let mut changes = [first; 2];
+    (changes[0].base_fee, changes[1].fee_recipient) = (5, Some(user(13)));
+    for changed in changes {
+        let duel = &mut duel();
+        duel.install(HOME, OTHER, &until_spent(asm(), asm()).0, 0);
+        let long = send(duel, 0, OTHER, TX_GAS_CAP);
+        calls_to_include(duel, long, |duel, _| duel.slot.settings = Some(changed));
+    }
+}
+
 /// The builder's deadline is the only one for new transactions.
 #[test]
 fn an_idle_engine_refuses_none_of_sixteen_long_calls() {

@@ -5,11 +5,16 @@
 
 use super::{Ledger, legacy};
 use flotilla_net::tagged;
-use flotilla_protocol::codec::DecodeError;
+use flotilla_protocol::{UnknownRules, codec::DecodeError};
 
 const TAGGED: u8 = 2;
 
 impl Ledger {
+    /// Fails once the network has moved past this release, which may then skip fields or misread entries.
+    pub(crate) fn check_version(&self) -> Result<(), UnknownRules> {
+        if self.rules() > self.params.rules { self.rules().check() } else { Ok(()) }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         [&[TAGGED], &tagged::encode(self)[..]].concat()
     }
@@ -19,8 +24,7 @@ impl Ledger {
             [TAGGED, fields @ ..] => tagged::decode(fields),
             _ => legacy::decode(snapshot),
         }?;
-        // It may have had fields that this release has skipped.
-        ledger.rules().check().map_err(DecodeError::malformed)?;
+        ledger.check_version().map_err(DecodeError::malformed)?;
         Ok(ledger)
     }
 }

@@ -196,7 +196,7 @@ impl Aside {
         {
             let Finished { env, has_read_slot, copies, result, took, .. } = *finished;
             let suits_slot =
-                env.rules == plain.env.rules && (!has_read_slot || slot_of(&env) == slot_of(plain.env));
+                env.has_constants_of(plain.env) && (!has_read_slot || slot_of(&env) == slot_of(plain.env));
             let mut keys = Vec::from_iter(copies.keys().copied());
             let result = match result {
                 Ok(outcome) => match changed(&copies, &outcome, state) {

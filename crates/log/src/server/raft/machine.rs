@@ -86,8 +86,7 @@ impl RaftStateMachine<Types> for Machine {
                 }
                 EntryPayload::Blank => (Ok(Applied::Done), Vec::new()),
             };
-            // Later entries may mean what this release does not know.
-            self.feed.read(Ledger::rules).check().map_err(io::Error::other)?;
+            self.feed.read(Ledger::check_version).map_err(io::Error::other)?;
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
