@@ -29,6 +29,8 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
+/// A third of a frame must not hold up Raft.
+const LARGE_REQUEST_BYTES: usize = 16 << 10;
 const LARGE_BYTES: usize = 32 << 10;
 const LARGE_MEMORY: Duration = Duration::from_secs(10);
 const PARALLEL_LANES: usize = 4;
@@ -129,7 +131,7 @@ fn least_busy(lanes: &[Lane; PARALLEL_LANES]) -> &Lane {
 
 impl Pool {
     fn is_large(&self, method: &'static str, request: &Bytes) -> bool {
-        request.len() > LARGE_BYTES
+        request.len() > LARGE_REQUEST_BYTES
             || self.large_responses.lock().get(method).is_some_and(|last| last.elapsed() < LARGE_MEMORY)
     }
 

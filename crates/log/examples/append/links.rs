@@ -30,7 +30,7 @@ const SYNC: Duration = Duration::from_micros(750);
 /// How long a lost packet holds up its connection.
 const RECOVERY_MS: Range<u64> = 10..50;
 /// As in the real transport: small messages share one connection, and others take the least busy of four.
-const LARGE_BYTES: usize = 32 << 10;
+const LARGE_BYTES: usize = 16 << 10;
 const PARALLEL_LANES: usize = 4;
 
 type Name = Arc<str>;

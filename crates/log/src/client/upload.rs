@@ -1,8 +1,11 @@
 //! Copies one frame's body to the log's nodes.
 //!
 //! Each byte leaves the builder once. A small body goes to one holder, which relays it to the others, so it waits for
-//! few links. Of a large one each holder relays a third, which is sooner on slow links. Every holder answers the builder
-//! itself. What is late is sent again within a [`Budget`], and by a holder rather than the builder if that may help.
+//! few links. Of a large one each holder relays a third, which is sooner on slow links. Those between take the [`route`]
+//! that has lately been sooner. Every holder answers the builder itself. What is late is sent again within a [`Budget`],
+//! and by a holder rather than the builder if that may help.
+
+mod route;
 
 use super::{
     choice::{Choice, is_well, trouble},
@@ -19,6 +22,7 @@ use bytes::Bytes;
 use flotilla_protocol::Origins;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use route::{Route, Routes};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -28,7 +32,9 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-/// The least size at which a body goes in thirds. It takes nearly 5 ms to cross a slow link whole.
+/// A smaller body always goes whole.
+const MIDDLING_BODY: usize = 48 << 10;
+/// From this size a body always goes in thirds. It takes nearly 5 ms to cross a slow link whole.
 pub(super) const LARGE_BODY: usize = 160 << 10;
 /// A body is sent whole if its patch takes this much longer than a body should.
 const PATCH_WAIT: Duration = Duration::from_millis(300);
@@ -43,6 +49,7 @@ const URGENT: u32 = 3;
 #[derive(Default)]
 pub(super) struct Hedging {
     waits: Waits,
+    routes: Routes,
     from_builder: Budget,
     from_holders: Budget,
 }
@@ -83,7 +90,9 @@ impl Upload<'_> {
         }
         let patched = self.send_patch(&holders, patch).await;
         let (started, mut progress) = (Instant::now(), Progress::default());
-        self.send(&mut progress, &holders, patched, large);
+        let fixed = if patched.is_some() { Some(Route::Whole) } else { self.fixed_route(&holders, large) };
+        let route = fixed.unwrap_or_else(|| self.hedging.lock().routes.choose());
+        self.send(&mut progress, &holders, patched, route);
         let mut due = started + self.patience();
         while !self.choice.is_safe(&progress.synced) {
             let backoff = 1 << progress.resends.min(MAX_DOUBLINGS);
@@ -111,6 +120,9 @@ impl Upload<'_> {
         }
         let hedging = &mut *self.hedging.lock();
         hedging.waits.note(started.elapsed().saturating_sub(crossing_time(self.body.len() as u64)));
+        if fixed.is_none() {
+            hedging.routes.note(route, started.elapsed());
+        }
         hedging.from_builder.earn(self.body.len());
         hedging.from_holders.earn((COPIES - 1) * self.body.len());
         Ok(self.choice.holders(progress.synced, progress.awaited))
@@ -136,10 +148,19 @@ impl Upload<'_> {
         is_stored.then_some(relay)
     }
 
+    /// `None` if either may be sooner.
+    fn fixed_route(&self, holders: &[Arc<Store>], large: usize) -> Option<Route> {
+        let are_well = holders.iter().all(|store| is_well(store) && store.is_proven());
+        match self.body.len() {
+            bytes if are_well && bytes >= large => Some(Route::Thirds),
+            MIDDLING_BODY.. if are_well => None,
+            _ => Some(Route::Whole),
+        }
+    }
+
     /// Only this first choice of holders passes the body on, so no follower gets it twice.
-    fn send(&self, progress: &mut Progress, holders: &[Arc<Store>], patched: Option<StoreId>, large: usize) {
-        let in_pieces =
-            self.body.len() >= large && holders.iter().all(|store| is_well(store) && store.is_proven());
+    fn send(&self, progress: &mut Progress, holders: &[Arc<Store>], patched: Option<StoreId>, route: Route) {
+        let in_pieces = route == Route::Thirds;
         let (all, relay) = (ids(holders), self.best_relay(holders, progress).filter(|_| !in_pieces));
         for (place, store) in holders.iter().enumerate() {
             let piece = match in_pieces {
