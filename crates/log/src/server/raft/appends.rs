@@ -10,7 +10,7 @@ use crate::{
     ledger::Clearings,
     server::{Voter, sequence::Sequence},
 };
-use flotilla_protocol::request;
+use flotilla_protocol::{codec, request};
 use futures::{
     FutureExt, Stream, StreamExt,
     stream::{self, FusedStream},
@@ -36,6 +36,8 @@ type Answer = (Result<Option<LogId>, StreamAppendError<Types>>, Clearings);
 /// a quorum follows afterwards knows them all, even if it was away, and no later one has any left to settle.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Append {
+    /// Entries are in the form in which they are stored, since tags would be most of a frame's header.
+    #[serde(with = "codec::packed")]
     request: Request,
     /// The append before it had no answer yet.
     is_behind_another: bool,
