@@ -5,6 +5,7 @@ use flotilla_protocol::{Chain, ChainSet, Outline};
 use indexmap::IndexMap;
 
 const LEAST_CAPACITY: usize = 64;
+const HASHES_PER_WORD: usize = 6;
 /// What a table takes for each transaction beside the hash and the place.
 const OVERHEAD_BYTES: usize = 20;
 
@@ -34,14 +35,22 @@ impl Place {
 pub(super) struct Index {
     /// Oldest first, and never empty. All of a frame is in one table.
     tables: Vec<Table>,
+    /// A Bloom filter that gives each hash one word. Every send is looked for in every held slot, nearly always in vain,
+    /// and unlike the tables' the filters' cache misses overlap.
+    filter: Vec<u64>,
 }
 
 impl Index {
     pub fn new(expected: usize) -> Self {
-        Self { tables: vec![table(expected + expected / 8)] }
+        let filter = vec![0; (expected / HASHES_PER_WORD).max(LEAST_CAPACITY).next_power_of_two()];
+        Self { tables: vec![table(expected + expected / 8)], filter }
     }
 
     pub fn add_frame(&mut self, parts: &[Outline]) {
+        for entry in parts.iter().flat_map(|part| &part.entries) {
+            let (word, bits) = self.in_filter(&entry.context.hash);
+            self.filter[word] |= bits;
+        }
         let table = self.table_with_room(parts.iter().map(|part| part.entries.len()).sum());
         for part in parts {
             for entry in &part.entries {
@@ -63,7 +72,18 @@ impl Index {
         self.tables.last_mut().expect("there is always a table")
     }
 
+    #[inline]
+    fn in_filter(&self, hash: &TxHash) -> (usize, u64) {
+        let word = u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]) as usize;
+        (word & (self.filter.len() - 1), hash[4..8].iter().fold(0, |bits, byte| bits | 1 << (byte % 64)))
+    }
+
+    #[inline]
     pub fn place(&self, hash: &TxHash) -> Option<Place> {
+        let (word, bits) = self.in_filter(hash);
+        if self.filter[word] & bits != bits {
+            return None;
+        }
         self.tables.iter().find_map(|table| table.get(hash)).copied()
     }
 
@@ -74,6 +94,7 @@ impl Index {
     pub fn bytes(&self) -> usize {
         self.tables.iter().map(Table::capacity).sum::<usize>()
             * (size_of::<(TxHash, Place)>() + OVERHEAD_BYTES)
+            + size_of_val(&self.filter[..])
     }
 }
 

@@ -19,6 +19,8 @@ use std::fmt;
 /// A long value is kept in pieces of this size. One buffer would be copied each time that it doubled, and again into
 /// its reply, and the allocator would keep every copy that was left behind.
 const PIECE_BYTES: usize = 128 << 10;
+/// A value this short, such as a receipt, is enclosed in its own buffer if that has room.
+const IN_PLACE_BYTES: usize = 16 << 10;
 
 /// One finished JSON value, or one being written.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -86,8 +88,15 @@ impl Json {
     }
 
     /// Puts `start` before the value and `end` after it. A long one is not copied.
-    pub fn enclosed(self, start: &[&str], end: &str) -> Self {
+    pub fn enclosed(mut self, start: &[&str], end: &str) -> Self {
         let around = start.iter().map(|text| text.len()).sum::<usize>() + end.len();
+        if self.earlier.is_empty()
+            && (self.last.len() + around..=IN_PLACE_BYTES).contains(&self.last.capacity())
+        {
+            self.last.insert_str(0, &start.concat());
+            self.text(end);
+            return self;
+        }
         let mut json = Self::with_capacity(around + if self.is_long() { 0 } else { self.last.len() });
         start.iter().for_each(|text| _ = json.text(text));
         json.append(self).long_text(end);

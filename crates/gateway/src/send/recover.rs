@@ -72,8 +72,8 @@ impl Recoverer {
         let alarm = self.0.node.net.alarm.clone();
         tokio::spawn(alarm.guard(async move {
             while let Some(chunk) = self.take() {
-                let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
                 let began = tokio::time::Instant::now();
+                let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
                 let waiting =
                     self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
                 if waiting < CHUNK && self.0.is_busy() {
