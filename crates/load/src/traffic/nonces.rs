@@ -9,8 +9,14 @@ const USERS_PER_MAP: u32 = 1 << 13;
 
 #[derive(Default)]
 pub struct Nonces {
-    next: HashMap<u32, HashMap<Account, u64>>,
-    released: BTreeSet<(Account, u64)>,
+    groups: HashMap<u32, Group>,
+}
+
+#[derive(Default)]
+struct Group {
+    next: HashMap<Account, u64>,
+    /// No set is empty.
+    released: HashMap<Account, BTreeSet<u64>>,
 }
 
 impl Nonces {
@@ -24,11 +30,12 @@ impl Nonces {
     }
 
     pub fn release(&mut self, account: Account, nonce: u64) {
-        self.released.insert((account, nonce));
+        self.group(account).released.entry(account).or_default().insert(nonce);
     }
 
     pub fn is_any_released_below(&self, account: Account, nonce: u64) -> bool {
-        self.released.range((account, 0)..(account, nonce)).next().is_some()
+        let group = self.groups.get(&(account.0 / USERS_PER_MAP));
+        group.and_then(|group| group.released.get(&account)?.first()).is_some_and(|lowest| *lowest < nonce)
     }
 
     pub fn skip_to(&mut self, account: Account, next: u64) {
@@ -38,11 +45,20 @@ impl Nonces {
     }
 
     fn next_of(&mut self, account: Account) -> &mut u64 {
-        self.next.entry(account.0 / USERS_PER_MAP).or_default().entry(account).or_default()
+        self.group(account).next.entry(account).or_default()
+    }
+
+    fn group(&mut self, account: Account) -> &mut Group {
+        self.groups.entry(account.0 / USERS_PER_MAP).or_default()
     }
 
     fn take_released(&mut self, account: Account, below: u64) -> Option<u64> {
-        let lowest = *self.released.range((account, 0)..(account, below)).next()?;
-        self.released.take(&lowest).map(|(_, nonce)| nonce)
+        let released = &mut self.group(account).released;
+        let nonces = released.get_mut(&account).filter(|nonces| nonces.first() < Some(&below))?;
+        let lowest = nonces.pop_first();
+        if nonces.is_empty() {
+            released.remove(&account);
+        }
+        lowest
     }
 }
