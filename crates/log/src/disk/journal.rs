@@ -20,6 +20,7 @@ use crate::server::{Error, Halt};
 use alloy_primitives::B256;
 use bytes::{Buf, BufMut, Bytes};
 use flotilla_protocol::Slot;
+use futures::{StreamExt, TryStreamExt, stream};
 use std::{io, ops::Range, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
@@ -29,6 +30,11 @@ const VERSION: u8 = b'3';
 const UNSALTED: u8 = b'2';
 const PREFIX_BYTES: u64 = 64;
 const MAX_BATCH: usize = 256;
+/// Each prefix says where the next is, so only the reads of different segments can overlap.
+const SCANS_AT_ONCE: usize = 16;
+/// After a record this short, a scan reads [`READ_AHEAD`] bytes, which are likely to hold many prefixes.
+const SHORT_RECORD: u32 = 8 << 10;
+const READ_AHEAD: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Label {
@@ -177,8 +183,11 @@ impl Journal {
         let (mut segments, mut records) = (files.segments().await?, Vec::new());
         let last = segments.pop();
         let mut previous = None;
-        for (segment, length) in segments {
-            previous = files.scan_closed(segment, length, &mut records).await?;
+        let scan = |(segment, length)| files.clone().scan_closed(segment, length);
+        let mut scans = stream::iter(Vec::from_iter(segments.into_iter().map(scan))).buffered(SCANS_AT_ONCE);
+        while let Some((format, found)) = scans.try_next().await? {
+            previous = format;
+            records.extend(found);
         }
         let tail = match last {
             Some((segment, length)) => files.recover(segment, length, previous, &mut records).await?,
@@ -285,26 +294,32 @@ impl Files {
         }
     }
 
-    /// Reads only prefixes. The data is checked when it is read.
+    /// Checks only prefixes. The data is checked when it is read.
     async fn scan_closed(
-        &self,
+        self,
         segment: u64,
         length: u64,
-        records: &mut Vec<(Label, Place)>,
-    ) -> Result<Option<Format>, Error> {
+    ) -> Result<(Option<Format>, Vec<(Label, Place)>), Error> {
+        let mut records = Vec::<(Label, Place)>::new();
         let Some(format) = self.format(segment, length).await? else {
-            return if length == 0 { Ok(None) } else { Err(self.corrupt(segment, 0)) };
+            return if length == 0 { Ok((None, records)) } else { Err(self.corrupt(segment, 0)) };
         };
-        let mut offset = format.start();
+        let (mut offset, mut bytes) = (format.start(), Bytes::new());
         while offset < length {
-            let bytes = self.read(segment, offset..offset + PREFIX_BYTES).await?;
+            if bytes.len() < PREFIX_BYTES as usize {
+                let was_short = records.last().is_some_and(|(_, last)| last.length <= SHORT_RECORD);
+                bytes = self
+                    .read(segment, offset..offset + if was_short { READ_AHEAD } else { PREFIX_BYTES })
+                    .await?;
+            }
             let prefix = Prefix::decode(&bytes, format, segment, offset);
             let prefix = prefix.filter(|prefix| prefix.place.end() <= length);
             let Prefix { label, place, .. } = prefix.ok_or_else(|| self.corrupt(segment, offset))?;
             records.push((label, place));
+            bytes.advance(bytes.len().min((place.end() - offset) as usize));
             offset = place.end();
         }
-        Ok(Some(format))
+        Ok((Some(format), records))
     }
 
     /// Checks the newest segment, and drops a torn tail.

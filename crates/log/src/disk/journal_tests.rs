@@ -88,6 +88,16 @@ fn small_batches_overwrite_zeros_which_no_closed_segment_keeps() {
 }
 
 #[test]
+fn many_closed_segments_of_short_and_long_records_open_in_order() {
+    let dir = tempfile::tempdir().unwrap();
+    // The third of each five ends so that the next prefix crosses the end of what was read ahead.
+    let lengths = [0, 100, (128 << 10) - 260, 9_000, 200_000].repeat(20);
+    let records = Vec::from_iter((1..).zip(lengths).map(|(byte, length)| vec![byte; length]));
+    reopen(dir.path(), 300_000, &records).unwrap();
+    assert!(reopen(dir.path(), 300_000, &[]).unwrap() == records);
+}
+
+#[test]
 fn a_segment_that_ends_in_zeros_is_salvaged_without_its_head() {
     let dir = tempfile::tempdir().unwrap();
     reopen(dir.path(), u64::MAX, &small_records()).unwrap();
