@@ -60,6 +60,10 @@ fn time_for(bytes: usize, rate: u64) -> Duration {
     Duration::from_nanos(bytes as u64 * 1000 / rate)
 }
 
+fn random_delay(mean_us: u32) -> Duration {
+    Duration::from_micros(mean_us.into()).mul_f64(-(1.0 - rand::random::<f64>()).ln())
+}
+
 impl Links {
     pub fn new(options: Options) -> Arc<Self> {
         let (routers, free_at, delivered_at, traffic) = Default::default();
@@ -111,7 +115,9 @@ impl Links {
             at = passed.into_iter().fold(at + time_for(packet, CONNECTION_RATE), Instant::max);
         }
         // A late message holds up those behind it.
-        let at = at + ONE_WAY + self.extra_delay(bytes.div_ceil(PACKET_BYTES));
+        let slow_node = format!("log-{}", self.options.log_nodes - 1);
+        let slowness = if **from == slow_node || **to == slow_node { self.options.slow_node_us } else { 0 };
+        let at = at + ONE_WAY + random_delay(slowness) + self.extra_delay(bytes.div_ceil(PACKET_BYTES));
         let at = *self
             .delivered_at
             .lock()
@@ -122,8 +128,7 @@ impl Links {
     }
 
     fn extra_delay(&self, packets: usize) -> Duration {
-        let jitter =
-            Duration::from_micros(self.options.jitter_us.into()).mul_f64(-(1.0 - rand::random::<f64>()).ln());
+        let jitter = random_delay(self.options.jitter_us);
         let is_lost = (0..packets).any(|_| rand::random_ratio(self.options.lost_per_mille, 1000));
         jitter + Duration::from_millis(if is_lost { rand::random_range(RECOVERY_MS) } else { 0 })
     }

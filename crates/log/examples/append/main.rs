@@ -47,6 +47,8 @@ struct Options {
     /// The mean of a random delay on each simulated message.
     jitter_us: u32,
     lost_per_mille: u32,
+    /// The mean of a further delay on each message to or from the last log node.
+    slow_node_us: u32,
 }
 
 fn main() {
@@ -55,7 +57,7 @@ fn main() {
     let mut number = |default| given.next().map_or(default, |text| text.parse().expect("a number"));
     let [rate, interval_ms, seconds, log_nodes, followers, readers, pair_rate] =
         [16, 8, 8, 3, 3, 32, 70].map(&mut number);
-    let [builder_rate, jitter_us, lost_per_mille] = [400, 0, 0].map(&mut number);
+    let [builder_rate, jitter_us, lost_per_mille, slow_node_us] = [400, 0, 0, 0].map(&mut number);
     let options = Options {
         rate,
         interval_ms,
@@ -67,6 +69,7 @@ fn main() {
         builder_rate,
         jitter_us,
         lost_per_mille,
+        slow_node_us,
     };
     println!("{options:?}");
 

@@ -4,7 +4,11 @@
 //! few links. Of a large one each holder relays a third, which is sooner on slow links. Those between take the [`route`]
 //! that has lately been sooner. Every holder answers the builder itself. What is late is sent again within a [`Budget`],
 //! and by a holder rather than the builder if that may help.
+//!
+//! Frames commit in order, so one late answer delays many. Nodes that [lag](lags) are therefore passed over, and where
+//! all three copies must be synced, a spare node gets a fourth and any three will do.
 
+mod lags;
 mod route;
 
 use super::{
@@ -21,10 +25,11 @@ use crate::{
 use bytes::Bytes;
 use flotilla_protocol::Origins;
 use futures::{StreamExt, stream::FuturesUnordered};
+use lags::Lags;
 use parking_lot::Mutex;
 use route::{Route, Routes};
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 use tokio::{
@@ -44,12 +49,16 @@ const RETRY_PAUSE: Duration = Duration::from_millis(5);
 const MAX_DOUBLINGS: usize = 4;
 /// A body that has taken this many times the usual patience may use the budget's reserve.
 const URGENT: u32 = 3;
+/// A slow node is the spare for one body in this many, which shows when it has recovered.
+const PROBE_PERIOD: usize = 4;
 
 /// What one builder's uploads share.
 #[derive(Default)]
 pub(super) struct Hedging {
     waits: Waits,
     routes: Routes,
+    /// Answers that come after an upload has ended count too.
+    lags: Arc<Mutex<Lags>>,
     from_builder: Budget,
     from_holders: Budget,
 }
@@ -71,9 +80,14 @@ struct Progress {
     /// and of those the ones that have not failed.
     relaying: Vec<StoreId>,
     resends: usize,
+    /// When the first node answered that depends on another for the body.
+    first_answer: Arc<OnceLock<Instant>>,
     /// They go on even if nobody waits for their answers.
     calls: FuturesUnordered<JoinHandle<(StoreId, Result<(), StoreError>)>>,
 }
+
+/// A node that gets the body like a holder, but passes it on to nobody.
+type Spare = Option<Arc<Store>>;
 
 fn ids(stores: &[Arc<Store>]) -> Vec<StoreId> {
     stores.iter().map(|store| store.id).collect()
@@ -88,11 +102,14 @@ impl Upload<'_> {
             sleep(RETRY_PAUSE).await;
             holders = self.choice.choose(COPIES, |_| false);
         }
+        let slow = self.hedging.lock().lags.lock().slow();
+        let (holders, spare) = self.pass_over(&slow, large).unwrap_or((holders, None));
         let patched = self.send_patch(&holders, patch).await;
         let (started, mut progress) = (Instant::now(), Progress::default());
-        let fixed = if patched.is_some() { Some(Route::Whole) } else { self.fixed_route(&holders, large) };
+        let fixed =
+            if patched.is_some() { Some(Route::Whole) } else { self.fixed_route(&holders, &slow, large) };
         let route = fixed.unwrap_or_else(|| self.hedging.lock().routes.choose());
-        self.send(&mut progress, &holders, patched, route);
+        self.send(&mut progress, &holders, spare, patched, route);
         let mut due = started + self.patience();
         while !self.choice.is_safe(&progress.synced) {
             let backoff = 1 << progress.resends.min(MAX_DOUBLINGS);
@@ -148,29 +165,52 @@ impl Upload<'_> {
         is_stored.then_some(relay)
     }
 
+    /// The holders and a spare, if there are enough well nodes to choose from.
+    fn pass_over(&self, slow: &[StoreId], large: usize) -> Option<(Vec<Arc<Store>>, Spare)> {
+        let mut holders = self.choice.choose(COPIES + 2, |_| false);
+        holders.retain(|store| is_well(store));
+        holders.sort_by_key(|store| slow.contains(&store.id));
+        let others = holders.split_off(COPIES.min(holders.len()));
+        // A large body's bytes cost more than its tail.
+        let wants_spare = self.body.len() < large && !self.choice.is_safe(ids(&holders).get(..COPIES - 1)?);
+        let last = others.last()?;
+        let is_probed = slow.contains(&last.id) && self.choice.turn.is_multiple_of(PROBE_PERIOD);
+        let spare = if is_probed { Some(last) } else { others.first().filter(|_| wants_spare) };
+        self.choice.is_safe(&ids(&holders)).then(|| (holders, spare.cloned()))
+    }
+
     /// `None` if either may be sooner.
-    fn fixed_route(&self, holders: &[Arc<Store>], large: usize) -> Option<Route> {
+    fn fixed_route(&self, holders: &[Arc<Store>], slow: &[StoreId], large: usize) -> Option<Route> {
         let are_well = holders.iter().all(|store| is_well(store) && store.is_proven());
         match self.body.len() {
             bytes if are_well && bytes >= large => Some(Route::Thirds),
-            MIDDLING_BODY.. if are_well => None,
+            MIDDLING_BODY.. if are_well && !holders.iter().any(|store| slow.contains(&store.id)) => None,
             _ => Some(Route::Whole),
         }
     }
 
     /// Only this first choice of holders passes the body on, so no follower gets it twice.
-    fn send(&self, progress: &mut Progress, holders: &[Arc<Store>], patched: Option<StoreId>, route: Route) {
+    fn send(
+        &self,
+        progress: &mut Progress,
+        holders: &[Arc<Store>],
+        spare: Spare,
+        patched: Option<StoreId>,
+        route: Route,
+    ) {
         let in_pieces = route == Route::Thirds;
         let (all, relay) = (ids(holders), self.best_relay(holders, progress).filter(|_| !in_pieces));
+        let targets = [&all[..], &ids(spare.as_slice())].concat();
         for (place, store) in holders.iter().enumerate() {
             let piece = match in_pieces {
                 _ if patched.is_some() => None,
                 true => Some(Piece::of(&self.body, place, all.len())),
                 false => (relay == Some(store.id)).then(|| Piece::whole(&self.body)),
             };
-            let relay_to = if piece.is_some() || patched == Some(store.id) { &all[..] } else { &[] };
+            let relay_to = if piece.is_some() || patched == Some(store.id) { &targets[..] } else { &[] };
             self.put(progress, store, piece, relay_to, Some(Share::among(&all, store.id)));
         }
+        spare.iter().for_each(|spare| self.put(progress, spare, None, &[], None));
     }
 
     /// Shuns the nodes that may be to blame, and sends the body to the best of those that lack it, if the budget allows.
@@ -198,7 +238,7 @@ impl Upload<'_> {
         // Holders may be unable to reach each other, so the builder takes turns with them.
         let holder = synced.get(resends / 2 % synced.len().max(1));
         let holder = holder.filter(|_| relay.is_none() || has_spread && resends % 2 == 0);
-        let (hedging, bytes) = (&mut *self.hedging.lock(), self.body.len());
+        let (mut hedging, bytes) = (self.hedging.lock(), self.body.len());
         let (source, piece) = match (holder, relay) {
             _ if targets.is_empty() => return false,
             (Some(&holder), _) if hedging.from_holders.try_spend(targets.len() * bytes, is_urgent) => {
@@ -209,6 +249,7 @@ impl Upload<'_> {
             }
             _ => return false,
         };
+        drop(hedging);
         let from = if piece.is_some() { "builder" } else { "holder" };
         metrics::counter!("flotilla_log_resent_bodies_total", "from" => from).increment(1);
         progress.resends += 1;
@@ -223,12 +264,14 @@ impl Upload<'_> {
 
     /// The well node that owes the least. None gets a second chance before the others have had one.
     fn best_relay(&self, stores: &[Arc<Store>], progress: &Progress) -> Option<StoreId> {
+        let slow = self.hedging.lock().lags.lock().slow();
         let rank = |store: &&Arc<Store>| {
             let chances = progress.relays.iter().filter(|id| **id == store.id).count();
             (
                 chances,
                 trouble(store),
                 !store.is_proven(),
+                slow.contains(&store.id),
                 store.uploading.load(Relaxed),
                 self.choice.lot(store),
             )
@@ -261,7 +304,16 @@ impl Upload<'_> {
             PutBody { frame: self.choice.frame, piece, relay_to, share, origins: self.origins.clone() },
             bytes,
         );
-        progress.calls.push(tokio::spawn(async move { (id, call.await) }));
+        // A relay is a hop ahead of the others.
+        let is_comparable = progress.resends == 0 && !progress.relays.contains(&id);
+        let (lags, first_answer) = (self.hedging.lock().lags.clone(), progress.first_answer.clone());
+        progress.calls.push(tokio::spawn(async move {
+            let answer = call.await;
+            if is_comparable && answer.is_ok() {
+                lags.lock().note(id, first_answer.get_or_init(Instant::now).elapsed());
+            }
+            (id, answer)
+        }));
     }
 }
 

@@ -82,6 +82,29 @@ fn a_committed_frame_outlasts_the_builder_and_any_two_of_five_voters() {
     });
 }
 
+/// It is too quick to be shunned, and three of five must sync each body.
+#[test]
+fn a_holder_that_is_a_little_slow_delays_no_frame() {
+    for_seeds(seeds(0..4), async |dice| {
+        let mut world = World::new(dice.clone(), 5, 0);
+        let mut builder = Builder::replace_clients(&mut world).await;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let mut commit_many = async || {
+            let started = Instant::now();
+            for _ in 0..100 {
+                builder.commit(SMALL).await;
+            }
+            started.elapsed() / 100
+        };
+        let usual = commit_many().await;
+        let slow = world.disks.keys().find(|name| ***name != *leader).unwrap();
+        world.net.weather.lock().slow = [(("builder-0".into(), slow.clone()), usual / 2)].into();
+        commit_many().await;
+        let took = commit_many().await;
+        assert!(took < usual.mul_f64(1.1), "frames took {took:?}, and {usual:?} before");
+    });
+}
+
 #[test]
 fn a_builder_sends_little_more_than_its_frames_however_many_are_late() {
     for_seeds(seeds(0..2), async |dice| {
