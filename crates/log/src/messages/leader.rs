@@ -13,6 +13,7 @@ request!(AwaitLead, "log.await_lead", Result<LogNodes, Vec<StoreAddress>>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Propose {
+    #[serde(with = "flotilla_protocol::codec::packed")]
     pub command: Command,
     /// The item that the command's own come after, if that is in a proposal that has no answer yet.
     pub after: Option<ItemPlace>,
