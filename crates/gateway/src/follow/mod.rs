@@ -48,8 +48,10 @@ pub async fn follow(
     let (mut failure, failed) = oneshot::channel();
     let run = move || {
         let error = runtime.block_on(async {
+            let read_early = sender.followed.early_frames().for_each(async |frame| outliners.expect(&frame));
             tokio::select! {
                 result = apply_all(events, &mirror, &sender, &outliners) => result.err(),
+                () = read_early => unreachable!("the sender holds the client"),
                 () = failure.closed() => None,
             }
         });

@@ -1,33 +1,75 @@
 //! Reads a frame's parts, which is most of the work of following and needs no order.
+//!
+//! A frame usually comes while the log is still ordering it, and is read meanwhile.
 
 use crate::Error;
 use flotilla_protocol::{EncodedPart, Frame, Outline, PartInfo};
-use futures::future::try_join_all;
-use std::{ops::Range, sync::Arc};
-use tokio::runtime::{Builder, Runtime};
+use futures::future::{TryJoinAll, try_join_all};
+use parking_lot::Mutex;
+use std::{
+    ops::Range,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+use tokio::{
+    runtime::{Builder, Runtime},
+    task::JoinHandle,
+};
 
 /// A smaller frame takes less time to read than to hand to another thread.
 const SMALL_FRAME_BYTES: u64 = 32 << 10;
 /// A frame is shared out among threads in runs of about this size, which take a millisecond each.
 const RUN_BYTES: u32 = 128 << 10;
+/// The most frames that are read ahead of their commits, and the most bytes in each.
+const EARLY_FRAMES: usize = 16;
+const EARLY_FRAME_BYTES: u64 = 1 << 20;
+/// One that has not been committed in this time gives up its place.
+const EARLY_LIFETIME: Duration = Duration::from_secs(1);
+
+type Reading = TryJoinAll<JoinHandle<Vec<Outline>>>;
 
 /// The threads that read large frames, oldest first. They are few, so that a redo's frames leave cores for the sockets.
-pub struct Outliners(Runtime);
+pub struct Outliners {
+    pool: Runtime,
+    /// They are known by address, so a committed frame gets only what was read from its own bytes.
+    early: Mutex<Vec<(Weak<Frame>, Instant, Reading)>>,
+}
 
 impl Outliners {
     pub fn start(threads: usize) -> Result<Self, Error> {
         let pool = Builder::new_current_thread().thread_name("outline").max_blocking_threads(threads).build();
-        pool.map(Self).map_err(Error::Threads)
+        pool.map(|pool| Self { pool, early: Mutex::default() }).map_err(Error::Threads)
+    }
+
+    /// Starts on a frame that may never be committed.
+    pub fn expect(&self, frame: &Arc<Frame>) {
+        if (SMALL_FRAME_BYTES..=EARLY_FRAME_BYTES).contains(&frame.header.body_bytes()) {
+            let mut early = self.early.lock();
+            early.retain(|(_, came, _)| came.elapsed() < EARLY_LIFETIME);
+            if early.len() < EARLY_FRAMES {
+                early.push((Arc::downgrade(frame), Instant::now(), self.read(frame)));
+            }
+        }
+    }
+
+    fn read(&self, frame: &Arc<Frame>) -> Reading {
+        let start = |run| {
+            let frame = frame.clone();
+            self.pool.spawn_blocking(move || outline_run(&frame, run))
+        };
+        try_join_all(runs(&frame.header.parts).map(start))
+    }
+
+    fn take_early(&self, frame: &Arc<Frame>) -> Option<Reading> {
+        let mut early = self.early.lock();
+        let place = early.iter().position(|(read, ..)| read.as_ptr() == Arc::as_ptr(frame))?;
+        Some(early.swap_remove(place).2)
     }
 
     /// Starts on a large frame at once, without being polled.
     pub fn outline(&self, frame: Arc<Frame>) -> impl Future<Output = Result<Vec<Outline>, Error>> + use<> {
-        let start = |run| {
-            let frame = frame.clone();
-            self.0.spawn_blocking(move || outline_run(&frame, run))
-        };
         let is_small = frame.header.body_bytes() < SMALL_FRAME_BYTES;
-        let started = (!is_small).then(|| try_join_all(runs(&frame.header.parts).map(start)));
+        let started = (!is_small).then(|| self.take_early(&frame).unwrap_or_else(|| self.read(&frame)));
         async move {
             let Some(started) = started else { return Ok(outline_run(&frame, 0..frame.body.len())) };
             Ok(started.await.map_err(|_| Error::FollowerPanicked)?.into_iter().flatten().collect())

@@ -15,10 +15,11 @@ use crate::{
     messages::{ARRIVALS_BEAT, FollowBodies, Share},
 };
 use bytes::Bytes;
-use flotilla_protocol::{FrameHash, rpc::Request};
+use flotilla_protocol::{Frame, FrameHash, rpc::Request};
+use futures::{Stream, StreamExt, stream};
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 use tokio::{
@@ -72,14 +73,28 @@ pub(super) async fn listen_to_all<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
+impl LogClient {
+    /// The frames that reach this client's followers ahead of their commit, so that work on them can begin. They may never
+    /// be committed, and a slow reader misses some.
+    pub fn early_frames(&self) -> impl Stream<Item = Arc<Frame>> + use<> {
+        let next = async |mut arrivals: watch::Receiver<Weak<Frame>>| {
+            arrivals.changed().await.ok()?;
+            let newest = arrivals.borrow_and_update().upgrade();
+            Some((newest, arrivals))
+        };
+        stream::unfold(self.0.arrivals.subscribe(), next).filter_map(std::future::ready)
+    }
+}
+
 impl Early<Body> {
-    pub async fn listen(self: Arc<Self>, store: Arc<Store>, salt: usize) {
+    pub async fn listen(self: Arc<Self>, store: Arc<Store>, log: LogClient) {
         let add = |packed| {
             if let Ok(body) = Body::unpack(packed) {
+                log.0.arrivals.send_replace(Arc::downgrade(&body.frame));
                 self.add(body.frame.header.hash(), body.weight(), body);
             }
         };
-        self.subscribe(&store, FollowBodies { salt }, add).await
+        self.subscribe(&store, FollowBodies { salt: log.0.stores.salt }, add).await
     }
 }
 

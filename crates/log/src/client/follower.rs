@@ -358,8 +358,7 @@ impl Feed {
                 listen_to_all(&self.log, |store| early.clone().listen(store, *session)).await
             }
             None => {
-                listen_to_all(&self.log, |store| self.early.clone().listen(store, self.log.0.stores.salt))
-                    .await
+                listen_to_all(&self.log, |store| self.early.clone().listen(store, self.log.clone())).await
             }
         }
     }

@@ -101,6 +101,8 @@ pub(crate) struct Inner {
     is_builder: bool,
     confirmations: parking_lot::Mutex<confirmed::Confirmations>,
     pushed_status: tokio::sync::watch::Sender<Option<Status>>,
+    /// The newest of the [early frames](LogClient::early_frames).
+    arrivals: tokio::sync::watch::Sender<std::sync::Weak<flotilla_protocol::Frame>>,
     other_history: SetOnce<OtherHistory>,
     alarm: Alarm,
     /// How many nodes have this one's role. `None` for the operator.
@@ -134,6 +136,7 @@ impl LogClient {
             is_builder: builder.is_some(),
             confirmations: Default::default(),
             pushed_status: Default::default(),
+            arrivals: Default::default(),
             other_history: SetOnce::new(),
             alarm: network.alarm.clone(),
             cluster,
