@@ -21,6 +21,8 @@ use std::{
 const LEAST_REPEATS: usize = 3;
 /// For all of one frame's runs.
 const TIME: Duration = Duration::from_millis(3);
+/// Runs that form no convoy are followed by a rest of this many times their length.
+const REST: u32 = 16;
 const PRECOMPILE_GAS: u64 = 10_000;
 /// A call that lacks more keys than this is of another kind.
 const MAX_KEYS: usize = 32;
@@ -28,6 +30,7 @@ const MAX_KEYS: usize = 32;
 pub struct Steering {
     machine: Machine,
     clock: Clock,
+    rests_until: Duration,
 }
 
 /// The state after some runs, in which no key is missing.
@@ -41,7 +44,7 @@ impl<S: StateReader> StateReader for Assumed<'_, S> {
 
 impl Steering {
     pub fn new(clock: Clock) -> Self {
-        Self { machine: Machine::default(), clock }
+        Self { machine: Machine::default(), clock, rests_until: Duration::ZERO }
     }
 
     /// In `missing`, replaces the members of each convoy that it forms with their leader.
@@ -57,9 +60,11 @@ impl Steering {
         for first in missing.iter().filter_map(|(ticket, _)| pool.first(*ticket)) {
             *repeats.entry(first.lane).or_default() += usize::from(first.rounds() > 1 && !first.is_long);
         }
-        let mut deadline = None;
-        for (lane, _) in repeats.into_iter().filter(|(_, count)| *count >= LEAST_REPEATS) {
-            let deadline = *deadline.get_or_insert_with(|| self.clock.now() + TIME);
+        repeats.retain(|_, count| *count >= LEAST_REPEATS);
+        let started = (!repeats.is_empty()).then(|| self.clock.now());
+        let Some(started) = started.filter(|now| *now >= self.rests_until) else { return };
+        let (deadline, mut rest) = (started + TIME, REST);
+        for lane in repeats.into_keys() {
             let is_member = |ticket: &Ticket| pool.first(*ticket).is_some_and(|first| first.lane == lane);
             let members = missing.iter().filter(|(ticket, _)| is_member(ticket));
             let mut missed = BTreeMap::from_iter(members.map(|(ticket, keys)| (*ticket, keys)));
@@ -90,8 +95,10 @@ impl Steering {
                 pool.form_convoy(lane, leader, followers, keys.len());
                 missing.push((leader, keys.into_iter().collect()));
                 metrics::counter!("flotilla_builder_convoys_total").increment(1);
+                rest = 0;
             }
         }
+        self.rests_until = started + rest * (self.clock.now() - started).min(TIME);
     }
 
     /// The keys that the call touches and the true state lacks, if it has a result in time.

@@ -29,7 +29,7 @@ const MAX_WATCHED: usize = 1 << 17;
 const IDLE_CALLS: u64 = 256;
 
 /// The missing slots that are known to be entries of mappings.
-pub type Entries = Vec<((Chain, Key), MappingEntry)>;
+pub type Entries = HashMap<(Chain, Key), MappingEntry>;
 
 /// Slots that a counter may walk through.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,7 +100,7 @@ impl ReadAhead {
         &mut self,
         state: &impl StateReader,
         batch: &Batch,
-        (left_out, entries): (&[(usize, LeftOut)], Entries),
+        (left_out, entries): (&[(usize, LeftOut)], &Entries),
     ) -> Vec<(Chain, Key)> {
         self.calls += 1;
         self.make_room();
@@ -165,10 +165,10 @@ impl ReadAhead {
 fn missed(
     state: &impl StateReader,
     left_out: &[(usize, LeftOut)],
-    entries: Entries,
+    entries: &Entries,
 ) -> BTreeMap<Series, Aim> {
     // How many wait for each key, and their shares of what may be read ahead for them.
-    let (entries, mut waiters) = (HashMap::from_iter(entries), HashMap::<_, (usize, usize)>::default());
+    let mut waiters = HashMap::<_, (usize, usize)>::default();
     for (_, why) in left_out {
         let LeftOut::Missing(keys) = why else { continue };
         for key in keys.iter().take_while(|_| keys.len() <= FEW_KEYS) {
@@ -181,6 +181,8 @@ fn missed(
         let (chain, Key::Storage(contract, slot)) = *key else { continue };
         let (series, index) = match entries.get(key) {
             Some(&MappingEntry { mapping, index, field }) => {
+                // An address or a hash is no counter.
+                let Ok(index) = u64::try_from(index) else { continue };
                 (Series { chain, contract, base: mapping, field: Some(field) }, index)
             }
             None if state.get(chain, &Key::Storage(contract, slot.wrapping_sub(U256::ONE))).is_none() => {

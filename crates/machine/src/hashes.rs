@@ -15,7 +15,7 @@ const MAX_FIELDS: u8 = 32;
 #[derive(Clone, Copy)]
 pub struct MappingEntry {
     pub mapping: U256,
-    pub index: u64,
+    pub index: U256,
     pub field: u8,
 }
 
@@ -65,9 +65,13 @@ impl Hashes {
     /// What a slot stands for, if one of the last hashes shows that.
     pub fn entry_of(&self, slot: U256) -> Option<MappingEntry> {
         self.recent.iter().find_map(|place| match self.entries[usize::from(*place)] {
-            Hashed { len: 64, limbs: [0, 0, 0, index, d, c, b, a, ..], hash } => {
+            Hashed { len: 64, limbs: [d, c, b, a, h, g, f, e, ..], hash } => {
                 let field = u8::try_from(slot.wrapping_sub(hash)).ok().filter(|field| *field < MAX_FIELDS)?;
-                Some(MappingEntry { mapping: U256::from_limbs([a, b, c, d]), index, field })
+                Some(MappingEntry {
+                    mapping: U256::from_limbs([e, f, g, h]),
+                    index: U256::from_limbs([a, b, c, d]),
+                    field,
+                })
             }
             _ => None,
         })

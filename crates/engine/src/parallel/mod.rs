@@ -21,6 +21,8 @@ mod shadow;
 mod shares;
 mod trailing;
 
+pub use shares::{Contract, target};
+
 use crate::{
     LeftOut, Limits, Options, Order, Outcome, Scheduling, Stats,
     cells::Cells,
@@ -138,7 +140,7 @@ impl Parallel {
     }
 
     pub fn stop_guessing(&mut self, transaction: &Transaction) {
-        self.steered.insert(shares::target(transaction));
+        self.steered.insert(target(transaction));
     }
 
     pub fn needs_slot(&self) -> bool {
@@ -245,8 +247,9 @@ impl Parallel {
         let included = notes.postponed.merge(others, &roll.left_out);
         let batch = Batch { transactions: included, changes, ..Batch::default() };
 
-        let entries = scratch.iter_mut().flat_map(|scratch| scratch.get_mut().entries.drain(..)).collect();
-        let mut wanted = self.read_ahead.after_call(state, &batch, (&roll.left_out, entries));
+        let entries = scratch.iter_mut().flat_map(|scratch| scratch.get_mut().entries.drain()).collect();
+        let mut wanted = self.read_ahead.after_call(state, &batch, (&roll.left_out, &entries));
+        self.guide.note_misses(transactions, &roll.left_out, &entries);
         wanted.extend(std::mem::replace(&mut self.lines, notes.lines).into_iter().flat_map(Line::into_keys));
         let outcome = Outcome { wanted, ..roll.into_outcome(batch) };
         let time = plain.clock.beside().now().saturating_sub(started);

@@ -4,6 +4,7 @@
 //! as a contract's code or a pool's tokens. Scouts ask for these *signposts*, and the engine copies them out of the
 //! state at its next call. A wrong prediction costs a fetch or a miss, and cannot affect a result.
 
+mod counterparties;
 mod guide;
 mod sketch;
 
@@ -13,10 +14,12 @@ pub(crate) use sketch::Sketch;
 use crate::{
     facts::Facts,
     library::{Fork, PathId},
+    parallel::{Contract, target},
     program::{Openings, Registers},
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
+use counterparties::Column;
 use crossbeam_channel::Sender;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Transaction, Value};
@@ -35,6 +38,8 @@ struct Atlas {
     routes: HashMap<Fork, PathId>,
     sketches: HashMap<PathId, Box<Sketch>>,
     signposts: HashMap<(Chain, Key), Value>,
+    /// By target. They are forgotten with the signposts.
+    columns: HashMap<Contract, Vec<Column>>,
 }
 
 /// Keep one for each thread. It learns as its engine does, and never makes the engine wait.
@@ -117,6 +122,8 @@ impl Scout {
                 keys.truncate(known);
                 keys.extend(named_keys(transaction).map(|key| (transaction.home, key)));
             }
+            let columns = atlas.columns.get(&target(transaction)).into_iter().flatten();
+            keys.extend(columns.map(|column| column.key(transaction.signer, &mut regs.hashes)));
             keys.truncate(known.saturating_add(most));
             ends.push(keys.len());
             covered += usize::from(followed.is_some());

@@ -8,8 +8,12 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
 use flotilla_engine::{Clock, LeftOut, Limits};
 use flotilla_machine::MemoryState;
-use flotilla_protocol::{Chain, Key, StateReader, Value};
-use std::{collections::HashSet, sync::LazyLock, time::Duration};
+use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
+use std::{
+    collections::HashSet,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 const CONTRACT: Address = Address::repeat_byte(0xc0);
 const SLOW: Address = Address::repeat_byte(0xc1);
@@ -32,6 +36,24 @@ impl StateReader for Cache<'_> {
     }
 }
 
+/// Executes and applies one, and fetches what it names. Gives those left out, in another order, as a pool may.
+fn frame(
+    duel: &mut Duel,
+    offer: &[Arc<Transaction>],
+    fetched: &mut HashSet<(Chain, Key)>,
+) -> Vec<Arc<Transaction>> {
+    let outcome = duel.parallel.execute(&Cache(&duel.state, fetched), &duel.slot, offer, Limits::NONE);
+    duel.parallel.wait_for_background();
+    duel.apply(&outcome.batch);
+    fetched.extend(outcome.wanted);
+    let again = |(index, why): (usize, LeftOut)| {
+        let LeftOut::Missing(keys) = why else { panic!("{why:?}") };
+        fetched.extend(keys);
+        offer[index].clone()
+    };
+    outcome.left_out.into_iter().rev().map(again).collect()
+}
+
 /// Has waves of users call the code, each once the last is included. Gives the calls that missed a key, and the keys fetched.
 fn serve(code: Asm, waves: usize, users: u8) -> (usize, usize) {
     let (mut duel, mut fetched, mut rounds) = (Duel::new(), HashSet::new(), 0);
@@ -43,18 +65,8 @@ fn serve(code: Asm, waves: usize, users: u8) -> (usize, usize) {
             |number| TxEip1559 { value: U256::from(1 + number % 5), ..call(CHAINS[0], CONTRACT, Vec::new()) };
         let mut offer = Vec::from_iter((0..users).map(|number| duel.sign(sender(number), pay(number))));
         while !offer.is_empty() {
-            let outcome =
-                duel.parallel.execute(&Cache(&duel.state, &fetched), &duel.slot, &offer, Limits::NONE);
-            duel.parallel.wait_for_background();
-            duel.apply(&outcome.batch);
-            fetched.extend(outcome.wanted);
-            // A pool does not keep their order.
-            offer = outcome.left_out.iter().rev().map(|(index, _)| offer[*index].clone()).collect();
+            offer = frame(&mut duel, &offer, &mut fetched);
             rounds += usize::from(!offer.is_empty());
-            for (_, why) in outcome.left_out {
-                let LeftOut::Missing(keys) = why else { panic!("{why:?}") };
-                fetched.extend(keys);
-            }
         }
     }
     (rounds, fetched.len())
@@ -116,4 +128,26 @@ fn after_a_busy_call_the_next_names_the_keys_of_those_who_waited_in_line() {
     });
     assert_eq!(busy.left_out[..2], [0, 1].map(|index| (index, LeftOut::Missing(vec![key(5)]))));
     assert_eq!(next.wanted[..3], [5, 20, 65].map(key));
+}
+
+#[test]
+fn scouts_learn_to_name_the_entry_that_a_later_caller_will_read() {
+    let (mut duel, mut fetched) = (Duel::new(), HashSet::new());
+    duel.install(CHAINS[0], CONTRACT, &fill_entry(asm().load(0)).ops(&[CALLER]).save(0).0, 0);
+    let (mut scout, mut senders) = (duel.parallel.scout(), (1..).map(|number| CONTRACT.create(number)));
+    let calls = [(); 5].map(|()| {
+        let mut offer = Vec::from_iter(senders.by_ref().take(100).map(|sender| {
+            duel.install(CHAINS[0], sender, &[], u64::MAX.into());
+            duel.sign(sender, call(CHAINS[0], CONTRACT, Vec::new()))
+        }));
+        let (mut keys, mut calls) = (Vec::new(), 0);
+        scout.keys(offer.iter().map(|it| &**it), usize::MAX, &mut keys);
+        fetched.extend(keys);
+        while !offer.is_empty() {
+            (offer, calls) = (frame(&mut duel, &offer, &mut fetched), calls + 1);
+        }
+        calls
+    });
+    // The second wave still misses the entry of the first's last caller.
+    assert!(calls[0] > 90 && calls[1..] == [2, 1, 1, 1], "{calls:?}");
 }
