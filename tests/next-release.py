@@ -67,7 +67,9 @@ def main() -> None:
             path.unlink()
     settings = [f"--config=profile.dev.{it}" for it in ["opt-level=0", "debug=false", "incremental=false"]]
     build = ["cargo", "build", "--offline", "--workspace", "--example=flotilla-next", f"--target-dir={TARGET}"]
-    subprocess.run([*build, *settings], cwd=COPY, check=True)
+    # Cargo sets these for a test. Some libraries would be built again on seeing them.
+    env = {key: it for key, it in os.environ.items() if not key.startswith(("CARGO_PKG", "CARGO_MANIFEST", "OUT_DIR"))}
+    subprocess.run([*build, *settings], cwd=COPY, env=env, check=True)
     print(TARGET / "debug/examples/flotilla-next")
 
 
