@@ -25,8 +25,9 @@ use std::{
 };
 use tokio::time::{Instant, sleep};
 
-/// How long the archiver's check of a record counts.
-const CHECK_LIFE: Duration = Duration::from_secs(30);
+/// How long the archiver's check of a record counts. It must outlast a busy segment, also while the archive lags, or
+/// every node's reading would slow the archive further.
+const CHECK_LIFE: Duration = Duration::from_secs(300);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FAILURE_PAUSE: Duration = Duration::from_secs(3);
 
@@ -36,8 +37,8 @@ struct Checks(VecDeque<(Instant, Slot)>);
 
 impl Checks {
     /// Gives the newest slot whose check may be too old.
-    fn stale_through(&mut self, duties: &Duties) -> Slot {
-        self.0.push_back((Instant::now(), duties.finalized.min(duties.archived + ARCHIVE_AHEAD as u64)));
+    fn stale_through(&mut self, finalized: Slot, archived: Slot) -> Slot {
+        self.0.push_back((Instant::now(), finalized.min(archived + ARCHIVE_AHEAD as u64)));
         while self.0.front().is_some_and(|(at, _)| at.elapsed() > CHECK_LIFE) && self.0.len() > 1 {
             self.0.pop_front();
         }
@@ -60,7 +61,7 @@ impl Trimmer<'_> {
         let checks = Mutex::new(Checks::default());
         let limits = || async {
             let duties = fresh_duties().await;
-            (duties.keep_from, checks.lock().stale_through(&duties))
+            (duties.keep_from, checks.lock().stale_through(duties.finalized, duties.archived))
         };
         try_join3(self.trim_fresh(&limits), self.trim_stale(&limits), self.measure_room(&limits))
             .await
@@ -149,4 +150,26 @@ async fn is_read_back(mender: &Mender, reader: &mut usize, slot: Slot) -> bool {
         *reader += 1;
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the check of a slot still counts once so many more are archived.
+    async fn still_counts(later_slots: Slot, archive_lag: Slot) -> bool {
+        let (mut checks, mut stale, slot) = (Checks::default(), 0, 100);
+        for archived in 0..=slot + later_slots {
+            sleep(Duration::from_millis(2_500)).await;
+            stale = checks.stale_through(archived + archive_lag, archived);
+        }
+        stale < slot
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_quiet_networks_records_are_read_again() {
+        // A busy segment has three slots' bodies and the listings of the five before, and stays for five more.
+        assert!(still_counts(13, 0).await && still_counts(13, 200).await);
+        assert!(!still_counts(200, 0).await);
+    }
 }
