@@ -60,6 +60,7 @@ pub struct Linker {
 }
 
 /// The gateways that submitted each of a batch's transactions, in any order. A redo's batch has none.
+#[derive(Default)]
 pub struct Submitters(Vec<(usize, SmallVec<[Session; 2]>)>);
 
 fn identity(transaction: &Arc<Transaction>) -> usize {

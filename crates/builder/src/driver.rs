@@ -94,15 +94,17 @@ impl Driver {
 
     /// A redo can keep the shards' answers coming without end, and they go before events and submissions.
     fn feed(&mut self) {
-        if !self.take_inputs(true) {
-            self.take_inputs(false);
+        // These would not fit in the next frame, and can be taken while that executes.
+        let can_wait = std::mem::take(&mut self.submissions.has_kept_up) && self.sequencer.has_full_frame();
+        if !self.take_inputs(true, !can_wait) {
+            self.take_inputs(false, !can_wait);
         }
     }
 
     /// Says whether it took all that were waiting before its time was up.
-    fn take_inputs(&mut self, wants_answers: bool) -> bool {
+    fn take_inputs(&mut self, wants_answers: bool, wants_submissions: bool) -> bool {
         let deadline = Instant::now() + INPUT_TIME;
-        while let Some(input) = self.next_input(wants_answers, true).now_or_never() {
+        while let Some(input) = self.next_input(wants_answers, wants_submissions).now_or_never() {
             self.handle(input);
             if Instant::now() >= deadline {
                 return false;

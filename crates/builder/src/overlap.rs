@@ -45,11 +45,13 @@ impl Overlap {
 pub struct Inbox {
     first: Option<Input>,
     rest: mpsc::Receiver<Input>,
+    /// It was emptied while the other thread worked.
+    pub has_kept_up: bool,
 }
 
 impl Inbox {
     pub fn new(inputs: mpsc::Receiver<Input>) -> Self {
-        Self { first: None, rest: inputs }
+        Self { first: None, rest: inputs, has_kept_up: false }
     }
 
     /// Cancel-safe.
@@ -63,12 +65,16 @@ impl Inbox {
         mut end: oneshot::Receiver<T>,
         mut take: impl FnMut(Input) -> Option<Input>,
     ) -> Option<T> {
+        let has_waited = end.is_empty();
         futures::executor::block_on(async {
             loop {
                 tokio::select! {
                     biased;
                     Some(input) = self.next() => self.first = take(input),
-                    value = &mut end => return value.ok(),
+                    value = &mut end => {
+                        self.has_kept_up = has_waited;
+                        return value.ok();
+                    }
                 }
                 if self.first.is_some() || !end.is_empty() {
                     return end.await.ok();

@@ -186,6 +186,10 @@ impl Sequencer {
         self.term.as_ref().is_some_and(|term| term.log_holds_until(now).is_some())
     }
 
+    pub fn has_full_frame(&self) -> bool {
+        self.term.as_ref().is_some_and(Term::has_full_frame)
+    }
+
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
     }

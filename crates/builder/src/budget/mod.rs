@@ -135,7 +135,13 @@ impl Budget {
         (bytes().max().unwrap_or(0) + uncommitted, bytes().sum::<u64>() + uncommitted)
     }
 
-    pub fn count_keys(&mut self, batch: &Batch) {
+    /// Counts a frame, apart from its code.
+    pub fn spend(&mut self, batch: &Batch, load: Load) -> NewCode {
+        self.gas += batch.gas_used();
+        self.weights.push(self.load.weight);
+        self.load.weight += load.weight + weight::frame(batch.dropped.len());
+
+        let mut new = NewCode { keys: Vec::new(), most_bytes: load.code_bytes };
         for (chain, changes) in &batch.changes {
             let listed = (changes.reads.len() + changes.writes.len()) as u64;
             self.listings += listed;
@@ -144,31 +150,33 @@ impl Budget {
             } else {
                 self.seen.count_new(*chain, changes.keys())
             };
-        }
-    }
-
-    /// Counts all of a frame but [its keys](Self::count_keys). `state` must have its changes.
-    pub fn spend(&mut self, batch: &Batch, load: Load, state: &impl StateReader) {
-        self.gas += batch.gas_used();
-        self.weights.push(self.load.weight);
-        self.load.weight += load.weight + weight::frame(batch.dropped.len());
-
-        // Nearly every frame runs the same few contracts, and a witness holds each once.
-        let mut added = Some(0);
-        for (chain, changes) in &batch.changes {
             // Code sorts last.
             let is_code = |key: &&Key| matches!(key, Key::Code(_));
             let written = changes.writes.iter().rev().map(|(key, _)| key).take_while(is_code);
-            for key in changes.reads.iter().rev().take_while(is_code).chain(written) {
-                if self.codes.insert((*chain, *key)) {
-                    added = added
-                        .zip(state.get(*chain, key))
-                        .map(|(sum, code)| sum + code.as_code().len() as u64);
-                }
-            }
+            let codes = changes.reads.iter().rev().take_while(is_code).chain(written);
+            // Nearly every frame runs the same few contracts, and a witness holds each once.
+            new.keys.extend(codes.map(|key| (*chain, *key)).filter(|key| self.codes.insert(*key)));
         }
-        // If the view has let some of it go, the engine's count is no less.
-        self.load.code_bytes += added.unwrap_or(load.code_bytes);
+        new
+    }
+
+    pub fn gas(&self) -> u64 {
+        self.gas
+    }
+}
+
+/// What a frame is the first of its slot to run.
+#[must_use]
+pub struct NewCode {
+    keys: Vec<(Chain, Key)>,
+    most_bytes: u64,
+}
+
+impl NewCode {
+    /// `state` must have the frame's changes. If it has let some of the code go, the engine's count is no less.
+    pub fn charge(self, budget: &mut Budget, state: &impl StateReader) {
+        let bytes = |(chain, key): &(Chain, Key)| Some(state.get(*chain, key)?.as_code().len() as u64);
+        budget.load.code_bytes += self.keys.iter().map(bytes).sum::<Option<u64>>().unwrap_or(self.most_bytes);
     }
 }
 

@@ -39,8 +39,7 @@ fn no_run_of_frames_exceeds_a_budget_however_late_the_log_commits_them() {
                 let weight = near(room.weight + last);
                 let mib = if reads_code { near(room.code_bytes + MAX_TX_CODE_BYTES) >> 20 } else { 0 };
                 let batch = reading(code..code + mib, &mut state);
-                budget.count_keys(&batch);
-                budget.spend(&batch, Load { weight, code_bytes: mib << 20 }, &state);
+                budget.spend(&batch, Load { weight, code_bytes: mib << 20 }).charge(&mut budget, &state);
                 let bytes = if compresses { 100 } else { weight::most_bytes(weight) };
                 (total, block, code) = (total + weight, block + bytes, code + mib);
                 in_flight.push_back(bytes);
@@ -67,8 +66,7 @@ fn fill(mut frame: impl FnMut(u64, &mut RecordHeader) -> Batch) -> u64 {
     let ((params, mut budget, mut committed), mut total) = (empty_slot(), 0);
     while let Some(Limits { load, .. }) = budget.limits(&params, &committed, Duration::ZERO) {
         let (batch, weight) = (frame(load.weight, &mut committed), load.weight + MAX_TX_CHAIN_WEIGHT);
-        budget.count_keys(&batch);
-        budget.spend(&batch, Load { weight, code_bytes: 0 }, &MemoryState::default());
+        budget.spend(&batch, Load { weight, code_bytes: 0 }).charge(&mut budget, &MemoryState::default());
         committed.frames += 1;
         total += weight;
     }
@@ -104,8 +102,7 @@ fn a_slot_holds_a_million_ordinary_transactions() {
         let (new, load) = (u64::from(frame) * 3_000.., Load { weight: 3_100_000, code_bytes: 0 });
         assert!(room.weight >= load.weight, "frame {frame} does not fit");
         let batch = listing((0..3_000).chain(new.take(3_000)));
-        budget.count_keys(&batch);
-        budget.spend(&batch, load, &MemoryState::default());
+        budget.spend(&batch, load).charge(&mut budget, &MemoryState::default());
         committed.frames += 1;
         committed.blocks[frame as usize % 3].bytes += 400_000;
     }
@@ -130,7 +127,7 @@ fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
     let limits = |budget: &Budget, committed: &_, until_seal| budget.limits(&params, committed, until_seal);
     assert_eq!(limits(&budget, &committed, SLOT).unwrap().transaction_gas, u64::MAX);
     while let Some(Limits { load, .. }) = limits(&budget, &committed, SLOT) {
-        budget.spend(&Batch::default(), load, &MemoryState::default());
+        budget.spend(&Batch::default(), load).charge(&mut budget, &MemoryState::default());
         committed.frames += 1;
     }
     assert!(budget.load.weight <= MAX_SLOT_WEIGHT / 2);
@@ -146,7 +143,9 @@ fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
 fn code_that_every_frame_runs_counts_once_a_slot() {
     let ((_, mut budget, _), mut state) = (empty_slot(), MemoryState::default());
     for _ in 0..1_000 {
-        budget.spend(&reading(0..8, &mut state), Load { weight: 0, code_bytes: 8 << 20 }, &state);
+        budget
+            .spend(&reading(0..8, &mut state), Load { weight: 0, code_bytes: 8 << 20 })
+            .charge(&mut budget, &state);
     }
     assert_eq!(budget.load.code_bytes, 8 << 20);
 }

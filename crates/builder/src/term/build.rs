@@ -68,7 +68,7 @@ impl Term {
         (now < until && !self.has_full_frame()).then_some(until)
     }
 
-    pub(super) fn has_full_frame(&self) -> bool {
+    pub fn has_full_frame(&self) -> bool {
         self.pool.lines.ready() >= FRAME_TRANSACTIONS
     }
 
@@ -227,7 +227,8 @@ impl Term {
         if executor.will_schedule(offer.transactions.len()) {
             offer.interleave();
         }
-        let (Outcome { batch, load, tape, wanted, .. }, Turn { mut settled, arrivals }) =
+        let gas_before = self.run.budget.gas();
+        let (Outcome { batch, load, tape, wanted, .. }, Turn { mut settled, submitters, arrivals }) =
             self.execute((head, executor, inbox), (offer, env, limits), now, effects);
         (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
         let dealt_with =
@@ -239,10 +240,9 @@ impl Term {
         }
         if !settled.included.is_empty() {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
-            let used = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
-            head.pace.spend(asked, used);
+            head.pace.spend(asked, self.run.budget.gas() - gas_before);
             self.pool.note_gas(&settled.included, &batch);
-            self.issue(head, (batch, load, tape), settled.included, now, effects);
+            self.issue(head, (batch, load, tape), (settled.included, submitters), now, effects);
         }
         for (pending, refusal) in settled.refused {
             self.outbox.refuse(pending, refusal);
@@ -281,18 +281,16 @@ impl Term {
         Some(Limits { time: FRAME_TIME, gas: limits.gas.saturating_sub(self.gas_for_redo()), ..limits })
     }
 
-    /// The view must have the batch's changes.
+    /// The view and the budget must have the batch.
     pub(super) fn issue(
         &mut self,
         head: &mut Head,
         (batch, load, tape): (Batch, Load, Tape),
-        included: Vec<Pending>,
+        (included, submitters): (Vec<Pending>, Submitters),
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        self.run.budget.spend(&batch, load, &head.view);
         self.pool.note_nonces(&included, &batch, now);
-        let submitters = Submitters::of(&included);
         self.run.frame_began = now;
         let id = self.outbox.issue(included, now);
         head.tapes.push(id.clone(), self.run.env.as_ref().expect("a slot is open"), tape, load);

@@ -2,6 +2,7 @@
 
 use super::Term;
 use crate::{
+    assembler::Submitters,
     budget::Budget,
     effect::Effect,
     executor::Executor,
@@ -13,7 +14,7 @@ use crate::{
     sequencer::Input,
     stage::Stage,
 };
-use flotilla_engine::{Limits, Outcome};
+use flotilla_engine::{Limits, Load, Outcome};
 use flotilla_protocol::{Batch, SlotEnv};
 use flotilla_view::{Fetched, View};
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use tokio::sync::oneshot;
 /// What became of the pool during a call to the engine.
 pub struct Turn {
     pub settled: Settled,
+    pub submitters: Submitters,
     /// New transactions of signers that were on offer. They have yet to be considered.
     pub arrivals: Vec<Pending>,
 }
@@ -52,7 +54,7 @@ impl Term {
             _ = judged.send(take(&mut outcome.left_out));
             if !outcome.batch.transactions.is_empty() {
                 let prefetched = take(&mut *prefetched.lock());
-                apply(&mut head.view, &mut budget, &outcome.batch, &prefetched);
+                apply(&mut head.view, &mut budget, (&outcome.batch, outcome.load), &prefetched);
             }
             outcome
         };
@@ -77,7 +79,8 @@ impl Term {
                 None
             })?;
             drop(signers);
-            Some(Turn { settled: self.pool.settle(offer, left_out, now), arrivals })
+            let settled = self.pool.settle(offer, left_out, now);
+            Some(Turn { submitters: Submitters::of(&settled.included), settled, arrivals })
         };
         let (outcome, turn) = head.overlap.join(offered.len(), on_state, on_pool);
         self.run.budget = budget;
@@ -87,8 +90,9 @@ impl Term {
     }
 }
 
-/// Gives a batch's keys to the view and the budget.
-pub fn apply(view: &mut View, budget: &mut Budget, batch: &Batch, prefetched: &[Fetched]) {
+/// Gives a batch to the view and the budget.
+pub fn apply(view: &mut View, budget: &mut Budget, (batch, load): (&Batch, Load), prefetched: &[Fetched]) {
     let changes = batch.changes.iter().map(|(chain, changes)| (*chain, changes));
-    Stage::Writes.time(|| view.apply_while(changes, prefetched, || budget.count_keys(batch)));
+    let code = Stage::Writes.time(|| view.apply_while(changes, prefetched, || budget.spend(batch, load)));
+    code.charge(budget, view);
 }

@@ -218,8 +218,8 @@ impl Term {
         self.run.redo_cursor = redo.queue.cursor();
         self.pool.redo_reached(self.run.redo_cursor);
         metrics::counter!("flotilla_builder_redone_total").increment(places as u64);
-        apply(&mut head.view, &mut self.run.budget, &batch, &[]);
-        self.issue(head, (batch, load, tape), Vec::new(), now, effects);
+        apply(&mut head.view, &mut self.run.budget, (&batch, load), &[]);
+        self.issue(head, (batch, load, tape), Default::default(), now, effects);
         if is_finished {
             tracing::info!(transactions = self.run.redo_cursor, "redone");
             (self.run.redo, self.trusted) = (None, None);
