@@ -21,7 +21,7 @@ const REQUESTS_A_SECOND: u32 = 12_000;
 /// However few nodes there are, a group's paced requests are this far apart.
 const LEAST_GAP: Duration = Duration::from_millis(1);
 /// Nor are they further apart than this, even over that budget. Most transactions may have a cold key to wait for.
-const LONGEST_GAP: Duration = Duration::from_millis(10);
+const LONGEST_GAP: Duration = Duration::from_millis(4);
 /// One reader may repeat a request this often, after a burst of so many.
 const REPEAT_GAP: Duration = Duration::from_millis(1);
 const REPEAT_BURST: u32 = 128;

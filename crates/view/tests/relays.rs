@@ -373,7 +373,7 @@ async fn polls_connect_three_relays_to_each_group_and_then_ask_few_nodes_at_a_ti
 #[tokio::test(start_paused = true)]
 async fn paced_reads_go_at_once_when_few_and_keep_to_a_budget_when_many() {
     for (keys_a_ms, longest, most_calls) in
-        [(1, 6, 1_300), (14, 15, 12_000 + 3_000), (200, 15, 102 * (256 + 16))]
+        [(1, 6, 1_300), (14, 9, 13_000 + 4_000), (200, 9, 252 * (256 + 16))]
     {
         let rig = Rig::new(512, 2);
         let read = async |ms: u64| {
