@@ -126,7 +126,6 @@ impl Pool {
             Offer { turns: Vec::with_capacity(senders.min(FRAME_TRANSACTIONS)), gas, ..Offer::default() };
         for (line, quota) in order {
             let (first, start) = (offer.turns.len(), offer.len);
-            self.preload(line, quota.min(FRAME_TRANSACTIONS.saturating_sub(start)));
             let room = |offer: &Offer| quota - (offer.len - start);
             while room(&offer) > 0
                 && !offer.is_full()
@@ -146,15 +145,6 @@ impl Pool {
         }
         self.lines.is_turn_running = true;
         offer
-    }
-
-    /// Reads the queues at the front of a line. In tight loops the waits for their memory overlap.
-    fn preload(&mut self, line: LineId, most: usize) {
-        let Senders { resumed, fresh, .. } = self.lines.queue(line);
-        let tickets = resumed.iter().chain(&*fresh).take(most);
-        let queues = Vec::from_iter(tickets.filter_map(|ticket| self.queues.get(&ticket.sender)));
-        let firsts = queues.iter().map(|queue| &queue.transactions[0]);
-        black_box(firsts.fold(0, |sum, it| sum ^ it.sessions[0] ^ it.nonce ^ u64::from(it.size)));
     }
 
     /// Adds up to `most` more of one sender's transactions.
