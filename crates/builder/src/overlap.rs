@@ -9,8 +9,8 @@ use tokio::sync::{mpsc, oneshot};
 
 /// The engine runs on this stack.
 pub const STACK_BYTES: usize = 64 << 20;
-/// Work on fewer transactions is not worth waking a thread for.
-const LEAST_TRANSACTIONS: usize = 192;
+/// With fewer, the overlap saves less than its two wake-ups can cost on a virtual machine.
+const LEAST_TRANSACTIONS: usize = 1024;
 
 /// The default has no thread, so that a simulation repeats itself.
 #[derive(Default)]
