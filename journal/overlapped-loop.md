@@ -47,7 +47,7 @@ We blame wake-ups, which take up to a millisecond on a parked virtual core. So o
 |---|---|
 | Four runtime workers, not two, since they also predict small batches | At the cap on rented machines, cold reads took 15 to 17 ms against 19 to 24. Not timed alone |
 | The gate's tables hold hashes, and a batch lists its keys once | Its two largest items fell from 1.0 to 0.7 µs |
-| A builder that is alone touches its cache's memory in the background, once it has outgrown its first GiB | Clearing pages was 5% of the loop's thread, and is gone from the top of its profile |
+| A builder that is alone touches its cache's memory in the background, once it has outgrown its first GiB | **Worse.** Clearing pages was 5% of the loop's thread. But while 8 GiB were touched on a rented machine, a call to the engine went from 2.2 to 7.8 ms, and 2% were refused at 40,000. Removed in "do not touch a builder's cache ahead under load" |
 | Predicted keys gather for 4 ms, not 10 | A cold read took 13 to 18 ms at full size, with chain nodes 7% busy. On the simulated network the longest falls from 15 to 9 ms. It costs up to 2,400 more packets a second at the builder, which is away from the aim of 4,000 |
 
 ## Refusals that were not needed

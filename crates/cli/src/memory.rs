@@ -1,11 +1,8 @@
 //! This process's memory.
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
-use std::{hint::black_box, io, thread, time::Duration};
+use std::{hint::black_box, io, thread};
 use sysinfo::{Error, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-
-/// A process that has grown by this much has used up what was touched for it.
-const GROWTH_BYTES: u64 = 256 << 20;
 
 /// How much it may count on, in bytes: the least of the machine's memory and the limits of the control groups that the process is in.
 pub fn limit() -> Result<u64, Error> {
@@ -28,30 +25,10 @@ pub fn keep_freed() {
 pub fn warm(cluster: &Cluster, spec: &NodeSpec) -> io::Result<()> {
     let is_alone = cluster.nodes.iter().filter(|node| node.host == spec.host).count() == 1;
     let mib = warm_mib(spec.role, spec.cache_mib, is_alone);
-    // A builder's cache grows for minutes, and each fresh page holds up a frame. One that stays small is left small.
-    let later_mib = (is_alone && spec.role == Role::Builder).then_some(spec.cache_mib);
-    let work = move || {
-        touch(mib);
-        later_mib.filter(|_| await_growth(GROWTH_BYTES).is_some()).into_iter().for_each(touch);
-    };
     if mib > 0 {
-        thread::Builder::new().name("warm".into()).spawn(work)?;
+        thread::Builder::new().name("warm".into()).spawn(move || touch(mib))?;
     }
     Ok(())
-}
-
-fn await_growth(bytes: u64) -> Option<()> {
-    let (mut system, own) = (System::new().ok()?, Pid::from_u32(std::process::id()));
-    let mut resident = || {
-        let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, memory);
-        Some(system.process(own)?.memory())
-    };
-    let before = resident()?;
-    while resident()? < before + bytes {
-        thread::sleep(Duration::from_secs(1));
-    }
-    Some(())
 }
 
 /// The blocks must be small enough to lie side by side. mimalloc rounds large ones up to whole chunks of 32 MiB, and
