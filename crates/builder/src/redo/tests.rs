@@ -192,6 +192,22 @@ fn a_builder_suspects_what_its_predecessor_could_have_reached() {
 }
 
 #[test]
+fn a_second_reorg_needs_no_trial_once_the_suspects_are_redone() {
+    let mut bench = Bench { commits: true, ..Bench::new() };
+    bench.reorg(2 * RUN_AHEAD);
+    bench.take_over();
+    let invalid = |start| Source { start, content: Content::Competing(Bytes::new()) };
+    let suspects = Chunk::of(&Vec::from_iter((0..RUN_AHEAD).map(invalid)), ChainIds::TEST, &Arc::default());
+    bench.handle(Input::Run(RunNews::Redo(suspects)));
+    while bench.cursor < RUN_AHEAD {
+        bench.submit([]);
+    }
+    bench.submit([]);
+    bench.reorg(3 * RUN_AHEAD);
+    assert_eq!(bench.suspects(), 0);
+}
+
+#[test]
 fn a_standby_reads_the_newest_redos_keys_before_it_takes_over() {
     let length = |start: &Option<RedoStart>| start.as_ref().map(|start| start.redo.transactions());
     let mut bench = Bench::new();

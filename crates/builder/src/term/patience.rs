@@ -17,6 +17,9 @@ const LATE_BACKLOG: Duration = Duration::from_secs(2);
 impl Term {
     /// Lets sends wait for a redo, and for the backlog that it leaves, for as long as both will end in time.
     pub(super) fn follow_redo(&mut self, head: &Head, now: Instant) {
+        // Once the log has what its predecessor could have reached, a further reorg brings no suspect back.
+        self.trusted =
+            self.trusted.map(|trusted| if head.redo_left() <= trusted { u64::MAX } else { trusted });
         let (left, tuning) = (self.run.redo.as_ref().map(Redoing::left), self.gauge.tuning);
         let is_drained = left.is_none() && self.pool.runnable() < FRAME_TRANSACTIONS;
         if is_drained && self.gauge.is_holding {
