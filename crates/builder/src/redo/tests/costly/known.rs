@@ -2,10 +2,14 @@
 
 use super::*;
 
+fn walks() -> Vec<(Arc<Transaction>, u64)> {
+    (10..90).map(|user| (call(user, 0, WALKER), 200_000)).collect()
+}
+
 #[test]
 #[should_panic(expected = "K17:")]
 fn known_k17_a_redo_of_calls_whose_cold_keys_all_follow_from_each_other_ends_in_seventeen_seconds() {
-    let owed = Vec::from_iter((10..90).map(|user| (call(user, 0, WALKER), 200_000)));
+    let owed = walks();
     let mut bench = redo_on(Bench::with(Executor::counting), &owed);
     bench.run_for(17.0);
     assert!(bench.is_redone(), "K17: {} of {} are redone", bench.executed.len(), owed.len());
@@ -20,6 +24,16 @@ fn known_k32_a_takeover_just_after_a_reorg_serves_strangers_however_long_its_fra
     bench.submit([&send]);
     bench.run_for(2.0);
     assert_eq!(bench.executed, [send.hash], "K32: nothing passes until the redo's keys are known");
+}
+
+#[test]
+#[should_panic(expected = "K37:")]
+fn known_k37_a_resend_of_a_revoked_transaction_has_its_receipt_in_ten_seconds() {
+    let owed = walks();
+    let mut bench = redo_on(Bench::with(Executor::counting), &owed);
+    bench.submit([&owed[79].0]);
+    bench.run_for(10.0);
+    assert!(bench.executed.contains(&owed[79].0.hash), "K37: it was only told that it awaits the redo");
 }
 
 /// One of its causes. No rate can be shown in the bench's time.
