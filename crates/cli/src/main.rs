@@ -6,6 +6,7 @@
 extern crate anstream;
 
 mod alloc;
+mod allocator;
 mod archives;
 mod cluster_dir;
 mod commands;
@@ -28,7 +29,7 @@ use clap::Parser;
 use commands::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// One transaction reads and writes 64 EVM chains as if they were one.
 #[derive(Parser)]
