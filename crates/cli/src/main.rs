@@ -6,7 +6,6 @@
 extern crate anstream;
 
 mod alloc;
-mod allocator;
 mod archives;
 mod cluster_dir;
 mod commands;
@@ -29,7 +28,7 @@ use clap::Parser;
 use commands::*;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// One transaction reads and writes 64 EVM chains as if they were one.
 #[derive(Parser)]
