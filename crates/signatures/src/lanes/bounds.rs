@@ -105,12 +105,11 @@ fn every_formula_takes_any_elements_to_elements() {
 fn formulas_keep_their_bounds<const ROUNDS: bool>(any: Element<Interval<ROUNDS>>) {
     let (point, mut doubled) = (Affine { x: any, y: any }, Jacobian { x: any, y: any, z: any });
     let (mut sum, rescaled) = (doubled, point.rescaled(any));
-    let (of_doubling, affine_sum) = (doubled.double(), point.plus(&point, any));
-    let of_pairs = [of_doubling, point.run_to(&point), affine_sum.x, affine_sum.y];
+    doubled.double();
     let ratio = sum.add(&point);
     let of_field = [any * any, any.squared(), -any, y_at(any), any.constant(U256::MAX)];
     let of_points = [doubled.x, doubled.y, doubled.z, sum.x, sum.y, sum.z, ratio, rescaled.x, rescaled.y];
-    for Element(limbs) in of_field.into_iter().chain(of_points).chain(of_pairs) {
+    for Element(limbs) in of_field.into_iter().chain(of_points) {
         assert!(limbs.iter().zip(LARGEST).all(|(limb, largest)| limb.most <= largest), "{limbs:x?}");
     }
 }

@@ -18,7 +18,6 @@ mod field;
 mod fma;
 mod ifma;
 mod multiply;
-mod pairs;
 mod point;
 mod word;
 
@@ -27,14 +26,10 @@ use alloy_primitives::{B256, U256};
 use ark_ec::{CurveGroup, PrimeGroup};
 use ark_ff::batch_inversion;
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
-use digits::{Halves, PLACES, WIDTH, checked_halves};
-use multiply::{G_TERMS, POINTS, add, add_places, lay_out, load, pairs, select_terms, store};
-use pairs::add_pairs;
+use digits::{Halves, checked_halves};
+use multiply::{add, add_generator_multiples, load, multiples, store};
 use std::{array::from_fn, sync::LazyLock};
 use word::Vector;
-
-/// Their points fit a core's own cache.
-const SUMS_AT_ONCE: usize = 32;
 
 struct Blinds {
     /// Of the isomorphic curve.
@@ -89,11 +84,12 @@ struct Sum {
 fn keys_in<V: Vector<N>, const N: usize>(any: V, batch: &[Signed]) -> Vec<Option<Affine>> {
     let sums = sums(batch, nonce_points(any, batch));
     let mut found = Vec::with_capacity(sums.len());
-    for sums in sums.chunks(SUMS_AT_ONCE) {
-        any.compiled(
+    for group in sums.chunks(N) {
+        let [x, y, z] = any.compiled(
             #[inline(always)]
-            || add_up(any, sums, &mut found),
+            || add_up(any, group),
         );
+        found.extend((0..group.len()).map(|lane| jacobian([x[lane], y[lane], z[lane]])));
     }
     // A lane that met an exceptional addition has a Z of zero, and so comes out as the identity.
     let mut keys = vec![None; batch.len()];
@@ -103,39 +99,17 @@ fn keys_in<V: Vector<N>, const N: usize>(any: V, batch: &[Signed]) -> Vec<Option
     keys
 }
 
-/// The sums of one batch, in groups of one to a lane. They share each round's inversion.
+/// Each sum's Jacobian coordinates.
 #[inline(always)]
-fn add_up<V: Vector<N>, const N: usize>(any: V, sums: &[Sum], found: &mut Vec<Projective>) {
-    let groups = sums.len().div_ceil(N);
-    let (mut points, mut zs) =
-        (Vec::with_capacity(groups * (POINTS + 2 * PLACES)), Vec::with_capacity(groups));
-    let (scale, [x, y]) = (load(any, [BLINDS.scale; N]), BLINDS.offset_point);
-    let offset = point::Affine { x: scale.constant(x), y: scale.constant(y) };
-    for group in sums.chunks(N) {
-        let x = load(any, fill(group, |sum| scalar::word(sum.point.x)));
-        let y = load(any, fill(group, |sum| scalar::word(sum.point.y)));
-        let of_generator = fill(group, |sum| scalar::word(sum.of_generator));
-        zs.push(lay_out(&mut points, point::Affine { x, y }.rescaled(scale), of_generator) * scale);
-    }
-    for round in 0..WIDTH {
-        let of_group = |group: usize| pairs(round).map(move |pair| pair.map(|place| group * POINTS + place));
-        let mut pairs = Vec::from_iter((0..groups).flat_map(of_group));
-        if round == WIDTH - 1 {
-            for (number, group) in sums.chunks(N).enumerate() {
-                select_terms(&mut points, number * POINTS, fill(group, |sum| &sum.of_point));
-            }
-            pairs.extend((groups * POINTS..points.len()).step_by(2).map(|place| [place, place + 1, place]));
-        }
-        add_pairs(any, &mut points, &pairs);
-    }
-    for (number, group) in sums.chunks(N).enumerate() {
-        let mut total = add_places(&points[groups * POINTS + number * 2 * PLACES..]);
-        total.z = total.z * zs[number];
-        add(&mut total, &offset);
-        add(&mut total, &points[number * POINTS + G_TERMS]);
-        let [x, y, z] = [store(total.x), store(total.y), store(total.z)];
-        found.extend((0..group.len()).map(|lane| jacobian([x[lane], y[lane], z[lane]])));
-    }
+fn add_up<V: Vector<N>, const N: usize>(any: V, group: &[Sum]) -> [[U256; N]; 3] {
+    let x = load(any, fill(group, |sum| scalar::word(sum.point.x)));
+    let y = load(any, fill(group, |sum| scalar::word(sum.point.y)));
+    let (scale, [offset_x, offset_y]) = (x.constant(BLINDS.scale), BLINDS.offset_point);
+    let mut total = multiples(point::Affine { x, y }.rescaled(scale), fill(group, |sum| &sum.of_point));
+    total.z = total.z * scale;
+    add(&mut total, &point::Affine { x: x.constant(offset_x), y: x.constant(offset_y) });
+    add_generator_multiples(&mut total, fill(group, |sum| scalar::word(sum.of_generator)));
+    [store(total.x), store(total.y), store(total.z)]
 }
 
 /// Leaves out the signatures that are out of range, or name no point.

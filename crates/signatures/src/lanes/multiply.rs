@@ -3,7 +3,6 @@
 use super::{
     digits::{BETA, Digit, Halves, Odd, PLACES, WIDTH},
     field::{Element, limbs, number},
-    pairs::Pair,
     point::{Affine, Jacobian},
     word::Vector,
 };
@@ -11,11 +10,7 @@ use crate::scalar;
 use alloy_primitives::U256;
 use ark_ec::{AdditiveGroup, CurveGroup, PrimeGroup};
 use ark_secp256k1::Projective;
-use std::{
-    array::from_fn,
-    iter::{repeat_n, successors},
-    sync::LazyLock,
-};
+use std::{array::from_fn, iter::successors, sync::LazyLock};
 
 const ODD_DIGITS: usize = 1 << (WIDTH - 1);
 
@@ -23,13 +18,6 @@ const ODD_DIGITS: usize = 1 << (WIDTH - 1);
 const G_WIDTH: usize = 8;
 const G_PLACES: usize = 256usize.div_ceil(G_WIDTH);
 const G_ODD_DIGITS: usize = 1 << (G_WIDTH - 1);
-
-/// Each group of signatures has this many points: the odd multiples of `R`, then `2R`, `4R` and so on, then the terms for `G`.
-pub const POINTS: usize = G_TERMS + G_PLACES;
-const POWERS: usize = ODD_DIGITS;
-/// Their sum ends up here.
-pub const G_TERMS: usize = POWERS + WIDTH - 1;
-const _: () = assert!(G_PLACES == 1 << WIDTH);
 
 /// The limbs of x and y for every digit in every place, so that no doubling is needed.
 static GENERATOR_TABLE: LazyLock<Vec<[[u64; 5]; 2]>> = LazyLock::new(|| {
@@ -54,70 +42,64 @@ pub fn store<V: Vector<N>, const N: usize>(element: Element<V>) -> [U256; N] {
     from_fn(|lane| number(limbs.map(|limb| limb[lane])))
 }
 
-/// Appends a group's [`POINTS`], given its `R` and the scalars for `G`. Returns the z that the multiples of `R` share.
-///
-/// Without their z they are affine points of a curve with another `b`, where the same formulas hold. So a sum of
-/// them only takes that z as a factor at the end.
+/// `scalars[lane] · point`.
 #[inline(always)]
-pub fn lay_out<V: Vector<N>, const N: usize>(
-    points: &mut Vec<Affine<V>>,
-    point: Affine<V>,
-    of_generator: [U256; N],
-) -> Element<V> {
-    let (mut last, mut powers, mut ratios) = (point.jacobian(), [point; WIDTH], [point.x; WIDTH]);
-    for power in 1..WIDTH {
-        ratios[power] = double(&mut last, 1);
-        powers[power] = Affine { x: last.x, y: last.y };
+pub fn multiples<V: Vector<N>, const N: usize>(point: Affine<V>, scalars: [&Halves; N]) -> Jacobian<V> {
+    let (table, shared_z) = odd_multiples(point);
+    let (beta, mut tables) = (point.x.constant(BETA), [table; 2]);
+    for entry in &mut tables[1] {
+        entry.x = entry.x * beta;
     }
-    let mut to_last = point.x.constant(U256::ONE);
-    for power in (1..WIDTH).rev() {
-        to_last = to_last * ratios[power];
-        powers[power - 1] = powers[power - 1].rescaled(to_last);
+    let digits = |half: usize, place: usize| from_fn(|lane| scalars[lane][half][place]);
+    let mut total = select(&tables[0], digits(0, PLACES - 1)).jacobian();
+    for place in (0..PLACES).rev() {
+        if place + 1 < PLACES {
+            double(&mut total, WIDTH);
+            add(&mut total, &select(&tables[0], digits(0, place)));
+        }
+        add(&mut total, &select(&tables[1], digits(1, place)));
     }
-    points.extend(repeat_n(powers[0], POWERS));
-    points.extend(&powers[1..]);
-    let (scalars, any, table) = (of_generator.map(Odd::whole), point.x.0[0], &GENERATOR_TABLE[..]);
-    for place in 0..G_PLACES {
+    Jacobian { z: total.z * shared_z, ..total }
+}
+
+/// Adds `scalars[lane] · G`.
+#[inline(always)]
+pub fn add_generator_multiples<V: Vector<N>, const N: usize>(total: &mut Jacobian<V>, scalars: [U256; N]) {
+    let (scalars, any, table) = (scalars.map(Odd::whole), total.x.0[0], &GENERATOR_TABLE[..]);
+    // All are fetched before the first is needed, so that their cache misses overlap.
+    let mut terms = [Affine { x: total.x, y: total.y }; G_PLACES];
+    for (place, term) in terms.iter_mut().enumerate() {
         let digits: [_; N] = from_fn(|lane| scalars[lane].digit::<G_WIDTH, G_PLACES>(place));
         let row = &table[place * G_ODD_DIGITS..];
         let axis = |axis: usize| from_fn(|lane| &row[usize::from(digits[lane].index)][axis]);
-        points.push(with_signs(Affine { x: transpose(any, axis(0)), y: transpose(any, axis(1)) }, digits));
+        *term = with_signs(Affine { x: transpose(any, axis(0)), y: transpose(any, axis(1)) }, digits);
     }
-    last.z
+    for term in &terms {
+        add(total, term);
+    }
 }
 
-/// The sums to make in one of [`WIDTH`] rounds. Each halves the terms for `G`. All but the last double the odd multiples of `R`.
-pub fn pairs(round: usize) -> impl Iterator<Item = Pair> {
-    let (known, terms) = ((1 << round) % ODD_DIGITS, G_PLACES >> (round + 1));
-    let multiples = (0..known).map(move |place| [place, POWERS + round, known + place]);
-    multiples.chain((G_TERMS..G_TERMS + terms).map(move |place| [place, place + terms, place]))
-}
-
-/// Appends two terms for each place of the scalars for `R`, once the group that starts at `first` has its odd multiples.
+/// The x and y of `point`, `3·point`, `5·point` and so on, and the z that they all share.
+///
+/// Without their z they are affine points of a curve with another `b`, where the same formulas hold. So a sum of
+/// them needs no inversion, and only takes that z as a factor at the end.
 #[inline(always)]
-pub fn select_terms<V: Vector<N>, const N: usize>(
-    points: &mut Vec<Affine<V>>,
-    first: usize,
-    scalars: [&Halves; N],
-) {
-    let mut tables = [*points[first..].first_chunk::<ODD_DIGITS>().expect("a group starts there"); 2];
-    for entry in &mut tables[1] {
-        entry.x = entry.x * entry.x.constant(BETA);
+fn odd_multiples<V: Vector<N>, const N: usize>(point: Affine<V>) -> ([Affine<V>; ODD_DIGITS], Element<V>) {
+    let mut twice = point.jacobian();
+    double(&mut twice, 1);
+    let (first, step) = (point.rescaled(twice.z), Affine { x: twice.x, y: twice.y });
+    let mut last = first.jacobian();
+    let (mut table, mut ratios) = ([first; ODD_DIGITS], [last.z; ODD_DIGITS]);
+    for index in 1..ODD_DIGITS {
+        ratios[index] = add(&mut last, &step);
+        table[index] = Affine { x: last.x, y: last.y };
     }
-    for term in 0..2 * PLACES {
-        points.push(select(&tables[term % 2], from_fn(|lane| scalars[lane][term % 2][term / 2])));
+    let mut to_last = ratios[0];
+    for index in (1..ODD_DIGITS).rev() {
+        to_last = to_last * ratios[index];
+        table[index - 1] = table[index - 1].rescaled(to_last);
     }
-}
-
-/// The multiple of `R`, once the first of each place's two terms is their sum.
-#[inline(always)]
-pub fn add_places<V: Vector<N>, const N: usize>(terms: &[Affine<V>]) -> Jacobian<V> {
-    let mut total = terms[2 * (PLACES - 1)].jacobian();
-    for place in (0..PLACES - 1).rev() {
-        double(&mut total, WIDTH);
-        add(&mut total, &terms[2 * place]);
-    }
-    total
+    (table, last.z * twice.z)
 }
 
 #[inline(always)]
@@ -155,17 +137,14 @@ fn transpose<V: Vector<N>, const N: usize>(any: V, lanes: [&[u64; 5]; N]) -> Ele
 
 // One copy of each formula, so that the main loop fits the instruction cache.
 
-/// Returns the last ratio of a new z to the old.
 #[inline(always)]
-fn double<V: Vector<N>, const N: usize>(point: &mut Jacobian<V>, times: usize) -> Element<V> {
+fn double<V: Vector<N>, const N: usize>(point: &mut Jacobian<V>, times: usize) {
     point.x.0[0].compiled(
         #[inline(always)]
         || {
-            let mut ratio = point.z;
             for _ in 0..times {
-                ratio = point.double();
+                point.double();
             }
-            ratio
         },
     )
 }

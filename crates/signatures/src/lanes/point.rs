@@ -35,37 +35,20 @@ impl<W: Word> Affine<W> {
         let squared = ratio.squared();
         Self { x: self.x * squared, y: self.y * ratio * squared }
     }
-
-    #[inline(always)]
-    pub fn run_to(&self, other: &Self) -> Element<W> {
-        other.x.loose().minus(self.x.loose(), 2).tight()
-    }
-
-    /// The sum, given the inverse of the [run](Self::run_to) to `other`.
-    #[inline(always)]
-    pub fn plus(&self, other: &Self, over_run: Element<W>) -> Self {
-        let slope = other.y.loose().minus(self.y.loose(), 2).tight() * over_run;
-        let x = slope.squared().loose().minus(self.x.loose() + other.x.loose(), 3);
-        let back = self.x.loose().minus(x, 5).tight();
-        Self { x: x.tight(), y: (slope * back).loose().minus(self.y.loose(), 2).tight() }
-    }
 }
 
 impl<W: Word> Jacobian<W> {
-    /// Returns the ratio of the new z to the old.
     #[inline(always)]
-    pub fn double(&mut self) -> Element<W> {
+    pub fn double(&mut self) {
         let Self { x, y, z } = *self;
         let (xx, yy) = (x.squared().loose(), y.squared());
         let slope = (xx.shift_left(1) + xx).tight();
         let (s, slope_squared) = ((x * yy).loose().shift_left(2), slope.squared().loose());
         let yyyy = yy.squared().loose();
-        let ratio = y.loose().shift_left(1).tight();
-        self.z = z * ratio;
+        self.z = z * y.loose().shift_left(1).tight();
         self.x = slope_squared.minus(s.shift_left(1), 9).tight();
         let s_minus_x = (s.shift_left(1) + s).minus(slope_squared, 2).tight();
         self.y = (slope * s_minus_x).loose().minus(yyyy.shift_left(3), 9).tight();
-        ratio
     }
 
     /// Returns the ratio of the new z to the old. If the points have the same x, the formula does not apply. z then
