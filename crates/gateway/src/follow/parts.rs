@@ -102,3 +102,36 @@ fn outline_run(frame: &Frame, run: Range<usize>) -> Vec<Outline> {
     };
     frame.header.parts.iter().zip(&frame.body).take(run.end).skip(run.start).map(outline).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_log::testing::made_up_frame;
+    use flotilla_protocol::{Chain, Params, Part, RecordHeader, Tip};
+    use futures::executor::block_on;
+
+    #[test]
+    fn a_committed_frame_gets_what_was_read_early_of_itself_and_not_of_a_rival() {
+        let (params, chain) = (Params::default(), Chain::new(1).unwrap());
+        let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
+        let rival = |_| {
+            let dropped = (0..2_000).map(|_| rand::random::<[u8; 32]>().into()).collect();
+            made_up_frame(
+                &mut tip.clone(),
+                1,
+                0,
+                [(chain, Part { dropped, ..Part::new(chain, 0) }.encode().1.0)],
+            )
+        };
+        let (outliners, rivals) =
+            (Outliners::start(1).unwrap(), Vec::from_iter((0..=EARLY_FRAMES).map(rival)));
+        rivals.iter().for_each(|frame| outliners.expect(frame));
+        for (earlier, frame) in rivals.into_iter().enumerate().rev() {
+            assert_eq!(
+                block_on(outliners.outline(frame.clone())).unwrap(),
+                [frame.body[0].outline().unwrap()]
+            );
+            assert_eq!(outliners.early.lock().len(), earlier);
+        }
+    }
+}
