@@ -29,3 +29,9 @@ A foreign end stops the log. With no proof either way it serves, keeps its recor
 **Tests.** `a_log_stops_at_a_shorter_history_on_its_own_branch` was the expected failure. `a_log_serves_but_writes_to_no_archive_whose_end_no_hashes_reach` is new.
 
 **Cost.** A lone archive that is put back from a backup older than every chain node's headers now needs the operator. Its records could not be read before either.
+
+## A mount that is swapped while the log runs
+
+The proof ran only at a start. A running log whose mount became its copy's archive added its own records there, filled the gap, and then replaced the copy's records as damaged, keeping their bytes aside.
+
+The same proof now runs on the writing node before each record is archived or mended. It runs again before a record counts as archived, so one that slipped in during a swap does not make the archive pass. That is two more header reads a slot in each archive. `status` reports a failure of it.

@@ -25,13 +25,15 @@ pub fn add_to(cluster: &mut Cluster, data_dir: &Path) -> Result<()> {
 /// Never returns.
 pub async fn keep(node: Node) {
     let (log, mut kept) = (LogClient::new(&node.net, node.cluster.clone()), Vec::new());
+    let mut has_file = node.data_dir.join(FILE).exists();
     loop {
         tokio::time::sleep(shared_interval(INTERVAL, node.cluster.with_role(node.spec.role).count())).await;
         let Ok(nodes) = log.log_nodes().await else { continue };
         let voters = Vec::from_iter(nodes.voters().map(|voter| voter.address.clone()));
-        if voters != kept && voters.iter().any(|voter| node.cluster.node(&voter.name).is_none()) {
+        let is_needed = has_file || voters.iter().any(|voter| node.cluster.node(&voter.name).is_none());
+        if is_needed && voters != kept {
             files::keep_json(node.data_dir.join(FILE), voters.clone()).await;
-            kept = voters;
+            (kept, has_file) = (voters, true);
         }
     }
 }

@@ -74,3 +74,18 @@ fn a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
     cluster.gateway(0).reaches("final", &signed);
     assert_eq!(cluster.status()["branch"], 1);
 }
+
+#[test]
+fn a_restore_waits_for_a_voter_that_its_config_lacks() {
+    let mut cluster = Cluster::up(&["--chains=2", "--slot-ms=200", "--chain-nodes=2", "--log-nodes=4"]);
+    exits(0, &mut cluster.command(&["voters", "add", "log-3"]));
+    until("a slot is archived", || (cluster.status()["archived_slot"].as_u64()? > 0).then_some(()));
+    assert!(cluster.stop());
+    let path = cluster.dir.path().join("config.toml");
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config["nodes"].as_array_mut().unwrap().retain(|node| node["name"].as_str() != Some("log-3"));
+    fs::write(path, config.to_string()).unwrap();
+    let refusal = exits(1, &mut cluster.command(&["restore", "--replace-log"]));
+    assert!(refusal.contains("log-3"), "{refusal}");
+    exits(0, &mut cluster.command(&["restore", "--replace-log", "--without=log-3"]));
+}

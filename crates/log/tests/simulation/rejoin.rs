@@ -201,11 +201,6 @@ fn a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt() {
     });
 }
 
-async fn stop(world: &mut World, name: &Name) {
-    world.ready[name].stop().await;
-    world.cut_power(name);
-}
-
 #[test]
 fn a_bare_quorum_serves_again_after_each_of_its_voters_is_stopped_and_started() {
     for_seeds(seeds(0..12), async |dice| {
@@ -214,7 +209,7 @@ fn a_bare_quorum_serves_again_after_each_of_its_voters_is_stopped_and_started() 
         dead.iter().for_each(|name| world.cut_power(name));
         world.calm();
         for name in quorum {
-            stop(&mut world, name).await;
+            world.stop(name).await;
             sleep(dice.millis(3000)).await;
             world.start(name);
             let receipts = world.oracle.lock().receipts.len();
@@ -231,7 +226,7 @@ fn an_old_disk_waits_for_the_voter_that_has_its_entries_though_it_once_stopped_i
         let (mut world, logs) = leave_behind(dice, 3).await;
         let [ahead, forgetful, behind] = &logs[..] else { unreachable!() };
         connect_only(&world, &[(forgetful, behind)]);
-        stop(&mut world, forgetful).await;
+        world.stop(forgetful).await;
         let backup = world.disks[forgetful].lock().files.clone();
         world.settle().await;
 

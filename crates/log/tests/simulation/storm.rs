@@ -65,6 +65,10 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
                 (platter.sync_ms, platter.nearly_full) = (dice.pick(&[20, 100, 1000]), dice.chance(0.4));
             }
             12 | 13 => inject_reorgs(world),
+            14 => {
+                world.stop(&target).await;
+                world.start(&target);
+            }
             _ => {}
         }
         sleep(dice.millis(1200)).await;

@@ -136,6 +136,14 @@ impl World {
         self.running.insert(name.clone(), tokio::spawn(run));
     }
 
+    /// As at SIGTERM.
+    pub async fn stop(&mut self, name: &Name) {
+        if self.running.contains_key(name) {
+            self.ready[name].stop().await;
+            self.cut_power(name);
+        }
+    }
+
     pub fn cut_power(&mut self, name: &Name) {
         self.assert_running();
         if let Some(task) = self.running.remove(name) {
