@@ -43,6 +43,7 @@ fn main() {
     tests.push(Trial::test("upgrade::next-release", || {
         passes(Command::new("nice").arg("tests/next-release.py"))
     }));
+    tests.push(Trial::test("timed::always-on", is_always_on));
     tests.push(timed("every-kind", bench("every-kind", &[])));
     // Full-size workloads, at a fortieth of their rates. Only the first has faults that must keep their distances.
     tests.push(timed("scaled::pile-up", bench("pile-up", &["--scale", "0.025"])));
@@ -104,11 +105,24 @@ fn clients(start: &str, file: &str) -> Result<(), Failed> {
     )
 }
 
-fn serves_everything(name: &str) -> Result<(), Failed> {
+fn report_of(workload: &str, flags: &[&str]) -> Result<Value, Failed> {
     let report = tempfile::NamedTempFile::new()?;
-    let flags = ["--scale", "0.01", "--seconds", "2", "--slot-ms", "500", "--report"];
-    passes(bench(&format!("real/{name}"), &flags).arg(report.path()))?;
-    let report: Value = serde_json::from_slice(&fs::read(report.path())?)?;
+    passes(bench(workload, flags).arg("--report").arg(report.path()))?;
+    Ok(serde_json::from_slice(&fs::read(report.path())?)?)
+}
+
+fn is_always_on() -> Result<(), Failed> {
+    let report = report_of("always-on", &["--zones", "3", "--log-nodes", "5"])?;
+    let (gap, last_fault) =
+        (&report["longest_receipt_gap_ms"], report["faults"].as_array().unwrap().last().unwrap());
+    assert!(gap.as_u64().unwrap() <= 2_000, "no receipt came for {gap} ms");
+    assert!(last_fault["at_s"].as_f64().unwrap() + 5.0 < report["seconds"].as_f64().unwrap(), "{last_fault}");
+    Ok(())
+}
+
+fn serves_everything(name: &str) -> Result<(), Failed> {
+    let report =
+        report_of(&format!("real/{name}"), &["--scale", "0.01", "--seconds", "2", "--slot-ms", "500"])?;
     let count = |field: &str| report[field].as_u64().unwrap();
     assert_eq!((count("refused"), count("unplanned_reverts")), (0, 0));
     assert!(count("succeeded") > count("sent") / 2);
