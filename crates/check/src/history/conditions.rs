@@ -81,9 +81,14 @@ impl<'a> Conditions<'a> {
         })
     }
 
+    /// Whether the operator may have had sends refused during this span. Each must still have its outcome in time.
+    pub fn is_paused(&self, span: &Range<Micros>) -> bool {
+        self.history.faults.iter().any(|fault| fault.kind == "pause_sends" && overlap(&in_force(fault), span))
+    }
+
     /// How to judge the rates and waits of this span.
     pub fn rigour(&self, span: &Range<Micros>) -> Rigour {
-        if self.stalls.iter().any(|stall| overlap(stall, span)) {
+        if self.stalls.iter().any(|stall| overlap(stall, span)) || self.is_paused(span) {
             Rigour::Unjudged
         } else if self.is_disturbed(span) {
             Rigour::Widened
@@ -112,9 +117,7 @@ fn in_force(fault: &FaultNote) -> Range<Micros> {
 }
 
 fn hits(fault: &FaultNote, node: &NodeSpec) -> bool {
-    fault.node == node.name
-        || fault.target == "all"
-        || (fault.kind == "pause_sends" && node.role == Role::Builder)
+    fault.node == node.name || fault.target == "all"
 }
 
 fn overlap(one: &Range<Micros>, other: &Range<Micros>) -> bool {

@@ -49,7 +49,8 @@ fn check_takeover(
     for send in history.sends.iter().filter(|send| (fault.applied..failed + SECOND).contains(&send.sent)) {
         [None, Some(send.home)].into_iter().for_each(|scope| *soon_after.entry(scope).or_default() += 1);
     }
-    if soon_after.is_empty() || conditions.up_for(failed, TAKEOVER_LIMIT) > failed {
+    let is_paused = conditions.is_paused(&(failed..failed + TAKEOVER_LIMIT));
+    if soon_after.is_empty() || is_paused || conditions.up_for(failed, TAKEOVER_LIMIT) > failed {
         tally.skip(format!("the takeover after {name}, for want of traffic, a standby or the log"));
         return Rigour::Unjudged;
     }

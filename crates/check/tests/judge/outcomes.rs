@@ -62,6 +62,15 @@ fn the_ten_seconds_start_when_a_builder_and_a_majority_of_the_log_are_up() {
 }
 
 #[test]
+fn a_pause_does_not_stop_the_ten_seconds() {
+    assert_limit(10 * SECOND, |run| {
+        run.fault("pause_sends", "");
+        let Some(Item::Fault(note)) = run.items.last_mut() else { unreachable!() };
+        note.undone = Some(run.now + 5 * SECOND);
+    });
+}
+
+#[test]
 fn a_late_generator_adds_at_most_a_second() {
     for (late, limit) in [(5 * TENTH, 15 * TENTH), (30 * SECOND, 2 * SECOND)] {
         assert_limit(limit, |run| {
