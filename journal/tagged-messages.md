@@ -25,5 +25,4 @@ TLS's application protocol already named the network. It now lists each version 
 ## Pushes and bulk
 A subscription has its own connection. Multiplexing would save a handshake at each new leader, about two round trips, but needs credits and cancellation, which TCP gives for nothing. Bulk methods have four connections apart from those for frames. Before, any method with a large reply shared the frames' four.
 
-## Not done
-The log's snapshots are still decoded by trial. No code reads the agreed version yet, and no cluster version gates new commands: rolling upgrades need both.
+[Rolling upgrades](rolling-upgrades.md) build on this.

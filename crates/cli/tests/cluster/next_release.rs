@@ -100,9 +100,9 @@ fn a_network_rolls_forward_and_back_and_moves_to_new_rules_only_once_its_last_no
         (next, &["node", "--name", LAST, &held]),
     ] {
         let printed = exits(1, &mut cluster.command_of(program, arguments));
-        let cause =
-            if arguments.contains(&"log-0") { "a later release".into() } else { format!("version {NEXT}") };
-        assert!(printed.lines().last().unwrap().contains(&cause), "{printed}");
+        // A voter may find out from its own disk first.
+        let causes = [&format!("version {NEXT}"), "a later release may have written"];
+        assert!(causes.iter().any(|cause| printed.lines().last().unwrap().contains(cause)), "{printed}");
     }
     let _voter = start_as(next, &cluster, "log-0", &[]);
     await_ready(&cluster, "log-0", NEXT);
