@@ -87,3 +87,24 @@ fn forecasts_that_are_often_wrong_stop_doubling_the_work_and_stay_stopped() {
     }));
     assert_eq!(runs.iter().filter(|runs| **runs > FRAME * 3 / 2).count(), 1, "{runs:?}");
 }
+
+/// Has every key but one.
+struct Without<'a>(&'a MemoryState, Key);
+
+impl StateReader for Without<'_> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.0.get(chain, key).filter(|_| *key != self.1)
+    }
+}
+
+#[test]
+fn a_sender_who_waits_for_a_key_spoils_nobody_elses_forecast() {
+    let sale =
+        asm().ops(&[CALLVALUE, SLOAD, POP]).load(0).ops(&[CALLVALUE, ADD, DUP1]).save(0).finish(RETURN);
+    let mut duel = Duel::with(false, Scheduling::Forecasts);
+    duel.install(CHAINS[0], CONTRACT, &sale.0, 0);
+    let offer = payments(&mut duel, 1..=48);
+    let state = Without(&duel.state, Key::Storage(CONTRACT, U256::ONE));
+    let outcome = duel.parallel.execute(&state, &duel.slot, &offer, Limits::NONE);
+    assert_eq!((outcome.left_out.len(), duel.parallel.stats().speculated), (3, 45));
+}

@@ -26,9 +26,20 @@ struct Step {
     nonce: u64,
 }
 
-/// Those of some transactions in order, each with the hash of its key's mark.
+/// Those of some transactions, in order.
 #[derive(Clone, Default)]
-pub struct Steps(Vec<(u64, Step)>);
+pub struct Steps {
+    /// Each with the hash of its key's mark.
+    all: Vec<(u64, Step)>,
+    rehearsals: Vec<Rehearsal>,
+}
+
+#[derive(Clone)]
+pub struct Rehearsal {
+    steps: Range<usize>,
+    /// The hash of its sender's mark, and how many of that sender's transactions must go first.
+    sender: (u64, u64),
+}
 
 /// One thread's sums of the steps so far in a call.
 #[derive(Default)]
@@ -38,8 +49,8 @@ pub struct Sums {
     pub chunks: usize,
 }
 
-/// Where a transaction's steps are among its chunk's, or its guess if it has none.
-type Rehearsed<'a> = Result<Range<usize>, Guess<'a>>;
+/// A transaction that has no steps has its guess instead.
+type Rehearsed<'a> = Result<Rehearsal, Guess<'a>>;
 
 impl Steps {
     /// Rehearses those of a chunk's transactions that are to be forecast, and gives each with its place in the chunk.
@@ -70,7 +81,7 @@ impl Steps {
         transaction: &Transaction,
         scratch: &mut Scratch,
     ) -> Rehearsed<'a> {
-        let first = self.0.len();
+        let first = self.all.len();
         match setting.along_trail((transaction, None), Mode::Rehearsal, scratch) {
             Ok(_) => {
                 let trail = &scratch.trail;
@@ -90,13 +101,18 @@ impl Steps {
             }
             Err(guess) => return Err(guess),
         }
-        Ok(first..self.0.len())
+        let (home, sender) = (transaction.home, Key::Account(transaction.signer));
+        let earlier =
+            transaction.nonce() - setting.state.get(home, &sender).unwrap_or_default().as_account().nonce;
+        let rehearsal =
+            Rehearsal { steps: first..self.all.len(), sender: (Mark::new(home, &sender).hash(), earlier) };
+        Ok(self.rehearsals.push_mut(rehearsal).clone())
     }
 
     fn push(&mut self, mark: Mark, before: &Found, after: &Value) {
         let after = Found::new(before.chain, &before.key(), after);
         let moved = |field| after.field(field).wrapping_sub(before.field(field));
-        self.0
+        self.all
             .push((mark.hash(), Step { word: moved(Field::Word), nonce: moved(Field::Nonce).wrapping_to() }));
     }
 }
@@ -108,7 +124,7 @@ impl Sums {
     }
 
     pub fn add_chunk(&mut self, steps: &Steps) {
-        self.add(&steps.0);
+        steps.rehearsals.iter().for_each(|rehearsal| self.add(steps, rehearsal));
         self.chunks += 1;
     }
 
@@ -116,11 +132,11 @@ impl Sums {
     pub fn guess<'a, S: StateReader>(
         &mut self,
         setting: &Setting<'a, S>,
-        (transaction, steps, own): (&Transaction, &Steps, Range<usize>),
+        (transaction, steps, own): (&Transaction, &Steps, Rehearsal),
         scratch: &mut Scratch,
     ) -> Guess<'a> {
         let ran = setting.along_trail((transaction, None), Mode::Forecast(self), scratch);
-        self.add(&steps.0[own]);
+        self.add(steps, &own);
         match ran {
             Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.take_trail(), None),
             Err(plain @ Guess::Plain(..)) => Guess::Supplied(Box::new((plain, scratch.trail.guessed()))),
@@ -149,8 +165,12 @@ impl Sums {
         }
     }
 
-    fn add(&mut self, steps: &[(u64, Step)]) {
-        for (hash, step) in steps {
+    /// A transaction takes no steps if an earlier one of its sender's has to wait.
+    fn add(&mut self, steps: &Steps, Rehearsal { steps: own, sender: (sender, earlier) }: &Rehearsal) {
+        if self.by_key.get(sender).map_or(0, |sum| sum.nonce) != *earlier {
+            return;
+        }
+        for (hash, step) in &steps.all[own.clone()] {
             let sum = self.by_key.entry(*hash).or_default();
             *sum = Step { word: sum.word.wrapping_add(step.word), nonce: sum.nonce.wrapping_add(step.nonce) };
         }
