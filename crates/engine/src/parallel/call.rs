@@ -37,6 +37,8 @@ const _: () = assert!(CHUNK <= Openings::MAX_TRANSACTIONS);
 const LEAD: usize = 16;
 /// Waking a thread for less than this much guessing costs the other roles more than it gains the call.
 const WORK_PER_THREAD: Duration = Duration::from_micros(1000);
+/// A helper does not wait to build so few chunks' receipts. The call would then have to wake it, which takes longer.
+const FEW_CHUNKS: usize = 2;
 const RERUNS_PER_THREAD: usize = 12;
 /// What a chunk takes when programs cover it.
 const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
@@ -105,8 +107,9 @@ pub struct Call<'c, 'a, S> {
     next: AtomicUsize,
     committed: AtomicUsize,
     all_committed: Latch,
-    /// Helpers that have gone before then, with nothing left to do.
+    /// Helpers that have gone before then, and the chunks whose receipts they have left to others.
     gone: AtomicUsize,
+    left_behind: Mutex<Vec<usize>>,
     postponed: OnceLock<Postponed<'c, 'a>>,
     ending: OnceLock<Ending<'c>>,
 }
@@ -142,6 +145,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             committed: AtomicUsize::new(0),
             all_committed: Latch::default(),
             gone: AtomicUsize::new(0),
+            left_behind: Mutex::default(),
             lines: (lines, AtomicBool::new(!lines.is_empty())),
             postponed: OnceLock::new(),
             ending: OnceLock::new(),
@@ -156,7 +160,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
         let (mut roll, notes) = self.pool.in_place_scope(|scope| {
             let _release = (Release(&self.ending), Release(&self.postponed));
-            let committing = self.all_committed.guard();
+            let _set = self.all_committed.guard();
             let mut threads = 1;
             let mut recruit = |wanted: usize| {
                 for _ in threads - self.gone.load(Ordering::Relaxed)..wanted.min(scratch.len()) {
@@ -180,10 +184,11 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 self.committed.store(number + 1, Ordering::Release);
             }
             let Committer { mut cells, mut roll, mut notes, postponed: jobs, .. } = committer;
-            drop(committing);
             if !jobs.is_empty() {
-                recruit(jobs.len().div_ceil(RERUNS_PER_THREAD));
+                let threads = jobs.len().div_ceil(RERUNS_PER_THREAD);
                 let postponed = self.postponed.get_or_init(|| Postponed::new(cells, jobs));
+                self.all_committed.set();
+                recruit(threads);
                 postponed.help(self.setting, scratch);
                 (cells, notes.postponed) = postponed.settle(self.setting.state, &mut roll);
             }
@@ -215,10 +220,13 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 next: AtomicUsize::new(0),
             });
             self.postponed.get_or_init(Postponed::default);
+            self.all_committed.set();
             recruit(ending.threads());
             self.finish(own, scratch);
             (roll, notes)
         });
+        // A helper may have gone at the last moment.
+        self.build_left_behind(&mut scratch[0].lock());
         let Ending { lines, chains, .. } = self.ending.into_inner().unwrap_or_default();
         lines.into_iter().for_each(|line| line.report(&mut roll.left_out));
         let changes = chains
@@ -289,11 +297,12 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             match own.pop_front_if(|number| *number < committed && (has_lead || !is_guessing)) {
                 Some(number) => self.build_receipts(&self.chunks[number], scratch),
                 None if is_guessing => is_guessing = self.guess_next(thread, &mut own, scratch).is_some(),
-                None if self.all_committed.poll() => break,
-                None if own.is_empty() => {
+                None if own.len() <= FEW_CHUNKS && self.postponed.get().is_none() => {
+                    self.left_behind.lock().extend(own);
                     self.gone.fetch_add(1, Ordering::Relaxed);
                     return;
                 }
+                None if self.all_committed.poll() => break,
                 None => {}
             }
         }
@@ -390,6 +399,13 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         do_next(scratch);
         own.into_iter().for_each(|number| self.build_receipts(&self.chunks[number], scratch));
         while do_next(scratch).is_some() {}
+        self.build_left_behind(scratch);
+    }
+
+    /// Every chunk must be committed.
+    fn build_left_behind(&self, scratch: &mut Scratch) {
+        let numbers = std::iter::from_fn(|| self.left_behind.lock().pop());
+        numbers.for_each(|number| self.build_receipts(&self.chunks[number], scratch));
     }
 
     fn build_receipts(&self, chunk: &Chunk<'a>, scratch: &mut Scratch) {

@@ -39,13 +39,17 @@ pub struct Guard<'a>(&'a Latch);
 
 impl Drop for Guard<'_> {
     fn drop(&mut self) {
-        let Latch(is_set, changed) = self.0;
-        *is_set.lock().expect("nothing panics while it holds this") = true;
-        changed.notify_all();
+        self.0.set();
     }
 }
 
 impl Latch {
+    pub fn set(&self) {
+        if !std::mem::replace(&mut *self.0.lock().expect("nothing panics while it holds this"), true) {
+            self.1.notify_all();
+        }
+    }
+
     /// Sets it when it is dropped, so also if the committer panics.
     pub fn guard(&self) -> Guard<'_> {
         Guard(self)
