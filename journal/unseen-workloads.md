@@ -72,7 +72,8 @@ A builder must also choose the offer and give the writes to its view between cal
 - The committer's thread spends 2 to 5 µs on other things: guessing while no chunk is ready, waking helpers, sorting, and counting afterwards.
 
 `launchpad` lost its forecasts in the cluster, so 98% ran in the machine on the committer. A sender's later transactions were forecast to move
-the counter even while its first waited for a key.
+the counter even while its first waited for a key. That is the likely cause, and is fixed, but has not been timed. Nor has ending a small call
+without waking its helpers.
 
 The floor holds on the rest. In the cluster, with cold keys, the order book cost the committer 9.3 µs and ranked play 6.2. Warm serial execution takes 14.3 and 9.8.
 
@@ -87,6 +88,7 @@ The floor holds on the rest. In the cluster, with cold keys, the order book cost
 
 ## What went wrong
 
+- **Two causes were not found.** On `bots.toml` at 40,000, 29% of offers are left out although a call averages only 6.7 ms. And the exchange's refusals for cold reads are new since the second column, so lookahead that is put off may cause them.
 - **Putting lookahead off to the next call raised ranked play's misses** from 0.18 to 0.31, until scouts named counterparties.
 - A table of numbered items looked like a fast counter, and ten keys were read ahead for each transaction. One write now counts for at most three steps, which gave one key.
 - A handler's closure was called through a second reference, so it was not inlined and every kind shared one body.

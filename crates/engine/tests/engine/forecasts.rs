@@ -103,6 +103,7 @@ fn a_sender_who_waits_for_a_key_spoils_nobody_elses_forecast() {
         asm().ops(&[CALLVALUE, SLOAD, POP]).load(0).ops(&[CALLVALUE, ADD, DUP1]).save(0).finish(RETURN);
     let mut duel = Duel::with(false, Scheduling::Forecasts);
     duel.install(CHAINS[0], CONTRACT, &sale.0, 0);
+    duel.state.set(CHAINS[0], Key::Storage(CONTRACT, U256::ZERO), Value::word(U256::ONE));
     let offer = payments(&mut duel, 1..=48);
     let state = Without(&duel.state, Key::Storage(CONTRACT, U256::ONE));
     let outcome = duel.parallel.execute(&state, &duel.slot, &offer, Limits::NONE);
