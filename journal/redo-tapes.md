@@ -38,6 +38,7 @@ Tests found two mistakes before it landed. Writes of code were not noted. And a 
 |---|---|---|
 | 24 machines, 40,000 tx/s | 353,721 in 4.8 s | 332,196 in 5.8 s |
 | 16 cores of a saturated machine, 20,000 tx/s | 342,326 in 5.2 s | 323,646 in 5.8 s |
+| 16 shared cores, 2,000 tx/s after the reorg; only the older build has LTO | 296,374 in 2.5 s | 291,330 in 3.0 s |
 
 In the first pair the engine took 54% of the time under calm load in the newer run, and 33% in the older. So the host or other changes may explain the loss, but they do not show a gain.
 
