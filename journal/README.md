@@ -33,11 +33,13 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Scheduling by real conflicts](scheduling.md)
 - [Forecasting counters](forecasts.md)
 - [Joins, sums and postponed reverts](any-contract.md)
+- [Unseen workloads](unseen-workloads.md)
 - [Long transactions](long-transactions.md)
 - [A valid transaction gets through an idle cluster](idle-cluster.md)
 - [Real workloads, and keys that come from a counter](real-workloads.md)
 - [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md). Superseded by [executing once](executing-once.md). Its reserve of memory is removed.
 - [The builder's threads](builder-threads.md)
+- [The builder's loop at 100,000 a second](overlapped-loop.md)
 - [The view, and cold reads](view-and-cold-reads.md)
 - [A builder's first second](cold-start.md)
 - [Relayed reads](relayed-reads.md). Partly superseded by the next entry.
@@ -61,6 +63,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A redo keeps its order](ordered-redo.md)
 - [Bounding a redo's time](redo-time.md)
 - [Waiting for a redo, reuse and patches](redo-reuse.md)
+- [Reusing results in a redo](redo-tapes.md)
 - [The redo of a rejected record](checked-redo.md)
 - [A transaction that is cheap at first and costly in a redo](costly-redos.md). Superseded by [the ordered redo](ordered-redo.md).
 - [Getting new receipts after a reorg](receipts-after-a-reorg.md)
@@ -71,6 +74,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The log's rules, and how followers and standbys learn of them](log-rules.md)
 - [Moving frames: transport, striping and reads](log-transport.md). Partly superseded by the next entry.
 - [Relayed bodies and pushed commits](relays-and-pushes.md)
+- [Slow holders, and the commit's chain of waits](slow-holders.md)
 - [Why log nodes outgrew their cache](log-memory.md)
 - [Voters that come back with an empty or old disk](log-old-disks.md)
 - [Keeping what is final when the disks are gone](restore.md). Partly superseded by the next entry.
@@ -118,6 +122,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Moving shards, and a history that outgrows the nodes](moving-shards.md)
 - [Two steps toward the full size](size-runs.md)
 - [Revoking keys, rolling upgrades and zones](operating.md)
+- [Changing fees and pausing](changing-settings.md)
+- [Changing voters](changing-voters.md)
+- [Upgrading with no stop](rolling-upgrades.md)
+- [Losing a zone](losing-a-zone.md)
 
 ## Testing and measuring
 
@@ -129,6 +137,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Seventy thousand on two sets](seventy-thousand.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
 - [The capped rehearsal](capped-rehearsal.md)
+- [The full size](full-size.md)
+- [The highest rate on separate machines](ceiling-on-machines.md)
+- [Where a transaction's CPU goes](cpu-by-role.md)
 - [One machine, before and after the redesign](redesign-on-one-machine.md)
 - [Runtime threads, and cores of their own](runtime-threads.md)
 - [Staying flat for thirty minutes](soak.md)

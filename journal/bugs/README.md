@@ -322,3 +322,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N428: `shards replace` waits beside a copy that verifiers cannot reach (open)](N392-replace-beside-stuck-copy.md)
 - [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time (N430 is open)](N429-found-by-the-last-checks.md)
 - [N432: needless repairs held up the one that finality needed](N432-repairs-wait-for-builders.md)
+- [A restore refused chain nodes that had stopped at different slots](K4-chain-nodes-at-different-slots.md)
