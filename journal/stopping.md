@@ -9,7 +9,7 @@ A request to hand over, for each job, would have been a second protocol beside t
 A gateway cannot hand a connection over. It stops being ready, serves for 2 s, and then gives new sends code 5, which is definite, so they can go elsewhere at once.
 
 ## What was measured
-The aim is a rolling restart at 40,000 tx/s with no refusal and no wait over 200 ms. **That has not been shown.** Each run had 16 cores of a machine that was also compiling, and was over 200 ms before its first restart.
+The aim is a rolling restart at 40,000 tx/s with no refusal and no wait over 200 ms. **That has not been shown.** Each of these runs had 16 cores of a machine that was also compiling, and was over 200 ms before its first restart.
 
 | Run | Load average | Final tx/s | Refused | Longest gap in receipts | Violations |
 |---|---|---|---|---|---|
@@ -19,5 +19,7 @@ The aim is a rolling restart at 40,000 tx/s with no refusal and no wait over 200
 | The same | 70 | 34,059 | 234,045 | 95 ms | 0 |
 
 In all four, the load ended before the builder's turn. In the last, 172,477 refusals were for `verification`, and refusals returned while chain nodes restarted, which took 4 to 6 s each. So their catching up is the first suspect. The second is a standby that takes over with a cold engine.
+
+A later run at 15,000 tx/s met a quieter machine, and restarted every node under load. Its longest wait was 154 ms, at the builder's handover, and its longest gap 26 ms. But 798 sends were refused for `gateway_behind` just after a gateway restarted. One that is still catching up should probably give code 5 instead.
 
 At 1,000 tx/s, `always-on.toml` restarted all 16 nodes with no refusal, and a p99 under 100 ms in both windows. The whole run had no violation. Its slowest first receipt, after the lost zone, took 870 ms.
