@@ -21,6 +21,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::{
     cell::RefCell,
+    collections::BTreeSet,
     net::IpAddr,
     sync::{
         Arc,
@@ -46,9 +47,34 @@ pub struct Capacity {
 pub struct Clients {
     capacity: Capacity,
     open: Mutex<HashMap<ClientId, Arc<Holdings>>>,
+    crowds: Mutex<Crowds>,
     serials: AtomicU64,
     bytes: AtomicUsize,
     subscriptions: AtomicUsize,
+}
+
+/// Lets a full gateway refuse most newcomers without looking at every connection.
+#[derive(Default)]
+struct Crowds {
+    by_address: HashMap<IpAddr, usize>,
+    /// The same, with the counts first.
+    by_size: BTreeSet<(usize, IpAddr)>,
+}
+
+impl Crowds {
+    fn change(&mut self, address: IpAddr, by: isize) {
+        let before = self.by_address.remove(&address).unwrap_or(0);
+        self.by_size.remove(&(before, address));
+        if let size @ 1.. = before.strict_add_signed(by) {
+            self.by_address.insert(address, size);
+            self.by_size.insert((size, address));
+        }
+    }
+
+    fn would_be_largest(&self, address: IpAddr) -> bool {
+        let own = self.by_address.get(&address).unwrap_or(&0) + 1;
+        self.by_size.last().is_none_or(|(most, _)| own >= *most)
+    }
 }
 
 #[derive(Default)]
@@ -81,17 +107,21 @@ pub struct Subscription(Connection, usize);
 
 impl Clients {
     pub fn new(capacity: Capacity) -> Arc<Self> {
-        let (open, serials, bytes, subscriptions) = Default::default();
-        Arc::new(Self { capacity, open, serials, bytes, subscriptions })
+        let (open, crowds, serials, bytes, subscriptions) = Default::default();
+        Arc::new(Self { capacity, open, crowds, serials, bytes, subscriptions })
     }
 
     /// `None` if the gateway is full and no other address has more connections.
     pub fn admit(self: &Arc<Self>, address: IpAddr) -> Option<Connection> {
         let id = ClientId { address, connection: self.serials.fetch_add(1, Relaxed) };
         let is_full = self.open.lock().len() >= self.capacity.connections;
-        if is_full && !self.make_room("connections", self.capacity.connections, |_| 1, id, 1) {
+        let is_largest = || self.crowds.lock().would_be_largest(address);
+        if is_full
+            && (is_largest() || !self.make_room("connections", self.capacity.connections, |_| 1, id, 1))
+        {
             return None;
         }
+        self.crowds.lock().change(address, 1);
         let holdings = Arc::<Holdings>::default();
         self.open.lock().insert(id, holdings.clone());
         let jobs = Semaphore::new(crate::limits::CLIENT_JOBS);
@@ -199,6 +229,7 @@ impl Connection {
 impl Drop for Open {
     fn drop(&mut self) {
         self.clients.open.lock().remove(&self.id);
+        self.clients.crowds.lock().change(self.id.address, -1);
     }
 }
 

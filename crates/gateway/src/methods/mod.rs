@@ -71,7 +71,7 @@ pub struct Api {
     mirror: Arc<Mirror>,
     /// A follower has none.
     sender: Option<Arc<Sender>>,
-    workers: Workers,
+    pub workers: Workers,
     genesis: Option<GenesisFiles>,
     pub quotas: Quotas,
     reads: Arc<turns::Shared>,
@@ -102,6 +102,7 @@ pub struct Client {
     relayed_polls: polls::Relayed,
     /// Its replies pile up unwritten, so it is given no more receipts to wait for.
     is_backlogged: AtomicBool,
+    has_sent: AtomicBool,
 }
 
 /// Whether the transport may stop polling a call while its client does not read.
@@ -143,6 +144,7 @@ impl Client {
             subscriptions,
             relayed_polls: polls::Relayed::default(),
             is_backlogged: AtomicBool::new(false),
+            has_sent: AtomicBool::new(false),
         }
     }
 
@@ -150,8 +152,15 @@ impl Client {
         self.is_backlogged.store(is_backlogged, Relaxed);
     }
 
+    pub fn has_sent(&self) -> bool {
+        self.has_sent.load(Relaxed)
+    }
+
     /// A relayed call has been paid for on the client's own gateway.
     fn spend(&self, on: Use, cost: impl FnOnce() -> u32) -> Result<(), Refusal> {
+        if on == Use::Send {
+            self.has_sent.store(true, Relaxed);
+        }
         match self.origin {
             Origin::Client(.., payer) => self.api.quotas.spend(payer, on, cost),
             Origin::Gateway => Ok(()),
@@ -282,7 +291,12 @@ impl Api {
 
     /// Gives subscriptions their logs.
     pub async fn run(&self) -> Infallible {
-        select_all(self.fanouts.iter().map(|fanout| Box::pin(fanout.run(&self.mirror)))).await.0
+        let start = |fanout: &Arc<fanout::Fanout>| {
+            self.workers.readers.spawn(fanout.clone().run(self.mirror.clone()))
+        };
+        match select_all(self.fanouts.iter().map(start)).await.0 {
+            Err(stopped) => std::panic::resume_unwind(stopped.into_panic()),
+        }
     }
 
     /// Only a gateway that only sends has one.

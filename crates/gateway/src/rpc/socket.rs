@@ -81,8 +81,12 @@ pub async fn serve(
     let wire = Wire::open(stream, &connection, compresses).await;
     let wire = if matches!(origin, Origin::Gateway) { wire.telling_lengths() } else { wire };
     let (pushes, queue) = mpsc::channel(QUEUED_NOTIFICATIONS);
-    let client = Client::new(api, connection.clone(), origin, chain, Some(Subscriptions::new(pushes)));
-    connection.until_evicted(converse(wire, &client, queue)).await;
+    let readers = api.workers.readers.clone();
+    let client =
+        Arc::new(Client::new(api, connection.clone(), origin, chain, Some(Subscriptions::new(pushes))));
+    let watched = client.clone();
+    let conversation = async move { connection.until_evicted(converse(wire, &client, queue)).await };
+    readers.host(Box::pin(conversation), move || watched.has_sent()).await;
 }
 
 async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Push>) {

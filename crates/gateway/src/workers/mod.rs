@@ -1,6 +1,7 @@
 //! The threads on which reads do their heavy work. There are few, so reads cannot starve sends.
 
 mod fair;
+mod readers;
 
 use crate::{clients::Connection, error::RpcError, methods::Reply};
 use fair::FairJobs;
@@ -31,6 +32,7 @@ pub fn apart<T: Send + 'static>(
 pub struct Workers {
     jobs: Arc<Mutex<FairJobs<Job>>>,
     wake: flume::Sender<()>,
+    pub readers: Arc<readers::Readers>,
 }
 
 impl Workers {
@@ -50,7 +52,7 @@ impl Workers {
                 }
             })?;
         }
-        Ok(Self { jobs, wake })
+        Ok(Self { jobs, wake, readers: readers::Readers::start(threads)?.into() })
     }
 
     /// Makes a reply, which is counted from then on.

@@ -80,9 +80,9 @@ impl Fanout {
         arrived.notify_one();
     }
 
-    pub async fn run(self: &Arc<Self>, mirror: &Arc<Mirror>) -> Infallible {
+    pub async fn run(self: Arc<Self>, mirror: Arc<Mirror>) -> Infallible {
         let stages = [Stage::Behind, Stage::Joining, Stage::Live];
-        select_all(stages.map(|stage| Box::pin(self.run_stage(stage, mirror)))).await.0
+        select_all(stages.map(|stage| Box::pin(self.run_stage(stage, &mirror)))).await.0
     }
 
     async fn run_stage(self: &Arc<Self>, stage: Stage, mirror: &Arc<Mirror>) -> Infallible {
