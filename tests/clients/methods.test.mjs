@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { http, keccak256, pad, parseTransaction, toHex } from "viem";
-import { FAUCET, calldata, connect, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
+import { FAUCET, calldata, connect, eventually, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
 
 test("a stock viem send takes two requests, and fetches no block", async () => {
   const [{ account }, to, methods] = [await newUser(1), await newCounter(1), /** @type {string[]} */ ([])];
@@ -33,6 +33,18 @@ test("a call may use more gas than a transaction, and an estimate may not", asyn
   const params = [{ to }, "latest", { [to]: { code: "0x5a805f5260181c600b57fe5b60205ff3" } }];
   assert.equal(Number(await rpc(1, "eth_call", ...params)), 50_000_000 - 21_002);
   assert.match((await failure(1, "eth_estimateGas", ...params)).message, /invalid opcode/);
+});
+
+test("an estimate still suffices if the transaction lands in the next block", async () => {
+  // Like a Uniswap pair, it writes to storage only once the block has changed. The call's data is the block's number.
+  const to = `0x${"77".repeat(20)}`;
+  const gas = await eventually(async () => {
+    const sealed = await rpc(1, "eth_blockNumber");
+    const call = { to, data: pad(toHex(BigInt(sealed) + 1n)) };
+    const estimate = await rpc(1, "eth_estimateGas", call, "latest", { [to]: { code: "0x5f354314600a57435f555b" } });
+    return sealed === (await rpc(1, "eth_blockNumber")) && Number(estimate);
+  });
+  assert.ok(gas > 43_000, `${gas}`);
 });
 
 test("headers and storage values agree with the older methods, and absent methods say why", async () => {

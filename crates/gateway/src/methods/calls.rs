@@ -10,6 +10,7 @@ use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{CALL_GAS_CAP, Env, Error, Estimate, Machine, Status, Unsigned};
 use flotilla_protocol::{Chain, Slot, TX_GAS_CAP};
 use overrides::Overrides;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use std::{
     sync::Arc,
@@ -40,7 +41,18 @@ impl Api {
             }
             Estimate::Fails { status, output, .. } => Err(failure(status, output)),
         };
-        self.simulate(state, move |machine, state| machine.estimate_gas(&env, state, &call).map(show)).await
+        let (slot, timestamp) = (env.slot.saturating_add(1), env.timestamp.saturating_add(1));
+        let is_now = state.is_open && params.optional::<IgnoredAny>(3)?.is_none();
+        let next = is_now.then(|| Env { slot, timestamp, ..env.clone() });
+        let estimate = move |machine: &mut Machine, state: &mut State| {
+            Ok(show(match (machine.estimate_gas(&env, state, &call)?, &next) {
+                (Estimate::Gas(gas), Some(next)) => {
+                    Estimate::Gas(enough_in(next, machine, state, &call, gas)?)
+                }
+                (estimate, _) => estimate,
+            }))
+        };
+        self.simulate(state, estimate).await
     }
 
     pub(super) async fn create_access_list(&self, chain: Chain, params: &Params<'_>) -> Reply {
@@ -152,6 +164,20 @@ impl Api {
             limits::FETCH_ROUNDS
         )))
     }
+}
+
+/// Raises an estimate if it would fall short in the `next` block. Uniswap's first swap in a block costs more than the rest.
+fn enough_in(
+    next: &Env,
+    machine: &mut Machine,
+    state: &State,
+    call: &Unsigned,
+    gas: u64,
+) -> Result<u64, Error> {
+    if machine.call(next, state, &Unsigned { gas, ..call.clone() })?.status == Status::Success {
+        return Ok(gas);
+    }
+    Ok(if let Estimate::Gas(more) = machine.estimate_gas(next, state, call)? { more.max(gas) } else { gas })
 }
 
 fn overrides(params: &Params) -> Result<Overrides, RpcError> {

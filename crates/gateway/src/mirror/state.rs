@@ -18,7 +18,7 @@ const READ_ATTEMPTS: usize = 1_024;
 pub struct State {
     /// The slot that the point ends, or lies in.
     pub slot: Slot,
-    is_open: bool,
+    pub is_open: bool,
     source: Source,
     /// `None` for a final slot that only the chain nodes still have.
     held: Option<Snapshot>,
