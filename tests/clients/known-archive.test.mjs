@@ -63,7 +63,7 @@ if (!skip) {
     await eventually(async () => segments().every((names, node) => !names.some((name) => first[node].includes(name))));
     delayMs = 200;
     const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
-    assert.ok(result || error?.code === -32005, error?.message);
+    assert.ok(result || [-32002, -32005].includes(error?.code ?? 0), error?.message);
     assert.ok(result, `N174: ${error?.message}`);
   });
 }
