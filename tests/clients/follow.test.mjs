@@ -38,6 +38,16 @@ async function follow(t, name, from = gateway, ...flags) {
   return { base: /^ready.*(http:\/\/[^/]+)/m.exec(output)?.[1] ?? "", output, code: child.exitCode, kill };
 }
 
+/** The URL of a gateway whose replies are changed. @param {(reply: string) => string} change */
+async function changing(change) {
+  const proxy = createServer(async (request, response) => {
+    const reply = await fetch(gateway + request.url, { method: "POST", body: await text(request) });
+    response.end(change(await reply.text()));
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (proxy.address()).port}`;
+}
+
 /** Pays on chains 2 and 3, and counts on 2. Gives reads of that slot, with what a gateway said while it had the state. */
 async function pay() {
   const [to, { address, client }] = [await newCounter(2), await newUser(1)];
@@ -117,13 +127,11 @@ test("a follower", { skip }, async (t) => {
     const [{ blocks }, record] = [await rpc(1, "flotilla_getSlot", first.at), await rpc(1, "flotilla_getRecord", first.at)];
     for (const [name, right, cause] of [["root", blocks[1].stateRoot, /state roots/], ["record", record, /commits to/]]) {
       const wrong = right.slice(0, -1) + (right.endsWith("0") ? "1" : "0");
-      const proxy = createServer(async (request, response) => {
-        const reply = await fetch(gateway + request.url, { method: "POST", body: await text(request) });
-        response.end((await reply.text()).replace(right, wrong));
-      });
-      await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
-      const { code, output } = await follow(t, name, `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (proxy.address()).port}`);
+      const { code, output } = await follow(t, name, await changing((reply) => reply.replace(right, wrong)));
       assert.ok(code === 1 && output.includes(`the record of slot ${Number(first.at)} is wrong`) && cause.test(output), output);
     }
+    await follower.kill();
+    const younger = await changing((reply) => JSON.stringify({ result: { ...JSON.parse(reply).result, slot: "0x1" } }));
+    assert.match((await follow(t, "all", younger)).output, /another network or history/);
   });
 });

@@ -2,7 +2,7 @@
 
 use alloy_primitives::{B256, Bytes, U64};
 use anyhow::{Context, Result, ensure};
-use flotilla_check::{Gateways, Source};
+use flotilla_check::Gateways;
 use flotilla_follower::{Unavailable, Upstream};
 use flotilla_load::Population;
 use flotilla_protocol::{
@@ -45,6 +45,7 @@ struct GenesisBytes {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Header {
+    slot: U64,
     hash: RecordHash,
     record_bytes: U64,
     blocks: Vec<Roots>,
@@ -90,8 +91,9 @@ pub struct FinalRecords {
 }
 
 impl Upstream for FinalRecords {
-    fn newest_final(&self) -> Result<Slot, Unavailable> {
-        Ok(self.gateway.0.newest_final(0)?)
+    fn newest_final(&self) -> Result<(Slot, RecordHash), Unavailable> {
+        let Header { slot, hash, .. } = self.gateway.0.call("flotilla_getSlot", json!(["finalized"]))?;
+        Ok((slot.to(), hash))
     }
 
     fn fetch(&self, slot: Slot, chains: ChainSet) -> Result<(Record, Vec<RootPair>), Unavailable> {

@@ -12,7 +12,8 @@ mod verify;
 pub use store::Store;
 
 use flotilla_protocol::{
-    Chain, ChainSet, Params, Record, RecordHeader, Slot, codec::DecodeError, genesis::GenesisState,
+    Chain, ChainSet, Params, Record, RecordHash, RecordHeader, Slot, codec::DecodeError,
+    genesis::GenesisState,
 };
 use flotilla_verifier::RootPair;
 use rayon::prelude::*;
@@ -32,7 +33,7 @@ pub type Unavailable = Box<dyn std::error::Error + Send + Sync>;
 
 /// Where final records come from.
 pub trait Upstream: Send + 'static {
-    fn newest_final(&self) -> Result<Slot, Unavailable>;
+    fn newest_final(&self) -> Result<(Slot, RecordHash), Unavailable>;
     /// The record with these chains' blocks, and every chain's published roots.
     fn fetch(&self, slot: Slot, chains: ChainSet) -> Result<(Record, Vec<RootPair>), Unavailable>;
 }
@@ -43,6 +44,10 @@ pub enum Error {
     WrongRecord(Slot, Box<verify::Wrong>),
     #[error(transparent)]
     Rules(#[from] flotilla_protocol::UnknownRules),
+    #[error("the gateway is of another network or history: its record of slot {0} differs")]
+    OtherHistory(Slot),
+    #[error("another follower is using this directory")]
+    InUse,
     #[error("the store failed: {0}")]
     Database(#[from] fjall::Error),
     #[error("the store is damaged, so follow into a new directory: {0}")]
@@ -57,6 +62,12 @@ pub struct Follower {
     store: Arc<Store>,
     states: Vec<ChainState>,
     newest: Arc<RecordHeader>,
+}
+
+enum Fetched {
+    Next(Record, Vec<RootPair>),
+    /// There is no more for now, and this is the newest final record.
+    Nothing(Slot, RecordHash),
 }
 
 /// What a follower follows. It is fixed at the first start.
@@ -99,34 +110,32 @@ impl Follower {
         thread::spawn(move || fetch_all(&upstream, first, chains, &fetched));
         reached(&self.newest, false);
         loop {
-            let next = slots.recv().expect("fetching does not panic");
-            if let Some((record, roots)) = &next {
-                self.add(record, roots)?;
-            }
-            reached(&self.newest, next.is_none());
+            let has_caught_up = match slots.recv().expect("fetching does not panic") {
+                Fetched::Next(record, roots) => self.add(&record, &roots).map(|()| false)?,
+                Fetched::Nothing(slot, hash) if self.store.hash_of(slot)? == Some(hash) => slot > 0,
+                Fetched::Nothing(slot, _) => return Err(Error::OtherHistory(slot)),
+            };
+            reached(&self.newest, has_caught_up);
         }
     }
 }
 
-/// Sends each final slot in order, and `None` whenever there is no more for now.
+/// Sends each final slot in order.
 fn fetch_all(
     upstream: &impl Upstream,
     mut next: Slot,
     chains: ChainSet,
-    fetched: &mpsc::SyncSender<Option<(Record, Vec<RootPair>)>>,
+    fetched: &mpsc::SyncSender<Fetched>,
 ) {
-    let mut newest = 0;
     loop {
-        let mut fetch = || {
-            if next > newest {
-                newest = upstream.newest_final()?;
-            }
-            (next <= newest).then(|| upstream.fetch(next, chains)).transpose()
+        let fetch = || match upstream.newest_final()? {
+            (newest, hash) if newest < next => Ok(Fetched::Nothing(newest, hash)),
+            _ => upstream.fetch(next, chains).map(|(record, roots)| Fetched::Next(record, roots)),
         };
         let pause = match fetch() {
-            Ok(slot) => {
-                let is_new = slot.is_some();
-                let Ok(()) = fetched.send(slot) else { return };
+            Ok(news) => {
+                let is_new = matches!(news, Fetched::Next(..));
+                let Ok(()) = fetched.send(news) else { return };
                 next += u64::from(is_new);
                 if is_new { Duration::ZERO } else { POLL_INTERVAL }
             }

@@ -16,7 +16,7 @@ use alloy_primitives::{Address, B256};
 use fjall::{Database, Guard, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use flotilla_gateway::{FinalHeader, History, HistoryError, Listing};
 use flotilla_protocol::{
-    Chain, ChainSet, Key, RecordHeader, Slot, Totals, Value, codec,
+    Chain, ChainSet, Key, RecordHash, RecordHeader, Slot, Totals, Value, codec,
     genesis::GenesisState,
     rpc::shard::{Location, Sighting, Sought, StoredPart},
 };
@@ -74,7 +74,9 @@ impl Store {
     pub fn open<E: From<Error>>(dir: &Path, scope: impl FnOnce() -> Result<Scope, E>) -> Result<Self, E> {
         // With more workers, one of them spins whenever another is compacting.
         let database =
-            Database::builder(dir).cache_size(CACHE_BYTES).worker_threads(1).open().map_err(Error::from)?;
+            Database::builder(dir).cache_size(CACHE_BYTES).worker_threads(1).open().map_err(|error| {
+                if matches!(error, fjall::Error::Locked) { Error::InUse } else { error.into() }
+            })?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default).map_err(Error::from);
         let scopes = keyspace(SCOPE)?;
         let scope = match get::<(u32, String)>(&scopes, SCOPE.as_bytes())? {
@@ -103,6 +105,10 @@ impl Store {
 
     pub(crate) fn newest(&self) -> Result<Option<FinalHeader>, Error> {
         self.headers.last_key_value().map(value).transpose()
+    }
+
+    pub(crate) fn hash_of(&self, slot: Slot) -> Result<Option<RecordHash>, Error> {
+        Ok(get::<FinalHeader>(&self.headers, &slot.to_be_bytes())?.map(|header| header.record.hash()))
     }
 
     /// The newest leaves whose paths have `bucket` as their first `bits`, in order.

@@ -1,6 +1,6 @@
 //! The `[quotas]` table of a cluster's config.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use std::num::NonZeroU32;
 
 /// What one client may ask of each gateway. A rate that is left out has no limit.
@@ -8,9 +8,20 @@ use std::num::NonZeroU32;
 #[serde(deny_unknown_fields)]
 pub struct Quotas {
     /// The header in which a proxy names the client. Without it, a client is an address.
+    #[serde(default, deserialize_with = "header_name")]
     pub client_header: Option<String>,
     pub sends_per_second: Option<NonZeroU32>,
     pub reads_per_second: Option<NonZeroU32>,
+}
+
+fn header_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    let is_name = |name: &str| {
+        !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+    };
+    match Option::<String>::deserialize(deserializer)? {
+        Some(name) if !is_name(&name) => Err(D::Error::custom("`client_header` must be a header's name")),
+        name => Ok(name),
+    }
 }
 
 impl Quotas {

@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
         if announce.borrow().slot() < header.slot() {
             announce.send_replace(header.clone());
         }
-        if has_caught_up && header.slot() > 0 && !std::mem::replace(&mut is_ready, true) {
+        if has_caught_up && !std::mem::replace(&mut is_ready, true) {
             println!("ready: slot {} is verified, and served at http://{address}/chain/<n>", header.slot());
         }
     };

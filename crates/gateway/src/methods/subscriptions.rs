@@ -261,6 +261,7 @@ impl Subscriber {
                         self.notify(Arc::unwrap_or_clone(log)).await;
                     }
                 }
+                Some(Message::Checkpoint(slot)) if Some(slot) < query.filter.get_from_block() => {}
                 Some(Message::Checkpoint(slot)) => {
                     self.notify(Json::of(&json!({ "resumeFrom": U64::from(slot) }))).await;
                 }

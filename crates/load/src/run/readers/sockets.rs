@@ -72,6 +72,7 @@ struct Context {
 struct Follower {
     context: Arc<Context>,
     feeds: [Feed; TOPICS.len()],
+    is_subscribed: bool,
 }
 
 pub async fn follow(
@@ -86,7 +87,8 @@ pub async fn follow(
     for (nth, user) in (0..).zip(users) {
         let address = shared.traffic.users.all[user as usize].address;
         let feeds = TOPICS.map(|topic| Feed::new(address, topic, shared.header.first_slot));
-        followers.spawn(Follower { context: context.clone(), feeds }.run(nth, gap * nth));
+        followers
+            .spawn(Follower { context: context.clone(), feeds, is_subscribed: false }.run(nth, gap * nth));
     }
     while !shared.is_stopped() {
         sleep(STOP_CHECK).await;
@@ -105,6 +107,7 @@ impl Follower {
             if self.converse(*gateway).await.is_some() {
                 return;
             }
+            self.is_subscribed = false;
             delay = Duration::from_millis((100 + nth % RECONNECT_SPREAD_MS).into());
         }
     }
@@ -128,6 +131,7 @@ impl Follower {
                 }
                 Incoming { id, result, .. } => *ids.get_mut(id?)? = result?.to_owned(),
             }
+            self.is_subscribed = ids.iter().all(|id| !id.is_empty());
         }
         Some(())
     }
@@ -161,7 +165,12 @@ impl Follower {
 
 impl Drop for Follower {
     fn drop(&mut self) {
+        let is_complete = self.is_complete();
+        // A feed that has fallen silent without closing is judged to the end, as its client would take it.
+        let end = self.context.last_slot.get().filter(|_| self.is_subscribed).map_or(0, |last| last + 1);
+        let settled = self.feeds.each_mut().map(|feed| feed.settle(end).map(ReaderNote::Followed));
+        self.note(settled.into_iter().flatten());
         let last = self.feeds.each_mut().map(|feed| ReaderNote::Followed(feed.take_note()));
-        self.note(last.into_iter().chain([ReaderNote::Socket { is_complete: self.is_complete() }]));
+        self.note(last.into_iter().chain([ReaderNote::Socket { is_complete }]));
     }
 }
