@@ -50,7 +50,8 @@ test("an estimate still suffices if the transaction lands in the next block", as
 test("headers and storage values agree with the older methods, and absent methods say why", async () => {
   const to = await newCounter(1);
   const { blockHash, blockNumber } = await connect(1, FAUCET).sendTransactionSync({ to, data: calldata("add", 5n) });
-  const { transactions, uncles, withdrawals, ...header } = await rpc(1, "eth_getBlockByHash", blockHash, false);
+  const header = await rpc(1, "eth_getBlockByHash", blockHash, false);
+  for (const body of ["transactions", "uncles", "withdrawals"]) delete header[body];
   assert.deepEqual([await rpc(1, "eth_getHeaderByHash", blockHash), await rpc(1, "eth_getHeaderByNumber", toHex(blockNumber))], [header, header]);
   assert.equal(await rpc(1, "eth_getHeaderByNumber", "pending"), null);
   assert.deepEqual(await rpc(1, "eth_getStorageValues", { [to]: ["0x7", "0x0"] }), { [to]: [pad("0x0"), pad("0x5")] });
