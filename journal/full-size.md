@@ -33,3 +33,6 @@ The rehearsal's stall after an idle spell did not return, in four starts after i
 - A generator needs a minute to fetch nonces for a long run. It was given 20 s, and nobody looked for five minutes.
 - Two generators that fetched nonces at once overloaded a gateway, and one gave up. They now ask again.
 - `check` reads records a second time for signers that its history does not vouch for. So a short run after a long one read 11 GB from the overloaded archive. Use one history, or put the short run first.
+
+## The second run
+The question: with the archive's reads cut, a spare holder and a shorter gather for cold keys, do the conditions hold, does the archive keep up, and do the three failures pass `check`? One history covers 630 calm seconds and then the faults.
