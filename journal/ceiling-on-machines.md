@@ -2,3 +2,23 @@
 
 ## The question
 With small state, what rate does one 8-core builder serve, and which role limits it first? One machine cannot say: a whole cluster fills its 32 cores at 100,000. The smallest cluster that could reach 250,000 by today's CPU a transaction has about 200 cores. It also shows whether the changes to the commit shorten it on real links, before the full size is paid for again.
+
+## The answer: the builder, near 100,000
+Each of two clusters had 24 shared VMs of 8 cores: two builders, six gateways (one full), five voters, four verifiers, four chain nodes and three generators. They had 2 million users and no archive, and no run was checked. They took 157 core-hours, a third of it idle.
+
+The builder limits first, with a third of its cores idle. Gateways used 4 cores each, and the rest about 2. So 20 million users were not tried.
+
+These ran in turn on the second cluster, at 40,000 for 20 s and then at 160,000 for 20 s. Cells are the second window of each. Rates are three times one generator's, which reads about 2% high.
+
+| Build | Served of 160,000, thousands | p50 at 40,000, ms | Worst class's p99 | Builder's µs a transaction |
+|---|---|---|---|---|
+| 734448e3 | 103, 120, 117 | 37, 31, 35 | 57, 51, 87 | 68, 62, 61 |
+| 758ed651 | 88, 103, 95 | 33, 32, 34 | 55, 62, 58 | 78, 72, 74 |
+| The same, with no [overlap](overlapped-loop.md) | 95, 85, 93 | 32, 33, 32 | 55, 83, 59 | 75, 76, 71 |
+
+**758ed651 serves 16% less than 734448e3, in every pair. The cause is not found.** The overlap neither causes nor cures it. Untimed suspects are [the redo's tapes](redo-tapes.md), the engine's reading ahead, four runtime workers in place of two, and the shorter gather for cold keys. Other roles' CPU a transaction also rose by about a tenth, which the lower rate may explain.
+
+## What the first cluster showed
+- **Touching the cache's 8 GiB in the background did harm.** During it a frame's execution went from 2.2 to 7.8 ms at a steady 40,000, and 2% were refused. It was removed.
+- **A reorg overloaded the lone full gateway for good,** in 734448e3 too. It refused 140,000 to 230,000 reads a second until the run was stopped, over a minute later. Those were probably lookups of revoked receipts, repeated at once.
+- `game-season.toml` got 57,000, 54,000 and 50,000 by phase, with that background work still in.
