@@ -44,7 +44,7 @@ test("an estimate still suffices if the transaction lands in the next block", as
     const estimate = await rpc(1, "eth_estimateGas", call, "latest", { [to]: { code: "0x5f354314600a57435f555b" } });
     return sealed === (await rpc(1, "eth_blockNumber")) && Number(estimate);
   });
-  assert.ok(gas > 43_000, `${gas}`);
+  assert.ok(Number(gas) > 43_000, `${gas}`);
 });
 
 test("headers and storage values agree with the older methods, and absent methods say why", async () => {
