@@ -5,7 +5,6 @@ use crate::{
     checked::{Checked, Checker},
     faults::{self, Faults},
     pool::{Pool, Ticket},
-    prefetch::predict,
     stage::Stage,
     steering::Steering,
 };
@@ -39,8 +38,6 @@ pub struct Executor {
     pulse: Pulse,
     pub clock: Clock,
     steering: Steering,
-    /// How many programs the engine had when it had last [learned much](Self::has_learned_much).
-    programs: u64,
 }
 
 impl Executor {
@@ -57,7 +54,6 @@ impl Executor {
             pulse,
             clock: Clock::default(),
             steering: Steering::new(Default::default()),
-            programs: 0,
         })
     }
 
@@ -69,7 +65,6 @@ impl Executor {
             for_stale_slots: Engine::for_stale_slots(params.clone(), NEEDS_RECENT_SLOT)
                 .with_clock(clock.clone()),
             steering: Steering::new(clock.clone()),
-            programs: 0,
             fast: Engine::serial(params.clone()).with_clock(clock.clone()),
             clock,
             checker: None,
@@ -128,16 +123,6 @@ impl Executor {
         self.fast.needs_slot()
     }
 
-    /// Whether the engine has a sixteenth more programs than when this was last true.
-    pub fn has_learned_much(&mut self) -> bool {
-        let programs = self.fast.stats().programs;
-        let has_learned = programs > self.programs + self.programs / 16;
-        if has_learned {
-            self.programs = programs;
-        }
-        has_learned
-    }
-
     pub fn report(&self) {
         let Stats {
             redone, composed, speculated, postponed, aside, serial, programs, rejected_traces, ..
@@ -157,8 +142,7 @@ impl Executor {
         metrics::counter!("flotilla_builder_engine_rejected_traces_total").absolute(rejected_traces);
     }
 
-    /// Executes transactions that another builder has published, only so that the engine learns their paths, and
-    /// its scouts what they need to predict the keys.
+    /// Executes transactions that another builder has published, only so that the engine learns their paths.
     pub fn rehearse(
         &mut self,
         state: &(impl StateReader + Sync),
@@ -167,7 +151,6 @@ impl Executor {
     ) {
         // A standby lacks the keys of many senders, and in strict order the first of those would hold up the rest.
         self.fast.execute(state, env, transactions, Limits { time: REHEARSAL_TIME, ..Limits::NONE });
-        predict(&mut self.scout(), transactions, |transaction| transaction);
     }
 
     /// See [`Engine::missing_keys`].
@@ -237,31 +220,10 @@ impl Executor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{address, home, sign, sign_call};
-    use alloy_primitives::{U256, bytes, keccak256};
+    use crate::testing::{address, home, sign};
+    use alloy_primitives::U256;
     use flotilla_machine::MemoryState;
     use flotilla_protocol::{Account, Key, RecordHeader, Value};
-
-    #[test]
-    fn a_standby_that_has_rehearsed_predicts_the_keys_of_its_first_arrivals() {
-        let (params, contract) = (Params::default(), address(1));
-        let mut executor = Executor::new(&params, 1, Arc::default()).unwrap();
-        // sload(caller)
-        let (mut state, code) = (MemoryState::default(), bytes!("3354"));
-        let [rich, called] = [None, Some(keccak256(&code))]
-            .map(|code_hash| Value::account(Account { balance: U256::from(u128::MAX), nonce: 0, code_hash }));
-        state.set(home(0), Key::Account(address(0)), rich);
-        state.set(home(0), Key::Account(contract), called);
-        state.set(home(0), Key::Code(keccak256(&code)), Value::Code(code));
-        let (env, sample) =
-            (RecordHeader::genesis(&params).child(0, 0), [sign_call(0, 0, contract, bytes!("01"))]);
-        for _ in 0..32 {
-            executor.rehearse(&state, &env, &sample);
-            executor.wait_for_background();
-        }
-        let (keys, _) = predict(&mut executor.scout(), &sample, |transaction| transaction);
-        assert!(keys.contains(&(home(0), Key::Storage(contract, address(0).into_word().into()))));
-    }
 
     #[test]
     fn an_engine_that_a_check_finds_wrong_is_replaced() {

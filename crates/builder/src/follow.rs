@@ -25,7 +25,7 @@ use tokio::{
 /// How many frames are decoded at once.
 const DECODING: usize = 8;
 /// How often a standby executes part of a frame, to keep its engine as warm as its view.
-const REHEARSAL_INTERVAL: Duration = Duration::from_millis(200);
+const REHEARSAL_INTERVAL: Duration = Duration::from_millis(500);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A standby that is further than this behind the log does not count as caught up.
 const CATCH_UP: Duration = Duration::from_millis(100);

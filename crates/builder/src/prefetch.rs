@@ -11,14 +11,13 @@ use crate::{
     sequencer::Input,
 };
 use flotilla_engine::Scout;
-use flotilla_protocol::{Epoch, Slot, Transaction};
-use flotilla_view::{Census, ChainKey, Fetched, Unfetched, Urgency};
+use flotilla_protocol::{Epoch, Slot};
+use flotilla_view::{Census, Fetched, Unfetched, Urgency};
 use parking_lot::Mutex;
 use std::{
     mem::take,
     ops::RangeInclusive,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -62,7 +61,19 @@ impl Predictor {
             scouts if scouts.len() == 1 => scouts[0].clone(),
             scouts => scouts.pop().expect("one is always left"),
         };
-        let (keys, ends) = predict(&mut scout, transactions, |pending| &pending.transaction);
+        let (started, mut keys) = (Instant::now(), Vec::with_capacity(8 * transactions.len()));
+        let mut ends = Vec::with_capacity(transactions.len());
+        let in_time =
+            transactions.chunks(PREDICTIONS_AT_ONCE).take_while(|_| started.elapsed() < PREDICTION_TIME);
+        for group in in_time {
+            let (transactions, predicted) =
+                (group.iter().map(|it| &*it.transaction), ends.len() + group.len());
+            // A scout starts each group afresh, so a panic costs only these predictions.
+            _ = catch_unwind(AssertUnwindSafe(|| {
+                scout.keys_of_each(transactions, MAX_HINTS, &mut keys, &mut ends)
+            }));
+            ends.resize(predicted, keys.len());
+        }
         self.scouts.lock().push(scout);
         let lacking = self.census.lacking(&keys);
         let mut start = 0;
@@ -72,27 +83,6 @@ impl Predictor {
         }
         lacking.iter().map(|at| keys[*at]).collect()
     }
-}
-
-/// The keys that these will probably read, and where each one's end, for as many as there is time for.
-pub fn predict<T>(
-    scout: &mut Scout,
-    transactions: &[T],
-    signed: fn(&T) -> &Arc<Transaction>,
-) -> (Vec<ChainKey>, Vec<usize>) {
-    let (started, mut keys) = (Instant::now(), Vec::with_capacity(8 * transactions.len()));
-    let mut ends = Vec::with_capacity(transactions.len());
-    let in_time =
-        transactions.chunks(PREDICTIONS_AT_ONCE).take_while(|_| started.elapsed() < PREDICTION_TIME);
-    for group in in_time {
-        let (transactions, predicted) = (group.iter().map(|it| &**signed(it)), ends.len() + group.len());
-        // A scout starts each group afresh, so a panic costs only these predictions.
-        _ = catch_unwind(AssertUnwindSafe(|| {
-            scout.keys_of_each(transactions, MAX_HINTS, &mut keys, &mut ends)
-        }));
-        ends.resize(predicted, keys.len());
-    }
-    (keys, ends)
 }
 
 impl Prefetcher {

@@ -30,8 +30,6 @@ const MOST_REPORTED_LANES: usize = 1_024;
 /// overloaded do so less often, which leaves five sixths of the capacity to the common line.
 const LEAD_EVERY: u32 = 3;
 const OVERLOADED_LEAD_EVERY: u32 = 6;
-/// While [a speedup is expected](Lines::expect_speedup), a wait is put at no more than so many times the backlog's age.
-const FORESIGHT_IN_SPEEDUP: u32 = 2;
 
 /// The caller keeps each line's items in a `Q`, and reports how many there are.
 pub struct Lines<Q> {
@@ -49,8 +47,6 @@ pub struct Lines<Q> {
     turns_starved: u32,
     is_common_last: bool,
     last_place: u64,
-    /// The tick until which service is expected to get faster.
-    speedup_ends: u64,
     /// Meanwhile, those that join a line are no sign that it is behind.
     pub is_turn_running: bool,
 }
@@ -69,7 +65,6 @@ impl<Q: Default> Lines<Q> {
             turns_starved: 0,
             is_common_last: false,
             last_place: 0,
-            speedup_ends: 0,
             is_turn_running: false,
         }
     }
@@ -212,18 +207,9 @@ impl<Q: Default> Lines<Q> {
         self.overflow.retain(|_, throttled| is_open && self.ticks <= *throttled + kept);
     }
 
-    /// For a moment, slow turns say little about the next, so a backlog must last longer to count as overload.
-    pub fn expect_speedup(&mut self) {
-        self.speedup_ends = self.ticks + 2;
-    }
-
     /// How long each line would keep a newcomer waiting.
     pub fn backlog(&self) -> Backlog {
-        let foresight = if self.ticks < self.speedup_ends { FORESIGHT_IN_SPEEDUP } else { u32::MAX };
-        let wait = |line: &Line<Q>| {
-            line.drain.wait(line.waiting, &self.tuning).min(line.drain.busy_for().saturating_mul(foresight))
-        };
-        let waits = self.all().map(|(id, line)| (id, wait(line))).collect();
+        let waits = self.all().map(|(id, line)| (id, line.drain.wait(line.waiting, &self.tuning))).collect();
         let mut overflow: Vec<_> = self.overflow.keys().copied().collect();
         overflow.sort_unstable();
         overflow.truncate(MOST_REPORTED_LANES);

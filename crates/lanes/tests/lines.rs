@@ -128,24 +128,6 @@ fn a_queue_that_was_keeping_up_is_not_overloaded_by_a_few_poor_turns() {
 }
 
 #[test]
-fn a_stage_that_is_still_learning_is_overloaded_only_once_its_backlog_has_lasted() {
-    let overloaded_after = |is_learning| {
-        let (tuning, start) = (Tuning::default(), Instant::now());
-        let mut lines = Lines::<()>::new(tuning);
-        lines.join(LineId::Common, 1_000);
-        (0..1_000).step_by(10).find(|ms| {
-            lines.tick(start + *ms * MS);
-            if is_learning && *ms == 0 {
-                lines.expect_speedup();
-            }
-            lines.end_turn(start + *ms * MS);
-            lines.backlog().wait(LineId::Common) > tuning.calm.overload
-        })
-    };
-    assert_eq!([false, true].map(overloaded_after), [Some(50), Some(160)]);
-}
-
-#[test]
 fn a_high_gas_limit_costs_a_lane_its_place_only_if_it_may_use_that_gas() {
     let (mut lines, start) = (Lines::<()>::new(Tuning::default()), Instant::now());
     let [unknown, cheap, no_longer_cheap] = [1, 2, 3].map(Lane);

@@ -231,9 +231,6 @@ impl Term {
         let (Outcome { batch, load, tape, wanted, .. }, Turn { mut settled, submitters, arrivals }) =
             self.execute((head, executor, inbox), (offer, env, limits), now, effects);
         (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
-        if executor.has_learned_much() {
-            self.pool.lines.expect_speedup();
-        }
         let dealt_with =
             settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
