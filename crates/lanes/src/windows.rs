@@ -7,7 +7,7 @@
 //! The limit moves relative to what is in flight. So work that waits for something other than its turn, such as an early
 //! nonce or a distant log, widens the window by as much as it takes of it.
 
-use crate::{Tuning, lines::choose_line};
+use crate::Tuning;
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -55,8 +55,11 @@ impl Windows {
 
     /// Takes a place for a new transaction, and says in which window.
     pub fn admit(&mut self, lane: Lane) -> Result<LineId, Overload> {
-        let is_open = |line| self.windows.get(&line).is_some_and(|window: &Window| !window.is_retired);
-        let line = choose_line(lane, self.overflow.binary_search(&lane).is_ok(), is_open);
+        let line = match self.windows.get(&LineId::Own(lane)) {
+            Some(own) if !own.is_retired => LineId::Own(lane),
+            _ if self.overflow.binary_search(&lane).is_ok() => LineId::Overflow,
+            _ => LineId::Common,
+        };
         let window = self.windows.entry(line).or_default();
         match &mut window.limit {
             Some(limit) if limit.is_shut || window.in_flight as f64 >= limit.places => {
