@@ -110,6 +110,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Compression for clients](compression-for-clients.md)
 - [Sharing a gateway among its clients](sharing-a-gateway.md)
 - [One cursor for all feeds](one-feed-cursor.md)
+- [Feeds and the follower](readers.md)
 - [A status page that tells the truth](status-page.md)
 - [CI in under 20 minutes](ci.md)
 - [What independent checks left open](checks-of-right-answers.md)

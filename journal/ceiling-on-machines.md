@@ -22,3 +22,14 @@ These ran in turn on the second cluster, at 40,000 for 20 s and then at 160,000 
 - **Touching the cache's 8 GiB in the background did harm.** During it a frame's execution went from 2.2 to 7.8 ms at a steady 40,000, and 2% were refused. It was removed.
 - **A reorg overloaded the lone full gateway for good,** in 734448e3 too. It refused 140,000 to 230,000 reads a second until the run was stopped, over a minute later. Those were probably lookups of revoked receipts, repeated at once.
 - `game-season.toml` got 57,000, 54,000 and 50,000 by phase, with that background work still in.
+
+## One machine disagrees
+These ran in turn on 32 cores without IFMA. Its host was noisy, except in the last run of d876a516.
+
+| | 734448e3 | d876a516 |
+|---|---|---|
+| Served of 150,000 for 15 s, thousands | 79, 91, 81 | 98, 96, 110 |
+| Violations there, all of promise 8 | 0; 27,693; 37 | 37,113; 1,281; 0 |
+| Redo of about 379,000, s | 4.4, 3.1, 3.1 | 2.6, 3.3, 2.1 |
+| Refused in that run of three failures | 104,468; 727; 0 | 0, 0, 0 |
+| p50 at 40,000, ms | 27, 22, 28 | 25, 25, 18 |

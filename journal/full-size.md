@@ -36,3 +36,12 @@ The rehearsal's stall after an idle spell did not return, in four starts after i
 
 ## The second run
 The question: with the archive's reads cut, a spare holder and a shorter gather for cold keys, do the conditions hold, does the archive keep up, and do the three failures pass `check`? One history covers 630 calm seconds and then the faults.
+
+It was of 64430081, on 531 other VMs, where a bare upload took 5.4 and 13.9 ms. It cost 279 core-hours.
+
+- **`check` found no violation** in 30 million transactions, faults and power cuts included.
+- **The archive kept up,** and sent 57 to 75 MB/s.
+- **The conditions were missed again,** in 26 of 60 windows. Five of those refused 7,451 sends in all, where the first run refused none.
+- Takeovers gave a receipt in 1.30 and 0.50 s, and refused 28,389 and 11,374. The redo of 382,347 took 5.8 s, and refused 110,052. All but one of those is worse.
+
+The mean upload stayed at 11 to 15 ms, and a cold read fell to 11 to 14. But the builder's loop was 62 to 72% busy, a frame's execution took 2.4 to 3.2 ms where it had taken about 2, and the builder sent 11,000 packets a second instead of 7,500. The machines differ, but [runs on the same machines](ceiling-on-machines.md) also show a slower builder. That is the next thing to fix.

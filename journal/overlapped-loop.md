@@ -56,3 +56,5 @@ We blame wake-ups, which take up to a millisecond on a parked virtual core. So o
 - **A takeover.** At full size the successor had 4,400 misses in its first second. It had never predicted a key, so its scouts knew no contract. A standby now predicts what it rehearses.
 - **One contract on every chain.** None of its 64 lanes is heavy, so `game-season.toml` overloaded the common line. Lanes of one address now form a family, which gets a line once the common one is behind and the family brings a quarter of the gas.
   In a run at 35,000 with three threads, the backlog of the later phases stood in that line. A report cannot show the gain, since it counts that contract's callers as bystanders.
+
+**These three changes were reverted.** None had a measured gain, and with them the simulation's seed 68 missed promise 8 by up to 343 ms. There a blackout leaves sends in doubt, and a low gas limit seems to keep them waiting. Reverting the families alone did not cure it. The margin is thin, so the revert may only have moved the timing, and the fault is still listed as open.
