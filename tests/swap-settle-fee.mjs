@@ -5,12 +5,14 @@
 
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
-import { encodeErrorResult, parseAbi, parseEther, parseEventLogs } from "viem";
-import { SYSTEM, chainId, declare, devAccount, journal, leg, read, run } from "../examples/flotilla.mjs";
+import { declaration, errorsAbi, getJournal, leg, run, systemAddress } from "@flotilla/sdk";
+import { encodeErrorResult, parseEther, parseEventLogs } from "viem";
+import { devAccount, read } from "../examples/flotilla.mjs";
 import { setUp } from "../examples/swap-settle-fee/set-up.mjs";
 
-/** @import { Hex, TransactionReceipt } from "viem" */
-/** @import { Contract, Request } from "../examples/flotilla.mjs" */
+/** @import { AccessList, Hex, TransactionReceipt } from "viem" */
+/** @import { Contract } from "../examples/flotilla.mjs" */
+/** @typedef {ReturnType<typeof run> & { accessList: AccessList }} Request */
 
 const FINAL_WITHIN_MS = 120_000;
 const AMOUNT = parseEther("10");
@@ -18,13 +20,14 @@ const AMOUNT = parseEther("10");
 const trader = devAccount(5);
 const { market, ledger, till, base, quote, router, desk, settlement, feeBox } = await setUp(trader);
 const chains = [market, ledger, till];
+/** @type {bigint} */
 const fee = await read(feeBox, "FEE");
 
 /** Everything that the transaction could change, on all three chains. @param {"latest" | "finalized"} blockTag */
 async function snapshot(blockTag) {
   const { address } = trader;
   /** @type {(contract: Contract, functionName: string, ...args: unknown[]) => Promise<any>} */
-  const view = ({ client, ...contract }, functionName, ...args) => client.readContract({ ...contract, functionName, args, blockTag });
+  const view = (contract, functionName, ...args) => read(contract, functionName, args, blockTag);
   return {
     nonces: await Promise.all(chains.map((chain) => chain.getTransactionCount({ address, blockTag }))),
     coins: await Promise.all(chains.map((chain) => chain.getBalance({ address, blockTag }))),
@@ -43,7 +46,8 @@ function withNonceAndGas(state, { gasUsed, effectiveGasPrice }) {
   return { ...state, nonces: nonces.with(0, nonces[0] + 1), coins: coins.with(0, coins[0] - gasUsed * effectiveGasPrice) };
 }
 
-const trade = (/** @type {bigint} */ feePaid) => run(leg(desk, "sell", [AMOUNT, 0n]), leg(feeBox, "pay", [], feePaid));
+const trade = (/** @type {bigint} */ feePaid) =>
+  run(leg({ ...desk, functionName: "sell", args: [AMOUNT, 0n] }), leg({ ...feeBox, functionName: "pay", value: feePaid }));
 
 /** Sends a transaction that must revert with `data`. @param {Request} request @param {Hex} data */
 async function expectNoEffect(request, data) {
@@ -59,7 +63,7 @@ async function expectNoEffect(request, data) {
 }
 
 const before = await snapshot("latest");
-const hash = await market.sendTransaction({ ...trade(fee), accessList: declare(ledger) });
+const hash = await market.sendTransaction({ ...trade(fee), accessList: declaration([ledger.chain.id]) });
 const receipt = await market.waitForTransactionReceipt({ hash, pollingInterval: 50 });
 assert.equal(receipt.status, "success");
 const charged = withNonceAndGas(before, receipt);
@@ -75,21 +79,22 @@ assert.deepEqual(after, {
   paid: fee,
   collected: fee,
 });
-const crossings = (await journal(market, receipt)).map(({ toChain, success, undone }) => [BigInt(toChain), success, undone]);
-assert.deepEqual(crossings, [[chainId(ledger), true, false], [chainId(till), true, false]]);
+const crossings = (await getJournal(market, { hash }))?.map(({ toChain, success, undone }) => [toChain, success, undone]);
+assert.deepEqual(crossings, [[ledger.chain.id, true, false], [till.chain.id, true, false]]);
 const onLedger = await ledger.getTransactionReceipt({ hash });
-assert.deepEqual([onLedger.from, onLedger.gasUsed, onLedger.blockNumber], [SYSTEM, 0n, receipt.blockNumber]);
+assert.deepEqual([onLedger.from, onLedger.gasUsed, onLedger.blockNumber], [systemAddress, 0n, receipt.blockNumber]);
 const settledEvents = parseEventLogs({ abi: settlement.abi, logs: onLedger.logs }).map(({ args }) => args);
 assert.deepEqual(settledEvents, [{ trader: trader.address, amount: before.quoted }]);
 console.log("ok: swapped on 7, settled the output on 12, paid on 40, and read all three back");
 
 const feeTooLow = encodeErrorResult({ abi: feeBox.abi, errorName: "FeeTooLow" });
-const failed = await expectNoEffect({ ...trade(fee - 1n), accessList: declare(ledger) }, feeTooLow);
-assert.deepEqual((await journal(market, failed)).map(({ success, undone }) => [success, undone]), [[true, true], [false, false]]);
+const failed = await expectNoEffect({ ...trade(fee - 1n), accessList: declaration([ledger.chain.id]) }, feeTooLow);
+const journal = await getJournal(market, { hash: failed.transactionHash });
+assert.deepEqual(journal?.map(({ success, undone }) => [success, undone]), [[true, true], [false, false]]);
 console.log("ok: a failing last leg changed only the nonce and gas");
 
-const undeclared = encodeErrorResult({ abi: parseAbi(["error UndeclaredChain(uint256)"]), args: [chainId(ledger)] });
-const last = await expectNoEffect({ ...trade(fee), accessList: declare(till) }, undeclared);
+const undeclared = encodeErrorResult({ abi: errorsAbi, errorName: "UndeclaredChain", args: [BigInt(ledger.chain.id)] });
+const last = await expectNoEffect({ ...trade(fee), accessList: declaration([till.chain.id]) }, undeclared);
 console.log("ok: an undeclared chain changed only the nonce and gas");
 
 const deadline = Date.now() + FINAL_WITHIN_MS;

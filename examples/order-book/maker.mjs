@@ -1,11 +1,11 @@
 // A market maker. It hears of a fill as soon as it is executed, without waiting for the block, and quotes again.
 
 import { EventEmitter } from "node:events";
+import { leg, run, send } from "@flotilla/sdk";
 import { decodeEventLog, encodeEventTopics, webSocket } from "viem";
-import { leg, run, send } from "../flotilla.mjs";
 
-/** @import { Contract } from "../flotilla.mjs" */
-/** @import { AccessList, Address, RpcLog } from "viem" */
+/** @import { Client, Contract } from "../flotilla.mjs" */
+/** @import { Address, RpcLog } from "viem" */
 /** @typedef {{ maker: Address, taker: Address, makerBuys: boolean, size: bigint }} Fill */
 
 export const FAIR_PRICE = 1000n;
@@ -14,10 +14,10 @@ export const SIZE = 10n;
 
 /**
  * Emits "fill" with each log, and then "quoted" with the position that it quoted for.
- * @param {Contract} book with the maker's client @param {AccessList} accessList
+ * @param {Client} client @param {Contract} book @param {number[]} chainIds where a fill settles
  */
-export async function startMaker(book, accessList) {
-  const { abi, address, client } = book;
+export async function startMaker(client, book, chainIds) {
+  const { abi, address } = book;
   const events = new EventEmitter();
   let position = 0n;
   let stale = true;
@@ -28,10 +28,11 @@ export async function startMaker(book, accessList) {
     if (!stale) return;
     stale = false;
     const [quotedFor, middle] = [position, FAIR_PRICE - position];
-    const cancels = [true, false].map((buys) => leg(book, "cancelAll", [buys]));
-    const orders = [leg(book, "place", [true, middle - HALF_SPREAD, SIZE]), leg(book, "place", [false, middle + HALF_SPREAD, SIZE])];
-    // Fixed gas saves the round trip of an estimate.
-    await send(client, { ...run(...cancels, ...orders), accessList, gas: 1_000_000n });
+    const cancels = [true, false].map((buys) => leg({ ...book, functionName: "cancelAll", args: [buys] }));
+    const bid = leg({ ...book, functionName: "place", args: [true, middle - HALF_SPREAD, SIZE] });
+    const ask = leg({ ...book, functionName: "place", args: [false, middle + HALF_SPREAD, SIZE] });
+    // A quote may meet an order that no simulation saw, so the chains are given. Fixed gas saves a round trip.
+    await send(client, { ...run(...cancels, bid, ask), chainIds, gas: 1_000_000n });
     events.emit("quoted", quotedFor);
   }
 

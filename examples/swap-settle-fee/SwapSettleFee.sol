@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT OR Apache-2.0
 pragma solidity ^0.8.24;
 
-import {Chains} from "../../contracts/Chains.sol";
+import {Chains} from "@flotilla/sdk/contracts/Chains.sol";
 
 interface IERC20 {
     function approve(address spender, uint256 amount) external returns (bool);

@@ -1,9 +1,9 @@
 // SPDX-License-Identifier: MIT OR Apache-2.0
 pragma solidity ^0.8.24;
 
-import {Chains} from "../../contracts/Chains.sol";
-import {IChains} from "../../contracts/IChains.sol";
-import {TestChains} from "../../contracts/testing/TestChains.sol";
+import {Chains} from "@flotilla/sdk/contracts/Chains.sol";
+import {IChains} from "@flotilla/sdk/contracts/IChains.sol";
+import {TestChains} from "@flotilla/sdk/contracts/testing/TestChains.sol";
 import {OmniToken} from "./OmniToken.sol";
 
 /// Unit tests for `forge test`, with no cluster.

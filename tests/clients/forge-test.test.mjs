@@ -207,6 +207,7 @@ const settings = [
   "[profile.default]",
   `solc = ${JSON.stringify(join(import.meta.dirname, "solc.mjs"))}`,
   'offline = true\nsrc = "examples"\ntest = "tests"\ngas_limit = "max"',
+  'remappings = ["@flotilla/sdk/contracts/=contracts/"]',
   'fs_permissions = [{ access = "read", path = "steps.bin" }]',
 ];
 writeFileSync(join(project, "foundry.toml"), settings.join("\n"));

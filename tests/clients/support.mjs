@@ -97,7 +97,7 @@ export async function newUser(chain, key = generatePrivateKey()) {
 export function compileFile(file) {
   const path = join(import.meta.dirname, file);
   /** @param {string} name */
-  const source = (name) => readFileSync(resolve(import.meta.dirname, "node_modules", name), "utf8");
+  const source = (name) => readFileSync(resolve(import.meta.dirname, "node_modules", name.replace(/^@flotilla\/sdk/, "../../..")), "utf8");
   const settings = { optimizer: { enabled: true }, outputSelection: { [path]: { "*": ["abi", "evm.bytecode.object"] } } };
   const input = JSON.stringify({ language: "Solidity", sources: { [path]: { content: source(path) } }, settings });
   const { contracts, errors } = JSON.parse(solc.compile(input, { import: (/** @type {string} */ name) => ({ contents: source(name) }) }));

@@ -1,0 +1,84 @@
+// Works out which chains a call touches, and declares them.
+
+import { decodeFunctionData, formatTransactionRequest, isAddressEqual, zeroAddress } from "viem";
+import { parseAccount } from "viem/utils";
+import { RevertedError } from "./errors.mjs";
+import { read, replyOf } from "./gateway.mjs";
+import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
+
+/** @import { Abi, AccessList, Account, Address, Client, Hex, SignedAuthorizationList } from "viem" */
+/** @import { ChainId, Leg } from "./system.mjs" */
+/** @typedef {{ to?: Address, data?: Hex, value?: bigint, authorizationList?: SignedAuthorizationList }} Call */
+/** @typedef {Call & { accessList?: AccessList, gas: bigint }} DeclaredCall */
+/**
+ * @typedef {object} DeclareOptions
+ * @property {Account | Address | null} [account] The signer, if it is not the client's.
+ * @property {readonly ChainId[]} [chainIds] The chains to declare. By default a simulation finds them.
+ * @property {"accessList" | "run"} [declareBy] By default `run` for a wallet, which may drop an access list.
+ * @property {bigint} [gas] Skips the estimate, and so its check for a revert.
+ * @property {Abi} [abi] Errors to decode, besides Flotilla's.
+ * @property {AbortSignal} [signal]
+ */
+
+/** @param {Client} client @param {Account | Address | null | undefined} account */
+export function signerOf({ chain, account: own }, account) {
+  account ??= own;
+  if (!chain) throw new TypeError("the client has no chain");
+  if (!account) throw new TypeError("the client has no account, and none was given");
+  /** @type {Account} */
+  const signer = parseAccount(account);
+  if (signer.type === "smart") throw new TypeError("a smart account sends through its bundler, which declares the chains");
+  return { chain, signer };
+}
+
+/**
+ * The call with its chains declared and its gas estimated, as `sendTransaction` of viem or wagmi takes it.
+ * @param {Client} client of the home chain @param {Call & DeclareOptions} parameters
+ * @returns {Promise<DeclaredCall>}
+ */
+export async function declareChains(client, { account, chainIds, declareBy, gas, abi, signal, to, data, value, authorizationList, ...rest }) {
+  const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
+  if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of this action`);
+  if (!to && !data) throw new TypeError("a call needs `to`, or `data` to create a contract");
+  const { chain, signer } = signerOf(client, account);
+  declareBy ??= signer.type === "local" || !to ? "accessList" : "run";
+  if (declareBy !== "accessList" && declareBy !== "run") throw new TypeError('declareBy must be "accessList" or "run"');
+  const foreign = chainIds?.find((id) => BigInt(id) / 100n !== BigInt(chain.id) / 100n);
+  if (foreign !== undefined) throw new RangeError(`${foreign} is not a chain id of this network, as ${chain.id} is`);
+
+  /** @param {string} method @param {Call} call */
+  const simulate = (method, call) =>
+    read(client, method, [formatTransactionRequest({ ...call, from: signer.address }), "latest"], signal).catch((cause) => {
+      throw replyOf(cause)?.code === 3 ? new RevertedError({ cause, abi }) : cause;
+    });
+
+  const call = { to, data, value, authorizationList };
+  // A call that reverts has a list too. Its estimate then gives the reason.
+  chainIds ??= chainsIn((await simulate("eth_createAccessList", call)).accessList);
+  const others = chainIds.filter((id) => Number(id) !== chain.id);
+  const changes = () => (declareBy === "run" ? asRun(call, chain.id, others) : { accessList: declaration(others) });
+  const declared = others.length > 0 ? { ...call, ...changes() } : call;
+  return { ...declared, gas: gas ?? BigInt(await simulate("eth_estimateGas", declared)) };
+}
+
+/** @param {AccessList} accessList */
+const chainsIn = (accessList) =>
+  accessList.filter(({ address }) => isAddressEqual(address, systemAddress)).flatMap(({ storageKeys }) => storageKeys.map(BigInt));
+
+/**
+ * An empty leg declares its chain. It calls the zero address, because the signer's own may have code there.
+ * @param {Call} call @param {ChainId} home @param {ChainId[]} others
+ */
+const asRun = (call, home, others) => ({
+  ...run(...legsOf(call, home), ...others.map((chainId) => ({ chainId, to: zeroAddress }))),
+  value: undefined,
+});
+
+/** @param {Call} call @param {ChainId} home @returns {readonly Leg[]} */
+function legsOf({ to, data, value }, home) {
+  if (!to) throw new TypeError("a run cannot create a contract");
+  const called = data && isAddressEqual(to, systemAddress) ? decodeFunctionData({ abi: systemAbi, data }) : undefined;
+  if (called?.functionName !== "run") return [{ chainId: home, to, data, value }];
+  if (value) throw new TypeError("a run takes no value: give it to a leg");
+  return called.args[0];
+}

@@ -1,0 +1,59 @@
+// Reads from a gateway.
+
+import { createClient, formatTransactionReceipt, http } from "viem";
+import { defaultSignal, jittered, sleep, unlessAborted } from "./waits.mjs";
+
+/** @import { Client, Hash } from "viem" */
+/** @import { Receipt } from "./errors.mjs" */
+/** @typedef {{ code: number, details: string, data?: { reason?: string, retryAfterMs?: number } }} ErrorReply */
+
+/**
+ * A wallet may cache reads, repeat sends or refuse Flotilla's methods, so it is asked only to sign.
+ * @param {Client} client @returns {Client}
+ */
+export function gatewayOf(client) {
+  const { account, chain, pollingInterval, transport } = client;
+  const isWallet = account?.type === "json-rpc" || transport.type === "custom";
+  return isWallet ? createClient({ chain, pollingInterval, transport: http() }) : client;
+}
+
+/** An error, its cause, and so on. @param {unknown} error @returns {any[]} */
+export function causesOf(error) {
+  const causes = new Set();
+  for (let next = error; typeof next === "object" && next && !causes.has(next); next = Reflect.get(next, "cause")) causes.add(next);
+  return [...causes];
+}
+
+/** The JSON-RPC error behind a failed request, if it was answered. @param {unknown} error @returns {ErrorReply | undefined} */
+export const replyOf = (error) => causesOf(error).find(({ name }) => name === "RpcRequestError");
+
+/**
+ * Asks again for as long as the gateway gives a `retryAfterMs`, and `retryCount` times if it is unavailable.
+ * @param {Client} client @param {string} method @param {unknown[]} params @returns {Promise<any>}
+ */
+export async function read(client, method, params, signal = defaultSignal()) {
+  const { request, transport } = gatewayOf(client);
+  const { retryCount = 0, retryDelay = 0 } = transport;
+  for (let failures = 0; ; ) {
+    try {
+      return await unlessAborted(signal, request(/** @type {any} */ ({ method, params }), { retryCount: 0 }));
+    } catch (error) {
+      const reply = replyOf(error);
+      const mayRetry = (!reply || reply.code === -32002) && failures < retryCount;
+      const wait = mayRetry ? retryDelay * 2 ** failures++ : reply?.data?.retryAfterMs;
+      if (wait === undefined || !(await sleep(jittered(wait), signal))) throw error;
+    }
+  }
+}
+
+/**
+ * @param {Client} client @param {AbortSignal} [signal]
+ * @returns {Promise<Record<"chainIdBase" | "chains" | "slotMs" | "openSlot" | "finalSlot", number>>}
+ */
+export const getStatus = (client, signal) => read(client, "flotilla_getStatus", [], signal);
+
+/** @param {Client} client @param {Hash} hash @param {AbortSignal} signal @returns {Promise<Receipt | undefined>} */
+export async function findReceipt(client, hash, signal) {
+  const receipt = await read(client, "eth_getTransactionReceipt", [hash], signal);
+  return receipt ? formatTransactionReceipt(receipt) : undefined;
+}

@@ -1,0 +1,36 @@
+// Follows a transaction by its hash. No failed read says anything of its outcome.
+
+import { DroppedError, UnknownOutcomeError } from "./errors.mjs";
+import { findReceipt, getStatus } from "./gateway.mjs";
+import { getTransactionStatus } from "./lookups.mjs";
+import { defaultSignal, sleep } from "./waits.mjs";
+
+/** @import { Client } from "viem" */
+/** @import { Lookup, TransactionStatus } from "./lookups.mjs" */
+
+/**
+ * Its receipt, read after it has reached one of `states`.
+ * @param {Client} client @param {Lookup} lookup @param {TransactionStatus["state"][]} states
+ */
+export async function pollReceipt(client, { hash, signal = defaultSignal() }, states) {
+  /** The slot by which another transaction took its nonce. A reorg can undo that until the slot is final. */
+  let droppedBy = Infinity;
+  let cause;
+  do {
+    let finalSlot = -1;
+    try {
+      if (droppedBy < Infinity) ({ finalSlot } = await getStatus(client, signal));
+      const { state } = await getTransactionStatus(client, { hash, signal });
+      const receipt = states.includes(state) && (await findReceipt(client, hash, signal));
+      if (receipt) return receipt;
+      cause = new Error(`its state is "${state}"${receipt === false ? "" : ", but it has no receipt on this chain"}`);
+      if (state !== "dropped") droppedBy = Infinity;
+      else if (droppedBy === Infinity) droppedBy = (await getStatus(client, signal)).openSlot;
+      else if (droppedBy <= finalSlot) throw new DroppedError({ hash });
+    } catch (error) {
+      if (error instanceof DroppedError) throw error;
+      cause = error;
+    }
+  } while (await sleep(client.pollingInterval, signal));
+  throw new UnknownOutcomeError({ hash, cause });
+}

@@ -1,0 +1,182 @@
+// Resending and finality against scripted gateways. tests/clients/package.test.mjs runs this on the packed package.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { decodeRevert, defineNetwork, resend, run, send, waitForFinality } from "@flotilla/sdk";
+import { createClient, custom, fallback, http, keccak256, parseTransaction } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+
+const url = "http://127.0.0.1:1";
+const chain = defineNetwork({ url, chainIdBase: 500, chains: 2 }).chain(1);
+const payment = { to: `0x${"11".repeat(20)}`, value: 1n, gas: 21_000n, chainIds: [] };
+const hash = keccak256("0x");
+const SEND = "eth_sendRawTransactionSync";
+
+const error = (code, message, data) => () => ({ error: { code, message, data } });
+const result = (value) => () => ({ result: value });
+const lost = () => Promise.reject(new Error("connection reset"));
+const receipt = (status) => ([raw]) => ({ result: { transactionHash: keccak256(raw), status } });
+const [executed, reverted] = [receipt("0x1"), receipt("0x0")];
+const overloaded = (retryAfterMs) => error(-32005, "overloaded", { retryAfterMs, reason: "execution" });
+const tooLow = error(-32000, "nonce too low");
+const state = (state) => result({ state });
+
+/** Each method gives its answers in turn, and then repeats the last. Nothing reaches a socket. */
+function gateway(script) {
+  const answers = { eth_getTransactionCount: [result("0x7")], eth_gasPrice: [result("0xffffffffffff")], ...script };
+  const calls = [];
+  const asked = (method) => calls.filter((call) => call.method === method).map(({ params }) => params);
+  async function fetchFn(_, { body }) {
+    const call = JSON.parse(body);
+    const answer = answers[call.method][asked(call.method).length] ?? answers[call.method].at(-1);
+    calls.push(call);
+    const reply = await answer(call.params);
+    return reply instanceof Response ? reply : Response.json({ id: call.id, ...reply });
+  }
+  const transport = http(url, { fetchFn, retryDelay: 1, timeout: 0 });
+  return { asked, transport, client: connect(transport) };
+}
+
+const connect = (transport) => createClient({ account: privateKeyToAccount(generatePrivateKey()), chain, transport, pollingInterval: 1 });
+
+/** A signal, and a wrapper for the answer at which it aborts. */
+function abortable() {
+  const controller = new AbortController();
+  return [controller.signal, (answer) => (params) => (controller.abort(), answer(params))];
+}
+
+test("one signature outlasts every kind of passing failure", async () => {
+  const badGateway = () => new Response("", { status: 502 });
+  for (const failure of [lost, badGateway, error(4, "", hash), error(5, "", hash), error(-32603, ""), overloaded(1), result(null)]) {
+    const { client, asked } = gateway({ [SEND]: [failure, executed] });
+    const signed = [];
+    const onSigned = async ({ raw }) => signed.push([raw, asked(SEND).length]);
+    const { transactionHash } = await send(client, { ...payment, onSigned, expiresAtMs: 9 });
+    const [[raw]] = signed;
+    assert.deepEqual(signed, [[raw, 0]]);
+    assert.deepEqual(asked(SEND), Array(2).fill([raw, null, { expiresAtMs: 9 }]));
+    assert.equal(transactionHash, keccak256(raw));
+  }
+});
+
+test("sends and reads wait for retryAfterMs", async (t) => {
+  const [waits, real] = [[], setTimeout];
+  t.mock.method(globalThis, "setTimeout", (wake, ms) => real(wake, ms >= 1e6 ? (waits.push(ms), 0) : ms));
+  const { client } = gateway({ eth_gasPrice: [...Array(5).fill(overloaded(1e6)), result("0x1")], [SEND]: [overloaded(2e6), executed] });
+  await send(client, payment);
+  assert.deepEqual(waits.map((ms) => Math.floor(ms / 1e6)), [1, 1, 1, 1, 1, 2]);
+});
+
+test("it is refused if every send was", async () => {
+  const { client, asked } = gateway({ [SEND]: [overloaded(1), error(5, "", hash), error(-32000, "expired", { reason: "expired" })] });
+  await assert.rejects(send(client, payment), { name: "RefusedError", reason: "expired" });
+  assert.equal(asked(SEND).length, 3);
+});
+
+test("a refusal after a lost send leaves the outcome unknown, and resend finds it", async () => {
+  for (const refusal of [overloaded(1), tooLow, error(6, "nonce too high", "0x1")]) {
+    const [signal, abortAt] = abortable();
+    const { client } = gateway({ [SEND]: [lost, refusal, refusal, abortAt(refusal), executed] });
+    const unknown = await send(client, { ...payment, signal }).catch((error) => error);
+    assert.equal(unknown.name, "UnknownOutcomeError");
+    assert.equal((await resend(client, { raw: unknown.raw })).transactionHash, unknown.hash);
+  }
+});
+
+test("a fallback's second gateway cannot refuse what its first may have taken", async () => {
+  const [first, second] = [gateway({ [SEND]: [lost, executed] }), gateway({ [SEND]: [tooLow] })];
+  assert.equal((await send(connect(fallback([fallback([first.transport, second.transport])])), payment)).status, "success");
+  assert.deepEqual([first.asked(SEND).length, second.asked(SEND).length], [2, 1]);
+});
+
+test("an abort is unknown while a send is unanswered, and sends nothing if it comes before", async () => {
+  const [signal, abortAt] = abortable();
+  const { client, asked } = gateway({ [SEND]: [abortAt(() => new Promise(() => {}))] });
+  await assert.rejects(send(client, { ...payment, signal }), { name: "UnknownOutcomeError" });
+  await assert.rejects(send(client, { ...payment, signal }), { name: "AbortError" });
+  await assert.rejects(send(client, { ...payment, onSigned: () => Promise.reject(new Error("disk full")) }), /disk full/);
+  assert.equal(asked(SEND).length, 1);
+});
+
+test("stored bytes are dropped only once their nonce is final and they have no receipt", async () => {
+  const raw = await connect(http(url)).account.signTransaction({ to: payment.to, chainId: chain.id, nonce: 7, maxFeePerGas: 1n });
+  const script = { [SEND]: [tooLow], eth_getTransactionCount: [result("0x7"), result("0x8")] };
+  const taken = gateway({ ...script, eth_getTransactionReceipt: [error(-32603, ""), result(null)] });
+  await assert.rejects(resend(taken.client, { raw }), { name: "DroppedError" });
+  assert.deepEqual(taken.asked("eth_getTransactionCount").map(([, tag]) => tag), Array(3).fill("finalized"));
+
+  const old = gateway({ ...script, eth_getTransactionReceipt: [() => executed([raw])] });
+  assert.equal((await resend(old.client, { raw })).status, "success");
+});
+
+test("equal payments with one nonce are different transactions, even if gas is free", async () => {
+  for (const price of ["0xffffffffffff", "0x0"]) {
+    const { client, asked } = gateway({ [SEND]: [executed], eth_gasPrice: [result(price)] });
+    const [first, second] = [await send(client, payment), await send(client, payment)];
+    assert.deepEqual(asked(SEND).map(([raw]) => parseTransaction(raw).nonce), [7, 7]);
+    assert.notEqual(first.transactionHash, second.transactionHash);
+  }
+});
+
+test("a revert that a reorg turns into a success is not thrown", async () => {
+  const { client, asked } = gateway({
+    [SEND]: [reverted],
+    flotilla_getTransactionStatus: [state("executed"), state("revoked"), error(-32603, ""), state("unknown"), state("final")],
+    eth_getTransactionReceipt: [result({ status: "0x1" })],
+  });
+  assert.equal((await send(client, { ...payment, throwOnRevert: false })).status, "reverted");
+  assert.equal((await send(client, payment)).status, "success");
+  assert.equal(asked("flotilla_getTransactionStatus").length, 5);
+});
+
+test("a drop counts only when it is final", async () => {
+  const slots = [5, 8, 9].map((finalSlot) => result({ finalSlot, openSlot: finalSlot + 4 }));
+  const script = { flotilla_getStatus: slots, eth_getTransactionReceipt: [result({ status: "0x1" })] };
+  const undone = gateway({ ...script, flotilla_getTransactionStatus: [state("dropped"), state("dropped"), state("final")] });
+  assert.equal((await waitForFinality(undone.client, { hash })).status, "success");
+  const kept = gateway({ ...script, flotilla_getTransactionStatus: [state("dropped")] });
+  await assert.rejects(waitForFinality(kept.client, { hash }), { name: "DroppedError" });
+  assert.equal(kept.asked("flotilla_getStatus").length, 3);
+});
+
+test("a wait for finality that is cut short is unknown", async () => {
+  const [signal, abortAt] = abortable();
+  const { client } = gateway({ flotilla_getTransactionStatus: [state("unknown"), abortAt(state("revoked"))] });
+  await assert.rejects(waitForFinality(client, { hash, signal }), { name: "UnknownOutcomeError", hash });
+});
+
+test("a wallet is asked once, and only its refusal to sign is definite", async () => {
+  const cases = [[4001, "RefusedError"], ...[-32000, -32005, -32603, 4].map((code) => [code, "UnknownOutcomeError"])];
+  for (const [code, name] of cases) {
+    const methods = [];
+    const request = async ({ method }) => (methods.push(method), method === "eth_chainId" ? "0x1f5" : Promise.reject({ code, message: "no" }));
+    await assert.rejects(send(createClient({ account: payment.to, chain, transport: custom({ request }) }), payment), { name });
+    assert.deepEqual(methods, ["eth_chainId", "eth_sendTransaction"]);
+  }
+  const elsewhere = createClient({ account: payment.to, chain, transport: custom({ request: async () => "0x1" }) });
+  await assert.rejects(send(elsewhere, payment), /the wallet is on chain 1, not 501/);
+});
+
+test("a hash in an error's data is not revert data", () => {
+  assert.equal(decodeRevert({ code: 4, data: hash }), undefined);
+  assert.deepEqual(decodeRevert({ code: -32603, data: { code: 3, data: "0x12345678" } }), { data: "0x12345678" });
+});
+
+test("bad input is named, and nothing is sent", async () => {
+  const { client, asked } = gateway({});
+  for (const [fields, message] of [
+    [{ chainIds: [2] }, /2 is not a chain id/],
+    [{ chainId: 502 }, /for chain 502/],
+    [{ gasPrice: 1n }, /gasPrice is not a parameter/],
+    [{ to: undefined }, /needs `to`/],
+    [{ declareBy: "list" }, /declareBy must be/],
+    [{ ...run(), declareBy: "run", chainIds: [502] }, /takes no value/],
+  ]) {
+    await assert.rejects(send(client, { ...payment, ...fields }), message);
+  }
+  assert.deepEqual(asked(SEND), []);
+  await assert.rejects(waitForFinality(client, { hash: "0x12" }), /not a transaction's hash/);
+  assert.throws(() => defineNetwork({ url, chainIdBase: 501 }), /multiple of 100/);
+  assert.throws(() => defineNetwork({ url: `${url}/chain/1`, chainIdBase: 500 }), /not a gateway's own URL/);
+  assert.throws(() => defineNetwork({ url, chainIdBase: 500, chains: 2 }).chain(3), /no chain 3/);
+});

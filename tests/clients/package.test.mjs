@@ -1,0 +1,171 @@
+// The package in sdk/, packed and then installed in an empty folder.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { cpSync, mkdtempSync, readdirSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, relative } from "node:path";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { parseTransaction, toHex, zeroAddress } from "viem";
+import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
+import { formatAbiItem } from "viem/utils";
+import { Counter, GATEWAY, SYSTEM, ask, calldata, chainId, compileFile, eventually, httpUrl, newCounter, newUser, reached, rpc, socketUrl } from "./support.mjs";
+import { reorg, skip } from "./tools/operator.mjs";
+
+const ROOT = join(import.meta.dirname, "../..");
+const app = mkdtempSync(join(tmpdir(), "flotilla-package-"));
+process.on("exit", () => rmSync(app, { recursive: true }));
+/** @param {string} program @param {string[]} args */
+const inApp = (program, ...args) => promisify(execFile)(program, args, { cwd: app }).catch((error) => assert.fail(error.stdout + error.stderr));
+
+await inApp("npm", "pack", "--offline", "--ignore-scripts=false", join(ROOT, "sdk"));
+// The application's other packages are linked, so that this needs no registry.
+await inApp("npm", "install", "--offline", "--legacy-peer-deps", "--no-audit", "--prefix", app, `./${readdirSync(app)[0]}`);
+for (const name of ["viem", "@wagmi"]) symlinkSync(join(ROOT, "node_modules", name), join(app, "node_modules", name));
+cpSync(join(ROOT, "sdk/test"), app, { recursive: true });
+writeFileSync(join(app, "app.mjs"), 'export * as sdk from "@flotilla/sdk"; export * as viem from "viem"; export * as wagmi from "@wagmi/core";');
+const { sdk, viem, wagmi } = await import(join(app, "app.mjs"));
+
+const network = await sdk.getNetwork(GATEWAY);
+const newAddress = () => privateKeyToAddress(generatePrivateKey());
+/** @param {number} chain @param {string} address */
+const balance = async (chain, address) => Number(await rpc(chain, "eth_getBalance", address, "latest"));
+/** @param {unknown} transport */
+const newClient = async (transport = viem.http()) => viem.createClient({ account: (await newUser(1)).account, chain: network.chain(1), transport });
+
+/** A counter on chain 1 that also adds to one on chain 2. */
+async function newCounters() {
+  const [near, far] = [await newCounter(1), await newCounter(2)];
+  return {
+    /** @param {bigint} amount */
+    addFar: (amount) => ({ abi: Counter.abi, address: near, functionName: "addBoth", args: [BigInt(chainId(2)), far, 1n, amount] }),
+    farCount: async () => Number(await rpc(2, "eth_call", { to: far, data: calldata("count") })),
+  };
+}
+
+/** wagmi, connected to an injected wallet that drops access lists and makes its own estimates. */
+async function newWagmi() {
+  const { address, client } = await newUser(1);
+  /** @param {{ method: string, params: any[] }} call */
+  async function request({ method, params }) {
+    if (method === "eth_accounts" || method === "eth_requestAccounts") return [address];
+    if (method === "eth_chainId") return toHex(chainId(1));
+    if (method !== "eth_sendTransaction") throw { code: 4200, message: `${method} is not supported` };
+    const [{ from, to, data, value = "0x0" }] = params;
+    const { result: gas, error } = await ask(httpUrl(1), "eth_estimateGas", { from, to, data, value });
+    if (error) throw error;
+    return client.sendTransaction({ to, data, value: BigInt(value), gas: BigInt(gas) });
+  }
+  const connector = wagmi.injected({ shimDisconnect: false, target: { id: "test", name: "Test", provider: { request, on() {}, removeListener() {} } } });
+  const transports = Object.fromEntries(network.chains.map((/** @type {{ id: number }} */ { id }) => [id, viem.http()]));
+  const config = wagmi.createConfig({ chains: network.chains, transports, storage: null, multiInjectedProviderDiscovery: false });
+  // The connector finds no provider outside a browser.
+  Object.assign(globalThis, { window: {} });
+  await wagmi.connect(config, { connector });
+  return { config, address, wallet: await wagmi.getConnectorClient(config) };
+}
+
+await import(join(app, "scripted.test.mjs"));
+
+test("its types fit viem and wagmi, and refuse a wrong call", async () => {
+  await inApp(join(ROOT, "node_modules/.bin/tsc"), "--noEmit", "--strict", "--skipLibCheck", "--module", "nodenext", "--target", "es2023", "types.mts");
+});
+
+test("its Solidity compiles alone, and its ABI matches", () => {
+  /** @param {string} file */
+  const shipped = (file) => compileFile(relative(import.meta.dirname, join(app, "node_modules/@flotilla/sdk/contracts", file)));
+  /** @param {readonly any[]} abi */
+  const items = (abi) => new Set(abi.map((item) => [formatAbiItem(item, { includeName: true }), item.stateMutability, item.outputs?.map((/** @type {any} */ { type }) => type)].join()));
+  assert.deepEqual(items(sdk.systemAbi), items([...shipped("IChains.sol").IChains.abi, ...shipped("Chains.sol").Chains.abi]));
+  assert.ok(shipped("accounts/SafeLink.sol").SafeLink && shipped("testing/TestChains.sol").TestChains);
+});
+
+test("each chain of the network is where it says", async () => {
+  assert.equal(network.chains.length, (await rpc(1, "flotilla_getStatus")).chains);
+  for (const { id, rpcUrls, contracts } of network.chains) {
+    assert.equal(Number((await ask(rpcUrls.default.http[0], "eth_chainId")).result), id);
+    assert.match((await ask(rpcUrls.default.http[0], "eth_getCode", contracts.multicall3.address, "latest")).result, /^0x../);
+  }
+  assert.equal(network.chain(2).rpcUrls.default.webSocket[0], socketUrl(2));
+});
+
+test("in wagmi a simulation passes and the write fails with 0xf09241d1, but `write` succeeds", async () => {
+  const [{ config, wallet }, { addFar, farCount }] = [await newWagmi(), await newCounters()];
+  const { request } = await wagmi.simulateContract(config, addFar(5n));
+  await assert.rejects(wagmi.writeContract(config, request), (/** @type {Error} */ error) => {
+    assert.match(error.message, /0xf09241d1/);
+    const { errorName, args } = sdk.decodeRevert(error);
+    assert.deepEqual([errorName, args], ["UndeclaredChain", [BigInt(chainId(2))]]);
+    return true;
+  });
+  await assert.rejects(sdk.write(wallet, { ...request, declareBy: "accessList" }), /is not declared/);
+  assert.equal(await farCount(), 0);
+
+  assert.equal((await sdk.write(wallet, request)).status, "success");
+  assert.equal(await farCount(), 5);
+  await wagmi.sendTransaction(config, await sdk.declareChains(wallet, sdk.run(sdk.leg({ ...addFar(2n), chainId: chainId(1) }))));
+  assert.equal(await farCount(), 7);
+});
+
+test("a wallet's call keeps its sender and value, and is wrapped only if it crosses", async () => {
+  const [{ address, wallet }, { addFar }, payee] = [await newWagmi(), await newCounters(), newAddress()];
+  const { logs } = await sdk.write(wallet, addFar(1n));
+  assert.equal(viem.parseEventLogs({ abi: Counter.abi, logs })[0].args.by, address);
+  await sdk.write(wallet, { address: SYSTEM, abi: sdk.systemAbi, functionName: "callOn", args: [chainId(3), payee, "0x"], value: 9n });
+  assert.equal((await sdk.send(wallet, { to: payee, value: 4n })).to, payee.toLowerCase());
+  assert.deepEqual([await balance(1, payee), await balance(3, payee)], [4, 9]);
+});
+
+test("a key declares by access list, and errors from another chain are decoded", async () => {
+  const [client, { addFar }] = [await newClient(), await newCounters()];
+  const { to, transactionHash: hash } = await sdk.write(client, addFar(1n));
+  assert.equal(to, addFar(1n).address);
+  assert.deepEqual((await sdk.getJournal(client, { hash })).map((/** @type {any} */ it) => [it.toChain, it.value]), [[chainId(2), 0n]]);
+
+  await assert.rejects(sdk.write(client, addFar(13n)), { errorName: "Error", args: ["unlucky"], receipt: undefined });
+  await assert.rejects(sdk.write(client, { ...addFar(1n), chainIds: [chainId(3)] }), { errorName: "UndeclaredChain" });
+  await assert.rejects(sdk.send(client, sdk.run({ chainId: chainId(2), to: zeroAddress, data: "0x01" })), { errorName: "NoCode" });
+  const { errorName, args, receipt } = await sdk.write(client, { ...addFar(1001n), gas: 300_000n }).catch((/** @type {Error} */ error) => error);
+  assert.deepEqual([errorName, args], ["TooMuch", [1001n]]);
+  assert.equal((await sdk.getTransactionStatus(client, { hash: receipt.transactionHash })).state, "final");
+  await assert.rejects(sdk.send(client, { to, expiresAtMs: 1, gas: 30_000n }), { name: "RefusedError", reason: "expired" });
+});
+
+test("equal payments at once, whose first replies are all lost, each pay once", async () => {
+  const seen = new Set();
+  /** @param {string} url @param {RequestInit} init */
+  async function fetchFn(url, init) {
+    const [reply, { method, params }] = [await fetch(url, init), JSON.parse(`${init.body}`)];
+    if (method !== "eth_sendRawTransactionSync" || seen.has(params[0])) return reply;
+    seen.add(params[0]);
+    await reply.text();
+    throw new Error("connection reset");
+  }
+  const [client, to] = [await newClient(viem.http(undefined, { fetchFn })), newAddress()];
+  await Promise.all(Array.from({ length: 5 }, () => sdk.send(client, { to, value: 1n })));
+  assert.deepEqual([...seen].map((raw) => parseTransaction(raw).nonce ?? 0), [0, 1, 2, 3, 4]);
+  for (const raw of seen) assert.equal((await sdk.resend(client, { raw })).status, "success");
+  assert.equal(await balance(1, to), 5);
+});
+
+test("finality gives the receipt from after a reorg, or says that a rival took the nonce", { skip }, async () => {
+  // On a slow machine the slot can be final before the reorg comes. Then the first receipts must stand, and it starts again.
+  await eventually(async () => {
+    const [client, bob, { addFar }] = [await newClient(), await newUser(1), await newCounters()];
+    const { to, data } = sdk.leg(addFar(100n));
+    const [raw, rival] = [await bob.sign(0), await bob.sign(0, { to, data, accessList: sdk.declaration([chainId(2)]) })];
+    await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+    const [lost, kept] = [await sdk.resend(client, { raw }), await sdk.write(client, addFar(5n))];
+    /** @param {{ transactionHash: string }} receipt */
+    const final = ({ transactionHash: hash }) => sdk.waitForFinality(client, { hash }).catch((/** @type {Error} */ error) => error);
+    const [fate, redone] = await Promise.all([final(lost), final(kept), reorg(3, rival)]);
+
+    const isRevoked = (await rpc(1, "eth_getTransactionReceipt", lost.transactionHash)) === null;
+    assert.equal(fate.name ?? fate.status, isRevoked ? "DroppedError" : "success");
+    assert.deepEqual([kept, redone].map(({ logs }) => Number(logs[0].data)), [1, isRevoked ? 2 : 1]);
+    if (isRevoked) await assert.rejects(sdk.resend(client, { raw }), { name: "DroppedError" });
+    return isRevoked;
+  });
+});
