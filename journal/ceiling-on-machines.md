@@ -33,3 +33,6 @@ These ran in turn on 32 cores without IFMA. Its host was noisy, except in the la
 | Redo of about 379,000, s | 4.4, 3.1, 3.1 | 2.6, 3.3, 2.1 |
 | Refused in that run of three failures | 104,468; 727; 0 | 0, 0, 0 |
 | p50 at 40,000, ms | 27, 22, 28 | 25, 25, 18 |
+
+## Why is a rented builder half as fast?
+Alone on 8 cores of a quiet machine, the builder shows no regression. The `pipeline` example served 163, 199, 182 and 195 thousand a second at 734448e3, and 222, 218, 208 and 202 at 07b100f5, in turn. So the question is one for rented machines: which of the threads' placement, priorities and thresholds decides the rate there? Fourteen machines with 92 cores are the fewest that fill one builder.
