@@ -18,7 +18,10 @@ pub struct Overlap(Option<ThreadPool>);
 
 impl Overlap {
     pub fn start() -> io::Result<Self> {
-        let thread = ThreadPoolBuilder::new().num_threads(1).stack_size(STACK_BYTES);
+        let thread = ThreadPoolBuilder::new()
+            .num_threads(1)
+            .stack_size(STACK_BYTES)
+            .start_handler(flotilla_workers::cores::pin);
         Ok(Self(Some(thread.thread_name(|_| "committer".into()).build().map_err(io::Error::other)?)))
     }
 

@@ -1,6 +1,6 @@
 //! This process's memory.
 
-use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use flotilla_protocol::cluster::{NodeSpec, Role};
 use std::{hint::black_box, io, thread};
 use sysinfo::{Error, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -22,8 +22,7 @@ pub fn keep_freed() {
 ///
 /// On a virtual machine the first touch of a huge page can take 7 ms, which the first second of load would pay some
 /// hundred times.
-pub fn warm(cluster: &Cluster, spec: &NodeSpec) -> io::Result<()> {
-    let is_alone = cluster.nodes.iter().filter(|node| node.host == spec.host).count() == 1;
+pub fn warm(spec: &NodeSpec, is_alone: bool) -> io::Result<()> {
     let mib = warm_mib(spec.role, spec.cache_mib, is_alone);
     if mib > 0 {
         thread::Builder::new().name("warm".into()).spawn(move || touch(mib))?;

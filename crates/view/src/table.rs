@@ -27,7 +27,10 @@ impl Table {
     }
 
     pub fn start_helpers(&mut self) -> io::Result<()> {
-        let helpers = ThreadPoolBuilder::new().num_threads(STRIPES).thread_name(|at| format!("view-{at}"));
+        let helpers = ThreadPoolBuilder::new()
+            .num_threads(STRIPES)
+            .thread_name(|at| format!("view-{at}"))
+            .start_handler(|at| flotilla_workers::cores::pin(1 + at));
         self.helpers = Some(helpers.build().map_err(io::Error::other)?);
         Ok(())
     }

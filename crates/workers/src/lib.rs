@@ -4,6 +4,8 @@
 //! at once. But a full machine starves an idle thread, and one cannot take its priority back. So there are two pools, and
 //! the idle one is used only while there is much to do and the node keeps up.
 
+pub mod cores;
+
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::{
     OnceLock,

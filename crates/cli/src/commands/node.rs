@@ -51,7 +51,11 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     start_logging();
     let recorder = monitor::install_recorder(&spec, &release)?;
     crate::pauses::watch(spec.role)?;
-    crate::memory::warm(&cluster, &spec)?;
+    let is_alone = cluster.nodes.iter().filter(|node| node.host == spec.host).count() == 1;
+    crate::memory::warm(&spec, is_alone)?;
+    if is_alone && spec.role == Role::Builder {
+        flotilla_workers::cores::claim(spec.threads)?;
+    }
     // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
     if spec.role == Role::Verifier {

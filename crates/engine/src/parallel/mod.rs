@@ -92,8 +92,10 @@ pub struct Parallel {
 impl Parallel {
     pub fn start(options: Options) -> io::Result<Self> {
         let helpers = options.threads.get() - 1;
-        let pool =
-            ThreadPoolBuilder::new().num_threads(helpers.max(1)).thread_name(|at| format!("engine-{at}"));
+        let pool = ThreadPoolBuilder::new()
+            .num_threads(helpers.max(1))
+            .thread_name(|at| format!("engine-{at}"))
+            .start_handler(|at| flotilla_workers::cores::pin(1 + at));
 
         Ok(Self {
             options,
