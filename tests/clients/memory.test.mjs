@@ -112,10 +112,12 @@ test("a large receipt that is asked for hundreds of times at once stays within t
       assert.ok(replies.some((/** @type {any} */ reply) => reply.result));
 
       const { socket } = await open(t, gateway);
-      let receipts = 0;
-      socket.on("message", (/** @type {Buffer} */ text) => (receipts += Number(text.length > 1e7)));
+      /** @type {string[]} */
+      const answers = [];
+      socket.on("message", (/** @type {Buffer} */ text) => answers.push(text.length > 1e7 ? "a receipt" : `${text}`));
       calls(100, "eth_getTransactionReceipt", [keccak256(raw)]).forEach((call) => socket.send(JSON.stringify(call)));
-      await eventually(() => receipts === 100);
+      await eventually(() => answers.length === 100);
+      assert.deepEqual(new Set(answers), new Set(["a receipt"]));
     }, gateway);
   }
 });

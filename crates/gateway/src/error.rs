@@ -77,6 +77,9 @@ pub enum RpcError {
     /// The state that a read began on has since been abandoned or released. The gateway tries again.
     #[error("unavailable: the chain changed during the request")]
     Superseded,
+    /// A read's time ran out behind replies that its client had yet to take. The gateway tries again once it has.
+    #[error("unavailable: the connection's earlier replies are still unread")]
+    SlowClient,
     /// A read named the open block by number or hash. The gateway tries again once that is sealed.
     #[error("unavailable: block {0} has not been sealed in time")]
     Unsealed(Slot),

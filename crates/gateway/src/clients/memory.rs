@@ -6,7 +6,9 @@
 use super::{CURRENT, Connection, Delivery, Holdings, Open, evict};
 use crate::{error::RpcError, limits, methods::Reply, render::Json};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use std::sync::atomic::Ordering::Relaxed;
+use tokio::time::timeout;
 
 /// Memory that is counted against a connection until this is dropped.
 pub struct Charge {
@@ -144,8 +146,20 @@ impl Connection {
             let written = self.0.holdings.written.notified();
             if !self.has_room_for_replies() {
                 written.await;
+                self.0.holdings.stalls.fetch_add(1, Relaxed);
             }
         }
+    }
+
+    /// Gives a read its time limit. If the client has held up its connection's work meanwhile, the error says so.
+    pub fn in_time<F: Future<Output = Reply>>(&self, read: F) -> impl Future<Output = Reply> + use<F> {
+        let (connection, stalls) = (self.clone(), self.0.holdings.stalls.load(Relaxed));
+        timeout(limits::READ_TIMEOUT, read).unwrap_or_else(move |_| {
+            match connection.has_room_for_replies() && connection.0.holdings.stalls.load(Relaxed) == stalls {
+                true => Err(RpcError::unavailable("request timed out")),
+                false => Err(RpcError::SlowClient),
+            }
+        })
     }
 
     /// Evicts heavier connections until it could have `wanted` more.

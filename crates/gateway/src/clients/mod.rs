@@ -84,6 +84,8 @@ struct Holdings {
     unwritten: AtomicUsize,
     subscriptions: AtomicUsize,
     written: Notify,
+    /// How often its work has waited for room for replies.
+    stalls: AtomicU64,
     evicted: CancellationToken,
 }
 

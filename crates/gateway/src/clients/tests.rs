@@ -1,5 +1,8 @@
 use super::*;
-use crate::limits::UNWRITTEN_BYTES;
+use crate::{
+    error::RpcError,
+    limits::{READ_TIMEOUT, UNWRITTEN_BYTES},
+};
 use futures::FutureExt;
 use std::pin::pin;
 
@@ -105,4 +108,18 @@ fn work_that_can_do_without_memory_evicts_nobody_and_leaves_half_free() {
     assert_eq!(evicted([&heavy, &light]), [false; 2]);
     drop(held);
     assert_eq!([&clients.bytes, &heavy.0.holdings.bytes].map(|bytes| bytes.load(Relaxed)), [0; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_times_out_only_if_its_client_has_not_held_it_up() {
+    let connection = connect(&crate::rpc::clients(), 1);
+    let read = || connection.in_time(connection.room_for_replies().then(|()| std::future::pending()));
+    assert!(matches!(read().await, Err(RpcError::Unavailable(_))));
+
+    let unread = connection.outgoing(UNWRITTEN_BYTES, ());
+    assert!(matches!(read().await, Err(RpcError::SlowClient)));
+
+    let take_late = tokio::time::sleep(READ_TIMEOUT / 2).map(|()| drop(unread));
+    assert!(matches!(tokio::join!(read(), take_late).0, Err(RpcError::SlowClient)));
+    assert!(matches!(read().await, Err(RpcError::Unavailable(_))));
 }

@@ -18,10 +18,10 @@ use crate::{
 };
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use serde_json::value::RawValue;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
 /// An attempt that lasted a slot does not count: its state grew old while it waited, as it does for a slow client.
@@ -194,7 +194,7 @@ impl Client {
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,
-    /// for finality, and a `pending` nonce, for a redo.
+    /// for finality, a `pending` nonce, for a redo, and any read, for a slow client.
     async fn read_once_sealed(
         &self,
         url: Option<Chain>,
@@ -223,6 +223,7 @@ impl Client {
                         .or(Err(RpcError::Unsealed(slot)))??;
                 }
                 Err(RpcError::NonceOwed) if asked_at.elapsed() < REDO_WAIT => sleep(REDO_CHECK).await,
+                Err(RpcError::SlowClient) => {}
                 reply => return reply,
             }
         }
@@ -254,8 +255,7 @@ impl Client {
             Err(RpcError::Superseded)
         };
         // Boxed, so that a read takes little memory while it waits for its turn.
-        let read = Box::pin(self.connection.scope(timeout(limits::READ_TIMEOUT, read)))
-            .unwrap_or_else(|_| Err(RpcError::unavailable("request timed out")));
+        let read = Box::pin(self.connection.scope(self.connection.in_time(read)));
         if polling == Polling::Steady {
             return read.await;
         }
