@@ -4,7 +4,7 @@
 //! call and for bytes sent. A host's speed turns units into time, for which its threads share its cores. Computing
 //! that allocates nothing, such as a loop in the EVM, is free.
 
-use super::{Host, Kernel, Nanos, kernel, scheduler};
+use super::{Host, Kernel, Nanos, heap, kernel, scheduler};
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -35,25 +35,41 @@ struct Metered;
 #[global_allocator]
 static ALLOCATOR: Metered = Metered;
 
-// SAFETY: it passes every call on unchanged.
+// SAFETY: each block goes back to the allocator that gave it.
 unsafe impl GlobalAlloc for Metered {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         charge_bytes(layout.size());
-        unsafe { System.alloc(layout) }
+        if heap::has_started() { heap::take(layout, false) } else { unsafe { System.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         charge_bytes(layout.size());
-        unsafe { System.alloc_zeroed(layout) }
+        if heap::has_started() { heap::take(layout, true) } else { unsafe { System.alloc_zeroed(layout) } }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         charge_bytes(size);
-        unsafe { System.realloc(pointer, layout, size) }
+        if !heap::has_started() {
+            return unsafe { System.realloc(pointer, layout, size) };
+        }
+        let wanted = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        if heap::holds(pointer) && heap::block_bytes(wanted) == heap::block_bytes(layout) {
+            return pointer;
+        }
+        let moved = heap::take(wanted, false);
+        if !moved.is_null() {
+            unsafe {
+                moved.copy_from_nonoverlapping(pointer, size.min(layout.size()));
+                self.dealloc(pointer, layout);
+            }
+        }
+        moved
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        unsafe { System.dealloc(pointer, layout) }
+        unsafe {
+            if heap::holds(pointer) { heap::free(pointer, layout) } else { System.dealloc(pointer, layout) }
+        }
     }
 }
 

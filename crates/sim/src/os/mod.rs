@@ -11,6 +11,7 @@ mod cpu;
 mod descriptors;
 mod disk;
 mod fiber;
+mod heap;
 mod interpose;
 mod scheduler;
 mod syscalls;
@@ -19,11 +20,12 @@ mod tcp;
 pub use disk::lose_unsynced_writes;
 pub use interpose::{exit, prepare_child};
 
+use foldhash::{SharedSeed, fast::FixedState};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use scheduler::{Event, Process, Thread};
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     hash::{DefaultHasher, Hasher},
     net::Ipv4Addr,
     sync::Arc,
@@ -82,7 +84,8 @@ struct Kernel {
     threads: Vec<Thread>,
     current: usize,
     spare_fibers: Vec<fiber::Fiber>,
-    futexes: BTreeMap<usize, VecDeque<usize>>,
+    /// The real kernel chooses the addresses of thread-local ones. A tree would allocate, and so take time, by their order.
+    futexes: HashMap<usize, VecDeque<usize>, FixedState>,
     table: descriptors::Table,
     /// Pairs of sender and receiver between which nothing passes.
     cuts: BTreeSet<(Host, Host)>,
@@ -103,8 +106,11 @@ fn kernel<T>(act: impl FnOnce(&mut Kernel) -> T) -> T {
     act(KERNEL.0.borrow_mut().as_mut().expect("the simulation has booted"))
 }
 
-/// From here on this process is simulated. The calling thread, which must be its only one, is on a new host.
+/// From here on this process is simulated. The calling thread, which must be its only one, is on a new host. It
+/// must hold no hash table, since their seed changes.
 pub fn boot(seed: u64, wake: Duration, name: &str, hardware: Hardware) {
+    seed_hashers(seed);
+    heap::start();
     let mut booted = Kernel {
         now: 0,
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -116,7 +122,7 @@ pub fn boot(seed: u64, wake: Duration, name: &str, hardware: Hardware) {
         threads: vec![Thread::new(0, fiber::Fiber::adopt())],
         current: 0,
         spare_fibers: Vec::new(),
-        futexes: BTreeMap::new(),
+        futexes: HashMap::with_capacity_and_hasher(1 << 14, FixedState::default()),
         table: descriptors::Table::default(),
         cuts: BTreeSet::new(),
         disks: disk::Disks::default(),
@@ -125,6 +131,15 @@ pub fn boot(seed: u64, wake: Duration, name: &str, hardware: Hardware) {
     booted.add_host(name, hardware);
     *KERNEL.0.borrow_mut() = Some(booted);
     interpose::activate();
+}
+
+/// `foldhash` would seed itself from the addresses of a function and a static, which move with the path of the build.
+fn seed_hashers(seed: u64) {
+    let place = std::ptr::from_ref(SharedSeed::global_random()).expose_provenance();
+    // SAFETY: it lies in an `UnsafeCell`, and no hasher is alive.
+    unsafe {
+        std::ptr::with_exposed_provenance_mut::<SharedSeed>(place).write_volatile(SharedSeed::from_u64(!seed))
+    };
 }
 
 /// The time since [`boot`].
