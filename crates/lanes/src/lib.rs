@@ -18,6 +18,7 @@ mod lines;
 mod pace;
 mod queue;
 mod recent;
+mod surge;
 mod tuning;
 mod windows;
 

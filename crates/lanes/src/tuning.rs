@@ -20,6 +20,10 @@ pub struct Tuning {
     pub linger: Duration,
     /// A line is behind once no turn has emptied it for this long. Until then everything keeps its order of arrival.
     pub standing: Duration,
+    /// Apart from the waits in lines, the path to a receipt takes at most the first when all is well. Past the second, a
+    /// sudden rise in load is refused without waiting for the lines to measure it.
+    pub prompt_path: Duration,
+    pub slow_path: Duration,
     /// Arrivals and service are measured over about this long.
     pub memory: Duration,
     /// How often a stage reports its backlog, and windows follow. A builder with none reports every `heartbeat`.
@@ -56,6 +60,8 @@ impl Default for Tuning {
             response: ms(80),
             linger: ms(500),
             standing: ms(20),
+            prompt_path: ms(150),
+            slow_path: ms(400),
             memory: ms(100),
             report: ms(8),
             heartbeat: ms(50),

@@ -6,8 +6,10 @@
 //!
 //! The limit moves relative to what is in flight. So work that waits for something other than its turn, such as an early
 //! nonce or a distant log, widens the window by as much as it takes of it.
+//!
+//! A [surge](Surge) that the stages are too slow to report shuts every window.
 
-use crate::Tuning;
+use crate::{Tuning, surge::Surge};
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -23,6 +25,8 @@ pub struct Windows {
     /// The lanes that come under [`LineId::Overflow`], in ascending order.
     overflow: Vec<Lane>,
     followed: Option<Instant>,
+    surge: Surge,
+    is_surging: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,14 +47,30 @@ struct Limit {
     reason: Overload,
     /// For how long the wait has been under the target, with nothing refused.
     short_for: Duration,
+    /// For how long the line has had no backlog at all, with a prompt path.
+    idle_for: Duration,
     /// The line is overloaded now, so not even the places that come free are given out.
     is_shut: bool,
+}
+
+impl Limit {
+    fn at(in_flight: usize, reason: Overload) -> Self {
+        let [short_for, idle_for] = [Duration::ZERO; 2];
+        Self { places: in_flight as f64, reason, short_for, idle_for, is_shut: false }
+    }
 }
 
 impl Windows {
     pub fn new(tuning: Tuning) -> Self {
         let windows = [(LineId::Common, Window::default())].into();
-        Self { tuning, windows, overflow: Vec::new(), followed: None }
+        Self {
+            tuning,
+            windows,
+            overflow: Vec::new(),
+            followed: None,
+            surge: Surge::default(),
+            is_surging: false,
+        }
     }
 
     /// Takes a place for a new transaction, and says in which window.
@@ -62,9 +82,9 @@ impl Windows {
         };
         let window = self.windows.entry(line).or_default();
         match &mut window.limit {
-            Some(limit) if limit.is_shut || window.in_flight as f64 >= limit.places => {
+            Some(limit) if self.is_surging || limit.is_shut || window.in_flight as f64 >= limit.places => {
                 // The wait is short only because of the limit, and lifting that would start the surge again.
-                if window.rate >= 1.0 {
+                if window.rate >= 1.0 || !self.surge.is_path_prompt() {
                     limit.short_for = Duration::ZERO;
                 }
                 Err(limit.reason)
@@ -81,6 +101,30 @@ impl Windows {
         let window = self.windows.get_mut(&line).expect("a window outlasts its transactions");
         window.in_flight -= 1;
         window.served += usize::from(was_served);
+        if was_served {
+            self.surge.served();
+        }
+    }
+
+    /// Takes away the place of a transaction that met its deadline in line, since the next to take it would too.
+    pub fn shrink(&mut self, line: LineId) {
+        if let Some(limit) = self.windows.get_mut(&line).and_then(|window| window.limit.as_mut()) {
+            limit.places = (limit.places - 1.0).max(1.0);
+        }
+    }
+
+    /// Takes what the path to a receipt needs apart from the waits in lines, and the reason to give for a surge. Unlike
+    /// [`Self::follow`], call it while the stages are silent too.
+    pub fn follow_path(&mut self, delay: Duration, reason: Overload, now: Instant) {
+        let in_flight = self.windows.values().map(|window| window.in_flight).sum();
+        self.is_surging = self.surge.follow(delay, in_flight, &self.tuning, now);
+        for window in self.windows.values_mut().filter(|_| self.is_surging) {
+            window.limit.get_or_insert(Limit::at(window.in_flight, reason));
+        }
+    }
+
+    pub fn is_surging(&self) -> bool {
+        self.is_surging
     }
 
     /// Whether it is time to [follow](Self::follow) the stages again.
@@ -108,7 +152,7 @@ impl Windows {
         self.windows.retain(|line, window| {
             let waits = stages.iter().map(|(reason, backlog)| (backlog.wait(*line), *reason));
             if let Some((wait, reason)) = waits.max_by_key(|(wait, _)| *wait) {
-                window.follow(wait, reason, overload, elapsed, &self.tuning);
+                window.follow((wait, reason), overload, self.surge.is_path_prompt(), elapsed, &self.tuning);
             }
             *line == LineId::Common || !window.is_retired || window.in_flight > 0
         });
@@ -123,9 +167,9 @@ impl Windows {
 impl Window {
     fn follow(
         &mut self,
-        wait: Duration,
-        reason: Overload,
+        (wait, reason): (Duration, Overload),
         overload: Duration,
+        is_path_prompt: bool,
         elapsed: Duration,
         tuning: &Tuning,
     ) {
@@ -134,9 +178,7 @@ impl Window {
         self.rate = self.rate * kept + std::mem::take(&mut self.served) as f64 / memory;
 
         let (in_flight, is_shut) = (self.in_flight as f64, wait > overload);
-        let first =
-            is_shut.then_some(Limit { places: in_flight, reason, short_for: Duration::ZERO, is_shut });
-        self.limit = self.limit.or(first);
+        self.limit = self.limit.or(is_shut.then(|| Limit::at(self.in_flight, reason)));
         let Some(limit) = &mut self.limit else { return };
         limit.is_shut = is_shut;
 
@@ -153,7 +195,13 @@ impl Window {
         // The limit moves by the work that the error in the wait stands for, as FAST TCP's does. But half of the places
         // that come free are still given out, so a long wait is no blackout.
         let error = target + extra - self.rate * wait.as_secs_f64();
-        let per_second = (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0);
+        let mut per_second = (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0);
+        // A window that is full of early nonces serves little, so by that rule alone it would stay small for seconds.
+        limit.idle_for =
+            if wait.is_zero() && is_path_prompt { limit.idle_for + elapsed } else { Duration::ZERO };
+        if limit.idle_for >= 2 * tuning.memory && limit.places < 2.0 * in_flight {
+            per_second += in_flight / memory;
+        }
         limit.places = (limit.places + per_second * elapsed.as_secs_f64()).max(1.0);
         self.limit.take_if(|limit| limit.short_for >= tuning.linger);
     }

@@ -73,6 +73,19 @@ fn a_window_reopens_although_nothing_is_served() {
     assert_eq!((0..60).map(&mut admitted).last(), Some(1_000));
 }
 
+/// As when the clients of a failed gateway send again in any order.
+#[test]
+fn a_window_that_is_full_of_early_nonces_soon_serves_an_idle_line_in_full() {
+    let (mut windows, mut report) = overloaded();
+    let mut admitted = |_| {
+        report(&mut windows, &Backlog::common(Duration::ZERO));
+        let admitted = (0..40).filter(|_| windows.admit(Lane(0)).is_ok()).count();
+        (0..admitted.min(1)).for_each(|_| windows.release(LineId::Common, true));
+        admitted
+    };
+    assert_eq!((0..100).map(&mut admitted).last(), Some(40));
+}
+
 #[test]
 fn a_lane_does_not_escape_an_overloaded_line_by_getting_its_own() {
     let (mut windows, mut report) = overloaded();

@@ -87,9 +87,15 @@ impl Pool {
         {
             return Vec::new();
         }
-        let timed = self.queues.values().filter(|queue| !matches!(queue.wait, Wait::Nonce(_)));
-        self.deadline.oldest = timed.map(|queue| queue.transactions[0].since).min();
-        let late = self.choose(|queue| self.deadline.delay(queue, now));
+        let mut oldest = None::<Instant>;
+        let late = self.choose(|queue| {
+            let delay = self.deadline.delay(queue, now);
+            if delay.is_none() && !matches!(queue.wait, Wait::Nonce(_)) {
+                oldest = oldest.into_iter().chain([queue.transactions[0].since]).min();
+            }
+            delay
+        });
+        self.deadline.oldest = oldest;
         late.into_iter().map(|(ticket, delay)| (delay, self.evict(ticket))).collect()
     }
 
@@ -99,7 +105,7 @@ impl Pool {
         chosen.into_iter().flat_map(|(ticket, ())| self.evict(ticket)).collect()
     }
 
-    fn choose<T>(&self, pick: impl Fn(&Queue) -> Option<T>) -> Vec<(Ticket, T)> {
+    fn choose<T>(&self, mut pick: impl FnMut(&Queue) -> Option<T>) -> Vec<(Ticket, T)> {
         let mut chosen =
             Vec::from_iter(self.queues.iter().filter_map(|(&sender, queue)| {
                 Some((Ticket { number: queue.ticket, sender }, pick(queue)?))

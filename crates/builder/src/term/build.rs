@@ -82,7 +82,7 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         self.follow_redo(head, now);
-        if self.outbox.silence(now) >= LOG_STALL {
+        if self.outbox.silence(now) >= LOG_STALL && !self.gauge.is_swamped(now) {
             self.gauge.disturb(now);
         }
         self.give_up_waits(head, now);
@@ -92,6 +92,7 @@ impl Term {
         } else {
             self.build(head, executor, inbox, now, effects);
         }
+        self.gauge.unconfirmed_since = self.outbox.waiting_since();
         let pressure = self.gauge.read(&self.pool, head.pace.is_on(), self.admission.is_halted(), now);
         effects.extend(pressure.map(Effect::Report));
         let refusals = self.release_refusals(head, now);

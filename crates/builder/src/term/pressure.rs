@@ -17,6 +17,10 @@ pub struct Gauge {
     recovers_at: Instant,
     /// The least that a batch has lately taken to reach the pool, and when that one did.
     intake: (Duration, Instant),
+    /// When a batch last took too long for that.
+    swamped_at: Option<Instant>,
+    /// When the oldest step that the log has not confirmed was issued.
+    pub unconfirmed_since: Option<Instant>,
     /// When the last report was made, and whether it had nothing to say.
     reported: Option<(Instant, bool)>,
 }
@@ -29,6 +33,8 @@ impl Gauge {
             is_holding: false,
             recovers_at: now,
             intake: (Duration::ZERO, now),
+            swamped_at: None,
+            unconfirmed_since: None,
             reported: None,
         }
     }
@@ -38,6 +44,11 @@ impl Gauge {
         self.recovers_at = now + self.tuning.recovery;
     }
 
+    /// Whether the builder is slow to read what it is sent. The log's answers are then late through no fault of the log.
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        self.swamped_at.is_some_and(|at| now < at + self.tuning.linger)
+    }
+
     pub fn deadline(&self, now: Instant) -> Duration {
         self.tuning.patience(now < self.recovers_at).deadline
     }
@@ -45,6 +56,9 @@ impl Gauge {
     pub fn submitted(&mut self, batch: &[Pending], now: Instant) {
         let Some(newest) = batch.last() else { return };
         let wait = now.saturating_duration_since(newest.arrived);
+        if wait > self.tuning.prompt_path {
+            self.swamped_at = Some(now);
+        }
         if wait <= self.intake.0 || now >= self.intake.1 + self.tuning.heartbeat {
             self.intake = (wait, now);
         }
@@ -57,7 +71,9 @@ impl Gauge {
             return None;
         }
         let mut backlog = pool.lines.backlog();
+        let mut delay = now.saturating_duration_since(self.unconfirmed_since.unwrap_or(now));
         if now < self.intake.1 + self.tuning.memory {
+            delay += self.intake.0;
             let before_pool = self.intake.0.saturating_sub(USUAL_INTAKE);
             backlog.waits.iter_mut().for_each(|(_, wait)| *wait += before_pool);
         }
@@ -69,6 +85,6 @@ impl Gauge {
             return None;
         }
         self.reported = Some((now, is_quiet));
-        Some(Pressure { backlog, is_recovering: now < self.recovers_at, is_paced, is_halted })
+        Some(Pressure { backlog, is_recovering: now < self.recovers_at, is_paced, is_halted, delay })
     }
 }

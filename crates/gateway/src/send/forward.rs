@@ -59,6 +59,8 @@ impl Sender {
     async fn submit_to(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {
         // Nothing counts as forwarded until this builder has shown that it is there.
         let suspects = self.pending().forwarded().into_iter().map(|(_, hash)| hash).collect();
+        // These stay suspects, since their clients may send them again.
+        self.pending().shed_surge(Instant::now());
         insist(peer, &Greet { epoch, session, suspects }).await;
         tracing::info!(builder = peer.name(), epoch, "forwarding");
         self.unanswered_sweeps.store(0, Relaxed);

@@ -108,6 +108,9 @@ pub struct Pressure {
     pub is_paced: bool,
     /// Nothing new can be served for now. A refusal from the builder might have to wait for the log.
     pub is_halted: bool,
+    /// What a transaction now takes to reach the pool, and a frame to be committed.
+    #[serde(default)]
+    pub delay: Duration,
 }
 
 /// Waits up to a second for a report newer than edition `seen`, and returns it with its edition.

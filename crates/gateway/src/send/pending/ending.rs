@@ -63,10 +63,22 @@ impl Pending {
 
     pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
         let Some(waiting) = self.remove(hash, false) else { return };
-        if !matches!(outcome, Outcome::Refused(_)) {
-            self.note_known(hash);
+        match outcome {
+            Outcome::Refused(Refusal::Overloaded {
+                reason:
+                    Overload::Signatures | Overload::Forwarding | Overload::Execution | Overload::Verification,
+                ..
+            }) => self.flow.windows.shrink(waiting.window),
+            Outcome::Refused(_) => {}
+            _ => self.note_known(hash),
         }
         waiting.waiters.tell(outcome);
+    }
+
+    /// No builder may have the transaction.
+    pub(super) fn refuse_for(&mut self, hash: &TxHash, reason: Overload) {
+        let retry_after = Duration::from_millis(limits::RETRY_AFTER_MS.into());
+        self.conclude(hash, Outcome::Refused(reason.retry_in(retry_after)));
     }
 
     fn remove(&mut self, hash: &TxHash, has_executed: bool) -> Option<Waiting> {
@@ -89,10 +101,8 @@ impl Pending {
         while let Some(&(deadline, hash)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
             let waiting = self.waiting.get_mut(&hash).expect("a deadline goes with its transaction");
             let last = waiting.since + limits::PENDING_LIFETIME;
-            let is_nowhere = waiting.forwarded_in != Some(self.epoch) && !waiting.may_be_in_history;
-            if is_nowhere {
-                let retry_after = Duration::from_millis(limits::RETRY_AFTER_MS.into());
-                self.conclude(&hash, Outcome::Refused(Overload::NoBuilder.retry_in(retry_after)));
+            if waiting.is_nowhere(self.epoch) {
+                self.refuse_for(&hash, Overload::NoBuilder);
             } else if deadline == last {
                 self.conclude(&hash, Outcome::Unknown("no builder published it in time".into()));
             } else {
@@ -114,6 +124,13 @@ impl Pending {
     /// Whether this gateway lately gave the transaction a receipt, or gave up waiting for one.
     pub fn may_have_executed(&self, hash: &TxHash) -> bool {
         self.known.get(&prefix(hash)).is_some()
+    }
+}
+
+impl Waiting {
+    /// Whether this send can have no effect unless it is forwarded to the builder of `epoch`, the current one.
+    pub(super) fn is_nowhere(&self, epoch: Epoch) -> bool {
+        self.forwarded_in != Some(epoch) && !self.may_be_in_history
     }
 }
 

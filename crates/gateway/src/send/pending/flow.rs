@@ -1,6 +1,6 @@
 //! What the gateway takes in: its [windows](Windows), and the stages that they follow.
 
-use super::{Outcome, Pending};
+use super::Pending;
 use crate::limits;
 use flotilla_lanes::{Tuning, Windows};
 use flotilla_protocol::{
@@ -30,6 +30,14 @@ impl Flow {
     /// Whoever reached the gateway before this is past the deadline.
     pub fn cutoff(&self, now: Instant) -> Option<Instant> {
         now.checked_sub(self.tuning.patience(self.pressure.is_recovering || self.is_silent(now)).deadline)
+    }
+
+    fn follow_path(&mut self, now: Instant) {
+        let silence =
+            now.saturating_duration_since(self.heard.map_or(now, |heard| heard + self.tuning.heartbeat));
+        let (builder, follower) = (self.pressure.delay + silence, self.follower.wait(LineId::Common));
+        let reason = if builder >= follower { Overload::Execution } else { Overload::GatewayBehind };
+        self.windows.follow_path(builder + follower, reason, now);
     }
 
     fn is_silent(&self, now: Instant) -> bool {
@@ -65,7 +73,11 @@ impl Pending {
     /// Silence says nothing of capacity, so the windows stay as they are through a takeover. If the network was
     /// keeping up, sends wait for the next builder. If not, that builder inherits no more than the windows hold.
     fn follow_stages(&mut self, now: Instant) {
-        if !self.flow.windows.is_due(now) || self.flow.is_silent(now) {
+        if !self.flow.windows.is_due(now) {
+            return;
+        }
+        self.flow.follow_path(now);
+        if self.flow.is_silent(now) {
             return;
         }
         let Flow { windows, pressure, follower, .. } = &mut self.flow;
@@ -90,8 +102,26 @@ impl Pending {
         for (hash, reason) in
             unchecked.chain(unforwarded.into_iter().map(|hash| (hash, Overload::Forwarding)))
         {
-            let retry_after = Duration::from_millis(limits::RETRY_AFTER_MS.into());
-            self.conclude(&hash, Outcome::Refused(reason.retry_in(retry_after)));
+            self.refuse_for(&hash, reason);
+        }
+    }
+
+    /// Refuses what a builder was swamped with when it lost its epoch, as far as that is past its deadline. It would swamp
+    /// the next one too, and with each takeover the refusals that had not gone out would be lost again.
+    ///
+    /// One that has outlasted even the longer deadline was held up by a fault, and waits for the next builder.
+    pub fn shed_surge(&mut self, now: Instant) {
+        let Flow { windows, pressure, tuning, .. } = &self.flow;
+        if !windows.is_surging() && pressure.backlog.wait(LineId::Common) <= tuning.recovering.overload {
+            return;
+        }
+        let late = tuning.calm.deadline..tuning.recovering.deadline;
+        let shed = self
+            .waiting
+            .iter()
+            .filter(|(_, it)| it.is_nowhere(self.epoch) && late.contains(&(now - it.since)));
+        for hash in Vec::from_iter(shed.map(|(hash, _)| *hash)) {
+            self.refuse_for(&hash, Overload::Execution);
         }
     }
 

@@ -12,6 +12,8 @@ mod flow;
 #[cfg(test)]
 mod origin_tests;
 #[cfg(test)]
+mod surge_tests;
+#[cfg(test)]
 mod tests;
 
 use super::{
