@@ -57,7 +57,11 @@ impl Location {
     /// Contacts nothing.
     pub fn parse(url: &str) -> Result<Self, ArchiveError> {
         let unusable = |cause: &dyn std::fmt::Display| ArchiveError::Url(format!("{url}: {cause}"));
-        let parsed = Url::parse(url).map_err(|error| unusable(&error))?;
+        let no_scheme = || unusable(&"it must start with file:// or s3://");
+        let parsed = Url::parse(url).map_err(|error| match error {
+            url::ParseError::RelativeUrlWithoutBase => no_scheme(),
+            error => unusable(&error),
+        })?;
         let mut place = match parsed.scheme() {
             _ if parsed.fragment().is_some() => return Err(unusable(&"write # as %23")),
             "file" => {
@@ -69,7 +73,7 @@ impl Location {
                 let root = Path::from_url_path(folders.join("/")).map_err(|error| unusable(&error))?;
                 Place::Bucket(BucketAddress { name, root, endpoint: None, region: None })
             }
-            _ => return Err(unusable(&"it must start with file:// or s3://")),
+            _ => return Err(no_scheme()),
         };
         let (mut id, mut is_redundant) = (None, false);
         for (option, value) in parsed.query_pairs() {
@@ -131,4 +135,15 @@ pub fn check_distinct(archives: &[Location]) -> Result<(), ArchiveError> {
 
 fn with_option(url: String, option: &str) -> String {
     format!("{url}{}{option}", if url.contains('?') { '&' } else { '?' })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Location;
+
+    #[test]
+    fn a_bare_path_is_told_which_schemes_there_are() {
+        let error = Location::parse("/mnt/a").err().unwrap().to_string();
+        assert!(error.ends_with("/mnt/a: it must start with file:// or s3://"), "{error}");
+    }
 }

@@ -12,6 +12,7 @@ mod commands;
 mod export_dir;
 mod export_rpc;
 mod files;
+mod gateway_url;
 mod later_voters;
 mod layout;
 mod local;
@@ -34,7 +35,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "flotilla", version)]
 enum Command {
-    /// Run the main job on a small cluster, through a builder crash and a reorg
+    /// Show a three-chain transaction, a builder crash and a reorg on a small cluster
     Demo(demo::Args),
     /// Start every node of a cluster on this machine, or resume one
     Up(up::Args),
@@ -64,11 +65,11 @@ enum Command {
     Revoke(revoke::Args),
     /// Tell waiting voters that nothing out of reach is newer than their disks. If it is, the log forks
     Vouch(vouch::Args),
-    /// Rebuild a stopped cluster whose disks are lost or old from its archive
+    /// Rebuild a stopped cluster that has lost disks, from the archive and the surviving disks
     Restore(restore::Args),
     /// Write one record with its roots and witnesses
     Export(export::Args),
-    /// Replay an export, with no network and no state
+    /// Replay one slot from its witnesses, which come from an export or a gateway
     Verify(verify::Args),
     /// Verify every final record with no keys, keep all history, and serve reads
     Follow(follow::Args),

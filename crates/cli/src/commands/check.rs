@@ -29,7 +29,7 @@ pub struct Args {
     #[command(flatten)]
     dir: ClusterDir,
     /// Fetch the records from this gateway instead of those in the config. May be repeated
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = crate::gateway_url::parse)]
     gateway: Vec<String>,
     /// Read the records from the log nodes, and only hashes and roots from gateways. Large slots need this
     #[arg(long)]

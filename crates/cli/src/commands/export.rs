@@ -17,7 +17,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     slot: Slot,
     /// The directory to write
-    #[arg(long, value_name = "E")]
+    #[arg(long, value_name = "EXPORT")]
     out: PathBuf,
 }
 

@@ -14,7 +14,7 @@ use tokio::{net::TcpListener, sync::watch, task::spawn_blocking};
 #[derive(clap::Args)]
 pub struct Args {
     /// A gateway, such as http://127.0.0.1:8545
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = crate::gateway_url::parse)]
     gateway: String,
     /// Where the history is kept
     #[arg(long)]

@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR", required_unless_present = "gateway")]
     dir: Option<PathBuf>,
     /// A gateway's base URL, instead of those in DIR. May be repeated
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = crate::gateway_url::parse)]
     gateway: Vec<String>,
     /// Where the history goes [default: DIR/history, or ./history]
     #[arg(long, value_name = "FOLDER")]

@@ -13,10 +13,10 @@ use std::{
 #[derive(clap::Args)]
 pub struct Args {
     /// A directory that `flotilla export` wrote
-    #[arg(value_name = "E", required_unless_present = "gateway", conflicts_with = "gateway")]
+    #[arg(value_name = "EXPORT", required_unless_present = "gateway", conflicts_with = "gateway")]
     export: Option<PathBuf>,
     /// Fetch the slot from this gateway, such as http://127.0.0.1:8545
-    #[arg(long, value_name = "URL", requires = "slot")]
+    #[arg(long, value_name = "URL", requires = "slot", value_parser = crate::gateway_url::parse)]
     gateway: Option<String>,
     /// A sealed slot
     #[arg(long, value_name = "N", requires = "gateway", conflicts_with = "export", value_parser = clap::value_parser!(u64).range(1..))]
