@@ -128,11 +128,6 @@ impl Lane {
         self.nonces.release(account, nonce);
     }
 
-    /// Whether an earlier nonce of the account was not consumed, and has not been used again.
-    pub fn has_gap_before(&self, account: Account, nonce: u64) -> bool {
-        self.nonces.is_any_released_below(account, nonce)
-    }
-
     /// Tells the lane that the account has used every nonce below `next`.
     pub fn skip_nonces(&mut self, account: Account, next: u64) {
         self.nonces.skip_to(account, next);

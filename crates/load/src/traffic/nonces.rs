@@ -33,11 +33,6 @@ impl Nonces {
         self.group(account).released.entry(account).or_default().insert(nonce);
     }
 
-    pub fn is_any_released_below(&self, account: Account, nonce: u64) -> bool {
-        let group = self.groups.get(&(account.0 / USERS_PER_MAP));
-        group.and_then(|group| group.released.get(&account)?.first()).is_some_and(|lowest| *lowest < nonce)
-    }
-
     pub fn skip_to(&mut self, account: Account, next: u64) {
         while self.take_released(account, next).is_some() {}
         let held = self.next_of(account);
