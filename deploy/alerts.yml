@@ -53,10 +53,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Builders keep taking over from each other."}
       - alert: FlotillaOverloaded
-        expr: sum(rate(flotilla_gateway_errors_total{code="-32005"}[5m])) > 1 or max(flotilla_gateway_limited_windows) > 0
+        expr: sum(rate(flotilla_gateway_errors_total{code="-32005"}[5m])) - sum(rate(flotilla_gateway_overloaded_total{reason="quota"}[5m])) - sum(rate(flotilla_gateway_overloaded_total{reason="paused"}[5m])) > 1 or max(flotilla_gateway_limited_windows) > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "A contract or the network is overloaded. See flotilla_gateway_overloaded_total."}
+      - alert: FlotillaPaused
+        expr: sum(rate(flotilla_gateway_overloaded_total{reason="paused"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Sends are refused because the network is paused. Run flotilla resume."}
       - alert: FlotillaArchiveFailing
         expr: increase(flotilla_log_archive_failures_total[5m]) > 0 or increase(flotilla_chain_archive_failures_total[5m]) > 0
         for: 10m

@@ -27,3 +27,16 @@ tests:
           - {labels: '{alertname="FlotillaNoBuilder"}', value: 1}
           - {labels: '{alertname="FlotillaNoLogLeader"}', value: 1}
           - {labels: '{alertname="FlotillaNodeDown"}', value: 1}
+  - name: quotas and a pause are not overload
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_gateway_overloaded_total{reason="quota"}', values: 0+600x40}
+      - {series: 'flotilla_gateway_overloaded_total{reason="paused"}', values: 0+600x20 12000x20}
+      - {series: 'flotilla_gateway_errors_total{code="-32005"}', values: 0+1200x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"Flotilla(Paused|Overloaded)"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="FlotillaPaused"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"Flotilla(Paused|Overloaded)"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="FlotillaOverloaded"}', value: 1}]

@@ -245,8 +245,7 @@ impl Client {
         reply.inspect_err(|error| match error {
             RpcError::Refused(Refusal::Overloaded { reason, .. }) => {
                 api.overloaded_total.increment(1);
-                metrics::counter!("flotilla_gateway_overloaded_total", "reason" => reason.name())
-                    .increment(1);
+                refusals_total(*reason).increment(1);
             }
             RpcError::Relayed(_) => {}
             error => errors_total(error).increment(1),
@@ -258,6 +257,10 @@ fn errors_total(error: &RpcError) -> metrics::Counter {
     metrics::counter!("flotilla_gateway_errors_total", "code" => error.code().to_string())
 }
 
+fn refusals_total(reason: Overload) -> metrics::Counter {
+    metrics::counter!("flotilla_gateway_overloaded_total", "reason" => reason.name())
+}
+
 impl Api {
     pub fn new(
         mirror: Arc<Mirror>,
@@ -266,6 +269,10 @@ impl Api {
         genesis: Option<GenesisFiles>,
         quotas: Quotas,
     ) -> Self {
+        // Alerts subtract these, so they must exist from the start.
+        for reason in [Overload::Quota, Overload::Paused] {
+            refusals_total(reason).increment(0);
+        }
         let part_logs = Arc::new(sized_cache(PART_LOGS_BYTES));
         Self {
             mirror,
