@@ -112,9 +112,6 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [One cursor for all feeds](one-feed-cursor.md)
 - [Feeds and the follower](readers.md)
 - [A status page that tells the truth](status-page.md)
-- [CI in under 20 minutes](ci.md)
-- [What independent checks left open](checks-of-right-answers.md)
-- [What the ordered redo and the other fixes cost together](cost-of-right-answers.md)
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
 
@@ -151,3 +148,6 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Testing power cuts without a second machine](power-cuts.md)
 - [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../docs/reference/known-issues.md) list what is still open.
 - [Review](review.md)
+- [What independent checks left open](checks-of-right-answers.md)
+- [What the ordered redo and the other fixes cost together](cost-of-right-answers.md)
+- [Shortening CI](ci.md)

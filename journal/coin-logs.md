@@ -1,6 +1,6 @@
 # Coin logs
 
-On 0.3.0 a payment from another chain showed as a transaction of value 0 with no log. A reviewer paid 64 chains in one `run`: Ponder showed 63 payments as zero, and missed the one at home.
+On 0.3.0 a payment from another chain showed as a transaction of value 0 with no log. A model tester paid 64 chains in one `run`: Ponder showed 63 payments as zero, and missed the one at home.
 
 | Option | Verdict |
 |---|---|

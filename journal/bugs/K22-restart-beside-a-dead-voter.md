@@ -7,4 +7,4 @@
 **Why it stays.** The two voters that run see the same in that case as after a plain restart: an old disk is a state that the right disk once had. Going on would lose the entry.
 It needs something that a backup cannot take back, which is the third voter or the operator's `vouch`. Even a leader that has kept running cannot know that the other two elected nobody meanwhile.
 
-**Test.** `known_k22_two_voters_of_three_serve_after_one_of_them_restarts`.
+**Test.** `known_k22_two_voters_of_three_serve_after_one_of_them_crashes`. A voter that was stopped by SIGTERM now rejoins.

@@ -1,5 +1,7 @@
 # K23: an engine fault outside programs survived a rejected record (fixed in part)
 
+**The stall is closed:** a verifier that has been alone for 5 s can have a record dropped, but not its replacement.
+
 **Found by** a model reviewer of the known limits.
 
 **Cause.** A builder whose checked redo found its engine wrong only gave up programs, however often that happened.

@@ -1,4 +1,6 @@
-# N115: a voter's key can revoke any node (open)
+# N115: a voter's key can revoke any node
+
+**Closed:** only the operator's key revokes now, and the archive keeps revocations. The rest is as it stood before that.
 
 **Found by** a model tester of the operator's tools.
 

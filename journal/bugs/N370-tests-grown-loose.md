@@ -1,6 +1,6 @@
 # N370 to N375: the judge and the tests excused more than the promises allow
 
-**Found by** model checkers that compared the tests before and after this round's fixes. Each excuse had been added to end a false alarm, and was wider than its cause. None is known to have hidden a bug but N373's.
+**Found by** model checkers that compared the tests before and after the fixes for 0.3.0. Each excuse had been added to end a false alarm, and was wider than its cause. None is known to have hidden a bug but N373's.
 
 | Id | It excused | Now | Test |
 |---|---|---|---|

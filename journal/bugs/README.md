@@ -128,7 +128,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N92: `eth_call` failed for good on a long linked list](N92-long-list-call-fails.md)
 - [N93: `flotilla_getProof` read a key without `0x` as decimal](N93-proof-key-decimal.md)
 - [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
-- [N95: helpers refuse true segments (open)](N95-segments-refused.md)
+- [N95: helpers refuse true segments](N95-segments-refused.md)
 - [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
 - [N97: the Foundry stand-in let a constructor call `run`](N97-stand-in-constructor.md)
 - [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
@@ -144,7 +144,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N111: an old log asked only its old placement's chain nodes](N111-old-placement.md)
 - [N113: a leader that could not reach the archive hid all history](N113-leader-without-archive.md)
 - [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
-- [N115: a voter's key can revoke any node (open)](N115-voter-revokes.md)
+- [N115: a voter's key can revoke any node](N115-voter-revokes.md)
 - [N116 and N117: voters in doubt elected a leader](N116-election-in-doubt.md)
 - [N118: `shards replace` waited for ever after a split](N118-replace-after-split.md)
 - [N119: a moved directory of 0.2.0 did not start if it had run under another spelling](N119-respelt-directory.md)
@@ -184,7 +184,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N155: a log leader with a hung disk stopped the network](N155-hung-leader.md)
 - [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
 - [N157: with one slow disk, the log never elected a leader](N157-slow-disks-elect-nobody.md)
-- [N158: a stuck verifier slowed finality with short slots (fixed in part)](N158-stuck-verifier.md)
+- [N158: a stuck verifier slowed finality with short slots](N158-stuck-verifier.md)
 - [N159 and K30: coins at a proxy were lost for good](N159-coins-at-a-proxy.md)
 - [N160: a busy block cannot be traced whole (fixed in part)](N160-block-too-large-to-trace.md)
 - [N161: a planned cluster's archive was rewritten to `./archive`](N161-archive-url-rewritten.md)
@@ -273,7 +273,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N310: a follower that was far from the log could never catch up](N310-far-follower.md)
 - [N311: two verifiers that each lacked a different shard did not cover for each other](N311-crossed-verifiers.md)
 - [N312: a paused gateway gave receipts that a reorg had revoked seconds before](N312-stale-confirmation.md)
-- [N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)](N313-bad-links-to-the-leader.md)
+- [N313 to N315: a log leader that is badly placed, but alive, keeps its office](N313-bad-links-to-the-leader.md)
 - [N316, N320: a send that had its hash was refused while it waited for an earlier nonce](N316-hashed-send-lost.md)
 - [N317: a call of over 600 ms that read a busy word was refused at every resend (fixed in part)](N317-long-call-on-a-busy-word.md)
 - [N318: a new account's first send had no outcome until a slow redo ended](N318-first-send-waits-for-a-redo.md)
@@ -319,7 +319,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N424: just after a burst of final slots, a sound log was "not answering"](N424-header-lost-in-a-burst.md)
 - [N425: a flipped bit in a list of tables lost a chain node's index](N390-cut-journal-loses-index.md)
 - [N426 and N427: `restore --force` can keep records that were given up](N400-given-up-records-in-a-long-gap.md)
-- [N428: `shards replace` waits beside a copy that verifiers cannot reach (open)](N392-replace-beside-stuck-copy.md)
+- [N428: `shards replace` waits beside a copy that verifiers cannot reach](N392-replace-beside-stuck-copy.md)
 - [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time (N430 is open)](N429-found-by-the-last-checks.md)
 - [N432: needless repairs held up the one that finality needed](N432-repairs-wait-for-builders.md)
 - [A restore refused chain nodes that had stopped at different slots](K4-chain-nodes-at-different-slots.md)
