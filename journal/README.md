@@ -114,6 +114,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A status page that tells the truth](status-page.md)
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
+- [One package for applications](package.md)
 
 ## Operating
 
