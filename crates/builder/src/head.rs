@@ -4,7 +4,7 @@ use crate::{
     clock::Clock,
     cold::ColdKeys,
     overlap::Overlap,
-    redo::{RUN_AHEAD, RedoStart, TIME_BUDGET},
+    redo::{FeeRecipient, RUN_AHEAD, RedoStart, TIME_BUDGET},
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
@@ -152,6 +152,7 @@ impl Head {
             suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
             is_thorough: self.redo_casualties > 1,
             cursor: self.redo_cursor,
+            fee_recipient: FeeRecipient::throughout(&redo, self.tip.env()),
             redo,
         })
     }

@@ -2,7 +2,7 @@
 
 use crate::Load;
 use alloy_primitives::Address;
-use flotilla_protocol::{Batch, Chain, Key, Refusal};
+use flotilla_protocol::{Batch, Chain, ChainSet, Key, Refusal};
 use std::time::Duration;
 
 /// How much one call may do.
@@ -51,6 +51,8 @@ pub struct Outcome {
     pub load: Load,
     /// Keys that later calls will probably need. Nothing waits for them, and some may be in memory.
     pub wanted: Vec<(Chain, Key)>,
+    /// The chains on which the batch may have had another use for the coinbase's account than to pay it fees.
+    pub coinbase_used: ChainSet,
 }
 
 /// Why a transaction is not in the batch. It has had no effect.

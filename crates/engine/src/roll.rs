@@ -3,7 +3,7 @@
 use crate::{Clock, LeftOut, Limits, Load, Order, Outcome};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use flotilla_protocol::{Batch, Chain, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{Batch, Chain, ChainSet, TX_GAS_CAP, Transaction};
 use foldhash::HashSet;
 use std::time::Duration;
 
@@ -49,6 +49,7 @@ pub struct Roll {
     weight: u64,
     /// Of their keys.
     keys: Load,
+    pub coinbase_used: ChainSet,
 }
 
 impl Roll {
@@ -68,6 +69,7 @@ impl Roll {
             left_out: Vec::new(),
             weight: 0,
             keys: Load::default(),
+            coinbase_used: ChainSet::default(),
         }
     }
 
@@ -126,7 +128,13 @@ impl Roll {
     }
 
     pub fn into_outcome(self, batch: Batch) -> Outcome {
-        Outcome { batch, load: self.load(), left_out: self.left_out, wanted: Vec::new() }
+        Outcome {
+            batch,
+            load: self.load(),
+            left_out: self.left_out,
+            wanted: Vec::new(),
+            coinbase_used: self.coinbase_used,
+        }
     }
 
     fn line(&self, (home, signer): (Chain, Address)) -> (Option<Chain>, Address) {

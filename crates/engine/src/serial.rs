@@ -7,7 +7,7 @@ use crate::{
 };
 use alloy_consensus::Transaction as _;
 use flotilla_machine::{Machine, Overlay};
-use flotilla_protocol::{Batch, Included, LONG_RUN_GAS, StateReader, Transaction, weight};
+use flotilla_protocol::{Batch, Included, Key, LONG_RUN_GAS, StateReader, Transaction, weight};
 use std::sync::Arc;
 
 /// If `stale` is given, that is the verdict on a transaction that reads its slot, or takes too long to tell.
@@ -62,6 +62,10 @@ pub fn execute(
                     weight::entries(transaction, &outcome.executed),
                     keys,
                 );
+                let touches = outcome.access.touches.iter();
+                for touch in touches.filter(|touch| touch.key == Key::Account(plain.env.coinbase)) {
+                    roll.coinbase_used.insert(touch.chain);
+                }
                 overlay.commit(&outcome.access);
                 included.push(Included {
                     transaction: transaction.clone(),

@@ -114,11 +114,13 @@ impl Checker {
 /// The runs as one outcome of the whole offer, apart from its changes.
 fn join(runs: impl Iterator<Item = Run>, offered: usize) -> Outcome {
     let (mut joined, mut end) = (Outcome::default(), 0);
-    for Run { places, offered, outcome: Outcome { mut batch, left_out, load, .. }, .. } in runs {
+    for Run { places, offered, outcome: Outcome { mut batch, left_out, load, coinbase_used, .. }, .. } in runs
+    {
         // What waited in the run before was offered again.
         joined.left_out.retain(|(place, _)| *place < places.start);
         joined.left_out.extend(left_out.into_iter().map(|(place, why)| (places.start + place, why)));
         joined.batch.transactions.append(&mut batch.transactions);
+        joined.coinbase_used = joined.coinbase_used.union(coinbase_used);
         (joined.load, end) = (joined.load + load, places.start + offered);
     }
     joined.left_out.extend((end..offered).map(|place| (place, LeftOut::NoRoom)));

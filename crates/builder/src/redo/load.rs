@@ -71,7 +71,7 @@ impl Loader {
 
     /// Finds every key and signer that the redo has yet to get past.
     pub async fn owed_keys(self, start: RedoStart) -> OwedKeys {
-        let all = Arc::new(Gathering::new(&start.redo));
+        let all = Arc::new(Gathering::new(&start));
         let (shared, ids) = (all.clone(), self.chain_ids);
         self.read(groups(start.key_sources()), move |sources| shared.add(&sources, ids)).count().await;
         all.finish()

@@ -8,6 +8,7 @@
 
 mod chunk;
 mod cost;
+mod fees;
 mod forecast;
 mod load;
 mod owed;
@@ -20,6 +21,7 @@ mod tests;
 
 pub use chunk::{Chunk, Source};
 pub use cost::TIME_BUDGET;
+pub use fees::FeeRecipient;
 pub use forecast::Forecast;
 pub use load::Loader;
 pub use owed::OwedKeys;
@@ -38,6 +40,7 @@ pub struct RedoStart {
     pub suspects: u64,
     /// Whether the redo has outlived two builders, so that its trial gets more time.
     pub is_thorough: bool,
+    pub fee_recipient: Option<FeeRecipient>,
 }
 
 impl RedoStart {

@@ -3,10 +3,10 @@
 //! A slot lists each key that it read only once, so a key is owed until the last slot that lists it is redone. A signer
 //! counts as one more key, which each of its transactions writes, because one private key spends on every chain.
 
-use super::{Slots, Source, chunk::Content};
+use super::{FeeRecipient, RedoStart, Slots, Source, chunk::Content};
 use crate::{digest, pending::Pending};
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, ChainIds, Key, ListedPart, Redo, Transaction};
+use flotilla_protocol::{Chain, ChainIds, Changes, Key, ListedPart, Transaction};
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, quality::FixedState};
 use parking_lot::Mutex;
@@ -21,6 +21,8 @@ pub struct OwedKeys {
     stripes: Box<[Stripe; STRIPES]>,
     /// The gas that each abandoned frame used, with the place after its last.
     gas: Vec<(u64, u64)>,
+    /// Who is owed fees, and until when.
+    fees: Option<(FeeRecipient, u64)>,
 }
 
 /// [`OwedKeys`], while many threads add to it in any order.
@@ -28,6 +30,7 @@ pub struct Gathering {
     stripes: [Mutex<Stripe>; STRIPES],
     gas: Mutex<Vec<(u64, u64)>>,
     slots: Slots,
+    fees: Option<(FeeRecipient, u64)>,
 }
 
 #[derive(Default)]
@@ -68,7 +71,7 @@ fn stripe_of(signer: Address) -> usize {
 
 impl Gathering {
     /// Nothing passes until it is complete, and growing would rehash it many times.
-    pub fn new(redo: &Redo) -> Self {
+    pub fn new(&RedoStart { ref redo, fee_recipient, .. }: &RedoStart) -> Self {
         let transactions = redo.transactions() as usize / STRIPES;
         let stripe = |_| {
             let mut stripe = Stripe::default();
@@ -76,7 +79,12 @@ impl Gathering {
             stripe.signers.reserve(transactions / 2);
             Mutex::new(stripe)
         };
-        Self { stripes: std::array::from_fn(stripe), gas: Mutex::default(), slots: Slots::of(redo) }
+        Self {
+            stripes: std::array::from_fn(stripe),
+            gas: Mutex::default(),
+            slots: Slots::of(redo),
+            fees: fee_recipient.map(|it| (it, redo.transactions())),
+        }
     }
 
     /// A competing transaction lists no keys, since nothing passes it.
@@ -92,13 +100,10 @@ impl Gathering {
                     self.gas.lock().push((until, frame.header.gas_used()));
                     let used = self.slots.around(until - 1).end;
                     for ListedPart { chain, changes, senders, .. } in digest::listed(frame) {
-                        let reads = changes.reads.iter().map(|key| (key, 0));
-                        // Code is kept under its hash, so writing it changes nothing that another transaction reads.
-                        let written = |key: &Key| if matches!(key, Key::Code(_)) { 0 } else { used };
-                        for (key, written) in
-                            reads.chain(changes.writes.iter().map(|(key, _)| (key, written(key))))
-                        {
-                            let key = fingerprint(&(chain, *key));
+                        let signers = senders.iter().map(|(signer, ..)| *signer);
+                        for (key, is_written) in self.owed_by(&changes, signers) {
+                            let written = if is_written { used } else { 0 };
+                            let key = fingerprint(&(chain, key));
                             listings[key as usize % STRIPES].keys.push((key, Until { used, written }));
                         }
                         sends.extend(
@@ -120,9 +125,28 @@ impl Gathering {
         }
     }
 
+    /// The keys that one part makes owed, each with whether it counts as written.
+    fn owed_by(
+        &self,
+        changes: &Changes,
+        mut signers: impl Iterator<Item = Address>,
+    ) -> impl Iterator<Item = (Key, bool)> {
+        let recipient = self.fees.map(|(recipient, _)| recipient);
+        // A failed entry uses its signer's account, and no engine reports that.
+        let used = recipient.filter(|it| {
+            changes.keys().any(|key| *key == it.marker()) || signers.any(|signer| signer == it.0)
+        });
+        let reads = changes.reads.iter().map(|key| (*key, false));
+        // Code is kept under its hash, so writing it changes nothing that another transaction reads.
+        let writes = changes.writes.iter().map(|(key, _)| (*key, !matches!(key, Key::Code(_))));
+        let others =
+            reads.chain(writes).filter(move |(key, _)| recipient.is_none_or(|it| *key != it.account()));
+        others.chain(used.map(|it| (it.account(), true)))
+    }
+
     pub fn finish(&self) -> OwedKeys {
         let stripes = self.stripes.each_ref().map(|stripe| take(&mut *stripe.lock()));
-        OwedKeys { stripes: stripes.into(), gas: take(&mut self.gas.lock()) }
+        OwedKeys { stripes: stripes.into(), gas: take(&mut self.gas.lock()), fees: self.fees }
     }
 }
 
@@ -151,6 +175,10 @@ impl OwedKeys {
 
     /// Notes a key that a revoked transaction reads on the new branch.
     pub(super) fn add_read(&mut self, key: &ChainKey, until: u64) {
+        // Every run looks that account up to pay it.
+        if self.fees.is_some_and(|(recipient, _)| key.1 == recipient.account()) {
+            return;
+        }
         let key = fingerprint(key);
         self.stripes[key as usize % STRIPES].add_key(key, Until { used: until, written: 0 });
     }
@@ -163,8 +191,10 @@ impl OwedKeys {
         Until { used: used.into(), written: written.into() }
     }
 
+    /// The fee recipient may be spending fees that it has yet to be paid again.
     pub fn signer_until(&self, signer: Address) -> u64 {
-        self.sends_of(signer).map(|sends| sends.until).max().unwrap_or(0)
+        let fees = self.fees.filter(|(recipient, _)| recipient.0 == signer).map(|(_, until)| until);
+        self.sends_of(signer).map(|sends| sends.until).chain(fees).max().unwrap_or(0)
     }
 
     /// Whether the redo may have this very transaction, at `cursor` or later.
@@ -187,10 +217,10 @@ impl OwedKeys {
     /// What [`Loader::owed_keys`](super::Loader::owed_keys) gives, on this thread.
     #[cfg(test)]
     pub fn of(
-        start: &super::RedoStart,
+        start: &RedoStart,
         body: impl Fn(&flotilla_protocol::FrameHash) -> std::sync::Arc<flotilla_protocol::Frame>,
     ) -> Self {
-        let all = Gathering::new(&start.redo);
+        let all = Gathering::new(start);
         all.add(
             &Vec::from_iter(start.key_sources().map(|source| Source::new(source, &body))),
             ChainIds::TEST,

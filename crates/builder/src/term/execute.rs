@@ -10,7 +10,7 @@ use crate::{
     overlap::Inbox,
     pending::Pending,
     pool::{Offer, Settled},
-    redo::Passing,
+    redo::{FeeRecipient, Passing},
     sequencer::Input,
     stage::Stage,
 };
@@ -51,6 +51,7 @@ impl Term {
         let ((judged, verdicts), prefetched) = (oneshot::channel(), Mutex::new(Vec::new()));
         let on_state = || {
             let mut outcome = in_redo.unwrap_or_else(|| run(executor, Passing::new(&head.view, None)));
+            FeeRecipient::mark_uses(&mut outcome, env);
             _ = judged.send(take(&mut outcome.left_out));
             if !outcome.batch.transactions.is_empty() {
                 let prefetched = take(&mut *prefetched.lock());

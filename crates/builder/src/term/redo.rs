@@ -6,7 +6,7 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
+    redo::{Chunk, FeeRecipient, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
 };
 use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
@@ -194,7 +194,9 @@ impl Term {
                         clock: executor.clock.clone(),
                     };
                     redo.queue.attempt(setting, |offer| {
-                        (executor.execute(view, env, offer, limits, is_checked), executor.long_runs())
+                        let mut outcome = executor.execute(view, env, offer, limits, is_checked);
+                        FeeRecipient::mark_uses(&mut outcome, env);
+                        (outcome, executor.long_runs())
                     })
                 }
             };

@@ -19,7 +19,7 @@ fn up() -> Cluster {
 }
 
 fn payment(nonce: u64) -> Signed {
-    let unsigned = Unsigned::transfer(HOME, Address::repeat_byte(7), 1);
+    let unsigned = Unsigned::transfer(HOME, RECIPIENT, 1);
     unsigned.sign(dev_accounts()[0], nonce, &mut Signer::new(nonce), ChainIds::TEST)
 }
 
@@ -76,7 +76,7 @@ fn each_slot_keeps_its_fee_through_a_reorg_and_a_takeover_and_outsiders_verify_i
     assert!(refusal(&cluster, 3).contains("base fee"));
     run(&cluster, 0, "params set base_fee=9");
     assert_eq!(gateway.send(&payment(3))["effectiveGasPrice"], hex(9));
-    assert_eq!(gateway.balance(HOME, RECIPIENT, "latest"), U256::from(2 * 21_000 * 1500));
+    assert_eq!(gateway.balance(HOME, RECIPIENT, "latest"), U256::from(2 * 21_000 * 1500 + 4));
 
     let (first, paid) = (slot_of(&receipts[0]), slot_of(&receipts[1]));
     let block = gateway.call(HOME, "eth_getBlockByNumber", json!([hex(paid), false]));

@@ -19,8 +19,8 @@ use crate::{
     program::Field,
 };
 use alloy_primitives::{B256, Bytes, U256, keccak256};
-use flotilla_machine::{Access, Tip};
-use flotilla_protocol::{Chain, Key, MAX_CHAINS, StateReader, Value, weight};
+use flotilla_machine::{Access, Env, Tip};
+use flotilla_protocol::{Chain, ChainSet, Key, MAX_CHAINS, StateReader, Value, weight};
 use foldhash::HashMap;
 use revm::primitives::eip170::MAX_CODE_SIZE;
 use std::cell::{Cell, RefCell};
@@ -182,7 +182,10 @@ impl<'c> Cells<'c> {
                 cell
             }
         };
-        (0..count).for_each(|read| _ = cell(self, read));
+        for read in 0..count {
+            let cell = cell(self, read);
+            self.table.set_only_paid(cell, false);
+        }
         for (read, value) in writes {
             let cell = cell(self, read);
             self.set(cell, &value);
@@ -204,7 +207,9 @@ impl<'c> Cells<'c> {
 
     /// `before` is the coinbase's account from before the call.
     pub fn open_coinbase(&mut self, tip: &Tip, before: &Value) {
+        let known = self.table.len();
         let cell = self.open(tip.chain, &tip.key(), before);
+        self.table.set_only_paid(cell, cell == known);
         self.table.set(cell, Field::Balance, self.field(cell, Field::Balance));
         self.coinbases[tip.chain.index()] = Some(cell);
     }
@@ -213,6 +218,15 @@ impl<'c> Cells<'c> {
     pub fn credit(&mut self, tip: &Tip) {
         let cell = self.coinbases[tip.chain.index()].expect("it has been opened");
         self.table.set(cell, Field::Balance, self.field(cell, Field::Balance).saturating_add(tip.amount));
+    }
+
+    /// See [`crate::Outcome::coinbase_used`].
+    pub fn coinbase_used(&self, env: &Env) -> ChainSet {
+        let is_used = |chain: &Chain| {
+            self.find(Mark::new(*chain, &Key::Account(env.coinbase)))
+                .is_some_and(|cell| !self.table.is_only_paid(cell))
+        };
+        ChainSet::first(MAX_CHAINS).iter().filter(is_used).collect()
     }
 
     /// Code that a program stands for has no cell, but the changes list it.

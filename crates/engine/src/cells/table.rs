@@ -20,6 +20,8 @@ struct Cell {
     written: u8,
     /// Whether a program ran this account's code.
     with_code: bool,
+    /// Whether it is a coinbase's account that has had no use but to be paid.
+    is_only_paid: bool,
 }
 
 /// A write, and what the field held if it had been written before.
@@ -69,10 +71,21 @@ impl Table {
         let Self { index, cells, .. } = self;
         let mark_of = |cell: &CellId| cells[*cell as usize].mark;
         match index.entry(mark.hash(), |cell| mark_of(cell) == mark, |cell| mark_of(cell).hash()) {
-            Entry::Occupied(entry) => *entry.get(),
+            Entry::Occupied(entry) => {
+                cells[*entry.get() as usize].is_only_paid = false;
+                *entry.get()
+            }
             Entry::Vacant(entry) => {
                 let cell = *entry.insert(cells.len() as CellId).get();
-                cells.push(Cell { mark, word: U256::ZERO, nonce: 0, origin, written: 0, with_code: false });
+                cells.push(Cell {
+                    mark,
+                    word: U256::ZERO,
+                    nonce: 0,
+                    origin,
+                    written: 0,
+                    with_code: false,
+                    is_only_paid: false,
+                });
                 cell
             }
         }
@@ -143,6 +156,15 @@ impl Table {
     #[inline]
     pub fn with_code(&self, cell: CellId) -> bool {
         self.cells[cell as usize].with_code
+    }
+
+    pub fn is_only_paid(&self, cell: CellId) -> bool {
+        self.cells[cell as usize].is_only_paid
+    }
+
+    #[inline]
+    pub(super) fn set_only_paid(&mut self, cell: CellId, is_only_paid: bool) {
+        self.cells[cell as usize].is_only_paid = is_only_paid;
     }
 
     /// Says whether this is the first time that a program has run the account's code.

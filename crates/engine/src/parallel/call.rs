@@ -192,6 +192,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 postponed.help(self.setting, scratch);
                 (cells, notes.postponed) = postponed.settle(self.setting.state, &mut roll);
             }
+            roll.coinbase_used = cells.coinbase_used(self.setting.plain.env);
             let chains =
                 cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
             let offered = |index: usize| {

@@ -200,6 +200,7 @@ impl Duel {
         assert_encodes_like_its_parts(&parallel.batch);
         self.apply(&serial.batch);
         difference(parallel, serial).map_or(Ok(()), Err)?;
+        assert!(serial.coinbase_used.difference(parallel.coinbase_used).is_empty(), "a use is not reported");
         [parallel, serial].into_iter().for_each(|outcome| assert_load_covers_parts(outcome, &self.state));
         Ok(())
     }

@@ -22,6 +22,8 @@ pub struct Bench {
     pub after_invalid_record: bool,
     /// Whether the log commits frames.
     pub commits: bool,
+    /// Those of the next branch.
+    pub settings: Option<flotilla_protocol::Settings>,
     pub cursor: u64,
     pub seals: u64,
     /// What the shards hold.
@@ -61,6 +63,7 @@ impl Bench {
             unreadable: None,
             after_invalid_record: false,
             commits: false,
+            settings: None,
             cursor: 0,
             seals: 0,
             state: only_coin,
@@ -128,7 +131,13 @@ impl Bench {
         let fork = Arc::new(RecordHeader::genesis(&Params::default()));
         let redo = Redo { sources, after_invalid_record: self.after_invalid_record }.into();
         self.follow(Event::Reorg(
-            Reorg { open: fork.child(self.branch, 0), fork, dropped: Vec::new(), redo }.into(),
+            Reorg {
+                open: flotilla_protocol::SlotEnv { settings: self.settings, ..fork.child(self.branch, 0) },
+                fork,
+                dropped: Vec::new(),
+                redo,
+            }
+            .into(),
         ));
     }
 
@@ -204,7 +213,7 @@ impl Bench {
     }
 
     pub fn owe_at(&mut self, start: u64, owed: &Arc<Transaction>) {
-        let keys = Gathering::new(&self.start.as_ref().unwrap().redo);
+        let keys = Gathering::new(self.start.as_ref().unwrap());
         keys.add(&[Source { start, ..source(owed) }], ChainIds::TEST);
         self.handle(Input::Run(RunNews::OwedKeys(keys.finish())));
     }

@@ -49,6 +49,9 @@ const WALKER: Address = Address::repeat_byte(0xce);
 static WALK: LazyLock<Bytes> = LazyLock::new(|| {
     [&hex!("5f54")[..], &hex!("5f5260205f20805401").repeat(56), &hex!("5f55")].concat().into()
 });
+/// Logs the coinbase's balance.
+const TALLY: Address = Address::repeat_byte(0xcf);
+const COUNT: Bytes = bytes!("41315f5fa1");
 /// The user with no coin.
 const PAYEE: u8 = 4;
 
@@ -63,11 +66,12 @@ fn state(key: &Key) -> Value {
         Key::Account(ORACLE) => Value::account(contract(&TELL)),
         Key::Account(CLOCK) => Value::account(contract(&TIME)),
         Key::Account(SPINNER) => Value::account(contract(&SPIN)),
+        Key::Account(TALLY) => Value::account(contract(&COUNT)),
         Key::Account(WALKER) => Value::account(contract(&WALK)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
         Key::Code(hash) => {
-            let known = [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, TELL, SPIN, TIME, WALK.clone()];
+            let known = [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, TELL, SPIN, TIME, COUNT, WALK.clone()];
             known.into_iter().find(|it| keccak256(it) == hash).map_or(Value::Absent, Value::Code)
         }
         Key::Storage(CHASER | READER | LOTTERY | BURNER | WALKER, slot) => Value::Word(slot | U256::ONE),

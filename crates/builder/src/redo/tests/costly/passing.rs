@@ -6,6 +6,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 /// Whether `new` runs before the redo of `old`. In any case it runs, and `old` keep their results.
 fn passes(old: &[Arc<Transaction>], new: Arc<Transaction>) -> bool {
+    passes_on(idle, old, new)
+}
+
+fn passes_on(idle: impl Fn() -> Bench, old: &[Arc<Transaction>], new: Arc<Transaction>) -> bool {
     let mut before = idle();
     old.iter().for_each(|transaction| _ = before.seconds_to_answer(transaction));
     assert_eq!(before.executed.len(), old.len());
@@ -31,6 +35,25 @@ fn only_what_shares_no_written_key_with_the_redo_passes() {
     assert!(!passes(&[write(0)], read(2)));
     assert!(!passes(&[write(0)], write(2)));
     assert!(passes(&[write(0)], sign(2, 0, address(6), 1)));
+}
+
+#[test]
+fn paying_a_fee_recipient_is_no_conflict_unless_a_revoked_transaction_uses_its_account() {
+    let fee_recipient = Some(address(20));
+    let settings = Some(flotilla_protocol::Settings { fee_recipient, ..Params::default().settings(None) });
+    for standby in [Bench::new, Bench::parallel] {
+        let idle = || {
+            let mut bench = Bench { commits: true, state, settings, ..standby() };
+            bench.reorg_with(Vec::new());
+            bench.take_over();
+            bench
+        };
+        let pay = |from, to| sign(from, 0, address(to), 1);
+        assert!(passes_on(idle, &[pay(0, 8)], pay(2, 6)));
+        assert!(!passes_on(idle, &[pay(0, 8)], pay(20, 6)));
+        assert!(!passes_on(idle, &[pay(20, 8)], pay(2, 6)));
+        assert!(!passes_on(idle, &[pay(0, 8), call(10, 0, TALLY), call(12, 0, TALLY)], pay(2, 6)));
+    }
 }
 
 #[test]
