@@ -208,6 +208,19 @@ fn a_second_reorg_needs_no_trial_once_the_suspects_are_redone() {
 }
 
 #[test]
+fn a_slow_log_holds_a_redo_only_to_its_own_bound() {
+    let mut bench = Bench::new();
+    bench.take_over();
+    bench.reorg(2 * RUN_AHEAD);
+    for places in [0..RUN_AHEAD / 10, RUN_AHEAD / 10..2 * RUN_AHEAD] {
+        let invalid = places.map(|start| Source { start, content: Content::Competing(Bytes::new()) });
+        bench.handle(Input::Run(RunNews::Redo(Chunk::of(&Vec::from_iter(invalid), ChainIds::TEST))));
+        (0..3).for_each(|_| bench.submit([]));
+    }
+    assert_eq!(bench.cursor, RUN_AHEAD);
+}
+
+#[test]
 fn a_standby_reads_the_newest_redos_keys_before_it_takes_over() {
     let length = |start: &Option<RedoStart>| start.as_ref().map(|start| start.redo.transactions());
     let mut bench = Bench::new();
