@@ -36,3 +36,24 @@ These ran in turn on 32 cores without IFMA. Its host was noisy, except in the la
 
 ## Why is a rented builder half as fast?
 Alone on 8 cores of a quiet machine, the builder shows no regression. The `pipeline` example served 163, 199, 182 and 195 thousand a second at 734448e3, and 222, 218, 208 and 202 at 07b100f5, in turn. So the question is one for rented machines: which of the threads' placement, priorities and thresholds decides the rate there? Fourteen machines with 92 cores are the fewest that fill one builder.
+
+One build of 07b100f5, without link-time optimisation, drew every setting below afresh every 2 s, during one unchecked run with 135,000 tx/s offered. Least squares over 73 windows gives each one's gain alone, with a standard error of about 2,000 tx/s. That removes the drift of a rented host, which separate runs suffer from. The cluster took 15 core-hours.
+
+**It served 120,000 tx/s on average, at 46 µs a transaction.** So the 88,000 to 103,000 above was not a lasting cap, though 734448e3 did not run on these machines, and the earlier gap stays unexplained. No setting matters much.
+
+| Setting | Thousands of tx/s | Kept |
+|---|---|---|
+| A core each for the engine's and the view's helpers and the committer | +4.4 | Yes |
+| The same, with other threads kept off the committer's core | +4.2 | No |
+| Encoders and decoders 10 nicer | +5.1, but nothing or a loss on the game | No |
+| A core each for the runtime's workers; for its blocking threads | +1.2; −2.6 | No |
+| No overlap | −2.9, and a median wait 38 ms longer | The overlap stays |
+| No reading ahead | +1.6, which is 0.2 µs in the engine | No |
+| Helpers stay until a call ends; are woken for 400 µs of work, not 1,000 | −1.8; +0.9 | No |
+| The committer spins for a late chunk | −3.7 | No |
+| The view's helpers start from 8,000 updates, not 3,000 | −4.3 | No |
+| Two encoders, not three; batches of up to 512 decoded in place | +0.2; +0.2 | No |
+
+Unpinned helpers waited in run queues for 13 µs a transaction, and ran for 11. That costs more where the engine does more. In a second run, `game-season.toml` got 57,000, 80,000 and 60,000 by phase, and the second row's pinning gave 11,300, 1,900 and 3,900 of difference. At 40,000 no setting moved the median wait by over 2 ms.
+
+So a builder pins those threads, if it is alone on a machine with a core for each. With a whole cluster on 32 cores, neither pinning nor short time slices showed a steady gain on `tidewater.toml` or `bots.toml`, in three runs each. That trial was weak: its five variants took turns every second, which kept step with the slots, and its host was noisy.

@@ -45,3 +45,8 @@ It was of 64430081, on 531 other VMs, where a bare upload took 5.4 and 13.9 ms. 
 - Takeovers gave a receipt in 1.30 and 0.50 s, and refused 28,389 and 11,374. The redo of 382,347 took 5.8 s, and refused 110,052. All but one of those is worse.
 
 The mean upload stayed at 11 to 15 ms, and a cold read fell to 11 to 14. But the builder's loop was 62 to 72% busy, a frame's execution took 2.4 to 3.2 ms where it had taken about 2, and the builder sent 11,000 packets a second instead of 7,500. The machines differ, but [runs on the same machines](ceiling-on-machines.md) also show a slower builder. That is the next thing to fix.
+
+## The release, at a quarter of the size
+Only 101 core-hours of rented machines were left, and starting the full size and making its state takes about that. The largest cluster that can run the same ten minutes and the same faults has 64 chains of 12.5 GB. It keeps two copies, eight shards a chain, five voters, the archive and 12.5 GB on each chain machine, of which it has 128.
+
+The question: does the release meet the conditions there, and what do the three failures cost on real links now that the redo has changed?
