@@ -5,6 +5,9 @@
 //!
 //! A slot passes several stages on its way to a verdict, and they overlap with those of other slots. So a verdict that
 //! takes two slots is no sign of overload. The pace holds that delay to [`TARGET_DELAY`].
+//!
+//! A lost or restarted node delays a few verdicts, and leaves the verifiers as fast as they were. So the rate that they
+//! lately showed with timely verdicts stands, until later verdicts show that they are falling further behind.
 
 use crate::Tuning;
 use flotilla_protocol::Slot;
@@ -19,6 +22,12 @@ const TARGET_DELAY: f64 = 2.3;
 const RESPONSE: f64 = 5.0;
 /// Verifiers' rate is measured over this many verdicts.
 const SAMPLES: usize = 4;
+/// A rate that timely verdicts showed stands for this many slots,
+const PROOF_SLOTS: u32 = 10;
+/// with this margin for an uneven load.
+const PROOF_MARGIN: f64 = 1.05;
+/// A load of over this many times that rate is a surge.
+const SURGE: f64 = 1.25;
 /// The pace is lifted once it has held nothing back for this many slots.
 const LINGER_SLOTS: usize = 2;
 /// Verifiers that give no verdict while this many slots are sealed are down. Receipts then go on at full speed.
@@ -31,6 +40,8 @@ pub struct Pace {
     unverified: VecDeque<(Slot, u64, Instant)>,
     /// Newest first.
     verdicts: VecDeque<Verdict>,
+    /// The rates that runs of timely verdicts showed, each with its time. Oldest first.
+    proven: VecDeque<(Instant, f64)>,
     verified_at: Option<Instant>,
     seals_since_verdict: usize,
     /// `None` while the pace is off.
@@ -57,6 +68,7 @@ impl Pace {
             slot_time: Duration::MAX,
             unverified: VecDeque::new(),
             verdicts: VecDeque::new(),
+            proven: VecDeque::new(),
             verified_at: None,
             seals_since_verdict: 0,
             seals_since_needed: None,
@@ -73,6 +85,7 @@ impl Pace {
     /// `slot_time` is how long a slot lasts.
     pub fn sealed(&mut self, slot: Slot, gas: u64, slot_time: Duration, now: Instant) {
         self.slot_time = slot_time;
+        self.proven.retain(|(at, _)| now < *at + PROOF_SLOTS * slot_time);
         // An empty slot is no load, and says nothing of capacity.
         self.unverified.extend((gas > 0).then_some((slot, gas, now)));
         self.seals_since_verdict += usize::from(!self.unverified.is_empty());
@@ -89,8 +102,36 @@ impl Pace {
             if !was_down || self.verdicts.is_empty() {
                 self.verdicts.push_front(Verdict { gas, delay, work });
                 self.verdicts.truncate(SAMPLES);
+                self.review_proof(now);
             }
         }
+    }
+
+    fn review_proof(&mut self, now: Instant) {
+        let is_late = |verdict: &&Verdict| verdict.delay.div_duration_f64(self.slot_time) > TARGET_DELAY;
+        let late = Vec::from_iter(self.verdicts.iter().filter(is_late).map(|verdict| verdict.delay));
+        if late.is_empty() {
+            // Verdicts that come together were worked on together, and prove no more than the load that they had.
+            let rate = self.gas_rate(|verdict| verdict.work.max(verdict.delay.min(self.slot_time)));
+            self.proven.push_back((now, rate));
+        } else if matches!(late[..], [newest, middle, oldest, ..] if newest > middle && middle > oldest) {
+            self.proven.clear();
+        }
+    }
+
+    /// Zero if the slots that wait are so much larger that their size may be why they are late.
+    fn proven_rate(&self) -> f64 {
+        let proven = self.proven.iter().map(|(_, rate)| rate * PROOF_MARGIN).fold(0.0, f64::max);
+        let waiting: u64 = self.unverified.iter().map(|(_, gas, _)| gas).sum();
+        let usual = proven * self.slot_time.as_secs_f64() * self.unverified.len() as f64;
+        if waiting as f64 > SURGE * usual { 0.0 } else { proven }
+    }
+
+    /// The gas a second of the last verdicts, if each took this `time`.
+    fn gas_rate(&self, time: impl Fn(&Verdict) -> Duration) -> f64 {
+        let work: Duration = self.verdicts.iter().map(time).sum();
+        let verified: u64 = self.verdicts.iter().map(|verdict| verdict.gas).sum();
+        verified as f64 / work.as_secs_f64().max(f64::EPSILON)
     }
 
     /// The slots after this one are abandoned.
@@ -105,14 +146,12 @@ impl Pace {
         let (delay, gas) = oldest.max(last).filter(|_| self.seals_since_verdict < OUTAGE_SLOTS)?;
         let delay = delay.div_duration_f64(self.slot_time);
 
-        let work: Duration = self.verdicts.iter().map(|verdict| verdict.work).sum();
-        let verified: u64 = self.verdicts.iter().map(|verdict| verdict.gas).sum();
-        let shown = verified as f64 / work.as_secs_f64().max(f64::EPSILON);
+        let shown = self.gas_rate(|verdict| verdict.work);
         // That is too low just after a rise in load, while the stages fill. A slot that is nearly on time shows more.
         let timely = gas as f64 / self.slot_time.as_secs_f64() * (TARGET_DELAY / delay).min(1.0).powi(8);
         let share = (1.0 + (TARGET_DELAY - delay) / RESPONSE).clamp(0.7, 1.1);
         let is_behind = oldest.is_some() && delay > TARGET_DELAY;
-        Some(((shown.max(timely) * share).max(self.tuning.least_pace), is_behind))
+        Some(((shown.max(timely) * share).max(self.proven_rate()).max(self.tuning.least_pace), is_behind))
     }
 
     /// How much gas the next frame's transactions may ask for. The last may go over.

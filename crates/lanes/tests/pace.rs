@@ -14,6 +14,10 @@ const CAPACITY: u64 = 400;
 /// Each slot passes `stages` in turn, and each of those has the whole capacity.
 /// Returns each slot's transactions a step, and how many slots were unverified at its seal.
 fn run(stages: usize, offered: impl Fn(u64) -> u64, is_up: impl Fn(u64) -> bool) -> Vec<(u64, usize)> {
+    run_at(stages, offered, |slot| if is_up(slot) { CAPACITY } else { 0 })
+}
+
+fn run_at(stages: usize, offered: impl Fn(u64) -> u64, capacity: impl Fn(u64) -> u64) -> Vec<(u64, usize)> {
     let (mut pace, start) = (Pace::new(Tuning::default()), Instant::now());
     // A slot, its size, and how much of that the stage has left.
     let (mut queues, mut slots) = (vec![VecDeque::<(u64, u64, u64)>::new(); stages], Vec::new());
@@ -26,9 +30,9 @@ fn run(stages: usize, offered: impl Fn(u64) -> u64, is_up: impl Fn(u64) -> bool)
                 pace.spend(frame * 2 * GAS, frame * GAS);
             }
             served += frame;
-            for stage in (0..stages).filter(|_| is_up(slot)) {
+            for stage in (0..stages).filter(|_| capacity(slot) > 0) {
                 let Some((.., left)) = queues[stage].front_mut() else { continue };
-                *left = left.saturating_sub(CAPACITY);
+                *left = left.saturating_sub(capacity(slot));
                 if let Some((slot, size, _)) = queues[stage].pop_front_if(|(.., left)| *left == 0) {
                     match queues.get_mut(stage + 1) {
                         Some(next) => next.push_back((slot, size, size)),
@@ -63,6 +67,24 @@ fn a_load_that_they_can_take_is_served_in_full_even_through_their_outage() {
 fn a_load_that_they_can_take_is_served_in_full_though_each_verdict_takes_over_two_slots() {
     let slots = run(3, |_| CAPACITY * 3 / 4, |_| true);
     assert!(slots.iter().all(|(served, _)| *served == CAPACITY * 3 / 4), "{slots:?}");
+}
+
+#[test]
+fn a_stall_of_any_length_up_to_an_outage_refuses_nothing() {
+    for (stages, length) in (1..=3).flat_map(|stages| (1..=4).map(move |length| (stages, length))) {
+        let slots = run(stages, |_| CAPACITY * 6 / 10, |slot| !(10..10 + length).contains(&slot));
+        assert!(
+            slots.iter().all(|(served, _)| *served == CAPACITY * 6 / 10),
+            "{stages}, {length}: {slots:?}"
+        );
+    }
+}
+
+#[test]
+fn verifiers_that_lose_half_their_capacity_for_good_get_less_work() {
+    let slots = run_at(1, |_| CAPACITY * 8 / 10, |slot| if slot < 10 { CAPACITY } else { CAPACITY / 2 });
+    assert!(slots.iter().all(|(_, lag)| *lag <= 7), "{slots:?}");
+    assert!(slots[35..].iter().all(|(_, lag)| *lag <= 3), "{slots:?}");
 }
 
 #[test]
