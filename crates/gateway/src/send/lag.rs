@@ -3,7 +3,12 @@
 use crate::limits::FOLLOWER_LAG;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use std::{convert::Infallible, pin::pin, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Probes overlap, so the lag is overestimated by this much at most.
@@ -11,8 +16,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBES_AT_ONCE: usize = 2 + (FOLLOWER_LAG.as_millis() / PROBE_INTERVAL.as_millis()) as usize;
 /// A frame takes up to this long to reach the follower and be applied, with no backlog at all.
 const USUAL: Duration = Duration::from_millis(100);
+/// A follower that stays under [`FOLLOWER_LAG`] for this many probes has caught up as far as it can.
+const SETTLING_PROBES: u32 = 20;
 
 pub struct Lag {
+    /// Whether the follower has worked off the backlog that it started with.
+    has_caught_up: AtomicBool,
     /// What the last probe found.
     latest: Mutex<Duration>,
     /// The follower has applied everything that the log had committed at this time.
@@ -21,19 +30,24 @@ pub struct Lag {
 
 impl Default for Lag {
     fn default() -> Self {
-        Self { latest: Mutex::default(), current_at: Instant::now().into() }
+        Self { has_caught_up: false.into(), latest: Mutex::default(), current_at: Instant::now().into() }
     }
 }
 
 impl Lag {
+    /// Until then its lag is no sign of overload, and clients are better served by another gateway.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Relaxed)
+    }
+
     /// Whether it is known to be over [`FOLLOWER_LAG`].
     pub fn is_long(&self) -> bool {
         *self.latest.lock() >= FOLLOWER_LAG
     }
 
-    /// The part of it that is a backlog.
+    /// The part of it that is a backlog of load. The first one is not, and would leave the windows nearly shut.
     pub fn excess(&self) -> Duration {
-        self.latest.lock().saturating_sub(USUAL)
+        if self.has_caught_up() { self.latest.lock().saturating_sub(USUAL) } else { Duration::ZERO }
     }
 
     /// Whether it is known to be under that. While the log does not answer, neither is known.
@@ -62,11 +76,16 @@ impl Lag {
         };
         let ticks = stream::repeat(PROBE_INTERVAL).then(sleep);
         let mut probes = pin!(ticks.map(probe).buffered(PROBES_AT_ONCE));
+        let mut short_in_a_row = 0;
         loop {
             if let Some((started, lag)) = probes.next().await.flatten() {
                 *self.latest.lock() = lag;
                 if lag < FOLLOWER_LAG {
                     *self.current_at.lock() = started;
+                }
+                if !self.has_caught_up() {
+                    short_in_a_row = if lag < FOLLOWER_LAG { short_in_a_row + 1 } else { 0 };
+                    self.has_caught_up.store(lag <= USUAL / 2 || short_in_a_row == SETTLING_PROBES, Relaxed);
                 }
             }
         }
@@ -76,6 +95,27 @@ impl Lag {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It starts 3 s behind, and gains a second each second until its lag is the least that it can have.
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_has_caught_up_once_its_backlog_is_gone_or_stays_short() {
+        for (least, expected) in [(10, Some(3)), (300, Some(4)), (1_100, None)] {
+            let (lag, began) = (Lag::default(), Instant::now());
+            let behind =
+                || Duration::from_secs(3).saturating_sub(began.elapsed()).max(Duration::from_millis(least));
+            let caught_up = async {
+                while !lag.has_caught_up() {
+                    assert_eq!(lag.excess(), Duration::ZERO);
+                    sleep(Duration::from_millis(7)).await;
+                }
+                began.elapsed().as_secs()
+            };
+            tokio::select! {
+                never = lag.watch(|| async { Some(sleep(behind())) }) => match never {},
+                seconds = timeout(Duration::from_secs(60), caught_up) => assert_eq!(seconds.ok(), expected),
+            }
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_lag_counts_as_short_until_it_nears_the_limit() {

@@ -232,7 +232,7 @@ impl Sender {
     }
 
     fn is_ready(&self) -> bool {
-        self.silence().max(self.unanswered()) < limits::LOG_SILENCE
+        self.lag.has_caught_up() && self.silence().max(self.unanswered()) < limits::LOG_SILENCE
     }
 
     fn tell_readiness(&self) {
@@ -241,7 +241,10 @@ impl Sender {
             self.silence() < limits::LOG_SILENCE && self.mirror.ledger().is_ok(),
             "it is not following the log",
         );
-        lag.check(!self.lag.is_long(), "it has fallen behind the log");
+        match self.lag.has_caught_up() {
+            true => lag.check(!self.lag.is_long(), "it has fallen behind the log"),
+            false => lag.fail("it is catching up with the log"),
+        }
         builder.check(self.unanswered() < limits::LOG_SILENCE, "no builder answers it");
     }
 
