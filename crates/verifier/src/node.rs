@@ -59,8 +59,8 @@ async fn help(shared: Arc<Shared>, segment: Segment) -> bool {
 }
 
 /// What this verifier has under way for one record. Dropping it abandons that.
-#[derive(Default)]
 struct Job {
+    seen_at: tokio::time::Instant,
     /// Chains that are being verified, or were.
     taken: ChainSet,
     replaying_whole: bool,
@@ -151,16 +151,23 @@ impl Stuck {
     }
 }
 
+impl Default for Job {
+    fn default() -> Self {
+        let (taken, replaying_whole, obstacles, tasks) = Default::default();
+        Self { seen_at: tokio::time::Instant::now(), taken, replaying_whole, obstacles, tasks }
+    }
+}
+
 impl Job {
     fn start(&mut self, task: Task, helpers: Helpers, shared: Arc<Shared>, record: Unverified) {
         match task {
             Task::Chains(chains) => self.taken = self.taken.union(chains),
             Task::Whole => self.replaying_whole = true,
         }
-        let obstacles = self.obstacles.clone();
+        let (seen_at, obstacles) = (self.seen_at, self.obstacles.clone());
         self.tasks.spawn(async move {
             let began = Instant::now();
-            let outcome = judge(&shared, &record, task, &helpers, &obstacles).await;
+            let outcome = judge(&shared, &record, seen_at, task, &helpers, &obstacles).await;
             if let Err(error) = &outcome {
                 obstacles.note(error);
                 tracing::warn!(slot = record.header.slot(), ?task, %error, "cannot verify yet");

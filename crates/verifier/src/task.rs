@@ -55,9 +55,11 @@ pub(crate) struct Shared {
     pub room: Room,
 }
 
+/// Blocks' turns count from `seen_at`, so those taken over from another verifier do not wait for theirs again.
 pub(crate) async fn judge(
     Shared { sources, stored, room }: &Shared,
     unverified: &Unverified,
+    seen_at: tokio::time::Instant,
     task: Task,
     helpers: &Helpers,
     obstacles: &Obstacles,
@@ -72,7 +74,7 @@ pub(crate) async fn judge(
     let _stored = stored.take(header.bytes(chains)).await;
     let case = Case { sources, room, unverified, helpers, obstacles };
     let finding = match task {
-        Task::Chains(chains) => case.verify_chains(chains, is_late).await?,
+        Task::Chains(chains) => case.verify_chains(chains, seen_at, is_late).await?,
         Task::Whole => case.verify_whole(chains).await?,
     };
     metrics::histogram!("flotilla_verifier_task_seconds").record(started.elapsed());
@@ -92,8 +94,13 @@ struct Case<'a> {
 
 impl Case<'_> {
     /// Posts the verdicts that it can reach, even if other chains have no witness yet.
-    async fn verify_chains(&self, chains: ChainSet, is_late: bool) -> Result<Finding<()>, FetchError> {
-        let (header, started) = (&self.unverified.header, tokio::time::Instant::now());
+    async fn verify_chains(
+        &self,
+        chains: ChainSet,
+        seen_at: tokio::time::Instant,
+        is_late: bool,
+    ) -> Result<Finding<()>, FetchError> {
+        let header = &self.unverified.header;
         let turn = |chain| if is_late { Duration::ZERO } else { self.sources.log.turn(header, chain) };
         let mut busiest_first = Vec::from_iter(chains.iter().map(|chain| (chain, turn(chain))));
         busiest_first.sort_by_key(|(chain, _)| Reverse(header.blocks[chain.index()].bytes));
@@ -105,7 +112,7 @@ impl Case<'_> {
             let (chains, turn) = (together.iter().map(|(chain, _)| *chain).collect(), together[0].1);
             let read = async move {
                 if !turn.is_zero() {
-                    tokio::time::sleep_until(started + turn).await;
+                    tokio::time::sleep_until(seen_at + turn).await;
                 }
                 self.read(chains).await
             };
