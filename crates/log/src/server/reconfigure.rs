@@ -3,11 +3,7 @@
 //! Voters change one at a time, so a majority of the old meets any majority of the new. A node is a learner while it is
 //! being added or removed. So it has the log before it votes, and hears that it no longer does.
 
-use super::{
-    Voter,
-    raft::{self, set_members},
-    routes::write,
-};
+use super::{Voter, raft::set_members, routes::write};
 use crate::{
     client::Safety,
     ledger::{Change, Command, MembersCommand},
@@ -55,8 +51,8 @@ pub(super) async fn take(
             check_quorum(voter, &nodes, change, Some(through)).await.map_err(Obstacle::NotYet)?;
             match change {
                 Change::AddVoter(id) => _ = voters.insert(id.into()),
+                // It hands over as one that is stopping does.
                 Change::RemoveVoter(_) if name == voter.name() => {
-                    raft::step_aside(voter).await;
                     return Err(Obstacle::NotYet(format!("no other voter takes the lead from {name}")));
                 }
                 Change::RemoveVoter(id) => _ = voters.remove(&id.into()),

@@ -29,7 +29,7 @@ pub enum Need {
     Builder(String),
     /// Any one of its holders.
     Shard(Shard),
-    /// A process that is not about to end.
+    /// A node that is not about to stop, or to be removed.
     Lifetime,
 }
 

@@ -5,21 +5,17 @@
 
 use super::{LEAD_EXPIRY, Raft};
 use crate::{
-    ledger::StoreAddress,
+    ledger::{Change, StoreAddress},
     server::{Voter, reports::Callers},
 };
 use flotilla_net::health::{Contest, Delays, Need, RoundTrip, UNSERVED};
 use flotilla_protocol::request;
-use futures::{
-    StreamExt,
-    future::{join, join_all, ready},
-    stream::FuturesUnordered,
-};
+use futures::future::{join, join_all};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Long enough for every caller to report twice.
@@ -59,7 +55,17 @@ fn own_delays(voter: &Voter) -> Delays {
         Some(to_voters[to_voters.len() / 2]).filter(|delay| *delay < LEAD_EXPIRY).unwrap_or(UNSERVED);
     let measured =
         [(Need::Processor, voter.stalls.delay()), (Need::Disk, voter.wal.delay()), (Need::Quorum, quorum)];
-    Delays(measured.into_iter().chain(voter.ready.lifetime()).collect())
+    let lifetime = voter.ready.lifetime().or(is_being_removed(voter).then_some((Need::Lifetime, UNSERVED)));
+    Delays(measured.into_iter().chain(lifetime).collect())
+}
+
+fn is_being_removed(voter: &Voter) -> bool {
+    voter.feed.read(|ledger| match ledger.members().change {
+        Some(Change::RemoveVoter(id)) => {
+            ledger.stores().get(usize::from(id)).is_some_and(|it| it.name == voter.name())
+        }
+        _ => false,
+    })
 }
 
 /// Another voter, with its id.
@@ -75,17 +81,6 @@ fn others(voter: &Voter) -> Vec<Other> {
 async fn fitness_of(voter: &Voter, (id, address): &Other) -> Option<Fitness> {
     let link = voter.links.link_to(*id, || address.clone());
     link.call(GetFitness { leader: voter.name().into() }, RoundTrip::TIMEOUT).await.ok()
-}
-
-/// If this voter leads, hands over to the first that says it can, and waits a while for that to take effect.
-pub(in crate::server) async fn step_aside(voter: &Voter) {
-    let Ok(raft) = voter.leading_raft() else { return };
-    let ask = |other: Other| async move { fitness_of(voter, &other).await.map(|_| other.0) };
-    let mut heirs = FuturesUnordered::from_iter(others(voter).into_iter().map(ask)).filter_map(ready);
-    if let Some(heir) = heirs.next().await {
-        voter.succession.hand_over(raft, heir).await;
-        _ = timeout(HANDOVER_PATIENCE, voter.leading.subscribe().wait_for(|leading| !leading)).await;
-    }
 }
 
 pub(in crate::server) async fn hand_over_when_beaten(voter: &Voter, raft: &Raft) {

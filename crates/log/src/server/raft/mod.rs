@@ -20,7 +20,7 @@ mod wal;
 pub(super) use appends::Appends;
 pub(super) use backoff::{Succession, allow_elections};
 pub(super) use configuration::{Configuration, set_members};
-pub(super) use handover::{HANDOVER_PATIENCE, hand_over_when_beaten, step_aside, succeeded};
+pub(super) use handover::{HANDOVER_PATIENCE, hand_over_when_beaten, succeeded};
 pub(super) use machine::Machine;
 pub(super) use mandate::Mandate;
 pub(super) use network::{Voters, routes};
