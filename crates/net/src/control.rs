@@ -30,6 +30,11 @@ pub struct Isolate {
 }
 request!(Isolate, "node.isolate", bool);
 
+/// Has the node [hand over and drain](crate::Ready::stop), and is answered once it has. The process goes on, unready.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drain;
+request!(Drain, "node.drain", ());
+
 /// Shows that the node can be reached. Any node may ask.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
@@ -70,7 +75,14 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         FuturesUnordered::from_iter(listed.into_iter().chain(moved).map(|spec| ping(net.peer(spec))))
             .any(ready)
     };
+    let draining = node.ready.clone();
+    let drain = move |Drain| {
+        tracing::info!("drained by the operator");
+        let ready = draining.clone();
+        async move { ready.stop().await }
+    };
     router
+        .route_operator(drain)
         .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
         .route_if(|_| true, |_, Ping| ready(()))
         .route_if(|caller| matches!(caller.role, Some(Role::Builder | Role::Chain)), call_back)

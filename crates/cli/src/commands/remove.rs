@@ -1,9 +1,10 @@
-//! `flotilla remove`: retires a node that the cluster can do without, and revokes its key.
+//! `flotilla remove`: retires a node that the cluster can do without, drains it, and revokes its key.
 
 use super::voters::{Subject, config_with};
 use crate::{cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_log::ledger::Change;
+use flotilla_net::{control::Drain, health::STOP_LIMIT};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 
 pub async fn run(Subject { node: name, dir }: Subject) -> Result<()> {
@@ -20,6 +21,8 @@ pub async fn run(Subject { node: name, dir }: Subject) -> Result<()> {
         Some(id) => log.change_nodes(Change::RemoveStore(id)).await?,
         None => log.retire(&name).await?,
     }
+    // A node that does not answer has no work to hand over.
+    _ = operator.net.peer(node).call(&Drain, 2 * STOP_LIMIT).await;
     let finishing = async {
         super::revoke::revoke(&dir, &name, false).await?;
         let cluster = config_without(&operator, &dir, &name).await?;

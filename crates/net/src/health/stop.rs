@@ -7,7 +7,7 @@ use std::{convert::Infallible, future::pending, time::Duration};
 use tokio::time::timeout;
 
 /// A node that nobody relieves stops after this all the same.
-const STOP_LIMIT: Duration = Duration::from_secs(5);
+pub const STOP_LIMIT: Duration = Duration::from_secs(5);
 
 impl Ready {
     /// Returns when the process may end.
