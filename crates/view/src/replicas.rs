@@ -7,7 +7,7 @@ use crate::{
     pacing::Repeats,
     shards::{FetchError, SMALL, Waits},
 };
-use flotilla_net::{Network, Peer};
+use flotilla_net::{Network, Peer, health::shun_time};
 use flotilla_protocol::{
     Chain, Placement, Shard, Slot,
     rpc::{
@@ -26,7 +26,7 @@ use std::{
 };
 use tokio::{sync::Semaphore, time::Instant};
 
-/// How long a node that was slow or failed is asked last.
+/// How long a node that was slow or failed is asked last, at least.
 const SHUN: Duration = Duration::from_secs(2);
 /// Limits on how long a node gets before another is asked too.
 const LEAST_PATIENCE: Duration = Duration::from_millis(10);
@@ -137,7 +137,12 @@ impl Replica {
     }
 
     pub fn shun(&self) {
-        self.health.lock().shunned_until = Instant::now() + SHUN;
+        self.shun_after(Duration::ZERO);
+    }
+
+    /// The same, for a node that a request `waited` for in vain.
+    pub fn shun_after(&self, waited: Duration) {
+        self.health.lock().shunned_until = Instant::now() + shun_time(SHUN, waited);
     }
 
     pub fn note_progress(&self, progress: Option<Slot>) {

@@ -307,7 +307,7 @@ impl Shards {
             Some(Err(error)) => others.await.map_err(|later| error.or_later(later)),
             None => {
                 metrics::counter!("flotilla_view_hedges_total").increment(1);
-                let others = pin!(others.inspect_ok(|_| replica.shun()));
+                let others = pin!(others.inspect_ok(|_| replica.shun_after(waits.hedge.unwrap_or_default())));
                 match select(first, others).await.factor_first() {
                     (Ok(answer), _) => Ok(answer),
                     (Err(error), slower) => slower.await.map_err(|later| error.or_later(later)),

@@ -6,7 +6,7 @@ use crate::{
     ledger::{FrameRef, StoreAddress, StoreId},
     messages::{GetBody, LogNodes, StoreError, StoreInfo},
 };
-use flotilla_net::{CallError, Network, Peer};
+use flotilla_net::{CallError, Network, Peer, health::shun_time};
 use flotilla_protocol::{FrameHash, rpc::Request};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ pub(super) fn patience(bytes: u64) -> Duration {
 
 /// To one node, for one read. It keeps the link busy, and its queue short.
 const REQUESTS_AT_ONCE: usize = 2;
-/// How long a node that was slow or failed is asked last.
+/// How long a node that was slow or failed is asked last, at least.
 const SHUN: Duration = Duration::from_millis(500);
 /// A node that is merely busy acknowledges some body in this time.
 const SILENCE: Duration = Duration::from_millis(250);
@@ -62,7 +62,13 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn shun(&self) {
-        *self.shunned_until.lock() = Some(Instant::now() + SHUN);
+        self.shun_after(Duration::ZERO);
+    }
+
+    /// The same, for a node that a read `waited` for in vain.
+    fn shun_after(&self, waited: Duration) {
+        let mut until = self.shunned_until.lock();
+        *until = (*until).max(Some(Instant::now() + shun_time(SHUN, waited)));
     }
 
     /// Whether it has synced a body since it was last shunned.
@@ -308,11 +314,13 @@ impl Stores {
                     break 'rounds;
                 }
             }
+            // A follower asks for single bodies, and fetches those that a shunned node pushes as well.
+            let waited = if batch > 1 { patience() } else { Duration::ZERO };
             stores
                 .iter()
                 .zip(&unanswered)
                 .filter(|(_, count)| **count > 0)
-                .for_each(|(store, _)| store.shun());
+                .for_each(|(store, _)| store.shun_after(waited));
         }
         found.into_iter().collect::<Option<_>>().ok_or(Shortfall { lost: all_answered })
     }
