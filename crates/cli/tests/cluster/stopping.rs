@@ -2,14 +2,18 @@
 
 use crate::{
     gateways::payment,
-    harness::{Cluster, Node, until},
+    harness::{Cluster, Node, exits, until},
 };
 use flotilla_load::run::RpcFailure;
 
+fn last_log(cluster: &Cluster, node: &Node) -> String {
+    until("it has ended", || (!node.is_running()).then_some(()));
+    std::fs::read_to_string(cluster.dir.path().join(format!("logs/{}.log", node.name))).unwrap()
+}
+
 /// Gives its log.
 fn assert_drained(cluster: &Cluster, node: &Node) -> String {
-    until("it has ended", || (!node.is_running()).then_some(()));
-    let log = std::fs::read_to_string(cluster.dir.path().join(format!("logs/{}.log", node.name))).unwrap();
+    let log = last_log(cluster, node);
     assert!(log.contains(r#""stopped""#) && !log.contains("no other node has taken over"), "{log}");
     log
 }
@@ -29,6 +33,19 @@ fn the_builder_and_the_leader_end_only_once_others_have_their_jobs() {
         node.terminate();
         assert_drained(&cluster, &node);
     }
+}
+
+#[test]
+fn a_builder_that_is_removed_hands_over_before_it_loses_its_key() {
+    let cluster = Cluster::up(&["--chains", "2"]);
+    let node = cluster.node(cluster.status()["active_builder"].as_str().unwrap());
+    exits(0, &mut cluster.command(&["remove", &node.name]));
+    let log = last_log(&cluster, &node);
+    assert!(
+        log.contains("drained by the operator") && !log.contains("no other node has taken over"),
+        "{log}"
+    );
+    assert!(log.contains("no longer building"), "{log}");
 }
 
 #[test]
