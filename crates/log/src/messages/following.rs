@@ -117,9 +117,11 @@ impl Abridger {
         let notice = match abridged {
             Abridged::Whole(notice) => notice,
             Abridged::Sealed { mut record, next } => {
-                record.env.ancestors = self.0.take()?.ancestors;
-                let SlotEnv { parent, ancestors, .. } = record.child(next.branch, next.timestamp);
-                let next = (parent == next.parent).then_some(SlotEnv { ancestors, ..next })?;
+                record.env = self.0.take()?;
+                // Before rules 4, `parent_source` travels only as the last ancestor, and no hash covers it.
+                let SlotEnv { parent, ancestors, parent_source, .. } =
+                    record.child(next.branch, next.timestamp);
+                let next = (parent == next.parent).then_some(SlotEnv { ancestors, parent_source, ..next })?;
                 Notice::Other(Event::Sealed { record: record.into(), next })
             }
         };
@@ -133,7 +135,21 @@ impl Abridger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use flotilla_protocol::{Params, Tip};
+    use flotilla_protocol::{Params, Rules, Tip};
+
+    #[test]
+    fn seals_come_out_whole_under_all_rules_and_across_each_upgrade() {
+        let (params, [mut sender, mut receiver]) =
+            (Params { rules: Rules::V1, ..Params::default() }, <[Abridger; 2]>::default());
+        let mut next = RecordHeader::genesis(&params).child(0, 0);
+        for rules in [Rules::V1, Rules::V2, Rules::V3, Rules::V4].into_iter().flat_map(|rules| [rules; 3]) {
+            let record = RecordHeader::empty(next, params.chains);
+            next = record.child(0, 0).upgraded(rules);
+            let notice = Notice::Other(Event::Sealed { record: record.into(), next: next.clone() });
+            let bytes = codec::encode(&sender.abridge(notice.clone()));
+            assert_eq!(receiver.restore(codec::decode(&bytes).unwrap()), Some(notice));
+        }
+    }
 
     #[test]
     fn a_seal_is_pushed_without_ancestors_only_after_its_parents_and_comes_out_whole() {
