@@ -22,7 +22,7 @@ use crate::{
     walk::Shortcuts,
 };
 use alloy_consensus::Transaction as _;
-use alloy_primitives::TxHash;
+use alloy_primitives::{TxHash, U256};
 use flotilla_machine::{Machine, Outcome};
 use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction};
 use foldhash::HashSet;
@@ -67,13 +67,17 @@ impl Scratch {
         (findings, verdicts)
     }
 
-    /// Notes what the keys stand for that the last run has missed.
+    /// Notes what the keys stand for that the last run has missed, and what their mappings do if those are nested.
     pub fn explain(&mut self, missing: &[(Chain, Key)]) {
+        let hashes = [&self.regs.hashes, self.machine.hashes()];
         for key in missing.iter().take_while(|_| missing.len() <= FEW_KEYS) {
-            let Key::Storage(_, slot) = key.1 else { continue };
-            let entry =
-                [&self.regs.hashes, self.machine.hashes()].iter().find_map(|hashes| hashes.entry_of(slot));
-            self.entries.extend(entry.map(|entry| (*key, entry)));
+            let (chain, Key::Storage(contract, slot)) = *key else { continue };
+            let mut note = |slot: U256| {
+                let entry = hashes.iter().filter(|_| slot.bit_len() > 64).find_map(|it| it.entry_of(slot))?;
+                self.entries.insert((chain, Key::Storage(contract, slot)), entry);
+                Some(entry.mapping)
+            };
+            note(slot).and_then(note);
         }
     }
 

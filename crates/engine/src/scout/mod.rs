@@ -2,7 +2,8 @@
 //!
 //! Most keys follow from the transaction alone. The rest follow from a few values that hardly ever change, such
 //! as a contract's code or a pool's tokens. Scouts ask for these *signposts*, and the engine copies them out of the
-//! state at its next call. A wrong prediction costs a fetch or a miss, and cannot affect a result.
+//! state at its next call, and again from time to time. A wrong prediction costs a fetch or a miss, and
+//! cannot affect a result.
 
 mod counterparties;
 mod guide;
@@ -38,7 +39,7 @@ struct Atlas {
     routes: HashMap<Fork, PathId>,
     sketches: HashMap<PathId, Box<Sketch>>,
     signposts: HashMap<(Chain, Key), Value>,
-    /// By target. They are forgotten with the signposts.
+    /// By target.
     columns: HashMap<Contract, Vec<Column>>,
 }
 
@@ -123,7 +124,7 @@ impl Scout {
                 keys.extend(named_keys(transaction).map(|key| (transaction.home, key)));
             }
             let columns = atlas.columns.get(&target(transaction)).into_iter().flatten();
-            keys.extend(columns.map(|column| column.key(transaction.signer, &mut regs.hashes)));
+            keys.extend(columns.filter_map(|column| column.key(transaction, &mut regs.hashes)));
             keys.truncate(known.saturating_add(most));
             ends.push(keys.len());
             covered += usize::from(followed.is_some());
