@@ -15,14 +15,17 @@ use std::process::{Command, Stdio};
 const SECOND: u64 = 1_000_000;
 
 /// Each transcript has every node's log, and a digest of the time and content of every byte on the network.
+///
+/// The limit on the stack moves all that the kernel maps, as another kernel or processor would.
 #[test]
 fn a_seed_repeats_its_run_exactly() {
-    let start = |(seed, padding): (u64, usize)| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla-sim"));
-        command.arg(seed.to_string()).env("PADDING", "x".repeat(padding)).stdout(Stdio::piped());
+    let start = |(seed, padding, stack): (u64, usize, &str)| {
+        let (mut command, script) = (Command::new("sh"), format!(r#"ulimit -s {stack}; exec "$0" {seed}"#));
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_flotilla-sim")]);
+        command.env("PADDING", "x".repeat(padding)).stdout(Stdio::piped());
         std::thread::spawn(move || String::from_utf8(command.output().unwrap().stdout).unwrap())
     };
-    let runs = [3, 8, 9].map(|seed| [(seed, 0), (seed, 5_000)].map(start));
+    let runs = [3, 8, 9].map(|seed| [(seed, 0, "8192"), (seed, 5_000, "unlimited")].map(start));
     let runs = runs.map(|pair| pair.map(|run| run.join().unwrap()));
     for [first, second] in &runs {
         assert!(first.contains("violations of promises") && first.contains("digest"), "{first}");

@@ -3,7 +3,9 @@
 use libc::{c_int, c_void, dl_phdr_info, pthread_attr_t, pthread_t};
 use std::{
     arch::{asm, naked_asm},
-    mem, ptr,
+    mem,
+    ops::Range,
+    ptr,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -16,7 +18,8 @@ const DONOR_STACK_BYTES: usize = 256 << 10;
 /// `rbp`, `rbx` and `r12` to `r15`.
 const SAVED_REGISTERS: usize = 6;
 
-/// Some hashers are seeded with a stack's address, so the real kernel does not choose it.
+/// Some hashers are seeded with a stack's address, and trees that are keyed by thread-local addresses allocate by their
+/// order. So the real kernel chooses neither.
 static NEXT_STACK: AtomicUsize = AtomicUsize::new(1 << 44);
 
 pub struct Fiber {
@@ -47,18 +50,14 @@ impl Fiber {
                 unsafe { asm!("syscall", inout("rax") libc::SYS_pause => _, out("rcx") _, out("r11") _) };
             }
         }
-        // SAFETY: the attributes are initialised before use, and the mapping is new.
+        // SAFETY: the attributes are initialised before use, and the stack is new.
         unsafe {
             let (mut handle, mut attributes) = (0, mem::zeroed());
             libc::pthread_attr_init(&mut attributes);
-            libc::pthread_attr_setstacksize(&mut attributes, DONOR_STACK_BYTES);
+            let stack = new_stack(DONOR_STACK_BYTES);
+            libc::pthread_attr_setstack(&mut attributes, stack.start as *mut c_void, stack.len());
             assert_eq!(real_create()(&mut handle, &attributes, sleep_for_ever, ptr::null_mut()), 0);
-            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_STACK;
-            let length = stack_bytes.next_multiple_of(PAGE) + PAGE;
-            let place = NEXT_STACK.fetch_add(length, Relaxed) as *mut c_void;
-            let stack = libc::mmap(place, length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
-            assert!(stack == place && libc::mprotect(stack, PAGE, libc::PROT_NONE) == 0);
-            Self { handle, stack_bytes, stack_top: stack as usize + length, stack_pointer: Box::new(0) }
+            Self { handle, stack_bytes, stack_top: new_stack(stack_bytes).end, stack_pointer: Box::new(0) }
         }
     }
 
@@ -79,6 +78,20 @@ impl Fiber {
     pub fn enter(&self, from: *mut usize) -> Switch {
         Switch(from, *self.stack_pointer, self.handle)
     }
+}
+
+/// It has a guard page below it.
+fn new_stack(bytes: usize) -> Range<usize> {
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_STACK;
+    let length = bytes.next_multiple_of(PAGE) + PAGE;
+    let start = NEXT_STACK.fetch_add(length, Relaxed);
+    // SAFETY: the mapping is new.
+    unsafe {
+        let mapped =
+            libc::mmap(start as *mut c_void, length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
+        assert!(mapped as usize == start && libc::mprotect(mapped, PAGE, libc::PROT_NONE) == 0);
+    }
+    start + PAGE..start + length
 }
 
 impl Switch {

@@ -22,6 +22,9 @@ const CPU_SECONDS: u64 = 300;
 static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
 
 /// Some hash tables are seeded with addresses, so a simulation's process must not have random ones.
+///
+/// Faults end it even though their signals are ignored. That keeps the standard library from setting up its own handler,
+/// which would look for a fiber's guard page on another thread's stack.
 pub fn prepare_child(command: &mut Command) {
     let prepare = || {
         let limit = libc::rlimit { rlim_cur: CPU_SECONDS, rlim_max: CPU_SECONDS };
@@ -30,6 +33,9 @@ pub fn prepare_child(command: &mut Command) {
             libc::personality(libc::ADDR_NO_RANDOMIZE as _) < 0
                 || libc::setrlimit(libc::RLIMIT_CPU, &limit) < 0
                 || libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as c_long) < 0
+                || [libc::SIGSEGV, libc::SIGBUS]
+                    .map(|fault| libc::signal(fault, libc::SIG_IGN))
+                    .contains(&libc::SIG_ERR)
         };
         if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
     };

@@ -20,12 +20,12 @@ mod tcp;
 pub use disk::lose_unsynced_writes;
 pub use interpose::{exit, prepare_child};
 
-use foldhash::{SharedSeed, fast::FixedState};
+use foldhash::SharedSeed;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use scheduler::{Event, Process, Thread};
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     hash::{DefaultHasher, Hasher},
     net::Ipv4Addr,
     sync::Arc,
@@ -84,8 +84,7 @@ struct Kernel {
     threads: Vec<Thread>,
     current: usize,
     spare_fibers: Vec<fiber::Fiber>,
-    /// The real kernel chooses the addresses of thread-local ones. A tree would allocate, and so take time, by their order.
-    futexes: HashMap<usize, VecDeque<usize>, FixedState>,
+    futexes: BTreeMap<usize, VecDeque<usize>>,
     table: descriptors::Table,
     /// Pairs of sender and receiver between which nothing passes.
     cuts: BTreeSet<(Host, Host)>,
@@ -122,7 +121,7 @@ pub fn boot(seed: u64, wake: Duration, name: &str, hardware: Hardware) {
         threads: vec![Thread::new(0, fiber::Fiber::adopt())],
         current: 0,
         spare_fibers: Vec::new(),
-        futexes: HashMap::with_capacity_and_hasher(1 << 14, FixedState::default()),
+        futexes: BTreeMap::new(),
         table: descriptors::Table::default(),
         cuts: BTreeSet::new(),
         disks: disk::Disks::default(),
