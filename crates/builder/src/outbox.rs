@@ -1,19 +1,19 @@
 //! What the builder has decided and the log has not yet confirmed. No I/O.
 //!
-//! A refusal is an outcome like a receipt: it rests on the frames before it, so it waits for them too.
-//! `flotilla_protocol::rpc::builder` gives the rule.
+//! A refusal is an outcome like a receipt: it rests on the frames before it, so it waits for them too. One for load
+//! rests only on a frame that may hold a copy of its transaction. `flotilla_protocol::rpc::builder` gives the rule.
 
 use crate::{pending::Pending, stage::Stage};
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::Refusal;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use std::{
     collections::{VecDeque, hash_map::Entry},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
-/// How often the refusals that a redo holds are looked at. There may be very many.
+/// How often the refusals that a redo or a slow log holds are looked at. There may be very many.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A frame's hash, or the seed of the slot that a seal opens. The publisher sets it before it appends.
@@ -117,7 +117,27 @@ impl Outbox {
         if self.next_review.is_none_or(|next| now >= next) {
             self.next_review = Some(now + REVIEW_INTERVAL);
             self.held.drain(..).rev().for_each(|place| self.queue.push_front(place));
+            if !self.queue.is_empty()
+                && self.waiting_since().is_some_and(|since| now >= since + REVIEW_INTERVAL)
+            {
+                self.pass_unconfirmed_steps();
+            }
         }
+    }
+
+    /// Frees the refusals for load that do not rest on an unconfirmed step.
+    fn pass_unconfirmed_steps(&mut self) {
+        let nonce = |pending: &Pending| (pending.sender(), pending.nonce);
+        let unconfirmed: HashSet<_> = self.steps.iter().flat_map(|step| &step.included).map(nonce).collect();
+        for (place, hash) in &mut self.queue {
+            if let Some((after, pending, Refusal::Overloaded { .. })) = self.refusals.get_mut(hash)
+                && after == place
+                && !unconfirmed.contains(&nonce(pending))
+            {
+                (*after, *place) = (self.confirmed, self.confirmed);
+            }
+        }
+        self.queue.make_contiguous().sort_by_key(|(after, _)| *after);
     }
 
     /// Gives up on the unconfirmed steps, and returns their transactions.
@@ -129,5 +149,29 @@ impl Outbox {
         let places = self.held.drain(..).chain(self.queue.drain(..));
         let refusals = places.filter_map(|(_, hash)| self.refusals.remove(&hash));
         refusals.map(|(_, pending, refusal)| (pending, refusal)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{address, pending};
+    use flotilla_protocol::Overload;
+
+    #[test]
+    fn only_a_refusal_for_load_passes_a_slow_frame_and_only_if_that_holds_no_copy() {
+        let (mut outbox, now) = (Outbox::default(), Instant::now());
+        let frame = outbox.issue(vec![pending(0, 0, 1, now)], now);
+        let for_load = Overload::Execution.retry_in(Duration::ZERO);
+        for (user, refusal) in [(0, for_load.clone()), (1, Refusal::NonceTaken), (2, for_load)] {
+            outbox.refuse(pending(user, 0, 2, now), refusal);
+        }
+        let release = |outbox: &mut Outbox| {
+            outbox.review_held(now + REVIEW_INTERVAL);
+            Vec::from_iter(outbox.release(|_| false).iter().map(|(refused, _)| refused.sender().1))
+        };
+        assert_eq!(release(&mut outbox), [address(2)]);
+        outbox.confirm(*frame.get_or_init(B256::default), now).unwrap();
+        assert_eq!(release(&mut outbox), [0, 1].map(address));
     }
 }

@@ -49,8 +49,8 @@ pub const FEED_STALL: Duration = Duration::from_secs(10);
 pub const PENDING_TRANSACTIONS: usize = 1 << 18;
 pub const PENDING_BYTES: usize = 256 << 20;
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
-/// One that has gone to no builder after this long is refused.
-pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(9);
+/// One whose builder has lost its epoch is refused at this age, if no other has taken it.
+pub const ORPHAN_LIFETIME: Duration = Duration::from_secs(9);
 /// New ones are refused once no builder has kept up for this long. A takeover is shorter.
 pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
 /// They are also refused while the gateway is this far behind the log. Receipts then wait until it has caught up.

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 /// The work in flight may grow this many times as fast as work was lately served, and by a few transactions besides.
 const HEADROOM: f64 = 3.0;
 const FEW: f64 = 64.0;
-/// The usual rate is measured over about this long.
+/// The rate is measured over about this long. The usual rate is its peak, which fades far more slowly.
 const MEMORY: Duration = Duration::from_secs(1);
+const PEAK_MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Surge {
@@ -35,11 +36,12 @@ impl Surge {
         let elapsed = now.saturating_duration_since(self.followed.replace(now).unwrap_or(now));
         let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
         self.rate = self.rate * kept + std::mem::take(&mut self.served) as f64 / MEMORY.as_secs_f64();
+        self.usual_rate = self.usual_rate.max(self.rate);
         if delay <= tuning.prompt_path {
-            (self.usual_rate, self.slow_since) = (self.rate, None);
+            self.usual_rate *= (-elapsed.div_duration_f64(PEAK_MEMORY)).exp();
+            self.slow_since = None;
             return false;
         }
-        self.usual_rate = self.usual_rate.max(self.rate);
         let (since, before) = *self.slow_since.get_or_insert((now, in_flight));
         let allowed = FEW + HEADROOM * self.usual_rate * now.saturating_duration_since(since).as_secs_f64();
         delay > tuning.slow_path && in_flight.saturating_sub(before) as f64 > allowed

@@ -9,8 +9,9 @@
 //!   one whose refusal has not gone out yet, which is then decided again.
 //! - The builder holds a refusal back until every frame that it executed earlier is committed and no redo
 //!   is unfinished. If those frames are abandoned instead, it takes the transaction up again.
-//! - A refusal for load does not wait for a redo that has left none of its sender's transactions with that nonce or a
-//!   higher. Any other becomes [`Refusal::AwaitsRedo`], which is not definite, at the transaction's last deadline.
+//! - A refusal for load need not wait for frames that do not hold its sender's nonce. Nor does it wait for a redo
+//!   that has left none of its sender's transactions with that nonce or a higher. Any other becomes [`Refusal::AwaitsRedo`],
+//!   which is not definite, at the transaction's last deadline.
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!

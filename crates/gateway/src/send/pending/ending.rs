@@ -9,6 +9,9 @@ use alloy_primitives::{B64, TxHash};
 use flotilla_protocol::{Epoch, Overload, Refusal, Session};
 use std::time::{Duration, Instant};
 
+/// Near a fault, refusals are promised in this time. A gateway that has stood still for longer forwards what it holds.
+const TIMELY_REFUSAL: Duration = Duration::from_secs(2);
+
 impl Pending {
     /// `named` is the session that its frame names, if any.
     pub fn executed(&mut self, hash: &TxHash, named: Option<Session>, now: Instant) -> (Waiters, Origin) {
@@ -95,20 +98,22 @@ impl Pending {
         Some(waiting)
     }
 
-    /// Gives up on the transactions that have waited too long. It looks at each twice at most.
+    /// Gives up on the transactions that have waited too long. It looks at each three times at most.
     pub(super) fn expire(&mut self, now: Instant) {
         let before = self.waiting.len();
         while let Some(&(deadline, hash)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
             let waiting = self.waiting.get_mut(&hash).expect("a deadline goes with its transaction");
-            let last = waiting.since + limits::PENDING_LIFETIME;
-            if waiting.is_nowhere(self.epoch) {
-                self.refuse_for(&hash, Overload::NoBuilder);
-            } else if deadline == last {
-                self.conclude(&hash, Outcome::Unknown("no builder published it in time".into()));
-            } else {
-                waiting.deadline = last;
+            let later = [limits::ORPHAN_LIFETIME, limits::PENDING_LIFETIME].map(|time| waiting.since + time);
+            let is_unsent = waiting.forwarded_in.is_none() && now < waiting.since + TIMELY_REFUSAL;
+            if is_unsent || (waiting.is_nowhere(self.epoch) && deadline >= later[0]) {
+                let is_unchecked = waiting.stage == Stage::Recovering;
+                self.refuse_for(&hash, if is_unchecked { Overload::Signatures } else { Overload::NoBuilder });
+            } else if let Some(next) = later.into_iter().find(|next| *next > deadline) {
+                waiting.deadline = next;
                 self.deadlines.pop_first();
-                self.deadlines.insert((last, hash));
+                self.deadlines.insert((next, hash));
+            } else {
+                self.conclude(&hash, Outcome::Unknown("no builder published it in time".into()));
             }
         }
         if self.waiting.len() < before {

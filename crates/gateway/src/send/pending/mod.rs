@@ -20,7 +20,6 @@ use super::{
     label::{Labeller, Marks},
     outcome::{Origin, Outcome, Waiters},
 };
-use crate::limits;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
 use flotilla_lanes::{FairQueue, Recent, Tuning};
@@ -159,7 +158,7 @@ impl Pending {
     ) -> Result<oneshot::Receiver<Outcome>, Overload> {
         let (lane, gas_limit) = (self.labeller.label(marks), transaction.envelope.gas_limit());
         let window = self.take_room(lane, transaction.raw.len(), now)?;
-        let (mut waiters, deadline) = (Waiters::default(), now + limits::UNFORWARDED_LIFETIME);
+        let (mut waiters, deadline) = (Waiters::default(), now + self.flow.tuning.recovering.deadline);
         let receiver = waiters.add();
         let waiting = Waiting {
             raw: transaction.raw.clone(),

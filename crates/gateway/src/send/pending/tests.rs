@@ -63,7 +63,7 @@ fn after_skipped_frames_no_refusal_is_definite_until_the_history_has_been_search
     let (mut pending, mut outcome) = forwarded(1);
     pending.skipped_frames();
     pending.reroute(2);
-    pending.sweep(Instant::now() + 2 * limits::UNFORWARDED_LIFETIME);
+    pending.sweep(Instant::now() + 2 * limits::ORPHAN_LIFETIME);
     assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
     assert!(pending.refused(2, hash(0), OVERLOADED).is_some());
     assert!(outcome.try_recv().is_err());
@@ -75,7 +75,7 @@ fn after_skipped_frames_no_refusal_is_definite_until_the_history_has_been_search
 fn what_a_fenced_builder_had_is_refused_in_time_if_no_other_takes_it() {
     let (mut pending, mut outcome) = forwarded(1);
     pending.reroute(2);
-    pending.sweep(Instant::now() + 2 * limits::UNFORWARDED_LIFETIME);
+    pending.sweep(Instant::now() + 2 * limits::ORPHAN_LIFETIME);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
 }
 
@@ -102,11 +102,21 @@ fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused()
     pending.sweep(start);
     assert!(admit(&mut pending, 1, start + 2 * limits::OUTBOX_STALL).is_none());
 
-    let late = start + 2 * limits::UNFORWARDED_LIFETIME;
+    let late = start + 2 * limits::ORPHAN_LIFETIME;
     pending.sweep(late);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
     assert!(pending.take_batch(0, 1, Instant::now()).is_empty());
     assert!(admit(&mut pending, 1, late).is_some());
+}
+
+#[test]
+fn one_that_no_builder_was_sent_is_refused_in_two_seconds_and_one_that_a_fenced_builder_had_waits_on() {
+    let ((mut pending, mut orphan), start) = (forwarded(1), Instant::now());
+    pending.reroute(2);
+    let mut unsent = queue(&mut pending, 1, start);
+    pending.sweep(start + Duration::from_millis(1_750));
+    assert!(matches!(unsent.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
+    assert!(orphan.try_recv().is_err());
 }
 
 #[test]
@@ -240,7 +250,7 @@ fn a_bad_signature_is_refused_and_never_forwarded() {
 #[test]
 fn one_that_is_refused_for_its_age_leaves_the_intake() {
     let (mut pending, start) = (Pending::default(), Instant::now());
-    let later = start + limits::UNFORWARDED_LIFETIME + Duration::from_secs(1);
+    let later = start + limits::ORPHAN_LIFETIME + Duration::from_secs(1);
     let (mut old, _new) = (admit(&mut pending, 0, start).unwrap(), admit(&mut pending, 1, later));
     pending.sweep(later);
     assert!(matches!(old.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
