@@ -20,7 +20,7 @@ No design can answer every send in time on any machine, since only the log can d
 | Decoding starved its heartbeats, so it lost the epoch, three times in one seed. Each time its refusals were lost, and the next builder got the whole backlog, which by then had a new deadline | After a takeover in overload, the gateway itself refuses what is past its deadline |
 | Refusals at the deadline freed their places, and the surge filled them at once | Such a place is taken away |
 | A window that served under one send a second was lifted after half a second | Not while it refuses sends and the path is slow |
-| In seed 68, resends came in any order, so the window filled with early nonces. It grew by about 80 places a second, for 3 s, beside an idle builder | After 200 ms with no backlog and a prompt path, a full window doubles every 70 ms |
+| In seed 68, resends came in any order, so the window filled with early nonces. It grew by about 80 places a second, for 3 s, beside an idle builder | Each refusal beside an idle line, with a prompt path, adds part of a place: an eighth after 80 ms, and a whole one after 250 |
 | In seed 24 the log stalled for 4 s, and refusals at the deadline waited behind its frames | A refusal for load waits only for a frame that holds its sender's nonce |
 | There too, a gateway that was cut off kept sends that it had not forwarded for up to 9 s | They have the deadline near a fault, 1.7 s |
 
@@ -38,6 +38,8 @@ Each cell has the late outcomes, and the time within which three quarters of the
 
 So K44 stays open for a surge's first second. What has gone is the backlog that lasted as long as the surge.
 
+In seed 68 we first let a full window double every 70 ms once its line had been idle for 200. But resends come in bursts, so the window was seldom full at a report, and a new slot's gas took up to 1 s to be used. Counting refusals took 0.75 s at most, in one run each.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -53,5 +55,5 @@ So K44 stays open for a surge's first second. What has gone is the backlog that 
 
 ## What is left
 
-Seed 68's gas limit has room for about 670 transactions a slot, and one gateway alone was sent 1,300 again after the blackout. Some are still being refused when their clients give up, 10.3 s after it.
+Seed 68's gas limit has room for about 670 transactions a slot, and one gateway alone was sent 1,300 again after the blackout. Some are still being refused when their clients give up, 10.3 to 11.5 s after it.
 `check` passes a send in doubt whose last attempt is refused, and fails one whose last attempt is served. So that seed can still fail.

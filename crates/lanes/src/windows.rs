@@ -87,6 +87,12 @@ impl Windows {
                 if window.rate >= 1.0 || !self.surge.is_path_prompt() {
                     limit.short_for = Duration::ZERO;
                 }
+                // A window that is nearly shut, or full of early nonces, serves too little to grow by its rate. So refusals
+                // beside an idle line make room too, and the more the longer it has been idle.
+                if self.surge.is_path_prompt() {
+                    limit.places +=
+                        (limit.idle_for.div_duration_f64(self.tuning.response).exp2() - 1.0) / 8.0;
+                }
                 Err(limit.reason)
             }
             _ => {
@@ -195,13 +201,9 @@ impl Window {
         // The limit moves by the work that the error in the wait stands for, as FAST TCP's does. But half of the places
         // that come free are still given out, so a long wait is no blackout.
         let error = target + extra - self.rate * wait.as_secs_f64();
-        let mut per_second = (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0);
-        // A window that is full of early nonces serves little, so by that rule alone it would stay small for seconds.
+        let per_second = (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0);
         limit.idle_for =
             if wait.is_zero() && is_path_prompt { limit.idle_for + elapsed } else { Duration::ZERO };
-        if limit.idle_for >= 2 * tuning.memory && limit.places < 2.0 * in_flight {
-            per_second += in_flight / memory;
-        }
         limit.places = (limit.places + per_second * elapsed.as_secs_f64()).max(1.0);
         self.limit.take_if(|limit| limit.short_for >= tuning.linger);
     }

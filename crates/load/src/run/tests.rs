@@ -282,6 +282,23 @@ fn a_send_in_doubt_that_is_refused_for_long_enough_is_given_up_but_never_called_
 }
 
 #[test]
+#[should_panic(expected = "N436:")]
+fn known_n436_a_lost_send_has_its_outcome_in_ten_seconds_though_its_resends_are_refused_for_load() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.session.handle(script.now, first.gateway, LinkEvent::Down);
+    for _ in 0..10 {
+        for again in script.requests(SEND) {
+            script.fail(&again, -32005, "overloaded: retry in 200 ms");
+        }
+        script.wait(SECOND);
+    }
+    let outcomes = script.outcomes(0);
+    assert!(outcomes.len() > 1, "it was not sent again");
+    assert_eq!(outcomes.last(), Some(&"refused"), "N436: no refusal says anything of the lost attempt");
+}
+
+#[test]
 fn a_refusal_is_definite_once_a_silent_gateway_has_refused_too_however_late() {
     let mut script = Script::new();
     let (_, first) = script.send();
