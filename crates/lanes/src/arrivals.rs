@@ -7,6 +7,7 @@ use foldhash::HashMap;
 
 /// A lane is heavy if it brings more than one part in this many of the gas.
 const HEAVY_PARTS: u64 = 16;
+const HEAVY_FAMILY_PARTS: u64 = 4;
 /// And more than this in a window, which is a few milliseconds' work. So a quiet network has only one line.
 const HEAVY_GAS: u64 = 10_000_000;
 
@@ -14,24 +15,31 @@ const HEAVY_GAS: u64 = 10_000_000;
 #[derive(Default)]
 pub struct Arrivals {
     by_lane: HashMap<Lane, u64>,
+    by_family: HashMap<Lane, u64>,
     total: u64,
 }
 
 impl Arrivals {
-    /// Says whether the lane is now heavy.
-    pub fn add(&mut self, lane: Lane, gas: u64) -> bool {
-        let brought = self.by_lane.entry(lane).or_default();
-        *brought += gas;
+    /// Gives the lane if that is now heavy, or else its family if the lanes of that which are not are heavy together.
+    pub fn add(&mut self, lane: Lane, gas: u64) -> Option<Lane> {
         self.total += gas;
-        *brought > HEAVY_GAS.max(self.total / HEAVY_PARTS)
+        let is_heavy = |counts: &mut HashMap<Lane, u64>, lane, parts: u64| {
+            let brought = counts.entry(lane).or_default();
+            *brought += gas;
+            (*brought > HEAVY_GAS.max(self.total / parts)).then_some(lane)
+        };
+        is_heavy(&mut self.by_lane, lane, HEAVY_PARTS)
+            .or_else(|| is_heavy(&mut self.by_family, lane.family(), HEAVY_FAMILY_PARTS))
     }
 
     /// Forgets the lanes that are far from heavy, so the map never holds much more than one window's arrivals.
     pub fn next_window(&mut self) {
         self.total /= 2;
-        self.by_lane.retain(|_, brought| {
-            *brought /= 2;
-            *brought > HEAVY_GAS / 8
-        });
+        for counts in [&mut self.by_lane, &mut self.by_family] {
+            counts.retain(|_, brought| {
+                *brought /= 2;
+                *brought > HEAVY_GAS / 8
+            });
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! The lines at one bottleneck.
 //!
 //! Each transaction belongs to a [`Lane`], which stands for the contract that it calls. Lanes share the common line,
-//! first come, first served, for as long as that keeps up. Once it is behind, a lane that brings much of the gas gets
-//! a line of its own, as does one that the engine throttles, and long calls share another. These take the room
+//! first come, first served, for as long as that keeps up. Once it is behind, a lane or a family that brings much of the gas
+//! gets a line of its own, as does one that the engine throttles, and long calls share another. These take the room
 //! which the common line leaves in each turn. So a storm waits behind other traffic long before anything has decided
 //! that it is too much.
 //!
@@ -73,10 +73,10 @@ impl<Q: Default> Lines<Q> {
     pub fn arrive(&mut self, lane: Lane, gas_limit: u64) {
         let shown = (gas_limit > LONG_GAS).then(|| self.overstated.get(&lane)).flatten();
         let gas = shown.map_or(gas_limit, |(used, _)| *used);
-        let is_heavy = self.arrivals.add(lane, gas);
+        let heavy = self.arrivals.add(lane, gas);
         let is_behind = self.common.drain.is_behind(&self.tuning);
-        if is_heavy && is_behind {
-            self.open(LineId::Own(lane));
+        if let Some(heavy) = heavy.filter(|heavy| is_behind && (*heavy == lane || gas <= LONG_GAS)) {
+            self.open(LineId::Own(heavy));
         } else if gas > LONG_GAS
             && (is_behind || self.is_storm(LineId::Overflow))
             && self.line_of(lane) != LineId::Own(lane)
@@ -112,13 +112,7 @@ impl<Q: Default> Lines<Q> {
     }
 
     pub fn line_of(&self, lane: Lane) -> LineId {
-        if self.others.contains_key(&LineId::Own(lane)) {
-            LineId::Own(lane)
-        } else if self.overflow.contains_key(&lane) {
-            LineId::Overflow
-        } else {
-            LineId::Common
-        }
+        choose_line(lane, self.overflow.contains_key(&lane), |line| self.others.contains_key(&line))
     }
 
     /// Whether it is not the common line, and brings more than it can take.
@@ -233,5 +227,14 @@ impl<Q: Default> Lines<Q> {
     /// The common line stands in for one that has closed.
     fn line(&mut self, line: LineId) -> &mut Line<Q> {
         self.others.get_mut(&line).unwrap_or(&mut self.common)
+    }
+}
+
+pub(crate) fn choose_line(lane: Lane, is_overflow: bool, is_open: impl Fn(LineId) -> bool) -> LineId {
+    match [lane, lane.family()].map(LineId::Own) {
+        [own, _] if is_open(own) => own,
+        _ if is_overflow => LineId::Overflow,
+        [_, family] if is_open(family) => family,
+        _ => LineId::Common,
     }
 }

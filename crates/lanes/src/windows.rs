@@ -9,7 +9,7 @@
 //!
 //! A [surge](Surge) that the stages are too slow to report shuts every window.
 
-use crate::{Tuning, surge::Surge};
+use crate::{Tuning, lines::choose_line, surge::Surge};
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -75,11 +75,8 @@ impl Windows {
 
     /// Takes a place for a new transaction, and says in which window.
     pub fn admit(&mut self, lane: Lane) -> Result<LineId, Overload> {
-        let line = match self.windows.get(&LineId::Own(lane)) {
-            Some(own) if !own.is_retired => LineId::Own(lane),
-            _ if self.overflow.binary_search(&lane).is_ok() => LineId::Overflow,
-            _ => LineId::Common,
-        };
+        let is_open = |line| self.windows.get(&line).is_some_and(|window: &Window| !window.is_retired);
+        let line = choose_line(lane, self.overflow.binary_search(&lane).is_ok(), is_open);
         let window = self.windows.entry(line).or_default();
         match &mut window.limit {
             Some(limit) if self.is_surging || limit.is_shut || window.in_flight as f64 >= limit.places => {

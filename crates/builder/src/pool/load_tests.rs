@@ -20,6 +20,7 @@ struct Source {
     per_frame: usize,
     /// It is spread evenly over these.
     lanes: u32,
+    is_one_family: bool,
     gas: u32,
     cost: Duration,
     /// The engine gives it a third of a frame.
@@ -36,6 +37,7 @@ const PAYMENTS: Source = Source {
     cost: Duration::from_micros(25),
     is_serial: false,
     cold_rounds: 0,
+    is_one_family: false,
 };
 /// Would take one and a half builders.
 const SWAPS: Source = Source {
@@ -45,6 +47,7 @@ const SWAPS: Source = Source {
     cost: Duration::from_micros(25),
     is_serial: false,
     cold_rounds: 0,
+    is_one_family: false,
 };
 /// Brings little gas, and would take eight times its share.
 const TANGLE: Source = Source {
@@ -54,6 +57,7 @@ const TANGLE: Source = Source {
     cost: Duration::from_millis(1),
     is_serial: true,
     cold_rounds: 0,
+    is_one_family: false,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -143,7 +147,9 @@ impl Rig {
             }
             self.senders += 1;
             let random = self.senders.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let lane = Lane(((number as u32) << 24) | ((random >> 40) as u32 % source.lanes));
+            let [kind, member] = [number as u32 + 1, (random >> 40) as u32 % source.lanes];
+            let lane =
+                Lane(member + 1).in_family(Lane(kind << 12 ^ if source.is_one_family { 0 } else { member }));
             let gateway = (random >> 20) as usize % GATEWAYS;
             let Ok(line) = self.gateways[gateway].admit(lane) else {
                 tallies[number].refused += 1;
@@ -333,6 +339,7 @@ fn a_cheap_lane_keeps_its_rate_among_many_costly_ones_and_their_backlog_is_short
         cost: Duration::from_millis(2),
         is_serial: false,
         cold_rounds: 0,
+        is_one_family: false,
     };
     rig.run(5 * SECOND, [hot, costly]);
     let [hot, costly] = rig.run(2 * SECOND, [hot, costly]);
@@ -351,6 +358,15 @@ fn traffic_that_needs_four_fifths_of_the_builder_recovers_from_a_backlog_during_
 }
 
 #[test]
+fn a_storm_on_one_contract_of_every_chain_is_refused_alone() {
+    let (mut rig, sources) = (Rig::new(), [PAYMENTS, Source { lanes: 64, is_one_family: true, ..SWAPS }]);
+    assert_unharmed_at_onset(rig.run(SECOND, sources)[0]);
+    let [payments, storm] = rig.run(3 * SECOND, sources);
+    assert_unharmed(payments);
+    assert!(storm.served >= 3 * SECOND * 195, "{storm:?}");
+}
+
+#[test]
 fn long_calls_on_many_contracts_are_refused_alone() {
     let long = Source {
         per_frame: 10,
@@ -359,6 +375,7 @@ fn long_calls_on_many_contracts_are_refused_alone() {
         cost: Duration::from_millis(2),
         is_serial: false,
         cold_rounds: 0,
+        is_one_family: false,
     };
     let mut rig = Rig::new();
     assert_unharmed_at_onset(rig.run(2 * SECOND, [PAYMENTS, long])[0]);

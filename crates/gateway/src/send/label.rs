@@ -25,6 +25,7 @@ const MAX_ADDRESSES: usize = 8;
 
 /// What one transaction calls and names, as hashes that all gateways agree on.
 pub struct Marks {
+    family: u64,
     contract: u64,
     function: u64,
     /// Each is hashed with the contract. Zero where there is none.
@@ -44,7 +45,8 @@ impl Marks {
             Some(leg) => Self::of_call(leg.chain_id.saturating_to(), Some(leg.to), &input[leg.data]),
             None => Self::of_call(transaction.chain_id(), to, input),
         };
-        Self { contract: marks.contract ^ u64::from(transaction.envelope.gas_limit() > LONG_GAS), ..marks }
+        let is_long = u64::from(transaction.envelope.gas_limit() > LONG_GAS);
+        Self { family: marks.family ^ is_long, contract: marks.contract ^ is_long, ..marks }
     }
 
     fn of_call(chain_id: u64, to: Option<Address>, input: &[u8]) -> Self {
@@ -61,7 +63,7 @@ impl Marks {
                 addresses[place] = address;
             }
         }
-        Self { contract, function, addresses }
+        Self { family: hash(to), contract, function, addresses }
     }
 }
 
@@ -98,6 +100,7 @@ impl Labeller {
         let named = marks.addresses.iter().filter(is_popular);
         // Their order is ignored, so that both directions of a trade share a lane.
         Lane(named.fold(marks.contract, |lane, address| lane ^ address) as u32)
+            .in_family(Lane(marks.family as u32))
     }
 
     fn count(&mut self, mark: u64) -> u32 {

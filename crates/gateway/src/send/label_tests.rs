@@ -51,6 +51,13 @@ fn the_functions_of_one_contract_share_a_lane() {
 }
 
 #[test]
+fn one_address_has_one_family_on_all_chains() {
+    let [home, far, other] = [(HOME, TARGET), (FAR, TARGET), (HOME, Address::ZERO)]
+        .map(|(chain, to)| Labeller::default().label(&Marks::of(&call(chain, to, vec![]))).family());
+    assert!(home == far && home != other);
+}
+
+#[test]
 fn gateways_agree_on_a_lane() {
     let make = || call(HOME, TARGET, swap(TARGET, someone()));
     assert_eq!(lanes(&mut Labeller::default(), make), lanes(&mut Labeller::default(), make));

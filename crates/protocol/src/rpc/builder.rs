@@ -67,10 +67,22 @@ pub struct Submission {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lane(pub u32);
 
+impl Lane {
+    /// Stands for the lanes of one address on all chains.
+    pub fn family(self) -> Self {
+        Self(self.0 & 0xffff)
+    }
+
+    pub fn in_family(self, family: Self) -> Self {
+        Self(self.0 << 16 | family.family().0)
+    }
+}
+
 /// A line in which transactions wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LineId {
     Common,
+    /// For one lane, or for a [family](Lane::family).
     Own(Lane),
     /// For long calls, and for throttled lanes once many have lines of their own.
     Overflow,
@@ -93,9 +105,12 @@ impl Backlog {
     /// The wait here for those who are in `line` at any stage.
     pub fn wait(&self, line: LineId) -> Duration {
         let of = |line| self.waits.iter().find(|(id, _)| *id == line).map(|(_, wait)| *wait);
-        let is_overflow = matches!(line, LineId::Own(lane) if self.overflow.contains(&lane));
-        let shared = if is_overflow { LineId::Overflow } else { LineId::Common };
-        of(line).or_else(|| of(shared)).unwrap_or_default()
+        let shared = match line {
+            LineId::Own(lane) if self.overflow.contains(&lane) => LineId::Overflow,
+            LineId::Own(lane) => LineId::Own(lane.family()),
+            _ => LineId::Common,
+        };
+        [line, shared, LineId::Common].into_iter().find_map(of).unwrap_or_default()
     }
 }
 
