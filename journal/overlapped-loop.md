@@ -58,3 +58,7 @@ We blame wake-ups, which take up to a millisecond on a parked virtual core. So o
   In a run at 35,000 with three threads, the backlog of the later phases stood in that line. A report cannot show the gain, since it counts that contract's callers as bystanders.
 
 **These three changes were reverted.** None had a measured gain, and with them the simulation's seed 68 missed promise 8 by up to 343 ms. There a blackout leaves sends in doubt, and a low gas limit seems to keep them waiting. Reverting the families alone did not cure it. The margin is thin, so the revert may only have moved the timing, and the fault is still listed as open.
+
+**Families came back** once that seed had been [traced](swamped-builder.md) and they had been measured. A one-thread builder got 3,600 burns of 500,000 gas a second, spread over 64 chains, beside 400 cross-chain payments, for 7 s.
+Development builds took turns on a crowded machine. Without families, 2,369, 2,252 and 2,355 of about 3,850 payments were refused. With them it was 1 and 3, at a p99 of 85 and 175 ms, and the third run was cut short. That build also had the last two changes of that entry.
+The cost is in a general surge, where a large family goes last. On an overloaded gateway, 16% of the token transfers were served and 34% of the cross-chain payments.

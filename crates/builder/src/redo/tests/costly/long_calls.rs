@@ -91,6 +91,14 @@ fn an_idle_builder_serves_a_long_call_that_ends_within_the_second() {
 }
 
 #[test]
+#[should_panic(expected = "K43:")]
+fn known_k43_an_idle_builder_serves_a_call_that_needs_a_second_at_its_first_send() {
+    let mut bench = scanner(scanning::<100>, 1);
+    bench.seconds_to_answer(&call(10, 0, SCANNER));
+    assert!(bench.refused.is_empty(), "K43: it met its deadline");
+}
+
+#[test]
 fn calls_that_steer_each_others_keys_are_served_at_a_hundred_a_second() {
     let mut bench = idle();
     bench.stream = draws(200).into_iter().map(|(send, _)| send).collect();
