@@ -23,4 +23,5 @@ Only the builder's refusals are ordered against the log, so the builder refuses.
 
 ## What we got wrong
 - The engine cleared its programs when the fee changed, so we took it to be ready. But a long call that ran across the seal kept its result, and was published at the old fee. A model tester had 7 records rejected in 36 changes, and 43 simulated seeds had shown nothing. One function now compares environments for both uses, and names every field, so a new one cannot be missed.
+- A send just after `params set` was once reported to pay the old fee. It did not recur in 93 changes with 2,341 sends through three gateways. Each paid its slot's fee, and none that was sent after the command had ended paid an earlier one.
 - `check` first treated a pause as an outage, which would have excused sends that hung in it.

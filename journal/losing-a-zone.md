@@ -25,6 +25,6 @@ No run revoked a receipt or left one unfinal.
 
 - Sends go on within 2 s at either distance. The slowest in the second of the loss waited longer: p99 was 1.3 to 2.2 s at 2 ms, and 2.0 to 3.0 s at 30 ms.
 - **30 ms between zones costs about 135 ms a receipt,** or nearly five round trips in series. So a p99 of 100 ms is out of reach at any rate. Jumping from idle to 40,000 tx/s also had about 30% refused for two seconds, and the late outcomes that were printed are from then.
-- Three of the four runs at 40,000 tx/s refused sends for `verification` some 5 to 10 s after the loss. Whether that is the restarted chain node's catching up or a lack of cores was not found out.
+- Three of the four runs at 40,000 tx/s refused sends for `verification` some 5 to 10 s after the loss. [The causes](stalls-of-verification.md) were found later.
 
 The machine's cores waited 140 to 380 s in all for its host in each run at 40,000 tx/s. So those waits are upper bounds, and only the rows at 5,000 isolate the distance.

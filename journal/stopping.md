@@ -8,8 +8,8 @@ A request to hand over, for each job, would have been a second protocol beside t
 
 A gateway cannot hand a connection over. It stops being ready, serves for 2 s, and then gives new sends code 5, which is definite, so they can go elsewhere at once.
 
-## What was measured
-The aim is a rolling restart at 40,000 tx/s with no refusal and no wait over 200 ms. **That has not been shown.** Each of these runs had 16 cores of a machine that was also compiling, and was over 200 ms before its first restart.
+## The first runs
+The aim is a rolling restart at 40,000 tx/s with no refusal and no wait over 200 ms. These runs did not show it. Each had 16 cores of a machine that was also compiling, and was over 200 ms before its first restart.
 
 | Run | Load average | Final tx/s | Refused | Longest gap in receipts | Violations |
 |---|---|---|---|---|---|
@@ -20,6 +20,23 @@ The aim is a rolling restart at 40,000 tx/s with no refusal and no wait over 200
 
 In all four, the load ended before the builder's turn. In the last, 172,477 refusals were for `verification`, and refusals returned while chain nodes restarted, which took 4 to 6 s each. So their catching up is the first suspect. The second is a standby that takes over with a cold engine.
 
-A later run at 15,000 tx/s met a quieter machine, and restarted every node under load. Its longest wait was 154 ms, at the builder's handover, and its longest gap 26 ms. But 798 sends were refused for `gateway_behind` just after a gateway restarted. One that is still catching up should probably give code 5 instead.
+A later run at 15,000 tx/s met a quieter machine, and restarted every node under load. Its longest wait was 154 ms, at the builder's handover, and its longest gap 26 ms. But 798 sends were refused for `gateway_behind` just after a gateway restarted.
 
 At 1,000 tx/s, `always-on.toml` restarted all 16 nodes with no refusal, and a p99 under 100 ms in both windows. The whole run had no violation. Its slowest first receipt, after the lost zone, took 870 ms.
+
+## At 40,000 tx/s on a quiet machine
+These had 32 cores, 500,000 users, Uniswap's bytecode and fresh seeds. Each lost a zone, and then restarted all 14 nodes. None had a violation.
+
+| Three runs each | Refused, all for `gateway_behind` | p99 in the second of the builder's handover |
+|---|---|---|
+| Before | 2,963; 0; 1,842 | 101, 117, 87 ms |
+| Code 5 until the gateway has caught up | 0; 12,120; 12,939 | 355, 352, 122 ms |
+
+Chain nodes were the wrong suspect: their restarts refused nothing, and no second of them had a p99 over 100 ms.
+
+Code 5 alone did not help. The gateway's windows took its first backlog for overload while nothing was in flight, so they opened at one place. That backlog no longer counts. With that, three restarts of a gateway at 10,000 tx/s refused nothing.
+
+The slower handovers came with a [longer shunning of log nodes](stalls-of-verification.md), which a standby's replay can set off. That is now limited to bulk reads.
+
+## Removal
+A leader that `voters remove` names reports the same unmet need as one that is stopping, which replaced a handover of its own. It takes about a second longer. `remove` asks a node to drain before it revokes its key.
