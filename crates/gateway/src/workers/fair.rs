@@ -1,8 +1,13 @@
 //! The order in which jobs get threads: the address that has had least time goes first, and then its connection that has.
 
 use crate::clients::ClientId;
-use indexmap::IndexMap;
-use std::{collections::VecDeque, hash::Hash, net::IpAddr, time::Duration};
+use foldhash::HashMap;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::Hash,
+    net::IpAddr,
+    time::Duration,
+};
 
 /// What a job is taken to cost until it has run, so that equals take turns.
 const DEPOSIT: Duration = Duration::from_micros(10);
@@ -15,16 +20,27 @@ pub struct FairJobs<T> {
 
 /// Those with jobs waiting or running. Time spent is forgotten once a flow has none.
 struct Flows<K, V> {
-    flows: IndexMap<K, Flow<V>>,
+    flows: HashMap<K, Flow<V>>,
+    /// Those that may start a job, by time spent and then by age.
+    ready: BTreeMap<(Duration, u64), K>,
     /// What the last flow to be served had spent. A new one starts from here, so idleness earns no credit.
     floor: Duration,
+    serials: u64,
 }
 
 struct Flow<V> {
     spent: Duration,
+    serial: u64,
     waiting: usize,
     running: usize,
     jobs: V,
+}
+
+#[derive(Clone, Copy)]
+enum Event {
+    Pushed,
+    Taken,
+    Finished(Duration),
 }
 
 impl<T> FairJobs<T> {
@@ -33,55 +49,71 @@ impl<T> FairJobs<T> {
     }
 
     pub fn push(&mut self, client: ClientId, job: T) {
-        self.addresses.join(client.address).join(client.connection).push_back(job);
+        self.record(client, Event::Pushed, |jobs| jobs.push_back(job));
     }
 
     /// Each job that is taken must be [finished](Self::finish).
     pub fn take(&mut self) -> Option<(ClientId, T)> {
-        let may_start = |connection: &Flow<_>| connection.waiting > 0 && connection.running < self.each;
-        let (address, connections) =
-            self.addresses.next(|address| address.jobs.flows.values().any(may_start))?;
-        let (connection, jobs) = connections.next(may_start)?;
-        Some((ClientId { address, connection }, jobs.pop_front()?))
+        let address = self.addresses.next()?;
+        let client = ClientId { address, connection: self.addresses.flows[&address].jobs.next()? };
+        Some((client, self.record(client, Event::Taken, VecDeque::pop_front)?))
     }
 
     pub fn finish(&mut self, client: ClientId, took: Duration) {
-        self.addresses.flows[&client.address].jobs.finish(client.connection, took);
-        self.addresses.finish(client.address, took);
+        self.record(client, Event::Finished(took), |_| ());
+    }
+
+    fn record<R>(&mut self, client: ClientId, event: Event, change: impl FnOnce(&mut VecDeque<T>) -> R) -> R {
+        let may_start = |connection: &Flow<_>| connection.waiting > 0 && connection.running < self.each;
+        let change =
+            |connections: &mut Flows<_, _>| connections.record(client.connection, event, change, may_start);
+        self.addresses.record(client.address, event, change, |address| address.jobs.next().is_some())
     }
 }
 
 impl<K, V> Default for Flows<K, V> {
     fn default() -> Self {
-        Self { flows: IndexMap::new(), floor: Duration::ZERO }
+        Self { flows: HashMap::default(), ready: BTreeMap::new(), floor: Duration::ZERO, serials: 0 }
     }
 }
 
 impl<K: Copy + Eq + Hash, V: Default> Flows<K, V> {
-    fn join(&mut self, key: K) -> &mut V {
-        let new = || Flow { spent: self.floor, waiting: 0, running: 0, jobs: V::default() };
+    fn next(&self) -> Option<K> {
+        self.ready.values().next().copied()
+    }
+
+    fn record<R>(
+        &mut self,
+        key: K,
+        event: Event,
+        change: impl FnOnce(&mut V) -> R,
+        may_start: impl Fn(&Flow<V>) -> bool,
+    ) -> R {
+        self.serials += 1;
+        let new =
+            || Flow { spent: self.floor, serial: self.serials, waiting: 0, running: 0, jobs: V::default() };
         let flow = self.flows.entry(key).or_insert_with(new);
-        flow.waiting += 1;
-        &mut flow.jobs
-    }
-
-    fn next(&mut self, may_start: impl Fn(&Flow<V>) -> bool) -> Option<(K, &mut V)> {
-        let waiting = self.flows.iter_mut().filter(|(_, flow)| may_start(flow));
-        let (key, flow) = waiting.min_by_key(|(_, flow)| flow.spent)?;
-        self.floor = self.floor.max(flow.spent);
-        flow.spent += DEPOSIT;
-        flow.waiting -= 1;
-        flow.running += 1;
-        Some((*key, &mut flow.jobs))
-    }
-
-    fn finish(&mut self, key: K, took: Duration) {
-        let flow = &mut self.flows[&key];
-        flow.spent += took.saturating_sub(DEPOSIT);
-        flow.running -= 1;
-        if flow.waiting + flow.running == 0 {
-            self.flows.shift_remove(&key);
+        self.ready.remove(&(flow.spent, flow.serial));
+        match event {
+            Event::Pushed => flow.waiting += 1,
+            Event::Taken => {
+                self.floor = self.floor.max(flow.spent);
+                flow.spent += DEPOSIT;
+                flow.waiting -= 1;
+                flow.running += 1;
+            }
+            Event::Finished(took) => {
+                flow.spent += took.saturating_sub(DEPOSIT);
+                flow.running -= 1;
+            }
         }
+        let result = change(&mut flow.jobs);
+        if may_start(flow) {
+            self.ready.insert((flow.spent, flow.serial), key);
+        } else if flow.waiting + flow.running == 0 {
+            self.flows.remove(&key);
+        }
+        result
     }
 }
 
