@@ -106,7 +106,7 @@ impl Api {
     }
 
     /// The current branch, unless it has a redo to finish.
-    fn settled_branch(&self) -> Option<Branch> {
+    pub(super) fn settled_branch(&self) -> Option<Branch> {
         self.mirror.ledger().ok().filter(|ledger| !ledger.is_redoing()).map(|ledger| ledger.open_env().branch)
     }
 

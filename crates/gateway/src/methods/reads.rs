@@ -5,6 +5,7 @@ use super::{
     accounts::Lookup,
     blocks::{fee_history_count, headers_at_once},
     pending::Amendment,
+    turns,
     watch::Watch,
 };
 use crate::{
@@ -177,15 +178,17 @@ impl Client {
             return reply;
         }
         if method != "eth_getTransactionReceipt" {
-            return Box::pin(self.read_once_sealed(url, method, params, polling)).await;
+            return self.read_unless_full(url, method, params, polling).await;
         }
         let branch = || self.api.mirror.ledger().ok().map(|ledger| ledger.open_env().branch);
         loop {
             let asked_on = branch();
-            if let Some(entry) = Box::pin(self.api.revised_entry(url, params)).await {
+            if self.api.settled_branch().is_none()
+                && let Some(entry) = Box::pin(self.api.revised_entry(url, params)).await
+            {
                 return self.api.render_receipt(&self.connection, entry).await;
             }
-            let receipt = Box::pin(self.read_once_sealed(url, method, params, polling)).await?;
+            let receipt = self.read_unless_full(url, method, params, polling).await?;
             // The read catches up with the log, and may so learn that there is a redo to wait for.
             if !receipt.is_null() || branch() == asked_on {
                 return Ok(receipt);
@@ -193,10 +196,28 @@ impl Client {
         }
     }
 
+    async fn turn(&self, method: &str, params: Option<&str>) -> Result<turns::Both, RpcError> {
+        self.connection.room_for_replies().await;
+        self.reads.take(&self.api.reads, weight(method, params)).await
+    }
+
+    /// Nothing is allocated for a read until it has a turn, so that refusals leave the time for those that do.
+    async fn read_unless_full(
+        &self,
+        url: Option<Chain>,
+        method: &str,
+        params: Option<&str>,
+        polling: Polling,
+    ) -> Reply {
+        let turn = self.turn(method, params).await?;
+        Box::pin(self.read_once_sealed(turn, url, method, params, polling)).await
+    }
+
     /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,
     /// for finality, a `pending` nonce, for a redo, and any read, for a slow client.
     async fn read_once_sealed(
         &self,
+        mut turn: turns::Both,
         url: Option<Chain>,
         method: &str,
         params: Option<&str>,
@@ -207,7 +228,7 @@ impl Client {
         let deadline = asked_at + Duration::from_millis(mirror.params.slot_ms) + limits::READ_TIMEOUT;
         let mut pinned = None;
         loop {
-            match self.read_in_turn(url, method, pinned.as_deref().or(params), polling).await {
+            match self.read_in_turn(turn, url, method, pinned.as_deref().or(params), polling).await {
                 Err(RpcError::Unfinal(slot)) => {
                     let asked = Params::parse(params)?;
                     let [address, keys]: [&RawValue; 2] = [asked.required(0)?, asked.required(1)?];
@@ -226,18 +247,18 @@ impl Client {
                 Err(RpcError::SlowClient) => {}
                 reply => return reply,
             }
+            turn = self.turn(method, params).await?;
         }
     }
 
     async fn read_in_turn(
         &self,
+        (_own_turn, turn): turns::Both,
         url: Option<Chain>,
         method: &str,
         params: Option<&str>,
         polling: Polling,
     ) -> Reply {
-        self.connection.room_for_replies().await;
-        let (_own_turn, turn) = self.reads.take(&self.api.reads, weight(method, params)).await?;
         let (api, method, params) = (self.api.clone(), method.to_owned(), params.map(String::from));
         let read = async move {
             // The copy, and what is parsed from it.
@@ -254,7 +275,7 @@ impl Client {
             }
             Err(RpcError::Superseded)
         };
-        // Boxed, so that a read takes little memory while it waits for its turn.
+        // Boxed, so that a read takes little memory while it waits to start again.
         let read = Box::pin(self.connection.scope(self.connection.in_time(read)));
         if polling == Polling::Steady {
             return read.await;

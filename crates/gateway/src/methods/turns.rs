@@ -2,6 +2,7 @@
 
 use crate::{error::RpcError, limits};
 use foldhash::HashMap;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{net::IpAddr, sync::Arc, time::Duration};
 use tokio::{
@@ -63,37 +64,40 @@ impl Drop for Turn {
     }
 }
 
+/// The client's turn, and the gateway's.
+pub type Both = (OwnedSemaphorePermit, Turn);
+
 pub struct Turns {
     address: IpAddr,
     own: Arc<Semaphore>,
-    /// A socket outlasts its refusals, and can ask again at once.
-    is_socket: bool,
+    /// The turns that refused reads keep. Only a socket has any: it outlasts its refusals, and can ask again at once.
+    kept: Option<Arc<Mutex<Option<OwnedSemaphorePermit>>>>,
 }
 
 impl Turns {
     pub fn new(address: IpAddr, is_socket: bool) -> Self {
-        Self { address, own: Semaphore::new(limits::CLIENT_READS).into(), is_socket }
+        Self { address, own: Semaphore::new(limits::CLIENT_READS).into(), kept: is_socket.then(Arc::default) }
     }
 
-    /// Waits for the client's earlier reads, but refuses if the gateway is full. Gives the client's turn, then the gateway's.
+    /// Waits for the client's earlier reads, but refuses if the gateway is full.
     ///
-    /// A refused read keeps a socket's turn until it may be retried. Otherwise a few clients that retry at once would
-    /// spend all the gateway's cores and links on refusals.
-    pub async fn take(
-        &self,
-        gateway: &Arc<Shared>,
-        weight: u32,
-    ) -> Result<(OwnedSemaphorePermit, Turn), RpcError> {
+    /// Refused reads keep a socket's turns until the first may be retried. Otherwise a few clients that retry at once
+    /// would spend all the gateway's cores and links on refusals.
+    pub async fn take(&self, gateway: &Arc<Shared>, weight: u32) -> Result<Both, RpcError> {
         let own = self.own.clone().acquire_many_owned(weight).await.expect("it is never closed");
         let is_only_read = self.own.available_permits() + weight as usize == limits::CLIENT_READS;
         if let Some(shared) = gateway.take(self.address, weight as usize, is_only_read) {
             return Ok((own, shared));
         }
-        if self.is_socket {
-            tokio::spawn(async move {
-                sleep(Duration::from_millis(limits::RETRY_AFTER_MS.into())).await;
-                drop(own);
-            });
+        if let Some(kept) = &self.kept {
+            match &mut *kept.lock() {
+                Some(earlier) => earlier.merge(own),
+                none => {
+                    *none = Some(own);
+                    let (kept, wait) = (kept.clone(), Duration::from_millis(limits::RETRY_AFTER_MS.into()));
+                    tokio::spawn(sleep(wait).map(move |()| *kept.lock() = None));
+                }
+            }
         }
         Err(RpcError::OVERLOADED)
     }
