@@ -18,6 +18,7 @@ const { call, leg, send, system } = await import("./contracts.mjs");
 const { ask, calldata, chainId, eventually, httpUrl, newCounter, newUser, reached, rpc } = await import("./support.mjs");
 const { openSocket } = await import("./socket.mjs");
 const { reorg, skip } = await import("./tools/operator.mjs");
+const { open, skip: noBrowser } = await import("./tools/status-page.mjs");
 const { startPonder } = await import("./tools/ponder.mjs");
 
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_GATEWAY: gateway = "" } = process.env;
@@ -63,6 +64,7 @@ async function pay() {
     [2, "debug_traceBlockByNumber", at, TRACER], [3, "eth_getTransactionReceipt", hash], [1, "eth_getBlockByNumber", at, true],
     [1, "eth_getBlockByNumber", "0x0", false], [2, "eth_getLogs", { fromBlock: "0x0", toBlock: at }], [1, "flotilla_getJournal", hash],
     [1, "flotilla_getTransactionStatus", hash], [1, "flotilla_getSlot", at], [1, "eth_getTransactionReceipt", pad("0x1")],
+    [2, "flotilla_getProof", to, ["0x0", "0x5"], at], [3, "flotilla_getProof", PAYEE, [], toHex(blockNumber - 1n)],
   ];
   const answers = await Promise.all(reads.map((read) => rpc(...read)));
   /** @param {string} base */
@@ -98,6 +100,13 @@ test("a follower", { skip }, async (t) => {
     const newer = await page(null);
     assert.deepEqual(newer.transactions.slice(0, 2).map((/** @type {any} */ it) => [it.hash, Number(it.chainId)]), [[hash, chainId(2)], [hash, chainId(3)]]);
     assert.deepEqual(await page(newer.cursor), { transactions: [{ hash: first.hash, chainId: toHex(chainId(3)), blockNumber: first.at }], cursor: null });
+  });
+
+  await t.test("has a status page that looks up an address", { skip: noBrowser }, async (inner) => {
+    const { page, follow: lookUp } = await open(inner, follower.base);
+    await lookUp(PAYEE);
+    await page.getByRole("row", { name: `3 ${first.hash}` }).getByRole("button").click();
+    await page.getByRole("status").getByText(`final in slot ${Number(first.at)}, on chains 1, 2, 3`).waitFor();
   });
 
   await t.test("lets Ponder index coin transfers from block 0, to totals that match the balances", async (inner) => {

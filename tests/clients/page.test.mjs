@@ -1,40 +1,14 @@
-// Needs Chromium: `chromium` on the PATH, or its path in CHROMIUM.
 // @ts-check
 
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
 import { test } from "node:test";
-import { chromium } from "playwright-core";
 import { encodeErrorResult, encodeFunctionData, keccak256, parseAbi, toHex } from "viem";
 import { GATEWAY, SYSTEM, calldata, chainId, newCounter, newUser, rpc } from "./support.mjs";
 import { paused, reorg, skip as noOperator } from "./tools/operator.mjs";
-
-const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));
-const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
-const skip = !executablePath && "no Chromium";
-
-/** @param {import("node:test").TestContext} t */
-async function open(t) {
-  const browser = await chromium.launch({ executablePath });
-  const page = await browser.newPage();
-  /** @type {Error[]} */
-  const errors = [];
-  page.on("pageerror", (error) => errors.push(error));
-  t.after(() => browser.close().then(() => assert.deepEqual(errors, [])));
-  await page.goto(GATEWAY);
-  /** @param {string} hash */
-  const follow = async (hash) => {
-    await page.getByLabel("Transaction hash").fill(hash);
-    await page.getByRole("button", { name: "Follow" }).click();
-  };
-  /** @param {RegExp} text */
-  const health = (text, timeout = 30_000) => page.getByRole("alert").getByText(text).waitFor({ timeout });
-  return { page, follow, health };
-}
+import { open, skip } from "./tools/status-page.mjs";
 
 test("the status page shows the network and follows a transaction", { skip }, async (t) => {
-  const { page, follow } = await open(t);
+  const { page, follow } = await open(t, GATEWAY);
   const [near, far, { client }] = [await newCounter(1), await newCounter(3), await newUser(1)];
   /** @type {import("viem").AccessList} */
   const accessList = [{ address: SYSTEM, storageKeys: [toHex(chainId(3), { size: 32 })] }];
@@ -61,7 +35,7 @@ test("the status page shows the network and follows a transaction", { skip }, as
 });
 
 test("it marks only the calls that failed, each with its reason as text", { skip }, async (t) => {
-  const { page, follow } = await open(t);
+  const { page, follow } = await open(t, GATEWAY);
   const [near, far, { client, sign }] = [await newCounter(1), await newCounter(3), await newUser(1)];
   const abi = parseAbi(["function run((uint256, address, uint256, bytes)[])", "error Error(string)"]);
   const markup = "<img src=x onerror=alert(1)> é";
@@ -92,7 +66,7 @@ test("it marks only the calls that failed, each with its reason as text", { skip
 });
 
 test("a lookup that fails leaves nothing of the last one", { skip }, async (t) => {
-  const { page, follow } = await open(t);
+  const { page, follow } = await open(t, GATEWAY);
   const [near, far, { client }] = [await newCounter(1), await newCounter(3), await newUser(1)];
   /** @type {import("viem").AccessList} */
   const accessList = [{ address: SYSTEM, storageKeys: [toHex(chainId(3), { size: 32 })] }];
@@ -109,7 +83,7 @@ test("a lookup that fails leaves nothing of the last one", { skip }, async (t) =
 });
 
 test("it says what a stalled network waits for, and shows no rate or builder then", { skip: skip || noOperator }, async (t) => {
-  const { page, health } = await open(t);
+  const { page, health } = await open(t, GATEWAY);
   await health(/^Healthy/);
   await paused("builder", async () => {
     await health(/^Stalled for \d+ s: no builder is active/);
@@ -121,7 +95,7 @@ test("it says what a stalled network waits for, and shows no rate or builder the
 });
 
 test("a hung gateway's figures are shown as old", { skip: skip || noOperator }, async (t) => {
-  const { page, health } = await open(t);
+  const { page, health } = await open(t, GATEWAY);
   await health(/^Healthy/);
   await paused("gateway", async () => {
     await health(/^Unknown: this gateway/, 6_000);
@@ -133,7 +107,7 @@ test("a hung gateway's figures are shown as old", { skip: skip || noOperator }, 
 
 test("a reorg is listed on a page that was opened after it", { skip: skip || noOperator }, async (t) => {
   await reorg(1);
-  const { page } = await open(t);
+  const { page } = await open(t, GATEWAY);
   const [{ forkSlot, records }] = (await rpc(1, "flotilla_getStatus")).reorgs;
   assert.equal(records, 1);
   await page.getByRole("row", { name: new RegExp(`^\\d+ s ago ${forkSlot.toLocaleString("en")} 1 \\d+$`) }).waitFor();

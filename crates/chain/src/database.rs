@@ -69,7 +69,8 @@ fn check_table_lists(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn open_despite_tear(dir: &Path, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
+/// Each batch must have been synced before the next was written.
+pub fn open_despite_tear(dir: &Path, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
     match open() {
         Err(fjall::Error::JournalRecovery(_)) => {}
         opened => return Ok(opened?),

@@ -5,6 +5,7 @@
 //! one synced batch, and served only after that. The gateway's own methods serve the [`Store`].
 
 mod parties;
+mod proof;
 mod state;
 mod store;
 mod verify;
@@ -48,6 +49,8 @@ pub enum Error {
     OtherHistory(Slot),
     #[error("another follower is using this directory")]
     InUse,
+    #[error(transparent)]
+    Open(#[from] flotilla_chain::Error),
     #[error("the store failed: {0}")]
     Database(#[from] fjall::Error),
     #[error("the store is damaged, so follow into a new directory: {0}")]
@@ -89,6 +92,9 @@ impl Follower {
         };
         let load = |chain: Chain| {
             let state = ChainState::load(&store, chain)?;
+            if newest.record.slot() == 0 {
+                store.commit(state.subtree_rows(&store, 0, 0..1 << proof::SUBTREE_BITS))?;
+            }
             let is_whole =
                 newest.roots.as_ref().is_none_or(|roots| roots[chain.index()].after == state.root());
             is_whole.then_some(state).ok_or(Error::DamagedState(chain))

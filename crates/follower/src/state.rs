@@ -1,9 +1,12 @@
 //! One chain's trie: its upper levels in memory, and its leaves in the store.
 
-use crate::{Error, Store};
+use crate::{
+    Error, Store,
+    proof::SUBTREE_BITS,
+    store::{Leaves, Row},
+};
 use alloy_primitives::B256;
-use fjall::Slice;
-use flotilla_protocol::{Chain, Shard, Value};
+use flotilla_protocol::{Chain, Shard, Slot, Value};
 use flotilla_trie::{BucketHasher, Buckets, Leaf, Tree, witness};
 use flotilla_verifier::{Block, Witnessed};
 
@@ -11,7 +14,7 @@ use flotilla_verifier::{Block, Witnessed};
 const LEAVES_PER_BUCKET: usize = 8;
 /// It is built again once its buckets may be this many times as full.
 const GROWTH: usize = 4;
-const LEAST_BUCKETS: usize = 1 << 10;
+const LEAST_BUCKETS: usize = 1 << SUBTREE_BITS;
 
 pub struct ChainState {
     pub chain: Chain,
@@ -20,18 +23,23 @@ pub struct ChainState {
     leaves: usize,
 }
 
-struct StoredBuckets<'a> {
-    store: &'a Store,
-    chain: Chain,
-    bits: u8,
-    last: Vec<(B256, Slice)>,
+/// `read` gives one bucket's leaves.
+pub struct StoredBuckets<R> {
+    read: R,
+    last: Leaves,
 }
 
-impl Buckets for StoredBuckets<'_> {
+impl<R: FnMut(u64) -> Result<Leaves, Error>> StoredBuckets<R> {
+    pub fn new(read: R) -> Self {
+        Self { read, last: Vec::new() }
+    }
+}
+
+impl<R: FnMut(u64) -> Result<Leaves, Error>> Buckets for StoredBuckets<R> {
     type Error = Error;
 
     fn leaves(&mut self, bucket: usize) -> Result<Vec<Leaf<'_>>, Error> {
-        self.last = self.store.leaves(self.chain, self.bits, bucket as u64).collect::<Result<_, _>>()?;
+        self.last = (self.read)(bucket as u64)?;
         Ok(self.last.iter().map(|(path, value)| Leaf { path, value }).collect())
     }
 }
@@ -41,8 +49,10 @@ impl ChainState {
     pub fn load(store: &Store, chain: Chain) -> Result<Self, Error> {
         let leaves = store.leaves(chain, 0, 0).try_fold(0usize, |count, leaf| leaf.map(|_| count + 1))?;
         let bits = leaves.div_ceil(LEAVES_PER_BUCKET).max(LEAST_BUCKETS).next_power_of_two().ilog2() as u8;
-        let (mut buckets, mut hasher) =
-            (StoredBuckets { store, chain, bits, last: Vec::new() }, BucketHasher::default());
+        let (mut buckets, mut hasher) = (
+            StoredBuckets::new(|bucket| store.leaves(chain, bits, bucket).collect()),
+            BucketHasher::default(),
+        );
         for bucket in 0..1 << bits {
             hasher.push(bits, buckets.leaves(bucket)?);
         }
@@ -53,13 +63,27 @@ impl ChainState {
         self.tree.root()
     }
 
+    /// The present roots of some top subtrees, as those after `slot`.
+    pub fn subtree_rows<'a>(
+        &self,
+        store: &'a Store,
+        slot: Slot,
+        subtrees: impl IntoIterator<Item = u64>,
+    ) -> impl Iterator<Item = Row<'a>> {
+        let roots = self.tree.level(SUBTREE_BITS);
+        subtrees
+            .into_iter()
+            .map(move |subtree| store.subtree_row(self.chain, subtree, slot, &roots[subtree as usize]))
+    }
+
     /// Moves the tree past a block. The store must be as before it, and must take it before the next.
     pub fn apply(&mut self, store: &Store, block: Block) -> Result<Witnessed, Error> {
         let (chain, accesses) = (self.chain, block.accesses.all());
         if self.leaves > (GROWTH * LEAVES_PER_BUCKET) << self.tree.bucket_bits() {
             *self = Self::load(store, chain)?;
         }
-        let mut buckets = StoredBuckets { store, chain, bits: self.tree.bucket_bits(), last: Vec::new() };
+        let bits = self.tree.bucket_bits();
+        let mut buckets = StoredBuckets::new(|bucket| store.leaves(chain, bits, bucket).collect());
         let witness = witness(0, &[self.tree.apply(accesses, &mut buckets)?], accesses);
         let transition = flotilla_trie::verify(Shard { chain, bits: 0, index: 0 }, &witness, &block.accesses);
         let transition = transition.or(Err(Error::DamagedState(chain)))?;

@@ -7,11 +7,16 @@
 //! | `parts` | chain, slot, frame | [`StoredPart`] |
 //! | `leaves` | chain, path | The newest value, unless it is absent |
 //! | `versions` | chain, path, !slot | The value that the slot wrote, which is empty if absent |
+//! | `subtrees` | chain, subtree, !slot | The root that the slot gave a [top subtree](crate::proof) |
 //! | `hashes` | chain, hash | The [`Location`] of the transaction's entry |
 //! | `drops` | chain, hash, slot, frame, number | The [`Location`] that lists it as dropped |
 //! | `addresses` | address, !slot, !frame, !rank, chain | [`Listing`] |
 
-use crate::{Error, Scope, parties::parties};
+use crate::{
+    Error, Scope,
+    parties::parties,
+    proof::{SUBTREE_BITS, prove},
+};
 use alloy_primitives::{Address, B256};
 use fjall::{Database, Guard, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use flotilla_gateway::{FinalHeader, History, HistoryError, Listing};
@@ -27,6 +32,8 @@ use std::{ops::RangeInclusive, path::Path};
 
 const VERSION: u32 = 1;
 const SCOPE: &str = "scope";
+/// A scan passes over at most this many versions of one key, which take about as long as a seek.
+const MOST_PASSED: usize = 64;
 const CACHE_BYTES: u64 = 1 << 30;
 
 pub struct Store {
@@ -36,10 +43,14 @@ pub struct Store {
     parts: Keyspace,
     leaves: Keyspace,
     versions: Keyspace,
+    subtrees: Keyspace,
     hashes: Keyspace,
     drops: Keyspace,
     addresses: Keyspace,
 }
+
+/// Paths with their values, in order.
+pub(crate) type Leaves = Vec<(B256, Slice)>;
 
 /// `None` deletes.
 pub(crate) struct Row<'a>(&'a Keyspace, Slice, Option<Slice>);
@@ -50,6 +61,17 @@ fn key(chain: Chain, rest: &[&[u8]]) -> Slice {
 
 fn version_key(chain: Chain, path: &B256, slot: Slot) -> Slice {
     key(chain, &[&path[..], &(!slot).to_be_bytes()])
+}
+
+fn subtree_key(chain: Chain, subtree: u64, slot: Slot) -> Slice {
+    key(chain, &[&subtree.to_be_bytes(), &(!slot).to_be_bytes()])
+}
+
+/// The keys of the leaves, or their versions, whose paths have `bucket` as their first `bits`.
+fn keys_in(chain: Chain, bits: u8, bucket: u64) -> RangeInclusive<Slice> {
+    let first = bucket.unbounded_shl(64 - u32::from(bits));
+    let last = first | u64::MAX >> bits;
+    key(chain, &[&first.to_be_bytes()])..=key(chain, &[&last.to_be_bytes(), &[u8::MAX; 32]])
 }
 
 fn part_key(chain: Chain, slot: Slot, frame: u32) -> Slice {
@@ -73,10 +95,11 @@ impl Store {
     /// `scope` is asked for only if the store is new.
     pub fn open<E: From<Error>>(dir: &Path, scope: impl FnOnce() -> Result<Scope, E>) -> Result<Self, E> {
         // With more workers, one of them spins whenever another is compacting.
-        let database =
-            Database::builder(dir).cache_size(CACHE_BYTES).worker_threads(1).open().map_err(|error| {
-                if matches!(error, fjall::Error::Locked) { Error::InUse } else { error.into() }
-            })?;
+        let open = || Database::builder(dir).cache_size(CACHE_BYTES).worker_threads(1).open();
+        let database = flotilla_chain::open_despite_tear(dir, open).map_err(|error| match error {
+            flotilla_chain::Error::Database(fjall::Error::Locked) => Error::InUse,
+            error => error.into(),
+        })?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default).map_err(Error::from);
         let scopes = keyspace(SCOPE)?;
         let scope = match get::<(u32, String)>(&scopes, SCOPE.as_bytes())? {
@@ -87,6 +110,7 @@ impl Store {
                 let scope = scope()?;
                 let json = serde_json::to_string(&scope).expect("it has string keys");
                 scopes.insert(SCOPE, codec::encode(&(VERSION, json))).map_err(Error::from)?;
+                database.persist(PersistMode::SyncAll).map_err(Error::from)?;
                 scope
             }
         };
@@ -96,6 +120,7 @@ impl Store {
             parts: keyspace("parts")?,
             leaves: keyspace("leaves")?,
             versions: keyspace("versions")?,
+            subtrees: keyspace("subtrees")?,
             hashes: keyspace("hashes")?,
             drops: keyspace("drops")?,
             addresses: keyspace("addresses")?,
@@ -118,12 +143,44 @@ impl Store {
         bits: u8,
         bucket: u64,
     ) -> impl Iterator<Item = Result<(B256, Slice), Error>> {
-        let first = bucket.unbounded_shl(64 - u32::from(bits));
-        let last = first | u64::MAX >> bits;
-        let paths = key(chain, &[&first.to_be_bytes()])..=key(chain, &[&last.to_be_bytes(), &[u8::MAX; 24]]);
         self.leaves
-            .range(paths)
+            .range(keys_in(chain, bits, bucket))
             .map(|row| Ok(row.into_inner().map(|(key, value)| (B256::from_slice(&key[1..]), value))?))
+    }
+
+    /// The leaves of a top subtree, as a slot left them.
+    pub(crate) fn past_leaves(&self, chain: Chain, subtree: u64, slot: Slot) -> Result<Leaves, Error> {
+        let (first, last) = keys_in(chain, SUBTREE_BITS, subtree).into_inner();
+        let mut versions = self.versions.range(first..=last.clone());
+        let (mut leaves, mut passed) = (Leaves::new(), 0);
+        while let Some(row) = versions.next() {
+            let (key, value) = row.into_inner()?;
+            let path = B256::from_slice(&key[1..33]);
+            let is_found = leaves.last().is_some_and(|(found, _)| *found == path);
+            if !is_found && key[33..] >= (!slot).to_be_bytes()[..] {
+                leaves.push((path, value));
+                passed = 0;
+            } else if passed < MOST_PASSED {
+                passed += 1;
+            } else {
+                versions = self
+                    .versions
+                    .range(version_key(chain, &path, if is_found { 0 } else { slot })..=last.clone());
+                passed = 0;
+            }
+        }
+        leaves.retain(|(_, value)| !value.is_empty());
+        Ok(leaves)
+    }
+
+    pub(crate) fn subtree_root(&self, chain: Chain, subtree: u64, slot: Slot) -> Result<B256, Error> {
+        let newest =
+            self.subtrees.range(subtree_key(chain, subtree, slot)..=subtree_key(chain, subtree, 0)).next();
+        value(newest.ok_or(Error::DamagedState(chain))?)
+    }
+
+    pub(crate) fn subtree_row(&self, chain: Chain, subtree: u64, slot: Slot, root: &B256) -> Row<'_> {
+        Row(&self.subtrees, subtree_key(chain, subtree, slot), Some(codec::encode(root).into()))
     }
 
     /// A start that is cut short writes the same rows again.
@@ -143,7 +200,7 @@ impl Store {
                         .flat_map(|leaf| self.state_rows(chain, 0, &key.path(), &leaf)),
                 );
             });
-            self.commit(rows, PersistMode::Buffer)
+            self.commit(rows)
         })?;
         let header = FinalHeader { record: RecordHeader::genesis(&self.scope.params).into(), roots: None };
         self.write(&header, Vec::new()).map(|()| header)
@@ -191,11 +248,12 @@ impl Store {
     pub(crate) fn write(&self, header: &FinalHeader, rows: Vec<Vec<Row>>) -> Result<(), Error> {
         let last =
             Row(&self.headers, header.record.slot().to_be_bytes().into(), Some(codec::encode(header).into()));
-        self.commit(rows.into_iter().flatten().chain([last]), PersistMode::SyncAll)
+        self.commit(rows.into_iter().flatten().chain([last]))
     }
 
-    fn commit<'a>(&self, rows: impl IntoIterator<Item = Row<'a>>, mode: PersistMode) -> Result<(), Error> {
-        let mut batch = self.database.batch().durability(Some(mode));
+    /// Every batch is synced, so that a power cut can tear only the last.
+    pub(crate) fn commit<'a>(&self, rows: impl IntoIterator<Item = Row<'a>>) -> Result<(), Error> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
         for Row(keyspace, key, value) in rows {
             match value {
                 Some(value) => batch.insert(keyspace, key, value),
@@ -234,6 +292,10 @@ impl History for Store {
         Ok(leaf.map_or(Ok(Value::Absent), |leaf| codec::decode(&leaf))?)
     }
 
+    fn prove(&self, chain: Chain, keys: &[Key], slot: Slot) -> Result<Vec<u8>, HistoryError> {
+        Ok(prove(self, chain, keys, slot)?)
+    }
+
     fn locate(&self, Sought { chain, hash, through, .. }: Sought) -> Result<Sighting, HistoryError> {
         let key = key(chain, &[&hash[..]]);
         let mut drops = self.drops.prefix(&key).map(value).collect::<Result<Vec<Location>, _>>()?;
@@ -248,3 +310,6 @@ impl History for Store {
         Ok(self.addresses.range(keys).take(most).map(value).collect::<Result<_, _>>()?)
     }
 }
+
+#[cfg(test)]
+mod tests;

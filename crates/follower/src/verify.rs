@@ -1,10 +1,12 @@
 //! Checks one record, and stores it if it is right.
 
-use crate::{Error, Follower, state::ChainState};
+use crate::{Error, Follower, proof::SUBTREE_BITS, state::ChainState};
 use flotilla_gateway::FinalHeader;
 use flotilla_protocol::{Chain, ChainRoots, Record, RecordHeader, broken_link};
+use flotilla_trie::prefix;
 use flotilla_verifier::{Block, Fault, Invalid, Recovery, RootPair, replay_chain};
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Wrong {
@@ -38,7 +40,11 @@ impl Follower {
             if (before, after) != (witnessed.roots.before, witnessed.roots.after) {
                 return Err(wrong(Wrong::Roots(state.chain)));
             }
-            Ok(((state.chain, links), store.rows(slot, &witnessed.block)?))
+            let writes = witnessed.block.accesses.all().iter().filter(|access| access.write.is_some());
+            let written = BTreeSet::from_iter(writes.map(|access| prefix(&access.path, SUBTREE_BITS)));
+            let mut rows = store.rows(slot, &witnessed.block)?;
+            rows.extend(state.subtree_rows(store, slot, written));
+            Ok(((state.chain, links), rows))
         };
         let (links, rows): (Vec<_>, Vec<_>) =
             self.states.par_iter_mut().with_max_len(1).map(replay).collect::<Result<_, Error>>()?;

@@ -43,6 +43,8 @@ pub trait History: Send + Sync + 'static {
     ) -> Result<Vec<StoredPart>, HistoryError>;
     /// As the slot left it.
     fn value(&self, chain: Chain, key: &Key, slot: Slot) -> Result<Value, HistoryError>;
+    /// The whole chain's witness for a block that would only read these keys, after the slot.
+    fn prove(&self, chain: Chain, keys: &[Key], slot: Slot) -> Result<Vec<u8>, HistoryError>;
     fn locate(&self, sought: Sought) -> Result<Sighting, HistoryError>;
     /// An address's transactions from the place of `first` on: newest first, and then by chain.
     fn listings(&self, address: Address, first: &Listing, most: usize) -> Result<Vec<Listing>, HistoryError>;

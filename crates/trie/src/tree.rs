@@ -98,6 +98,11 @@ impl Tree {
         self.nodes[self.buckets() + bucket]
     }
 
+    /// The roots of the subtrees that lie `depth` levels down, in order. That must not be below the buckets.
+    pub fn level(&self, depth: u8) -> &[B256] {
+        &self.nodes[1 << depth..2 << depth]
+    }
+
     /// Gives some buckets new roots. If one is named twice, the later root stands.
     pub fn set_bucket_roots(&mut self, roots: impl IntoIterator<Item = (usize, B256)>) {
         let mut written = Vec::new();

@@ -9,7 +9,6 @@ use flotilla_protocol::{
 };
 use flotilla_trie::{Accesses, combine};
 use flotilla_view::FetchError;
-use futures::future::try_join_all;
 use serde::Serialize;
 use serde_json::{json, value::RawValue};
 use std::{
@@ -120,19 +119,15 @@ impl Api {
 
         let storage = words.iter().map(|word| Key::Storage(address, *word));
         let keys = Vec::from_iter(storage.chain([Key::Account(address)]));
-        let (shards, accesses) = (self.mirror.shards()?, Accesses::reading(&keys));
-        let prove = async |shard: Shard| {
-            let witness = shards.prove(&Prove { shard, slot, keys: keys.clone() }).await?;
-            hold(witness.len()).map(|()| (shard, Bytes::from(witness)))
-        };
-        let witnesses = try_join_all(shards.of_chain(chain).map(prove)).await?;
+        let accesses = Accesses::reading(&keys);
+        let witnesses = self.mirror.source.prove(chain, keys, slot).await?;
         let check = move || {
             let verify =
                 |(shard, witness): &(Shard, Bytes)| flotilla_trie::verify(*shard, witness, &accesses);
             let read =
                 witnesses.iter().map(verify).collect::<Result<Vec<_>, _>>().map_err(RpcError::unavailable)?;
             if combine(&Vec::from_iter(read.iter().map(|read| read.before))) != root {
-                return Err(RpcError::unavailable("a chain node gave a false proof"));
+                return Err(RpcError::unavailable("the stored state gave a false proof"));
             }
 
             let values: HashMap<_, _> = read.into_iter().flat_map(|read| read.old).collect();

@@ -139,7 +139,7 @@ impl Mirror {
     }
 
     pub fn shards(&self) -> Result<&flotilla_view::Shards, RpcError> {
-        let absent = || RpcError::Execution("a follower serves no proofs or witnesses: ask a gateway".into());
+        let absent = || RpcError::Execution("a follower serves no witnesses: ask a gateway".into());
         self.source.view().map(SharedView::shards).ok_or_else(absent)
     }
 

@@ -1,15 +1,18 @@
 //! Where the final slots that the ledger does not hold come from.
 
 use crate::{
+    clients::hold,
     error::RpcError,
     history::{FinalHeader, History, HistoryError},
 };
+use alloy_primitives::Bytes;
 use flotilla_log::LogClient;
 use flotilla_protocol::{
-    Chain, ChainSet, Record, RecordHeader, Slot, Value,
-    rpc::shard::{Parts, Sighting, Sought, StoredPart},
+    Chain, ChainSet, Key, Record, RecordHeader, Shard, Slot, Value,
+    rpc::shard::{Parts, Prove, Sighting, Sought, StoredPart},
 };
 use flotilla_view::{ChainKey, SharedView};
+use futures::future::try_join_all;
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -93,6 +96,29 @@ impl Source {
         match self {
             Self::Cluster(_, view) => Ok(view.shards().locate(sought).await?),
             Self::Local(local) => local.read(ChainSet::only(sought.chain), move |it| it.locate(sought)).await,
+        }
+    }
+
+    /// A witness for reading these keys from each of the chain's shards, which is [held](hold).
+    pub async fn prove(
+        &self,
+        chain: Chain,
+        keys: Vec<Key>,
+        slot: Slot,
+    ) -> Result<Vec<(Shard, Bytes)>, RpcError> {
+        let held = |shard, witness: Bytes| hold(witness.len()).map(|()| (shard, witness));
+        match self {
+            Self::Cluster(_, view) => {
+                let prove = async |shard| {
+                    held(shard, view.shards().prove(&Prove { shard, slot, keys: keys.clone() }).await?.into())
+                };
+                try_join_all(view.shards().of_chain(chain).map(prove)).await
+            }
+            Self::Local(local) => {
+                let witness =
+                    local.read(ChainSet::only(chain), move |it| it.prove(chain, &keys, slot)).await?;
+                Ok(vec![held(Shard { chain, bits: 0, index: 0 }, witness.into())?])
+            }
         }
     }
 
