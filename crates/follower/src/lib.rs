@@ -93,7 +93,7 @@ impl Follower {
         let load = |chain: Chain| {
             let state = ChainState::load(&store, chain)?;
             if newest.record.slot() == 0 {
-                store.commit(state.subtree_rows(&store, 0, 0..1 << proof::SUBTREE_BITS))?;
+                store.databases.commit(state.subtree_rows(&store, 0, 0..1 << proof::SUBTREE_BITS))?;
             }
             let is_whole =
                 newest.roots.as_ref().is_none_or(|roots| roots[chain.index()].after == state.root());

@@ -1,8 +1,9 @@
-//! All history in one database. Numbers in keys are big-endian, and `!` marks those that sort newest first.
+//! All history. Numbers in keys are big-endian, and `!` marks those that sort newest first.
 //!
-//! | Keyspace | Key | Value |
+//! | Table | Key | Value |
 //! |---|---|---|
-//! | `scope` | `scope` | The store's version, and its [`Scope`] as JSON |
+//! | `notes` | `scope` | The store's version, and its [`Scope`] as JSON |
+//! | `notes` | `begun` | The newest slot that may have rows, and its record's hash |
 //! | `headers` | slot | [`FinalHeader`]. The last is the newest slot that is stored whole. |
 //! | `parts` | chain, slot, frame | [`StoredPart`] |
 //! | `leaves` | chain, path | The newest value, unless it is absent |
@@ -12,13 +13,19 @@
 //! | `drops` | chain, hash, slot, frame, number | The [`Location`] that lists it as dropped |
 //! | `addresses` | address, !slot, !frame, !rank, chain | [`Listing`] |
 
+mod tables;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use tables::Row;
+
 use crate::{
     Error, Scope,
     parties::parties,
     proof::{SUBTREE_BITS, prove},
 };
 use alloy_primitives::{Address, B256};
-use fjall::{Database, Guard, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use fjall::{Guard, Keyspace, Slice};
 use flotilla_gateway::{FinalHeader, History, HistoryError, Listing};
 use flotilla_protocol::{
     Chain, ChainSet, Key, RecordHash, RecordHeader, Slot, Totals, Value, codec,
@@ -29,31 +36,30 @@ use flotilla_verifier::Block;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use std::{ops::RangeInclusive, path::Path};
+use tables::{Databases, Group, Table};
 
 const VERSION: u32 = 1;
 const SCOPE: &str = "scope";
+const BEGUN: &str = "begun";
 /// A scan passes over at most this many versions of one key, which take about as long as a seek.
 const MOST_PASSED: usize = 64;
-const CACHE_BYTES: u64 = 1 << 30;
 
 pub struct Store {
     pub scope: Scope,
-    database: Database,
-    headers: Keyspace,
-    parts: Keyspace,
-    leaves: Keyspace,
-    versions: Keyspace,
-    subtrees: Keyspace,
-    hashes: Keyspace,
-    drops: Keyspace,
-    addresses: Keyspace,
+    pub(crate) databases: Databases,
+    notes: Table,
+    headers: Table,
+    parts: Table,
+    leaves: Table,
+    versions: Table,
+    subtrees: Table,
+    hashes: Table,
+    drops: Table,
+    addresses: Table,
 }
 
 /// Paths with their values, in order.
 pub(crate) type Leaves = Vec<(B256, Slice)>;
-
-/// `None` deletes.
-pub(crate) struct Row<'a>(&'a Keyspace, Slice, Option<Slice>);
 
 fn key(chain: Chain, rest: &[&[u8]]) -> Slice {
     [&[&[chain.number()][..]], rest].concat().concat().into()
@@ -94,37 +100,35 @@ fn get<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> Result<Option<T>
 impl Store {
     /// `scope` is asked for only if the store is new.
     pub fn open<E: From<Error>>(dir: &Path, scope: impl FnOnce() -> Result<Scope, E>) -> Result<Self, E> {
-        // With more workers, one of them spins whenever another is compacting.
-        let open = || Database::builder(dir).cache_size(CACHE_BYTES).worker_threads(1).open();
-        let database = flotilla_chain::open_despite_tear(dir, open).map_err(|error| match error {
-            flotilla_chain::Error::Database(fjall::Error::Locked) => Error::InUse,
-            error => error.into(),
-        })?;
-        let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default).map_err(Error::from);
-        let scopes = keyspace(SCOPE)?;
-        let scope = match get::<(u32, String)>(&scopes, SCOPE.as_bytes())? {
+        let databases = Databases::open(dir)?;
+        let notes = databases.table(Group::State, "notes")?;
+        let scope = match get::<(u32, String)>(&notes, SCOPE.as_bytes())? {
             Some((version, json)) => {
                 serde_json::from_str(&json).ok().filter(|_| version == VERSION).ok_or(Error::Version)?
             }
             None => {
                 let scope = scope()?;
                 let json = serde_json::to_string(&scope).expect("it has string keys");
-                scopes.insert(SCOPE, codec::encode(&(VERSION, json))).map_err(Error::from)?;
-                database.persist(PersistMode::SyncAll).map_err(Error::from)?;
+                databases.commit([Row(
+                    &notes,
+                    SCOPE.into(),
+                    Some(codec::encode(&(VERSION, json)).into()),
+                )])?;
                 scope
             }
         };
         Ok(Self {
             scope,
-            headers: keyspace("headers")?,
-            parts: keyspace("parts")?,
-            leaves: keyspace("leaves")?,
-            versions: keyspace("versions")?,
-            subtrees: keyspace("subtrees")?,
-            hashes: keyspace("hashes")?,
-            drops: keyspace("drops")?,
-            addresses: keyspace("addresses")?,
-            database,
+            headers: databases.table(Group::State, "headers")?,
+            parts: databases.table(Group::Blocks, "parts")?,
+            leaves: databases.table(Group::State, "leaves")?,
+            versions: databases.table(Group::Versions, "versions")?,
+            subtrees: databases.table(Group::Versions, "subtrees")?,
+            hashes: databases.table(Group::Blocks, "hashes")?,
+            drops: databases.table(Group::Blocks, "drops")?,
+            addresses: databases.table(Group::Addresses, "addresses")?,
+            notes,
+            databases,
         })
     }
 
@@ -200,7 +204,7 @@ impl Store {
                         .flat_map(|leaf| self.state_rows(chain, 0, &key.path(), &leaf)),
                 );
             });
-            self.commit(rows)
+            self.databases.commit(rows)
         })?;
         let header = FinalHeader { record: RecordHeader::genesis(&self.scope.params).into(), roots: None };
         self.write(&header, Vec::new()).map(|()| header)
@@ -244,23 +248,20 @@ impl Store {
         Ok(rows)
     }
 
-    /// Stores a slot, wholly or not at all.
+    /// Stores a slot. A crash may leave some of its rows without its header, so no other record may then take its place.
     pub(crate) fn write(&self, header: &FinalHeader, rows: Vec<Vec<Row>>) -> Result<(), Error> {
+        self.begin(&header.record)?;
         let last =
             Row(&self.headers, header.record.slot().to_be_bytes().into(), Some(codec::encode(header).into()));
-        self.commit(rows.into_iter().flatten().chain([last]))
+        self.databases.commit(rows.into_iter().flatten().chain([last]))
     }
 
-    /// Every batch is synced, so that a power cut can tear only the last.
-    pub(crate) fn commit<'a>(&self, rows: impl IntoIterator<Item = Row<'a>>) -> Result<(), Error> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
-        for Row(keyspace, key, value) in rows {
-            match value {
-                Some(value) => batch.insert(keyspace, key, value),
-                None => batch.remove(keyspace, key),
-            }
+    fn begin(&self, record: &RecordHeader) -> Result<(), Error> {
+        let begun = (record.slot(), record.hash());
+        match get::<(Slot, RecordHash)>(&self.notes, BEGUN.as_bytes())? {
+            Some((slot, hash)) if slot == begun.0 && hash != begun.1 => Err(Error::OtherHistory(slot)),
+            _ => self.databases.commit([Row(&self.notes, BEGUN.into(), Some(codec::encode(&begun).into()))]),
         }
-        Ok(batch.commit()?)
     }
 }
 
@@ -310,6 +311,3 @@ impl History for Store {
         Ok(self.addresses.range(keys).take(most).map(value).collect::<Result<_, _>>()?)
     }
 }
-
-#[cfg(test)]
-mod tests;

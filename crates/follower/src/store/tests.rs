@@ -15,10 +15,10 @@ fn chain() -> Chain {
 fn a_power_cut_that_tears_the_last_batch_loses_only_that() {
     let (dir, paths) = (tempfile::tempdir().unwrap(), [0xa1, 0xb2].map(B256::repeat_byte));
     let store = open(dir.path()).unwrap();
-    paths.iter().for_each(|path| store.commit(store.state_rows(chain(), 1, path, &[7])).unwrap());
+    paths.iter().for_each(|path| store.databases.commit(store.state_rows(chain(), 1, path, &[7])).unwrap());
     assert!(matches!(open(dir.path()), Err(Error::InUse)));
     drop(store);
-    let journal = dir.path().join("0.jnl");
+    let journal = dir.path().join("state/0.jnl");
     let mut bytes = fs::read(&journal).unwrap();
     let at = bytes.windows(32).position(|path| path == paths[1]).unwrap();
     bytes[at..][..32].fill(0);
@@ -46,7 +46,7 @@ fn past_leaves_are_right_however_many_versions_they_have() {
         let writes = periods.iter().filter_map(|period| written(*period, slot));
         rows.extend(writes.flat_map(|(path, value)| store.state_rows(chain(), slot, &path, &value)));
     }
-    store.commit(rows).unwrap();
+    store.databases.commit(rows).unwrap();
 
     for slot in slots {
         let newest =
@@ -54,4 +54,17 @@ fn past_leaves_are_right_however_many_versions_they_have() {
         let expected = Vec::from_iter(newest.filter(|(_, value)| !value.is_empty()));
         assert_eq!(store.past_leaves(chain(), 0, slot).unwrap(), expected, "slot {slot}");
     }
+}
+
+#[test]
+fn a_slot_that_was_cut_short_can_be_finished_only_with_the_same_record() {
+    let dir = tempfile::tempdir().unwrap();
+    let [begun, other] = [1, 2].map(|chains| FinalHeader {
+        record: RecordHeader::genesis(&Params { chains, ..Params::default() }).into(),
+        roots: None,
+    });
+    open(dir.path()).unwrap().begin(&begun.record).unwrap();
+    let store = open(dir.path()).unwrap();
+    assert!(matches!(store.write(&other, Vec::new()), Err(Error::OtherHistory(0))));
+    store.write(&begun, Vec::new()).unwrap();
 }
