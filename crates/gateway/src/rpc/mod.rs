@@ -9,6 +9,7 @@
 mod backlog;
 mod batch;
 mod compression;
+mod intake;
 mod listener;
 #[cfg(test)]
 mod listener_tests;

@@ -11,6 +11,7 @@
 
 use super::{
     Answer, answer,
+    intake::Intake,
     wire::{Ended, Stream, Wire},
 };
 use crate::{
@@ -40,7 +41,7 @@ use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body
 
 const QUEUED_NOTIFICATIONS: usize = 1024;
 /// The most messages that one round reads. It may finish twice as many calls, so that those never pile up.
-const BURST: usize = 256;
+pub(super) const BURST: usize = 256;
 /// A socket with a backlog lets other tasks run this often.
 pub(super) const TURN: Duration = Duration::from_millis(2);
 /// One that is being refused for load lets requests gather this long. A write costs more than several refusals.
@@ -84,23 +85,24 @@ pub async fn serve(
     let readers = api.workers.readers.clone();
     let client =
         Arc::new(Client::new(api, connection.clone(), origin, chain, Some(Subscriptions::new(pushes))));
-    let watched = client.clone();
-    let conversation = async move { connection.until_evicted(converse(wire, &client, queue)).await };
+    let (watched, intake) = (client.clone(), Intake::new(readers.intake.clone()));
+    let conversation = async move { connection.until_evicted(converse(wire, &client, queue, intake)).await };
     readers.host(Box::pin(conversation), move || watched.has_sent()).await;
 }
 
-async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Push>) {
+async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Push>, mut intake: Intake) {
     let (mut pausable, mut reads) = (FuturesUnordered::new(), FuturesUnordered::new());
     // The size of the messages in those, each counted as at least a call's usual share of the limit.
     let (mut load, mut charge) = (0, client.connection.charge(0));
     // Pending only if no part had anything to do, and then each has arranged to be woken.
-    let mut round = |cx: &mut Context| -> Poll<Result<bool, Ended>> {
+    let mut round = |cx: &mut Context, intake: &mut Intake| -> Poll<Result<bool, Ended>> {
         let (mut read, mut finished, mut has_refused) = (0, 0, false);
         client.set_backlogged(!wire.backlog.takes_sends());
         let is_within_share = load == 0 || client.connection.is_within_share();
         // A few compressed bytes can be a long request, and what a round reads is counted only after it.
         let most = limits::SOCKET_BYTES.min(load + limits::REQUEST_BYTES);
-        while read < BURST
+        let allowance = intake.allowance(cx, client.has_sent());
+        while read < allowance
             && is_within_share
             && load < most
             && !wire.backlog.is_full()
@@ -131,17 +133,22 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
             }
         }
         charge.resize(load);
+        intake.took(read, allowance, client.has_sent());
         let mut pushed = Vec::new();
         if wire.pushed < BURST && pushes.poll_recv_many(cx, &mut pushed, BURST).is_ready() {
             finished += pushed.len();
             pushed.into_iter().for_each(|push| wire.push(push));
         }
         let written = wire.write(cx)?;
-        let may_rest = has_refused && read < BURST && finished < 2 * BURST;
+        let may_rest = has_refused && read < allowance && finished < 2 * BURST;
         if read + finished + written > 0 { Poll::Ready(Ok(may_rest)) } else { Poll::Pending }
     };
     let mut turn_began = Instant::now();
-    while let Ok(may_rest) = poll_fn(&mut round).await {
+    while let Ok(may_rest) = poll_fn(|cx| round(cx, &mut intake)).await {
+        if let Some(_turn) = intake.turn.take() {
+            tokio::task::yield_now().await;
+            turn_began = Instant::now();
+        }
         if may_rest {
             sleep(REST).await;
             turn_began = Instant::now();

@@ -4,12 +4,19 @@
 //! the sockets that send nor the gateway's own links to the log and the builder.
 
 use futures::future::BoxFuture;
-use std::{future::poll_fn, io, task::Poll};
-use tokio::runtime::{Builder, Runtime};
+use std::{future::poll_fn, io, sync::Arc, task::Poll};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::Semaphore,
+};
 use tokio_util::task::AbortOnDropHandle;
 
-/// `None` only while it is dropped.
-pub struct Readers(Option<Runtime>);
+pub struct Readers {
+    /// `None` only while it is dropped.
+    runtime: Option<Runtime>,
+    /// Turns to take in a burst of requests.
+    pub intake: Arc<Semaphore>,
+}
 
 impl Readers {
     pub fn start(threads: usize) -> io::Result<Self> {
@@ -18,11 +25,11 @@ impl Readers {
             .thread_name("readers")
             .enable_all()
             .build()?;
-        Ok(Self(Some(runtime)))
+        Ok(Self { runtime: Some(runtime), intake: Semaphore::new(threads).into() })
     }
 
     pub fn spawn<F: Future<Output: Send> + Send + 'static>(&self, work: F) -> AbortOnDropHandle<F::Output> {
-        AbortOnDropHandle::new(self.0.as_ref().expect("it is running").spawn(work))
+        AbortOnDropHandle::new(self.runtime.as_ref().expect("it is running").spawn(work))
     }
 
     /// Runs `work` here until it `has_sent`, and from then on in the caller's task.
@@ -41,7 +48,7 @@ impl Readers {
 
 impl Drop for Readers {
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
@@ -49,7 +56,6 @@ impl Drop for Readers {
 mod tests {
     use super::*;
     use parking_lot::Mutex;
-    use std::sync::Arc;
 
     #[tokio::test]
     async fn work_leaves_once_it_has_sent() {
