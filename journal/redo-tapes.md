@@ -1,5 +1,7 @@
 # Reusing results in a redo
 
+**Reuse has since been [removed](redo-without-reuse.md).**
+
 It builds what [redo-reuse.md](redo-reuse.md) measured. The aim was 300,000 redone in 1 s, or 2 s at full size.
 **It is missed, and no run yet shows reuse to be faster.** Every figure is of one run, and none is from a quiet machine.
 

@@ -42,9 +42,7 @@ Timed alternately, d83d4f6 against 97b9237, three runs each on 32 cores, with no
 | An outcome for a revoked transaction's send (K37) | It will run, so it must not be refused. A redo has [no bound](K17-redo-has-no-bound.md) unless it drops valid work. | `known_k37_…` |
 | Every refusal in 100 ms, while serving what can end in time (K40, K41, K44, K45) | At 100 ms, a read that will come at 200 ms looks like one that never will. Either both are refused, or one is refused late. | `known_k40_k45_…` |
 
-A better estimate could refuse more of a steady cold backlog on arrival, and a faster redo would shorten K33, K35 and K39. Neither is impossible, and neither was tried: `known_k33_…` and `known_k41_…`.
-K35 and K39 are rates on real cores, and a test in counted time would show only the costs that it assumed. `known_k39_…` shows one of K39's causes: a rejection clears the view, so final keys are fetched again.
-Its other cause, the replay, is what makes that redo safe. K35 has no expected failure, as no cause but speed is known. `known_k37_…` shows the late outcome that any long redo gives, but makes it long with cold keys and not with volume.
+A better estimate could refuse more of a steady cold backlog on arrival, which was not tried (`known_k41_…`). [Redo without reuse](../redo-without-reuse.md) has what is left of K33, K35 and K39.
 
 ## The loosened load tests (K63)
 

@@ -8,7 +8,7 @@ fn walks() -> Vec<(Arc<Transaction>, u64)> {
 
 #[test]
 #[should_panic(expected = "K17:")]
-fn known_k17_a_redo_of_calls_whose_cold_keys_all_follow_from_each_other_ends_in_seventeen_seconds() {
+fn known_k17_k33_a_redo_of_calls_whose_cold_keys_all_follow_from_each_other_ends_in_seventeen_seconds() {
     let owed = walks();
     let mut bench = redo_on(Bench::with(Executor::counting), &owed);
     bench.run_for(17.0);
