@@ -45,10 +45,8 @@ const WORK_PER_THREAD: Duration = Duration::from_micros(1000);
 /// A helper does not wait to build so few chunks' receipts. The call would then have to wake it, which takes longer.
 const FEW_CHUNKS: usize = 2;
 const RERUNS_PER_THREAD: usize = 6;
-/// What a guess takes when programs cover it.
-pub const USUAL_GUESS_TIME: Duration = Duration::from_micros(10);
-/// Slower guesses come in chunks of about this long. The committer waits for the first, and for any that it takes on.
-const SHORT_CHUNK_TIME: Duration = Duration::from_micros(200);
+/// What a chunk takes when programs cover it.
+const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
 const CHUNK_TIME: Duration = Duration::from_millis(2);
 
@@ -66,9 +64,7 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    /// A guess is expected to take `each`.
-    pub fn split(transactions: &'a [Arc<Transaction>], each: Duration) -> Vec<Self> {
-        let most = SHORT_CHUNK_TIME.div_duration_f32(each) as usize;
+    pub fn split(transactions: &'a [Arc<Transaction>]) -> Vec<Self> {
         let chunk = |start, transactions| Self {
             start,
             transactions,
@@ -81,7 +77,7 @@ impl<'a> Chunk<'a> {
         while let rest @ [first, ..] = &transactions[start..] {
             // Only the first is looked at, since none is in this core's cache.
             let fitting = HEAVY_CHUNK.1 / first.envelope.gas_limit().max(1);
-            let len = (fitting as usize).min(most).clamp(HEAVY_CHUNK.0, CHUNK).min(rest.len());
+            let len = (fitting as usize).clamp(HEAVY_CHUNK.0, CHUNK).min(rest.len());
             chunks.push(chunk(start, &rest[..len]));
             start += len;
         }
@@ -147,8 +143,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             threads: if schedule.len() > 0 {
                 usize::MAX
             } else {
-                let offered = chunks.last().map_or(0, |last| last.start + last.transactions.len());
-                threads_for(offered, setting.guess_time).max(1) + lines.len().min(1)
+                threads_for(chunks.len(), USUAL_CHUNK_TIME).max(1) + lines.len().min(1)
             },
             schedule,
             chunks,
@@ -354,10 +349,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let guesses = Mutex::new((chunk.transactions.iter().enumerate().map(guess).collect(), verdicts));
         chunk.findings.get_or_init(|| (thread, findings));
         chunk.guesses.get_or_init(|| guesses);
-        let took = clock.now() - started;
-        // A thread that has lost its core shows little.
-        scratch.guessed = (scratch.guessed.0 + starts.len() as u32, scratch.guessed.1 + took.min(CHUNK_TIME));
-        Some(took)
+        Some(clock.now() - started)
     }
 
     /// Guesses those of a chunk's transactions that are to be forecast, and gives their places in it.

@@ -52,8 +52,6 @@ pub struct Scratch {
     pub trail: Trail,
     pub sums: Sums,
     pub entries: Entries,
-    /// How many transactions it has guessed in this call, and in how long.
-    pub guessed: (u32, Duration),
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
     spares: Vec<(Findings, Verdicts)>,
     spare_trails: Vec<Trail>,
@@ -160,8 +158,6 @@ pub struct Setting<'a, S> {
     pub aside: HashSet<TxHash>,
     /// The call's limit.
     pub time: Duration,
-    /// What a guess is expected to take.
-    pub guess_time: Duration,
     pub deadlines: Deadlines,
     pub options: Options,
     /// Whether others may pass a transaction that is throttled.

@@ -34,7 +34,7 @@ use crate::{
 };
 use alloy_primitives::TxHash;
 use aside::Aside;
-use call::{Call, Chunk, USUAL_GUESS_TIME};
+use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
 use contention::Contention;
 
@@ -71,8 +71,6 @@ pub struct Parallel {
     /// By root, since the last review.
     tallies: Vec<Tally>,
     calls: u64,
-    /// The mean of the last call that made guesses.
-    guess_time: Duration,
     pub guide: Guide,
     aside: Aside,
     shares: Shares,
@@ -108,7 +106,6 @@ impl Parallel {
             lessons: Lessons::start()?,
             tallies: Vec::new(),
             calls: 0,
-            guess_time: USUAL_GUESS_TIME,
             guide: Guide::default(),
             aside: Aside::start(options.threads.get())?,
             shares: Shares::default(),
@@ -220,7 +217,6 @@ impl Parallel {
             forecast: &contention.forecast,
             uncovered: &contention.uncovered,
             time: limits.time,
-            guess_time: if isolate { self.guess_time } else { USUAL_GUESS_TIME },
             deadlines: roll.deadlines.clone(),
             options: *options,
             is_scheduled,
@@ -228,10 +224,8 @@ impl Parallel {
         };
         scratch.iter_mut().for_each(|scratch| scratch.get_mut().sums.clear());
         let (notes, buffers, postponed) = (Notes::default(), Buffers::default(), Postponed::default());
-        let (chunks, cells) = (
-            Chunk::split(transactions, setting.guess_time),
-            Cells::with_capacity(USUAL_KEYS * transactions.len()),
-        );
+        let (chunks, cells) =
+            (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer {
             setting: &setting,
             cells,
@@ -249,11 +243,6 @@ impl Parallel {
         let (changes, roll, notes) =
             Call::new(&setting, pool, &chunks, &schedule, &self.lines, &postponed).run(scratch, committer);
         let others = Chunk::join(chunks, scratch);
-        let (counts, times): (Vec<_>, Vec<_>) =
-            scratch.iter_mut().map(|scratch| std::mem::take(&mut scratch.get_mut().guessed)).unzip();
-        if let Some(mean) = times.iter().sum::<Duration>().checked_div(counts.iter().sum()) {
-            self.guess_time = mean.max(USUAL_GUESS_TIME);
-        }
         let (report, garbage) = schedule.finish();
         self.stats.postponed += notes.postponed.included.len() as u64;
         self.setbacks.next_call(&notes.postponed);
