@@ -21,7 +21,8 @@ Once the sum passed 2.3 slots, the builder's pace divided the last verdicts' gas
 |---|---|
 | A higher target delay | Not built. Verifiers would be further behind in every real overload. |
 | Keep the best rate that timely verdicts showed in the last ten slots, as BBR keeps its best delivery rate | A threefold surge put verifiers nine slots behind, and not eight. |
-| The same, unless the waiting slots are over 1.25 times that large, or three late verdicts each took longer | **Kept** |
+| The same, unless the waiting slots are over 1.25 times that large, or three late verdicts each took longer | The pace was still on, so a builder could not work off a backlog. One run refused 693 sends. |
+| Leave the pace off under those same conditions | **Kept.** It gives the same figures in the model. |
 
 In the model of `lanes/tests/pace.rs`, with only the pace changed:
 
@@ -35,14 +36,15 @@ In the model of `lanes/tests/pace.rs`, with only the pace changed:
 The last two rows are the price: a real loss of capacity is acted on later.
 
 ## In a cluster
-`bench --zones 3`, with the mix of `rolling-upgrade.toml` and a `lose_zone` fault. The changes were not timed apart.
+`bench --zones 3`, with the mix of `rolling-upgrade.toml` and a `lose_zone` fault. The changes were not timed apart. These runs had the second and third options for the pace.
 
 | Run | Before: refused for `verification`; most slots behind | After |
 |---|---|---|
 | 10,000 tx/s, lost for 8 s, 16 cores of a busy machine | 5,846; 6 | 0; 2 |
+| The same with another seed | 0; 2 | 693; 3 |
 | 40,000 tx/s, lost for 4 s, 32 quiet cores, three runs each | 0; 3 | 0; 3 |
 
-So a short loss on a quiet machine stayed under the limit before too. One more run of the new code was overloaded from its first second by other work on the machine. It broke time limits, and refused nothing for `verification`.
+So the timeouts alone stay under the limit. They pass it when cores are short as well, and these runs are too few and too noisy to measure the gain. One more run of the new code was overloaded from its first second by other work on the machine. It broke time limits, and refused nothing for `verification`.
 
 At first every read from log nodes shunned for longer. A follower fetches what a shunned node pushes as well, so only bulk reads now do.
 

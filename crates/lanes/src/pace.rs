@@ -6,8 +6,8 @@
 //! A slot passes several stages on its way to a verdict, and they overlap with those of other slots. So a verdict that
 //! takes two slots is no sign of overload. The pace holds that delay to [`TARGET_DELAY`].
 //!
-//! A lost or restarted node delays a few verdicts, and leaves the verifiers as fast as they were. So the rate that they
-//! lately showed with timely verdicts stands, until later verdicts show that they are falling further behind.
+//! A lost or restarted node delays a few verdicts, and leaves the verifiers as fast as they were. So the pace stays off
+//! under a load that they lately kept up with, until verdicts show that they are falling further behind.
 
 use crate::Tuning;
 use flotilla_protocol::Slot;
@@ -22,10 +22,8 @@ const TARGET_DELAY: f64 = 2.3;
 const RESPONSE: f64 = 5.0;
 /// Verifiers' rate is measured over this many verdicts.
 const SAMPLES: usize = 4;
-/// A rate that timely verdicts showed stands for this many slots,
+/// A rate that timely verdicts showed stands for this many slots.
 const PROOF_SLOTS: u32 = 10;
-/// with this margin for an uneven load.
-const PROOF_MARGIN: f64 = 1.05;
 /// A load of over this many times that rate is a surge.
 const SURGE: f64 = 1.25;
 /// The pace is lifted once it has held nothing back for this many slots.
@@ -119,12 +117,11 @@ impl Pace {
         }
     }
 
-    /// Zero if the slots that wait are so much larger that their size may be why they are late.
-    fn proven_rate(&self) -> f64 {
-        let proven = self.proven.iter().map(|(_, rate)| rate * PROOF_MARGIN).fold(0.0, f64::max);
+    /// Whether verifiers have lately kept up with slots of about the size of those that wait.
+    fn is_load_proven(&self) -> bool {
+        let proven = self.proven.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
         let waiting: u64 = self.unverified.iter().map(|(_, gas, _)| gas).sum();
-        let usual = proven * self.slot_time.as_secs_f64() * self.unverified.len() as f64;
-        if waiting as f64 > SURGE * usual { 0.0 } else { proven }
+        waiting as f64 <= SURGE * proven * self.slot_time.as_secs_f64() * self.unverified.len() as f64
     }
 
     /// The gas a second of the last verdicts, if each took this `time`.
@@ -150,8 +147,8 @@ impl Pace {
         // That is too low just after a rise in load, while the stages fill. A slot that is nearly on time shows more.
         let timely = gas as f64 / self.slot_time.as_secs_f64() * (TARGET_DELAY / delay).min(1.0).powi(8);
         let share = (1.0 + (TARGET_DELAY - delay) / RESPONSE).clamp(0.7, 1.1);
-        let is_behind = oldest.is_some() && delay > TARGET_DELAY;
-        Some(((shown.max(timely) * share).max(self.proven_rate()).max(self.tuning.least_pace), is_behind))
+        let is_behind = oldest.is_some() && delay > TARGET_DELAY && (self.is_on() || !self.is_load_proven());
+        Some(((shown.max(timely) * share).max(self.tuning.least_pace), is_behind))
     }
 
     /// How much gas the next frame's transactions may ask for. The last may go over.

@@ -81,6 +81,13 @@ fn a_stall_of_any_length_up_to_an_outage_refuses_nothing() {
 }
 
 #[test]
+fn a_small_backlog_is_served_during_a_stall() {
+    let offered = |slot| if slot == 12 { CAPACITY * 8 / 10 } else { CAPACITY * 6 / 10 };
+    let slots = run(3, offered, |slot| !(10..12).contains(&slot));
+    assert!((0..).zip(&slots).all(|(slot, (served, _))| *served == offered(slot)), "{slots:?}");
+}
+
+#[test]
 fn verifiers_that_lose_half_their_capacity_for_good_get_less_work() {
     let slots = run_at(1, |_| CAPACITY * 8 / 10, |slot| if slot < 10 { CAPACITY } else { CAPACITY / 2 });
     assert!(slots.iter().all(|(_, lag)| *lag <= 7), "{slots:?}");
