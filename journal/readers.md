@@ -17,6 +17,44 @@ These 20 s runs shared a saturated machine, and all missed the conditions. In th
 
 The first run spent about 16% of the gateway's time refusing connections, as each refusal scanned all the others. In the first two, queued reads also shared threads with sends. The last two runs have counts by address, and a runtime for sockets that only read. Neither change's gain has been measured.
 
+## More reads than a gateway can serve
+
+After a reorg [on separate machines](ceiling-on-machines.md), a gateway refused about 190,000 reads a second, and in the end served under 1,000. Its runtime's four threads were busy with refusals. A read waits for the runtime about seven times, and each wait lasted a 2 ms turn of every busy socket. This is receive livelock.
+
+On two shared cores, offered 200,000 reads a second, with one noisy run each:
+
+| | Served a second |
+|---|---|
+| Before | under 1 |
+| Refusals that allocate no future and start no task, and an ordered queue of jobs | 20,000, with almost no calls or cold keys |
+| Also, one socket for each thread takes in a burst, and then lets other work run | 43,000, of all kinds |
+
+The guess that cheap refusals alone would do was wrong: one still costs about 5 µs, against 14 for a read. The queue of jobs was not timed alone. Refusing by waiting time was not built: at those costs, half as many reads again would lose a third of the capacity. So what a gateway has no time to parse waits in the busy sockets' own connections.
+
+These ran alternately on a quiet 32-core EPYC without IFMA, with Tidewater's mix, 100,000 users, no cold state and 1 s slots. One 8-core gateway had all the readers and a third of the sends. The histories were not checked. Served reads include those answered in the 5 s after the load, so the second case's are no sustained rate.
+
+| | 62dfc140 | With all three changes |
+|---|---|---|
+| **16,000 sockets, 100,000 reads and 40,000 tx a second, for 15 s** | | |
+| Reads served, % | 75, 95, 89 | 98.7, 99.5, 99.6 |
+| Reads' p50, ms | 342, 144, 215 | 210, 151, 185 |
+| Pushes' p99 | 706, 241, 340 | 168, 133, 182 |
+| Receipts' p99 | 155, 44, 42 | 57, 38, 45 |
+| Peak memory, GB | 2.2 | 2.2 |
+| **4,000 sockets, 600,000 reads and 10,000 tx a second, for 6 s** | | |
+| Reads served, % | 34, 56, 56 | 76, 83, 74 |
+| Reads' p50, ms | never; 2,090; 1,989 | 4,363; 3,896; 4,577 |
+| Pushes' p99 | 7,108; 1,828; 2,067 | 71, 70, 87 |
+| Slowest receipt | 3,726; 4,267; 4,994 | 195, 255, 202 |
+
+The cost is that the busy sockets wait twice as long. HTTP requests, and reads on sockets that also send, take no such turns and share the senders' threads. The reorg has not been repeated on separate machines.
+
+A read's 20 s also ran while it waited for its own client. On one core, 80 of a socket's 100 large receipts timed out. Stopping the clock would let slow clients keep the gateway's turns, so such a read gives up its turn and starts again.
+
 ## The follower
 
-It keeps its chains' whole state, makes each block's witness, and runs the verifier's replay, so it does not depend on witnesses that the network prunes. It serves its store through the gateway's own methods, which needed five kinds of lookup; a second implementation of the API would have drifted. Its rate and memory have not been measured.
+It keeps its chains' whole state, makes each block's witness, and runs the verifier's replay, so it does not depend on witnesses that the network prunes. It serves its store through the gateway's own methods, which needed five kinds of lookup; a second implementation of the API would have drifted.
+
+One thread inserted all of a slot's rows, at 23 µs a transaction, while the rest took 10 µs on eight cores. The rows are now sorted and written to four databases at once, and those two changes were timed only together. On 8 cores of the machine above, the 660,000 transactions of those runs took 21.8, 22.0 and 22.2 s before, and 16.9, 16.6 and 17.6 s after: from 30,000 to 39,000 a second. Peak memory rose from 1.0 to 1.3 GB. Nothing larger has been run, so flat memory and lookups among 100 million transactions are not shown.
+
+For proofs, it keeps each past root of a chain's 1,024 top subtrees, and rebuilds only those that hold the keys. That adds at most 1,024 rows a block. A proof took 7 to 10 ms there, and a balance or a page of an address's transactions about 1 ms. A proof's time grows with a thousandth of the chain's keys.

@@ -11,6 +11,7 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { pad, toHex } from "viem";
+import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "3", "--slot-ms", "200");
@@ -144,3 +145,10 @@ test("a follower", { skip }, async (t) => {
     assert.match((await follow(t, "all", younger)).output, /another network or history/);
   });
 });
+
+if (!skip) {
+  known("N438", "a follower can start without the genesis", async (t) => {
+    const withoutGenesis = await changing((reply) => (/"genesis":|"bytes":"0x\w/.test(reply) ? '{"error":{"code":-32000,"message":"no genesis here"}}' : reply));
+    assert.doesNotMatch((await follow(t, "late", withoutGenesis)).output, /no genesis here/, "N438: it asks for the genesis");
+  });
+}
