@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Forecasting counters](forecasts.md)
 - [Joins, sums and postponed reverts](any-contract.md)
 - [Unseen workloads](unseen-workloads.md)
+- [Where a contended call's time goes](phases-of-a-call.md)
 - [Long transactions](long-transactions.md)
 - [A valid transaction gets through an idle cluster](idle-cluster.md)
 - [Real workloads, and keys that come from a counter](real-workloads.md)
@@ -53,6 +54,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Early nonces](early-nonces.md). Partly superseded by the next entry.
 - [No hash before the commit](hash-after-commit.md)
 - [One hash for copies on several gateways](one-hash-for-copies.md)
+- [A surge that swamps the builder](swamped-builder.md)
+- [A stall of verification is not overload](stalls-of-verification.md)
 
 ## Takeovers and reorgs
 
@@ -63,7 +66,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A redo keeps its order](ordered-redo.md)
 - [Bounding a redo's time](redo-time.md)
 - [Waiting for a redo, reuse and patches](redo-reuse.md)
-- [Reusing results in a redo](redo-tapes.md)
+- [Reusing results in a redo](redo-tapes.md). Superseded by the next entry.
+- [A redo without reuse](redo-without-reuse.md)
 - [The redo of a rejected record](checked-redo.md)
 - [A transaction that is cheap at first and costly in a redo](costly-redos.md). Superseded by [the ordered redo](ordered-redo.md).
 - [Getting new receipts after a reorg](receipts-after-a-reorg.md)

@@ -1,6 +1,6 @@
-# N429 and N430: a third round of `restore`, and code 4 for a resend in calm time (open)
+# N429 and N430: a third round of `restore`, and code 4 for a resend in calm time
 
-**N429 is closed** by [named histories](../histories.md).
+**N429 is closed** by [named histories](../histories.md). **N430 is deliberate** in the one case that was traced: a resend of an executed transaction met a refusal for load. That refusal would be false, so the gateway gives code 4. The manual's list of errors says so.
 
 No fix was tried for either, and neither has an expected failure. Nothing is lost, and both answers are true.
 

@@ -320,6 +320,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N425: a flipped bit in a list of tables lost a chain node's index](N390-cut-journal-loses-index.md)
 - [N426 and N427: `restore --force` can keep records that were given up](N400-given-up-records-in-a-long-gap.md)
 - [N428: `shards replace` waits beside a copy that verifiers cannot reach](N392-replace-beside-stuck-copy.md)
-- [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time (N430 is open)](N429-found-by-the-last-checks.md)
+- [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time](N429-found-by-the-last-checks.md)
+- [N431: with a fee recipient, every send waited for a redo](N431-fee-recipient-blocks-passing.md)
 - [N432: needless repairs held up the one that finality needed](N432-repairs-wait-for-builders.md)
 - [A restore refused chain nodes that had stopped at different slots](K4-chain-nodes-at-different-slots.md)
