@@ -40,6 +40,21 @@ So K44 stays open for a surge's first second. What has gone is the backlog that 
 
 In seed 68 we first let a full window double every 70 ms once its line had been idle for 200. But resends come in bursts, so the window was seldom full at a report, and a new slot's gas took up to 1 s to be used. Counting refusals took 0.75 s at most, in one run each.
 
+Seeds 0 to 127 failed once with the first six changes (seed 24), and not at all with all eight. Nor did any of 122 fresh seeds.
+
+## Flat out on real processes
+
+These changes **show no gain** there. Release builds ran `tidewater.toml` with 200,000 users, every role on the same 16 cores, at a load average of 80 to 130. Other work decided more than the build did.
+The newer one had the first six changes, families of lanes, and some sampling of waits.
+
+| Offered | 07b100f5: final tx/s; violations | After |
+|---|---|---|
+| 60,000, a quarter of an hour apart | 31,400; 25,649 | 44,200; 0 |
+| 70,000, in turn | 35,300; 0 and 31,200; 1 | 26,100; 422 |
+
+We had guessed that receipts queued for their sockets. That took under 15 ms on average. Nearly all of the wait, 110 to 340 ms, lay between admission and the frame's arrival, and the pool swung between empty and 7,000.
+One run steered by the sum of the stages' waits and by the time to commit, and never rested a socket that had a backlog (not kept). It served 26,500 of 60,000, with no shorter waits.
+
 ## Options that were not built
 
 | Option | Why not |
