@@ -1,0 +1,133 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.28;
+
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+import {Chains} from "../Chains.sol";
+import {MerkleLog} from "./MerkleLog.sol";
+import {Attested, COIN, EXIT, Message, Withdrawal, extend, leafOf} from "./Protocol.sol";
+import {CREATE2_FACTORY, Wrapped, wrappedAddress} from "./Wrapped.sol";
+
+/// The portal's counterpart on chain 1. Genesis gives it a reserve of coin, which only deposits release. It has no owner.
+contract Bridge is Attested, ReentrancyGuardTransient {
+    using MerkleLog for MerkleLog.Tree;
+
+    uint256 private constant COIN_GAS = 250_000;
+    /// A token's first delivery to a chain deploys it there.
+    uint256 private constant TOKEN_GAS = 2_000_000;
+    uint256 private constant GAS_TO_CALL = 10_000;
+
+    address public immutable portal;
+    uint64 public delivered;
+    bytes32 public queueHash;
+    /// The deposits whose delivery failed.
+    mapping(uint256 index => Message) public credits;
+    mapping(uint256 index => Withdrawal) public withdrawals;
+    MerkleLog.Tree private tree;
+
+    event Delivered(uint256 indexed index);
+    event Credited(uint256 indexed index);
+    event Withdrawn(uint256 indexed index, address indexed token, address indexed to, uint256 amount);
+
+    error BadArgument();
+    error TooLittleGas();
+    error NoCredit();
+    error NotAllowed();
+
+    constructor(uint256 ethereumChainId, address portal_, address[5] memory attesters) Attested(attesters) {
+        portal = portal_;
+        queueHash = keccak256(abi.encode(ethereumChainId, portal_));
+    }
+
+    /// Takes the portal's next messages. The signatures are of the hash that they lead to, so each is taken once, in order.
+    function deliver(Message[] calldata messages, bytes[3] calldata signatures) external nonReentrant {
+        bytes32 hash = queueHash;
+        for (uint256 i; i < messages.length; i++) hash = extend(hash, messages[i]);
+        _requireQuorum(keccak256(abi.encode("flotilla.queue", hash)), signatures);
+        queueHash = hash;
+        for (uint256 i; i < messages.length; i++) {
+            uint256 index = delivered++;
+            if (messages[i].chain == EXIT) continue;
+            uint256 allowance = messages[i].token == COIN ? COIN_GAS : TOKEN_GAS;
+            // Otherwise a relayer could make a good delivery fail.
+            require(gasleft() >= (allowance * 64) / 63 + GAS_TO_CALL, TooLittleGas());
+            try this.pay{gas: allowance}(index, messages[i]) {}
+            catch {
+                credits[index] = messages[i];
+                emit Credited(index);
+            }
+        }
+    }
+
+    /// Tries a credit's delivery again, with all the caller's gas. Anyone may call it.
+    function retry(uint256 index) external nonReentrant {
+        this.pay(index, _takeCredit(index));
+    }
+
+    /// Turns a credit into a withdrawal to its depositor. The depositor or the recipient may call it, from any chain.
+    function sendBack(uint256 index) external nonReentrant {
+        Message memory credit = _takeCredit(index);
+        (, address caller) = Chains.sender();
+        require(caller == credit.from || caller == credit.to, NotAllowed());
+        _record(Withdrawal(credit.token, credit.from, credit.amount));
+    }
+
+    /// Takes the call's value, or burns the caller's tokens on the caller's own chain. `token` and `to` are Ethereum's addresses.
+    function withdraw(address token, uint256 amount, address to) external payable nonReentrant returns (uint256 index) {
+        require(amount > 0 && to != address(0) && to != portal && msg.value == (token == COIN ? amount : 0), BadArgument());
+        if (token != COIN) {
+            (uint256 chainId, address holder) = Chains.sender();
+            Chains.callOn(chainId, wrapped(token), 0, abi.encodeCall(Wrapped.burn, (holder, amount)));
+        }
+        return _record(Withdrawal(token, to, amount));
+    }
+
+    /// It is external only so that it can fail alone.
+    function pay(uint256 index, Message calldata message) external {
+        require(msg.sender == address(this), NotAllowed());
+        uint256 chainId = Chains.id(message.chain);
+        if (message.token == COIN) {
+            Chains.callOn(chainId, message.to, message.amount, "");
+        } else {
+            try this.supplyOn(chainId, message.token) {}
+            catch {
+                Chains.callOn(chainId, CREATE2_FACTORY, 0, bytes.concat(abi.encode(message.token), type(Wrapped).creationCode));
+            }
+            Chains.callOn(chainId, wrapped(message.token), 0, abi.encodeCall(Wrapped.mint, (message.to, message.amount, message.data)));
+        }
+        emit Delivered(index);
+    }
+
+    function wrapped(address token) public pure returns (address) {
+        return wrappedAddress(token, keccak256(type(Wrapped).creationCode));
+    }
+
+    /// Reverts if the token is not deployed on that chain.
+    function supplyOn(uint256 chainId, address token) external view returns (uint256) {
+        return abi.decode(Chains.readOn(chainId, wrapped(token), abi.encodeCall(IERC20.totalSupply, ())), (uint256));
+    }
+
+    /// The bridge's part of a checkpoint.
+    function summary() external view returns (uint64, bytes32, uint64 withdrawalCount, bytes32 withdrawalRoot) {
+        return (delivered, queueHash, tree.count, tree.root(tree.count));
+    }
+
+    /// What the portal needs to pay a withdrawal, against a checkpoint that has `count` of them.
+    function prove(uint256 index, uint256 count) external view returns (Withdrawal memory, bytes32[] memory) {
+        require(index < count && count <= tree.count, BadArgument());
+        return (withdrawals[index], tree.proof(index, count));
+    }
+
+    function _takeCredit(uint256 index) private returns (Message memory credit) {
+        credit = credits[index];
+        require(credit.amount > 0, NoCredit());
+        delete credits[index];
+    }
+
+    function _record(Withdrawal memory withdrawal) private returns (uint256 index) {
+        index = tree.count;
+        withdrawals[index] = withdrawal;
+        tree.push(leafOf(index, withdrawal));
+        emit Withdrawn(index, withdrawal.token, withdrawal.to, withdrawal.amount);
+    }
+}

@@ -1,0 +1,224 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.28;
+
+import {Ownable} from "@openzeppelin/contracts/access/Ownable.sol";
+import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {Pausable} from "@openzeppelin/contracts/utils/Pausable.sol";
+import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+import {MerkleProof} from "@openzeppelin/contracts/utils/cryptography/MerkleProof.sol";
+import {Chains} from "../../Chains.sol";
+import {Blake3} from "../Blake3.sol";
+import {Bridge} from "../Bridge.sol";
+import {Portal} from "../Portal.sol";
+import {Attested, BRIDGE, COIN, Checkpoint, Withdrawal, leafOf} from "../Protocol.sol";
+import {Wrapped, balanceSlot} from "../Wrapped.sol";
+import {Token} from "./Awkward.sol";
+import {Fixture} from "./Fixture.sol";
+
+/// What each contract refuses. The invariant test makes only well-formed calls.
+contract Rules is Fixture {
+    address private constant PORTAL = address(portal);
+    address private immutable user = vm.addr(1);
+
+    function fails(address target, bytes memory data, bytes4 reason) private {
+        (bool success, bytes memory output) = target.call(data);
+        require(!success, "it succeeded");
+        Chains.passOn(bytes4(output) == reason, output);
+    }
+
+    /// The user gets 10, and withdraws 4, in checkpoint 1.
+    function bridgeAndWithdraw(address token) private {
+        deposit(token, 10, 1, user);
+        succeeds(BRIDGE, delivery(1));
+        withdraw(1, 1, token, 4);
+        succeeds(PORTAL, posting(nextCheckpoint()));
+    }
+
+    function test_blake3OfTheBytesFrom0To63() external pure {
+        bytes memory input = new bytes(64);
+        for (uint8 i; i < 64; i++) input[i] = bytes1(i);
+        assert(Blake3.hash(input) == 0x4eed7141ea4a5cd4b788606bd23f46e212af9cacebacdc7d1f4c6dc7f2511b98);
+    }
+
+    function test_everyWithdrawalIsProvedAgainstEveryLaterRoot() external {
+        vm.deal(user, 1 ether);
+        bytes32[19] memory roots;
+        for (uint256 count = 1; count < roots.length; count++) {
+            withdraw(1, 1, COIN, count);
+            (,,, roots[count]) = bridge.summary();
+        }
+        for (uint256 count = 1; count < roots.length; count++) {
+            for (uint256 index; index < count; index++) {
+                (Withdrawal memory withdrawal, bytes32[] memory proof) = bridge.prove(index, count);
+                assert(withdrawal.amount == index + 1 && MerkleProof.verify(proof, roots[count], leafOf(index, withdrawal)));
+            }
+        }
+    }
+
+    function test_aQuorumIsThreeDifferentAttesters() external {
+        Checkpoint memory next = nextCheckpoint();
+        bytes[3] memory good = attest(digestOf(next));
+        fails(PORTAL, abi.encodeCall(portal.post, (next, [good[0], good[1], good[1]])), Attested.NoQuorum.selector);
+        fails(PORTAL, abi.encodeCall(portal.post, (next, [good[0], good[1], good[0]])), Attested.NoQuorum.selector);
+        assert(user > vm.addr(attesterKeys[2]));
+        fails(PORTAL, abi.encodeCall(portal.post, (next, [good[0], good[1], sign(1, digestOf(next))])), Attested.NoQuorum.selector);
+        next.withdrawalRoot = "other";
+        fails(PORTAL, abi.encodeCall(portal.post, (next, good)), Attested.NoQuorum.selector);
+    }
+
+    function test_aDeliveryCannotBeChangedOrRepeated() external {
+        deposit(COIN, 10, 1, user);
+        bytes memory honest = delivery(1);
+        messages[0].amount++;
+        fails(BRIDGE, delivery(1), Attested.NoQuorum.selector);
+        fails(BRIDGE, abi.encodeCall(bridge.pay, (0, messages[0])), Bridge.NotAllowed.selector);
+        succeeds(BRIDGE, honest);
+        fails(BRIDGE, honest, Attested.NoQuorum.selector);
+        assert(user.balance == 10);
+    }
+
+    function test_noGasLimitMakesACreditOfAGoodDelivery(uint24 gas, bool isCoin) external {
+        address token = tokens[isCoin ? 0 : 1];
+        deposit(token, 10, 1, user);
+        bytes memory data = delivery(1);
+        (bool success,) = BRIDGE.call{gas: gas % 3_000_000}(data);
+        assert(bridged(token, user) == (success ? 10 : 0));
+    }
+
+    function test_aFailedDeliveryIsOneCreditAndBlocksNobody() external {
+        deposit(COIN, 5, 7, address(refuser));
+        deposit(COIN, 6, 1, address(refuser));
+        deposit(COIN, 7, 1, user);
+        succeeds(BRIDGE, delivery(3));
+        assert(user.balance == 7 && BRIDGE.balance == RESERVE - 7);
+        vm.prank(user, user);
+        fails(BRIDGE, abi.encodeCall(bridge.sendBack, (0)), Bridge.NotAllowed.selector);
+        bridge.sendBack(0);
+        refuser.setOpen(true);
+        bridge.retry(1);
+        for (uint256 index; index < 3; index++) {
+            fails(BRIDGE, abi.encodeCall(bridge.retry, (index)), Bridge.NoCredit.selector);
+            fails(BRIDGE, abi.encodeCall(bridge.sendBack, (index)), Bridge.NoCredit.selector);
+        }
+        (, address to, uint256 amount) = bridge.withdrawals(0);
+        assert(address(refuser).balance == 6 && to == address(this) && amount == 5);
+    }
+
+    function test_aCheckpointMustFollowTheLastAndMatchTheQueue() external {
+        bridgeAndWithdraw(COIN);
+        wait(DELAY);
+        for (uint256 fault; fault < 6; fault++) {
+            Checkpoint memory next = nextCheckpoint();
+            if (fault == 0) next.slot = 1;
+            if (fault == 1) next.withdrawals = 0;
+            if (fault == 2) next.delivered = 2;
+            if (fault == 3) next.served = 0;
+            if (fault == 4) next.served = 2;
+            if (fault == 5) next.queueHash = "invented";
+            fails(PORTAL, posting(next), Portal.BadCheckpoint.selector);
+        }
+    }
+
+    function test_anExitThatIsOwedForADayStopsCheckpoints() external {
+        exit();
+        succeeds(BRIDGE, delivery(1));
+        wait(1 days);
+        Checkpoint memory next = nextCheckpoint();
+        next.served = 0;
+        fails(PORTAL, posting(next), Portal.Overdue.selector);
+        succeeds(PORTAL, posting(nextCheckpoint()));
+    }
+
+    function test_aPauseVoidsAWaitingCheckpointAndUnusedSignatures() external {
+        bridgeAndWithdraw(COIN);
+        bytes memory unused = posting(nextCheckpoint());
+        portal.pause();
+        fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 1, 1, user)), Pausable.EnforcedPause.selector);
+        portal.unpause();
+        wait(DELAY);
+        fails(PORTAL, claiming(1, 0), Portal.TooEarly.selector);
+        fails(PORTAL, unused, Attested.NoQuorum.selector);
+    }
+
+    function test_aClaimMustMatchItsLeaf() external {
+        bridgeAndWithdraw(COIN);
+        wait(DELAY);
+        bytes32[] memory none;
+        fails(PORTAL, abi.encodeCall(portal.claim, (1, 0, Withdrawal(COIN, PAYEE, 5), none)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.claim, (1, 0, Withdrawal(COIN, user, 4), none)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.claim, (1, 1, Withdrawal(COIN, PAYEE, 4), none)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.claim, (0, 0, Withdrawal(COIN, PAYEE, 4), none)), Portal.BadProof.selector);
+        portal.claim(1, 0, Withdrawal(COIN, PAYEE, 4), none);
+        assert(PAYEE.balance == 4);
+    }
+
+    function test_aFrozenPortalTakesNothingAndPaysOnlyWhatIsProved() external {
+        bridgeAndWithdraw(COIN);
+        deposit(COIN, 3, 1, user);
+        wait(7 days);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 1, 1, user)), Portal.Frozen.selector);
+        messages[1].amount++;
+        fails(PORTAL, refunding(1), Portal.BadProof.selector);
+        for (uint256 fault; fault < 5; fault++) {
+            Portal.Holding memory holding = holdings()[0];
+            if (fault == 0) holding.amount++;
+            if (fault == 1) holding.chain++;
+            if (fault == 2) holding.token = tokens[1];
+            if (fault == 3) (holding.chain, holding.stateRoots[1]) = (2, holding.stateRoots[0]);
+            fails(PORTAL, escaping(holding, fault == 4 ? 2 : 1), Portal.BadProof.selector);
+        }
+        succeeds(PORTAL, escaping(holdings()[0], 1));
+        assert(PORTAL.balance == 4 + 3);
+    }
+
+    function test_badDepositsAndWithdrawalsAreRefused() external {
+        fails(PORTAL, abi.encodeCall(portal.deposit, (address(refuser), 1, 1, user)), Portal.NotListed.selector);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (COIN, 1, 1, user)), Portal.BadArgument.selector);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 0, 1, user)), Portal.BadArgument.selector);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 1, 0, user)), Portal.BadArgument.selector);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 1, 65, user)), Portal.BadArgument.selector);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 1, 1, address(0))), Portal.BadArgument.selector);
+        fails(PORTAL, abi.encodeCall(portal.exit, (new bytes(1025))), Portal.BadArgument.selector);
+        fails(BRIDGE, abi.encodeCall(bridge.withdraw, (COIN, 1, user)), Bridge.BadArgument.selector);
+        vm.expectRevert();
+        bridge.withdraw(tokens[1], 1, user);
+        bridgeAndWithdraw(tokens[1]);
+        vm.expectRevert();
+        bridge.withdraw(tokens[1], 1, user);
+    }
+
+    function test_tokensThatAddAFeeFailQuietlyOrReenterAreRefused() external {
+        fails(PORTAL, abi.encodeCall(portal.deposit, (newToken(Token.Quirk.AddsFee), 1, 1, user)), Portal.UnsupportedToken.selector);
+        address quiet = newToken(Token.Quirk.ReturnsFalse);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (quiet, 1, 1, user)), SafeERC20.SafeERC20FailedOperation.selector);
+        Token token = Token(newToken(Token.Quirk.CallsBack));
+        token.callBackWith(abi.encodeCall(portal.deposit, (address(token), 1, 1, user)));
+        deposit(address(token), 10, 1, user);
+        assert(bytes4(token.answer()) == ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector);
+    }
+
+    function test_onlyTheBridgeMintsAndBurns() external {
+        bridgeAndWithdraw(tokens[1]);
+        Wrapped token = Wrapped(bridge.wrapped(tokens[1]));
+        assert(token.decimals() == 6 && bytes32(bytes(token.symbol())) == "USD");
+        assert(uint256(vm.load(address(token), balanceSlot(user))) == 6);
+        fails(address(token), abi.encodeCall(token.mint, (user, 1, messages[0].data)), Chains.WrongSender.selector);
+        fails(address(token), abi.encodeCall(token.burn, (user, 1)), Chains.WrongSender.selector);
+    }
+
+    function test_onlyTheOwnerListsAndPausesAndNoCapFalls() external {
+        bytes[4] memory calls = [
+            abi.encodeCall(portal.pause, ()),
+            abi.encodeCall(portal.unpause, ()),
+            abi.encodeCall(portal.raiseCap, (COIN, CAP + 1)),
+            abi.encodeCall(portal.list, (address(refuser), 1, "", 0))
+        ];
+        for (uint256 i; i < calls.length; i++) {
+            vm.prank(user, user);
+            fails(PORTAL, calls[i], Ownable.OwnableUnauthorizedAccount.selector);
+            succeeds(PORTAL, calls[i]);
+        }
+        fails(PORTAL, abi.encodeCall(portal.raiseCap, (COIN, CAP)), Portal.BadArgument.selector);
+        fails(PORTAL, abi.encodeCall(portal.list, (tokens[1], 1, "", 0)), Portal.BadArgument.selector);
+    }
+}
