@@ -1,3 +1,4 @@
+export * from "./bridge.mjs";
 export * from "./errors.mjs";
 export * from "./finality.mjs";
 export * from "./lookups.mjs";

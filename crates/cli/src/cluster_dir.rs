@@ -268,10 +268,14 @@ impl ClusterDir {
 
     /// All of slot 0: the listed accounts and the population.
     pub fn genesis_state(&self) -> Result<Arc<dyn GenesisState>> {
+        self.boxed_genesis_state().map(Arc::from)
+    }
+
+    pub fn boxed_genesis_state(&self) -> Result<Box<dyn GenesisState>> {
         let genesis = self.genesis()?;
         Ok(match self.population()? {
-            Some(population) => Arc::new(population.state(genesis)),
-            None => Arc::new(genesis),
+            Some(population) => Box::new(population.state(genesis)),
+            None => Box::new(genesis),
         })
     }
 }

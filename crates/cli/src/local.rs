@@ -14,7 +14,7 @@ use flotilla_protocol::{
     cluster::{Cluster, NodeSpec, Role},
 };
 use rustix::{
-    process::{Signal, set_parent_process_death_signal},
+    process::{Pid, Signal, kill_process, set_parent_process_death_signal},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 use serde_json::json;
@@ -31,13 +31,13 @@ pub const LOOPBACK: &str = "127.0.0.1";
 const SPARE_PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// Tells a node the id of the process that it must not outlive.
 const PARENT_VARIABLE: &str = "FLOTILLA_PARENT";
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping it stops every node of the cluster, also those that someone else has restarted.
 pub struct LocalCluster {
     dir: ClusterDir,
     cluster: Cluster,
-    children: Vec<(String, Child)>,
+    processes: Processes,
     start_lock: Option<File>,
 }
 
@@ -52,8 +52,12 @@ impl LocalCluster {
     ) -> Result<Self> {
         check_stopped(&dir, &cluster)?;
         cluster.nodes.iter().try_for_each(check_ports)?;
-        let mut local =
-            Self { dir, cluster: cluster.clone(), children: Vec::new(), start_lock: Some(start_lock) };
+        let mut local = Self {
+            processes: Processes::new(dir.clone()),
+            dir,
+            cluster: cluster.clone(),
+            start_lock: Some(start_lock),
+        };
         let all = sched_getaffinity(None)?;
         // From the middle: devices often interrupt the first or last core, and that counts as the gateway's CPU time.
         let cores = (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core));
@@ -80,33 +84,13 @@ impl LocalCluster {
 
     /// The command that it lists for a restart has no limit on the rules.
     fn spawn(&mut self, node: &NodeSpec, rules: Option<Rules>) -> Result<serde_json::Value> {
-        let program = std::env::current_exe()?;
         let dir = self.dir.path().to_str().context("the cluster's directory name is not UTF-8")?;
-        let arguments = ["node", "--dir", dir, "--name", &node.name];
-        let log_path = self.dir.log(&node.name);
-        fs::create_dir_all(log_path.parent().context("a log has a folder")?)?;
-        let log = File::options().create(true).append(true).open(&log_path)?;
-        let child = Command::new(&program)
-            .args(arguments)
-            .args(rules.map(|rules| format!("--rules={rules}")))
-            .env(PARENT_VARIABLE, std::process::id().to_string())
-            // Ctrl-C must reach only this process, or it would look like nodes failing.
-            .process_group(0)
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()
-            .with_context(|| format!("cannot start {}", node.name))?;
-        let program = program.to_string_lossy();
-        let listed = json!({
-            "name": node.name,
-            "role": node.role,
-            "pid": child.id(),
-            "data_dir": self.dir.data(&node.name),
-            "command": std::iter::once(&*program).chain(arguments).collect::<Vec<_>>(),
-            "metrics": metrics_url(node),
-        });
-        self.children.push((node.name.clone(), child));
+        let (arguments, rules) =
+            (["node", "--dir", dir, "--name", &node.name], rules.map(|rules| format!("--rules={rules}")));
+        let mut listed = self.processes.spawn(&node.name, &arguments, rules)?;
+        listed["role"] = json!(node.role);
+        listed["data_dir"] = json!(self.dir.data(&node.name));
+        listed["metrics"] = json!(metrics_url(node));
         Ok(listed)
     }
 
@@ -114,7 +98,7 @@ impl LocalCluster {
     pub async fn ready(&mut self) -> Result<()> {
         let startup = Startup::new(Operator::open(&self.dir)?)?;
         while !startup.all_ready(&self.cluster.nodes).await {
-            if let Some(report) = self.next_stopped()? {
+            if let Some(report) = self.processes.next_stopped()? {
                 bail!(report);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -123,7 +107,61 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Reports each node that stops, for ever. It restarts none.
+    pub async fn watch(&mut self) -> Result<()> {
+        self.processes.watch().await
+    }
+}
+
+/// Other runs of this program, each with a name and a log in the cluster's directory.
+pub struct Processes {
+    dir: ClusterDir,
+    children: Vec<(String, Child)>,
+}
+
+impl Processes {
+    pub fn new(dir: ClusterDir) -> Self {
+        Self { dir, children: Vec::new() }
+    }
+
+    /// Gives its name, process id and command, which leaves out the `unlisted` argument.
+    pub fn spawn(
+        &mut self,
+        name: &str,
+        arguments: &[&str],
+        unlisted: Option<String>,
+    ) -> Result<serde_json::Value> {
+        let program = std::env::current_exe()?;
+        let log_path = self.dir.log(name);
+        fs::create_dir_all(log_path.parent().context("a log has a folder")?)?;
+        let log = File::options().create(true).append(true).open(&log_path)?;
+        let child = Command::new(&program)
+            .args(arguments)
+            .args(unlisted)
+            .env(PARENT_VARIABLE, std::process::id().to_string())
+            // Ctrl-C must reach only this process, or it would look like nodes failing.
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {name}"))?;
+        let command = json!([&[&*program.to_string_lossy()], arguments].concat());
+        let listed = json!({"name": name, "pid": child.id(), "command": command});
+        self.children.push((name.into(), child));
+        Ok(listed)
+    }
+
+    /// Sends each the signal for its name, and waits for all to end.
+    pub fn stop(&mut self, signal: impl Fn(&str) -> Signal) {
+        for (name, child) in &self.children {
+            let _ = kill_process(Pid::from_child(child), signal(name));
+        }
+        for (_, mut child) in self.children.drain(..) {
+            let _ = child.wait();
+        }
+    }
+
+    /// Reports each that stops, for ever. It restarts none.
     pub async fn watch(&mut self) -> Result<()> {
         loop {
             match self.next_stopped()? {
@@ -133,7 +171,7 @@ impl LocalCluster {
         }
     }
 
-    fn next_stopped(&mut self) -> Result<Option<String>> {
+    pub fn next_stopped(&mut self) -> Result<Option<String>> {
         for at in 0..self.children.len() {
             if let Some(status) = self.children[at].1.try_wait()? {
                 let (name, _) = self.children.swap_remove(at);
@@ -154,12 +192,7 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     /// No node is left to hand over to, and each must survive a power cut anyway.
     fn drop(&mut self) {
-        for (_, child) in &mut self.children {
-            let _ = child.kill();
-        }
-        for (_, child) in &mut self.children {
-            let _ = child.wait();
-        }
+        self.processes.stop(|_| Signal::KILL);
         for node in &self.cluster.nodes {
             if let Err(error) = node_lock::kill_holder(&self.dir.lock(&node.name)) {
                 eprintln!("cannot stop {}: {error:#}", node.name);

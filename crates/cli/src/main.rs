@@ -7,6 +7,7 @@ extern crate anstream;
 
 mod alloc;
 mod archives;
+mod bridged;
 mod cluster_dir;
 mod commands;
 mod export_dir;
@@ -73,6 +74,9 @@ enum Command {
     Verify(verify::Args),
     /// Verify every final record with no keys, keep all history, and serve reads
     Follow(follow::Args),
+    /// Deploy, run or use a bridge to Ethereum
+    #[command(subcommand)]
+    Bridge(bridge::Args),
     /// Replay the final records, and check a load's history against the promises
     Check(check::Args),
     /// Send a workload to a running cluster, and record what clients are told
@@ -113,6 +117,7 @@ fn main() {
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),
         Command::Follow(args) => block_on(follow::run(args)),
+        Command::Bridge(args) => bridge::run(args),
         Command::Check(args) => block_on(check::run(args)),
         Command::Load(args) => block_on(load::run(args)),
         Command::Mark(args) => mark::run(args),

@@ -1,6 +1,6 @@
 //! The flags that say what a new network starts from, and turning them into its directory.
 
-use crate::{alloc, cluster_dir::ClusterDir, files, well_known};
+use crate::{alloc, bridged, cluster_dir::ClusterDir, files, well_known};
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
@@ -38,6 +38,9 @@ pub struct Origin {
     /// Run this signed creation with no chain id, such as CreateX's, on every chain. The file holds it as hex
     #[arg(long, value_name = "FILE")]
     pub keyless: Vec<PathBuf>,
+    /// Add a bridge to Ethereum. `plan` takes the portal of `bridge deploy`, and `up` runs one on an anvil at PORT+900
+    #[arg(long)]
+    pub bridge: bool,
     /// Fund this many load-test users, whose keys anyone can derive, and deploy the Tidewater contracts
     #[arg(long, value_name = "N")]
     pub users: Option<u32>,
@@ -193,6 +196,10 @@ impl Blueprint<'_> {
         }
         for argument in &origin.alloc {
             alloc::add(&mut genesis, argument, cluster.params.chains)?;
+        }
+        if origin.bridge {
+            bridged::add_to(&mut genesis, dir, &cluster.params, self.is_test_network())
+                .context("--bridge")?;
         }
         genesis.check_supply(cluster.params.all_chains()).context("--alloc")?;
         dir.create(cluster, &genesis, population.as_ref())

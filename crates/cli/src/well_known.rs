@@ -6,7 +6,7 @@
 use crate::files;
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
-use alloy_primitives::{Address, Bytes, TxKind, U64, address};
+use alloy_primitives::{Address, Bytes, TxKind, U64, U256, address};
 use anyhow::{Context, Result, ensure};
 use flotilla_machine::{Env, Machine, MemoryState, Status, Unsigned};
 use flotilla_protocol::{
@@ -26,8 +26,8 @@ const COMPILED: [(&str, Address); 2] = [
 ];
 
 #[derive(Deserialize)]
-struct Artifact {
-    bytecode: Bytes,
+pub struct Artifact {
+    pub bytecode: Bytes,
 }
 
 /// Fills those of the usual addresses that the genesis leaves empty.
@@ -49,25 +49,8 @@ pub fn deploy(genesis: &mut Genesis, params: &Params, path: &Path) -> Result<()>
     let from =
         recover_signer(signed.signature(), signed.signature_hash()).context("its signature is invalid")?;
 
-    let (env, mut machine) = (Env::new(params, &RecordHeader::genesis(params).env), Machine::new());
     let create = |chain| {
-        let mut state = MemoryState::default();
-        state.set(
-            chain,
-            Key::Account(from),
-            Value::account(Account { nonce: signed.nonce(), ..Account::default() }),
-        );
-        let (input, access_list) = (signed.input().clone(), Some(Default::default()));
-        let call = Unsigned {
-            from,
-            value: signed.value(),
-            access_list,
-            ..Unsigned::new(chain, TxKind::Create, input)
-        };
-        let outcome = machine.call(&env, &state, &call)?;
-        ensure!(outcome.status == Status::Success, "on chain {chain}: {}", outcome.status);
-        state.commit(&outcome.access);
-        Ok((chain, contracts_of(&state, chain)))
+        Ok((chain, create(params, chain, from, signed.nonce(), signed.value(), signed.input().clone())?))
     };
     let created: Vec<_> = params.all_chains().iter().map(create).collect::<Result<_>>()?;
     if created.iter().all(|(_, contracts)| *contracts == created[0].1) {
@@ -78,6 +61,29 @@ pub fn deploy(genesis: &mut Genesis, params: &Params, path: &Path) -> Result<()>
         }
     }
     Ok(())
+}
+
+/// The contracts that a creation leaves on an empty chain.
+pub fn create(
+    params: &Params,
+    chain: Chain,
+    from: Address,
+    nonce: u64,
+    value: U256,
+    input: Bytes,
+) -> Result<Alloc> {
+    let (env, mut state) = (Env::new(params, &RecordHeader::genesis(params).env), MemoryState::default());
+    state.set(chain, Key::Account(from), Value::account(Account { nonce, ..Account::default() }));
+    let call = Unsigned {
+        from,
+        value,
+        access_list: Some(Default::default()),
+        ..Unsigned::new(chain, TxKind::Create, input)
+    };
+    let outcome = Machine::new().call(&env, &state, &call)?;
+    ensure!(outcome.status == Status::Success, "on chain {chain}: {}", outcome.status);
+    state.commit(&outcome.access);
+    Ok(contracts_of(&state, chain))
 }
 
 fn contracts_of(state: &MemoryState, chain: Chain) -> Alloc {

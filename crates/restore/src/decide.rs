@@ -18,6 +18,8 @@ pub struct Consent {
     pub force: bool,
     /// Write a new log although a voter's could go on.
     pub replace_log: bool,
+    /// The bridge may have paid for this record, so nothing allows giving it up.
+    pub checkpoint: Option<Point>,
 }
 
 pub struct Snapshot {
@@ -31,7 +33,7 @@ pub struct Snapshot {
 
 pub struct Evidence {
     /// It has each disk's newest final record and each mark's base, and spans end just before each mark's `from`
-    /// and at the slot of [`Consent::to`].
+    /// and at the slots of [`Consent::to`] and [`Consent::checkpoint`].
     pub tree: Tree,
     pub disks: BTreeMap<String, Holdings>,
     /// Of the history that the last restore kept. Merged archives can have several.
@@ -95,6 +97,11 @@ pub enum Refusal {
     Loss(String),
     #[error("--to must name a record that just one history has, and that can be brought back:{0}")]
     NoSuchChoice(String),
+    #[error(
+        "the history to keep lacks the bridge's last checkpoint, {0}, so its users could withdraw the same money \
+         twice. Put back a disk or archive that has that record:{1}"
+    )]
+    LacksCheckpoint(Point, String),
 }
 
 impl Evidence {
@@ -108,6 +115,9 @@ impl Evidence {
             (Some(_), None) => return Err(Refusal::NoSuchChoice(list())),
             (_, Some(choice)) => choice,
         };
+        if let Some(lacked) = consent.checkpoint.filter(|it| !self.tree.path(choice.end).contains(*it)) {
+            return Err(Refusal::LacksCheckpoint(lacked, list()));
+        }
         if !choice.losses.is_empty() && !consent.force && consent.to != Some(choice.end) {
             return Err(Refusal::Loss(list()));
         }

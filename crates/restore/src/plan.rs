@@ -51,7 +51,7 @@ fn digest(holdings: &Holdings) -> B256 {
 impl Plan {
     /// Decides, makes the archive hold that history alone, and leaves the plan there.
     pub async fn make(cluster: &Cluster, round: &Round<'_>, consent: Consent) -> Result<Self> {
-        let mut survey = Survey::of(cluster, round, consent.to).await?;
+        let mut survey = Survey::of(cluster, round, consent).await?;
         let choice = survey.decide(consent).await?;
         let (path, end) = (survey.evidence.tree.path(choice.end), choice.end.slot);
         let mut report = String::from_iter(choice.losses.iter().map(|loss| format!("LOST: {loss}\n")));
@@ -98,6 +98,7 @@ impl Plan {
         };
         let is_as_asked = self.log.is_some() || !consent.force && !consent.replace_log;
         is_as_asked
+            && consent.checkpoint.is_none_or(|it| it.slot <= self.newest_archived)
             && [None, self.named, self.mark.base].contains(&consent.to)
             && disks.iter().all(is_weighed)
     }

@@ -37,12 +37,12 @@ pub struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     /// Only reads.
-    pub async fn of(cluster: &Cluster, round: &'a Round<'a>, named: Option<Point>) -> Result<Self> {
+    pub async fn of(cluster: &Cluster, round: &'a Round<'a>, consent: Consent) -> Result<Self> {
         let (archives, mut listed) = (round.archive.copies(), Vec::new());
         for archive in archives.iter() {
             listed.push(archive.slots().await?);
         }
-        let (slots, evidence) = outline(cluster, round, &listed, named);
+        let (slots, evidence) = outline(cluster, round, &listed, consent);
         let mut snapshots = list_snapshots(round, &evidence.shards).await?;
         let (unreadable, reheaded) = Default::default();
         let mut survey =
@@ -217,7 +217,7 @@ fn outline(
     cluster: &Cluster,
     round: &Round,
     listed: &[BTreeSet<Slot>],
-    named: Option<Point>,
+    consent: Consent,
 ) -> (BTreeSet<Slot>, Evidence) {
     let disks =
         BTreeMap::from_iter(round.inventories.iter().map(|(node, it)| (node.clone(), it.holdings.clone())));
@@ -231,6 +231,7 @@ fn outline(
     slots.extend(restores.iter().filter_map(|mark| Some(mark.base?.slot)));
 
     let ends = disks.values().flat_map(|disk| &disk.marks).chain(&restores).map(|mark| mark.from - 1);
+    let named = consent.to.into_iter().chain(consent.checkpoint);
     let tree = Tree::new(&cluster.params, ends.chain(named.map(|it| it.slot)).collect());
     let chains = cluster.params.all_chains().iter();
     let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();

@@ -11,7 +11,7 @@ use flotilla_protocol::{Branch, Chain, Params, RecordHeader, Shard, Slot, SlotIn
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-const PLAIN: Consent = Consent { to: None, force: false, replace_log: false };
+const PLAIN: Consent = Consent { to: None, force: false, replace_log: false, checkpoint: None };
 const FORCE: Consent = Consent { force: true, ..PLAIN };
 const LAST: Slot = 700;
 
@@ -333,4 +333,18 @@ fn pauses_outlast_the_merging_of_old_records() {
     let path = tree.path(Point::of(&header));
     assert_eq!(path.pauses(params.slot_ms, [3002, 3100].into_iter()), [1200..1802, 3002..3100]);
     assert!(path.spans().count() < 300);
+}
+
+#[test]
+fn no_consent_gives_up_the_last_checkpoint() {
+    let ((other, live), mut mix) = (given_up_and_live(), Mix::default());
+    mix.archive(0, &live, 1..=30).archive(1, &other, 1..=40);
+    let decide =
+        |checkpoint| mix.decide(Consent { checkpoint: Some(checkpoint), force: true, ..live.to(30) });
+    for kept in [live.at(4), live.at(30)] {
+        assert_eq!(decide(kept).unwrap().end, live.at(30));
+    }
+    for lacked in [other.at(5), live.at(31)] {
+        assert!(matches!(decide(lacked), Err(Refusal::LacksCheckpoint(..))));
+    }
 }

@@ -47,13 +47,25 @@ fn open(Args { gateway, dir, chains, .. }: &Args) -> Result<Store> {
 
 pub async fn run(args: Args) -> Result<()> {
     super::node::start_logging();
-    rlimit::increase_nofile_limit(u64::MAX)?;
-    let address = SocketAddr::new(args.host, args.port);
-    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
-    let (address, store) = (listener.local_addr()?, Arc::new(open(&args)?));
-    let (gateway, params) = (Gateway::new(args.gateway), store.scope.params.clone());
+    let listener = listen(SocketAddr::new(args.host, args.port)).await?;
+    let (store, gateway) = (Arc::new(open(&args)?), Gateway::new(args.gateway));
     let follower = Follower::resume(store.clone(), || gateway.genesis())?;
+    serve(listener, store, follower, gateway).await
+}
 
+pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Follows, and serves reads, until a record is wrong or the store fails.
+pub async fn serve(
+    listener: TcpListener,
+    store: Arc<Store>,
+    follower: Follower,
+    gateway: Gateway,
+) -> Result<()> {
+    let (address, params) = (listener.local_addr()?, store.scope.params.clone());
     let (announce, newest) = watch::channel(Arc::new(RecordHeader::genesis(&params)));
     let (upstream, mut is_ready) = (FinalRecords { gateway, ids: params.chain_ids }, false);
     let reached = move |header: &Arc<RecordHeader>, has_caught_up: bool| {

@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod bench;
+pub mod bridge;
 pub mod check;
 pub mod demo;
 pub mod export;

@@ -1,6 +1,6 @@
 //! `flotilla restore`: finds this machine's disks, and hands them to [`flotilla_restore`].
 
-use crate::{archives, cluster_dir::ClusterDir, local, node_lock};
+use crate::{archives, bridged, cluster_dir::ClusterDir, local, node_lock};
 use anyhow::{Context, Result, ensure};
 use flotilla_archive::Archive;
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
@@ -79,7 +79,9 @@ pub async fn run(Args { step, dir, name, data_dir, without, to, replace_log, for
         println!("gathered; once every machine is, run `flotilla restore` on each in turn");
         return Ok(());
     }
-    let consent = Consent { to, force, replace_log };
+    let checkpoint = bridged::last_checkpoint(&dir)
+        .context("no node's data was changed: cannot read the bridge's last checkpoint")?;
+    let consent = Consent { to, force, replace_log, checkpoint };
     let report =
         flotilla_restore::restore(&cluster, &archive, disks, &without, consent).await.map_err(explain)?;
     if archiving != cluster {

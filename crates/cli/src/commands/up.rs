@@ -2,6 +2,7 @@
 
 use crate::{
     archives,
+    bridged::local::LocalBridge,
     cluster_dir::ClusterDir,
     layout::{self, Machine, Sharding},
     local::{self, LOOPBACK, LocalCluster},
@@ -74,23 +75,43 @@ pub struct Size {
     sharding: Sharding,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     let interrupted = local::interrupted()?;
     let dir = args.dir.path().display().to_string();
+    let mut bridge = if args.origin.bridge { Some(start_bridge(&mut args).await?) } else { None };
     let (mut local, cluster) = start(args).await?;
     let serve = async {
         local.ready().await?;
+        if let Some(bridge) = &mut bridge {
+            bridge.serve().await?;
+            eprintln!(
+                "An anvil at {} stands in for Ethereum. {dir}/bridge.json names its portal.",
+                bridge.ethereum()
+            );
+        }
         let gateway = &cluster.gateway_urls()[0];
         let (chains, nodes) = (cluster.params.chains, cluster.nodes.len());
         println!("ready: chains 1 to {chains} are at {gateway}/chain/<n>, and a status page at {gateway}/");
         super::plan::print_chain_ids(&cluster);
         eprintln!("{nodes} nodes are listed in {dir}/cluster.json. Ctrl-C stops them.");
-        local.watch().await
+        match &mut bridge {
+            Some(bridge) => tokio::try_join!(local.watch(), bridge.processes.watch()).map(drop),
+            None => local.watch().await,
+        }
     };
     tokio::select! {
         failed = serve => failed,
         () = interrupted => Ok(()),
     }
+}
+
+/// The portal comes first, because the genesis names it.
+async fn start_bridge(Args { dir, port, origin, .. }: &mut Args) -> Result<LocalBridge> {
+    let last_port = if dir.holds_cluster() { layout::first_port(&dir.cluster()?.nodes) } else { None };
+    let port = port.or(last_port).unwrap_or(DEFAULT_PORT);
+    let bridge = LocalBridge::start(dir, port, origin.blueprint()?.chains).await?;
+    origin.alloc.push(bridge.alloc());
+    Ok(bridge)
 }
 
 /// Creates the cluster unless the directory has one, and starts the nodes that are not revoked.

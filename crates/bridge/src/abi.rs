@@ -1,0 +1,106 @@
+//! The contracts' interfaces, and what attesters sign.
+
+use alloy_eips::eip2930::{AccessList, AccessListItem};
+use alloy_primitives::{Address, B256, U256, address, keccak256};
+use alloy_sol_types::{SolValue, sol};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, SYSTEM_ADDRESS};
+
+pub const BRIDGE: Address = address!("0x000000000000000000000000000000000000f108");
+/// The chain that has the bridge.
+pub const HOME: Chain = Chain::new(1).unwrap();
+/// The bridge's balance at genesis, which is more than all ETH.
+pub const RESERVE: U256 = U256::ONE.wrapping_shl(128);
+/// Stands for ETH and the native coin, in place of a token.
+pub const COIN: Address = Address::ZERO;
+
+sol! {
+    struct Message { uint8 chain; address token; address from; address to; uint128 amount; bytes data; }
+    struct Withdrawal { address token; address to; uint256 amount; }
+    struct Checkpoint {
+        uint64 slot; uint64 delivered; uint64 served; uint64 withdrawals;
+        bytes32 record_hash; bytes32 state_roots; bytes32 queue_hash; bytes32 withdrawal_root;
+    }
+    struct Holding {
+        uint8 chain; address token; uint256 amount; uint64 nonce; bytes32 code_hash;
+        bytes32[] state_roots; bytes32[] siblings;
+    }
+
+    contract Portal {
+        constructor(address owner, address[5] attesters, uint8 chains, uint256 delay, uint128 daily_cap);
+
+        event Enqueued(uint256 indexed index, Message message);
+
+        error BadArgument();
+        error BadAttesters();
+        error NotListed();
+        error UnsupportedToken();
+        error EnforcedPause();
+        error Frozen();
+        error NotFrozen();
+        error TooEarly();
+        error NoQuorum();
+        error BadCheckpoint();
+        error Overdue(uint256 index);
+        error BadProof();
+        error AlreadyPaid();
+        error CapReached();
+
+        function id() returns (bytes32);
+        function genesisCoin() returns (uint256);
+        function chains() returns (uint8);
+        function isAttester(address signer) returns (bool);
+        function queue(uint256 index) returns (bytes32 hash, uint64 time, uint64 block, bool is_refunded);
+        function queueLength() returns (uint64);
+        function queueHash(uint256 count) returns (bytes32);
+        function lastCheckpoint() returns (uint256);
+        function checkpoints(uint256 number) returns (Checkpoint);
+        function round() returns (uint256);
+        function isPayable(uint256 number) returns (bool);
+        function isFrozen() returns (bool);
+        function paid(uint256 index) returns (uint256);
+
+        function deposit(address token, uint128 amount, uint8 chain, address to);
+        function exit(bytes transaction);
+        function post(Checkpoint next, bytes[3] signatures);
+        function claim(uint256 number, uint256 index, Withdrawal withdrawal, bytes32[] proof);
+        function refund(uint256 index, Message message);
+        function escape(Holding holding, bytes signature);
+    }
+
+    contract Bridge {
+        constructor(uint256 ethereum_chain_id, address portal, address[5] attesters);
+
+        event Withdrawn(uint256 indexed index, address indexed token, address indexed to, uint256 amount);
+
+        function summary() returns (uint64 delivered, bytes32 queue_hash, uint64 withdrawals, bytes32 withdrawal_root);
+        function prove(uint256 index, uint256 count) returns (Withdrawal withdrawal, bytes32[] proof);
+        function wrapped(address token) returns (address);
+
+        function deliver(Message[] messages, bytes[3] signatures);
+        function withdraw(address token, uint256 amount, address to);
+    }
+
+    function approve(address spender, uint256 amount);
+}
+
+impl Message {
+    pub fn is_exit(&self) -> bool {
+        self.chain == 0
+    }
+}
+
+impl Checkpoint {
+    pub fn digest(&self, portal_id: B256, round: U256) -> B256 {
+        keccak256(("flotilla.checkpoint", portal_id, round, self.clone()).abi_encode_params())
+    }
+}
+
+pub fn queue_digest(queue_hash: B256) -> B256 {
+    keccak256(("flotilla.queue", queue_hash).abi_encode_params())
+}
+
+/// The access list that lets a transaction touch these chains.
+pub fn declaration(chains: ChainSet, ids: ChainIds) -> AccessList {
+    let storage_keys = chains.iter().map(|chain| U256::from(chain.id(ids)).into()).collect();
+    AccessList(vec![AccessListItem { address: SYSTEM_ADDRESS, storage_keys }])
+}

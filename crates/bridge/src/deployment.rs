@@ -1,0 +1,156 @@
+//! One portal and its network: deploying it, and reading both sides.
+
+use crate::{
+    BRIDGE, Error, HOME, Key, Node, Result,
+    abi::{Bridge, Checkpoint, Message, Portal},
+    rpc::{Receipt, calling},
+};
+use alloy_consensus::TxEip1559;
+use alloy_eips::BlockNumberOrTag::{self, Finalized, Latest};
+use alloy_primitives::{Address, B256, Bytes, Log, TxKind, U64, U256};
+use alloy_sol_types::{SolCall, SolConstructor, SolEvent};
+use flotilla_protocol::{Chain, Params, RecordHash, Slot};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::{collections::BTreeMap, ops::Range};
+
+/// One request for logs stays within what hosted nodes allow.
+const BLOCKS_AT_ONCE: u64 = 500;
+const MESSAGES_AT_ONCE: u64 = 500;
+
+/// Where a bridge is.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub portal: Address,
+    pub ethereum: String,
+    /// A gateway or a follower.
+    pub gateway: String,
+    pub attesters: Vec<String>,
+}
+
+/// What a portal is deployed with.
+pub struct Terms {
+    pub owner: Address,
+    pub attesters: [Address; 5],
+    pub chains: u8,
+    pub delay_s: u64,
+    pub daily_cap: u128,
+    pub genesis_coin: U256,
+}
+
+/// Takes both contracts' creation code. Gives the portal's address, and the code that creates its bridge at genesis.
+pub fn deploy(
+    ethereum: &Node,
+    key: &Key,
+    terms: Terms,
+    [portal_code, bridge_code]: [Bytes; 2],
+) -> Result<(Address, Bytes)> {
+    let Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin } = terms;
+    let ethereum_chain_id = ethereum.request("eth_chainId", json!([]))?;
+    let arguments =
+        Portal::constructorCall { owner, attesters, chains, delay: U256::from(delay_s), daily_cap };
+    let input = [&portal_code[..], &arguments.abi_encode()].concat().into();
+    let receipt = ethereum
+        .send(key, TxEip1559 { to: TxKind::Create, value: genesis_coin, input, ..TxEip1559::default() })?;
+    let portal = receipt.contract_address.ok_or(Error::Reverted(receipt.transaction_hash))?;
+    let arguments = Bridge::constructorCall { ethereum_chain_id, portal, attesters };
+    Ok((portal, [&bridge_code[..], &arguments.abi_encode()].concat().into()))
+}
+
+pub struct Deployment {
+    pub(crate) config: Config,
+    pub(crate) ethereum: Node,
+    pub(crate) home: Node,
+}
+
+fn connect(config: &Config, chain: Chain) -> Node {
+    Node::new("Flotilla", format!("{}/chain/{chain}", config.gateway.trim_end_matches('/')))
+}
+
+impl Deployment {
+    pub fn new(config: Config) -> Self {
+        Self {
+            ethereum: Node::new("Ethereum", config.ethereum.clone()),
+            home: connect(&config, HOME),
+            config,
+        }
+    }
+
+    /// The hash of the empty queue, which the bridge's storage has at genesis.
+    pub fn id(&self) -> Result<B256> {
+        self.portal(Portal::idCall {})
+    }
+
+    /// How much coin a genesis may have, besides the reserve.
+    pub fn genesis_coin(&self) -> Result<U256> {
+        self.portal(Portal::genesisCoinCall {})
+    }
+
+    pub fn chains(&self) -> Result<u8> {
+        self.portal(Portal::chainsCall {})
+    }
+
+    pub fn is_frozen(&self) -> Result<bool> {
+        self.portal(Portal::isFrozenCall {})
+    }
+
+    pub fn checkpointed_record(&self) -> Result<Option<(Slot, RecordHash)>> {
+        let Checkpoint { slot, record_hash, .. } = self.last_checkpoint()?;
+        Ok((slot > 0).then_some((slot, record_hash)))
+    }
+
+    pub(crate) fn last_checkpoint(&self) -> Result<Checkpoint> {
+        self.portal(Portal::checkpointsCall { number: self.portal(Portal::lastCheckpointCall {})? })
+    }
+
+    pub(crate) fn portal<C: SolCall>(&self, call: C) -> Result<C::Return> {
+        self.ethereum.read(self.config.portal, &call, Latest)
+    }
+
+    pub(crate) fn finalized_portal<C: SolCall>(&self, call: C) -> Result<C::Return> {
+        self.ethereum.read(self.config.portal, &call, Finalized)
+    }
+
+    pub(crate) fn send_to_portal(&self, key: &Key, call: impl SolCall) -> Result<Receipt> {
+        self.ethereum.send(key, calling(self.config.portal, &call))
+    }
+
+    pub(crate) fn summary(&self, at: BlockNumberOrTag) -> Result<Bridge::summaryReturn> {
+        self.home.read(BRIDGE, &Bridge::summaryCall {}, at)
+    }
+
+    pub(crate) fn chain(&self, chain: Chain) -> Node {
+        connect(&self.config, chain)
+    }
+
+    /// Only a gateway gives them.
+    pub(crate) fn params(&self) -> Result<Params> {
+        #[derive(Deserialize)]
+        struct Network {
+            params: Params,
+        }
+        Ok(self.home.request::<Network>("flotilla_getGenesisBytes", json!(["0x0", "0x0"]))?.params)
+    }
+
+    pub(crate) fn messages(&self, Range { start, end }: Range<u64>) -> Result<Vec<Message>> {
+        let block_of =
+            |index| self.portal(Portal::queueCall { index: U256::from(index) }).map(|queued| queued.block);
+        let (mut messages, mut fetched) = (Vec::new(), BTreeMap::new());
+        for index in start..end {
+            if !fetched.contains_key(&U256::from(index)) {
+                let first = block_of(index)?;
+                let last = block_of(end.min(index + MESSAGES_AT_ONCE) - 1)?.min(first + BLOCKS_AT_ONCE - 1);
+                let filter = json!({
+                    "address": self.config.portal, "topics": [Portal::Enqueued::SIGNATURE_HASH],
+                    "fromBlock": U64::from(first), "toBlock": U64::from(last),
+                });
+                let logs: Vec<Log> = self.ethereum.request("eth_getLogs", json!([filter]))?;
+                let events = logs.iter().filter_map(|log| Portal::Enqueued::decode_log_data(log).ok());
+                fetched = events.map(|event| (event.index, event.message)).collect();
+            }
+            messages.push(fetched.remove(&U256::from(index)).ok_or(Error::NoMessage(index))?);
+        }
+        Ok(messages)
+    }
+}

@@ -1,0 +1,37 @@
+//! A secp256k1 key.
+
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Address, B256, Bytes, Signature};
+use flotilla_protocol::recover_signer;
+use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
+use std::str::FromStr;
+
+pub struct Key(SecretKey);
+
+impl FromStr for Key {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let secret =
+            text.trim().parse().ok().and_then(|B256 { 0: bytes }| SecretKey::from_secret_bytes(bytes).ok());
+        secret.map(Self).ok_or("expected a secp256k1 key, as 32 bytes of hex")
+    }
+}
+
+impl Key {
+    pub fn address(&self) -> Address {
+        recover_signer(&self.sign(B256::ZERO), B256::ZERO).expect("its own signature is valid")
+    }
+
+    pub(crate) fn sign(&self, digest: B256) -> Signature {
+        let signature = RecoverableSignature::sign_ecdsa_recoverable(Message::from_digest(digest.0), &self.0);
+        let (parity, bytes) = signature.serialize_compact();
+        Signature::from_bytes_and_parity(&bytes, u8::from(parity) == 1)
+    }
+
+    pub(crate) fn sign_transaction(&self, transaction: TxEip1559) -> Bytes {
+        let signature = self.sign(transaction.signature_hash());
+        TxEnvelope::from(transaction.into_signed(signature)).encoded_2718().into()
+    }
+}

@@ -1,0 +1,58 @@
+//! The programs around `contracts/bridge`. They speak only public JSON-RPC, and keep no state of their own, so each
+//! can be killed at any time.
+
+mod abi;
+mod attester;
+mod deployment;
+mod escape;
+mod exit;
+mod key;
+mod quorum;
+mod relayer;
+mod rpc;
+mod user;
+
+pub use abi::{BRIDGE, COIN, HOME, RESERVE};
+pub use attester::Attester;
+pub use deployment::{Config, Deployment, Terms, deploy};
+pub use key::Key;
+pub use relayer::relay;
+pub use rpc::Node;
+
+use alloy_primitives::TxHash;
+use flotilla_protocol::{Chain, Slot};
+
+type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// It names no URL, which may hold a password.
+    #[error("{node}, {request}: {cause}")]
+    Request { node: &'static str, request: String, cause: String },
+    #[error("transaction {0} reverted")]
+    Reverted(TxHash),
+    #[error("transaction {0} may still take effect, so look it up before you send another: {1}")]
+    UnknownOutcome(TxHash, String),
+    #[error("transaction {0} is not final: its state is {1}")]
+    NotFinal(TxHash, String),
+    #[error("transaction {0} sent nothing over the bridge")]
+    NoEffect(TxHash),
+    #[error("fewer than three attesters signed the same: {0}")]
+    NoQuorum(String),
+    #[error("the bridge has taken messages that are not in the portal's finalized queue")]
+    OtherQueue,
+    #[error("the logs of Ethereum's node lack message {0}")]
+    NoMessage(u64),
+    #[error("slot {0} is too old for a checkpoint")]
+    OldSlot(Slot),
+    #[error("no checkpoint that has waited out its delay has withdrawal {0}")]
+    NotPayable(u64),
+    #[error("the account cannot pay for a forced withdrawal, which needs {0} wei on its chain")]
+    CannotPay(alloy_primitives::U256),
+    #[error("the network has no chain {0}")]
+    NoChain(Chain),
+    #[error("the account had no such balance at the last checkpoint")]
+    NoBalance,
+    #[error("the proof is not one that a follower of this release gives")]
+    ProofFormat,
+}

@@ -1,0 +1,141 @@
+//! A relayer carries messages to the bridge, and checkpoints to the portal. Nobody trusts it.
+//!
+//! Each attempt starts from what both sides show now, so it sends again whatever a reorg has dropped.
+
+use crate::{
+    BRIDGE, Deployment, Error, Key, Result,
+    abi::{Bridge, Checkpoint, Portal, declaration, queue_digest},
+    exit,
+    quorum::{QUORUM, agree, ask},
+    rpc::calling,
+};
+use alloy_consensus::TxEip1559;
+use alloy_eips::BlockNumberOrTag::Latest;
+use alloy_primitives::{B256, Bytes, TxHash};
+use alloy_sol_types::SolValue;
+use flotilla_protocol::{Slot, TX_GAS_CAP};
+use serde_json::json;
+use std::{collections::BTreeSet, ops::Range, thread, time::Duration};
+
+/// So many fit in one transaction, even if each uses all the gas that the bridge allows it.
+const BATCH: u64 = 6;
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// The key pays for gas on Ethereum and on chain 1.
+pub fn relay(deployment: &Deployment, key: &Key) -> ! {
+    let relayer = Relayer { deployment, key };
+    thread::scope(|scope| {
+        scope.spawn(|| repeat("deliver", || relayer.deliver()));
+        repeat("post a checkpoint", || relayer.checkpoint())
+    })
+}
+
+/// `attempt` says whether it did anything.
+fn repeat(duty: &str, attempt: impl Fn() -> Result<bool>) -> ! {
+    loop {
+        if !attempt().inspect_err(|error| tracing::warn!(%error, "cannot {duty}")).unwrap_or(false) {
+            thread::sleep(PAUSE);
+        }
+    }
+}
+
+struct Relayer<'a> {
+    deployment: &'a Deployment,
+    key: &'a Key,
+}
+
+impl Relayer<'_> {
+    fn attested(
+        &self,
+        path: &str,
+        digest: impl Fn(&[u8]) -> Option<B256>,
+    ) -> Result<(Bytes, [Bytes; QUORUM])> {
+        let is_attester = |signer| self.deployment.portal(Portal::isAttesterCall { signer });
+        agree(ask(&self.deployment.config.attesters, path), digest, is_attester)
+    }
+
+    fn deliver(&self) -> Result<bool> {
+        let next = self.deployment.summary(Latest)?.delivered;
+        let end = self.deployment.finalized_portal(Portal::queueLengthCall {})?.min(next + BATCH);
+        if next < end {
+            // A busy builder refuses slow transactions first, and recipients' code can make a batch slow.
+            self.deliver_batch(next..end).or_else(|error| match end - next {
+                1 => Err(error),
+                _ => self.deliver_batch(next..next + 1),
+            })?;
+        }
+        Ok(next < end)
+    }
+
+    fn deliver_batch(&self, indexes: Range<u64>) -> Result<()> {
+        let digest = |hash: &[u8]| hash.try_into().ok().map(queue_digest);
+        let (_, signatures) = self.attested(&format!("queue/{}", indexes.end), digest)?;
+        let (messages, params) = (self.deployment.messages(indexes.clone())?, self.deployment.params()?);
+        // A recipient's code could defeat an estimate, of the gas or of the chains.
+        let delivery = TxEip1559 {
+            gas_limit: TX_GAS_CAP,
+            access_list: declaration(params.all_chains(), params.chain_ids),
+            ..calling(BRIDGE, &Bridge::deliverCall { messages, signatures })
+        };
+        self.deployment.home.send(self.key, delivery)?;
+        tracing::info!(?indexes, "delivered");
+        Ok(())
+    }
+
+    fn checkpoint(&self) -> Result<bool> {
+        let deployment = self.deployment;
+        if !deployment
+            .portal(Portal::isPayableCall { number: deployment.portal(Portal::lastCheckpointCall {})? })?
+        {
+            return Ok(false);
+        }
+        // Withdrawals that are already final need no gateway.
+        if let Err(error) = self.send_exits() {
+            tracing::warn!(%error, "cannot send exits");
+        }
+        let post = self.newest_attested()?;
+        let slot = post.next.slot;
+        deployment.send_to_portal(self.key, post)?;
+        tracing::info!(slot, "posted a checkpoint");
+        Ok(true)
+    }
+
+    fn send_exits(&self) -> Result<()> {
+        let (deployment, params) = (self.deployment, self.deployment.params()?);
+        let unserved = deployment.last_checkpoint()?.served..deployment.portal(Portal::queueLengthCall {})?;
+        for exit in
+            deployment.messages(unserved)?.into_iter().filter_map(|message| exit::parse(&params, message))
+        {
+            let chain = deployment.chain(exit.home);
+            if exit::can_run(&exit, chain.account(exit.signer, Latest)?) {
+                chain.request::<TxHash>("eth_sendRawTransaction", json!([exit.raw]))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Attesters may lie about their slots, so once three have answered, it tries each answer, newest first.
+    fn newest_attested(&self) -> Result<Portal::postCall> {
+        let (id, round) = (self.deployment.id()?, self.deployment.portal(Portal::roundCall {})?);
+        let digest = |statement: &[u8]| Some(Checkpoint::abi_decode(statement).ok()?.digest(id, round));
+        let (last, mut untried) = (self.deployment.last_checkpoint()?.slot, BTreeSet::new());
+        let mut failure = Error::NoQuorum(format!("too few have a slot after {last}"));
+        for (count, slot) in
+            (1..).zip(ask::<Slot>(&self.deployment.config.attesters, "slot").into_iter().flatten())
+        {
+            untried.extend((slot > last).then_some(slot));
+            while count >= QUORUM
+                && let Some(slot) = untried.pop_last()
+            {
+                match self.attested(&format!("checkpoint/{slot}"), digest) {
+                    Ok((statement, signatures)) => {
+                        let next = Checkpoint::abi_decode(&statement).expect("it has a digest");
+                        return Ok(Portal::postCall { next, signatures });
+                    }
+                    Err(error) => failure = error,
+                }
+            }
+        }
+        Err(failure)
+    }
+}

@@ -1,0 +1,113 @@
+//! Deposits, withdrawals and refunds. `token` is always Ethereum's address for it, or [`COIN`].
+
+use crate::{
+    BRIDGE, COIN, Deployment, Error, Key, Result,
+    abi::{Bridge, Portal, approveCall},
+    exit,
+    rpc::{Receipt, calling},
+};
+use alloy_eips::BlockNumberOrTag::Latest;
+use alloy_primitives::{Address, TxHash, U256, keccak256};
+use flotilla_protocol::{Chain, Params};
+use serde_json::{Value, json};
+
+impl Deployment {
+    /// Gives the message's index.
+    pub fn deposit(
+        &self,
+        key: &Key,
+        chain: Chain,
+        token: Address,
+        amount: u128,
+        to: Address,
+    ) -> Result<U256> {
+        let portal = self.config.portal;
+        let mut deposit = calling(portal, &Portal::depositCall { token, amount, chain: chain.number(), to });
+        // This also shows that the address has a portal, before any ETH goes there.
+        if chain.number() > self.chains()? {
+            return Err(Error::NoChain(chain));
+        }
+        if token == COIN {
+            deposit.value = U256::from(amount);
+        } else {
+            self.ethereum
+                .send(key, calling(token, &approveCall { spender: portal, amount: U256::from(amount) }))?;
+        }
+        let receipt = self.ethereum.send(key, deposit)?;
+        Ok(receipt
+            .events::<Portal::Enqueued>(portal)
+            .next()
+            .ok_or(Error::NoEffect(receipt.transaction_hash))?
+            .index)
+    }
+
+    /// Gives the hash of its transaction.
+    pub fn withdraw(
+        &self,
+        key: &Key,
+        chain: Chain,
+        token: Address,
+        amount: u128,
+        to: Address,
+    ) -> Result<TxHash> {
+        // This shows that the network has a bridge, before any coin goes there.
+        self.summary(Latest)?;
+        let call = Bridge::withdrawCall { token, amount: U256::from(amount), to };
+        Ok(self.chain(chain).send(key, exit::withdrawal(&self.params()?, chain, 0, &call))?.transaction_hash)
+    }
+
+    /// The same, but the transaction is posted to the portal as an exit, and not sent.
+    pub fn force_withdrawal(
+        &self,
+        key: &Key,
+        params: &Params,
+        chain: Chain,
+        token: Address,
+        amount: u128,
+        to: Address,
+    ) -> Result<TxHash> {
+        let account = self.chain(chain).account(key.address(), Latest)?;
+        let call = Bridge::withdrawCall { token, amount: U256::from(amount), to };
+        let unsigned = exit::withdrawal(params, chain, account.nonce, &call);
+        if account.balance < exit::cost(&unsigned) {
+            return Err(Error::CannotPay(exit::cost(&unsigned)));
+        }
+        let transaction = key.sign_transaction(unsigned);
+        let hash = keccak256(&transaction);
+        self.send_to_portal(key, Portal::exitCall { transaction }).map(|_| hash)
+    }
+
+    /// The indexes of the withdrawals that a transaction made. It must be final, since a reorg can change them.
+    pub fn withdrawals_of(&self, hash: TxHash) -> Result<Vec<u64>> {
+        let status: Value = self.home.request("flotilla_getTransactionStatus", json!([hash]))?;
+        if status["state"] != "final" {
+            return Err(Error::NotFinal(hash, status["state"].to_string()));
+        }
+        let receipt: Option<Receipt> = self.home.request("eth_getTransactionReceipt", json!([hash]))?;
+        let events = receipt.iter().flat_map(|receipt| receipt.events::<Bridge::Withdrawn>(BRIDGE));
+        let indexes = Vec::from_iter(events.map(|event| event.index.saturating_to()));
+        if indexes.is_empty() { Err(Error::NoEffect(hash)) } else { Ok(indexes) }
+    }
+
+    /// Gives how much of the withdrawal the daily cap has left unpaid.
+    pub fn claim(&self, key: &Key, index: u64) -> Result<U256> {
+        let last = self.portal(Portal::lastCheckpointCall {})?;
+        let number =
+            if self.portal(Portal::isPayableCall { number: last })? { last } else { last - U256::ONE };
+        let count = self.portal(Portal::checkpointsCall { number })?.withdrawals;
+        if index >= count {
+            return Err(Error::NotPayable(index));
+        }
+        let index = U256::from(index);
+        let Bridge::proveReturn { withdrawal, proof } =
+            self.home.read(BRIDGE, &Bridge::proveCall { index, count: U256::from(count) }, Latest)?;
+        let amount = withdrawal.amount;
+        self.send_to_portal(key, Portal::claimCall { number, index, withdrawal, proof })?;
+        Ok(amount.saturating_sub(self.portal(Portal::paidCall { index })?))
+    }
+
+    pub fn refund(&self, key: &Key, index: u64) -> Result<()> {
+        let message = self.messages(index..index.saturating_add(1))?.pop().ok_or(Error::NoMessage(index))?;
+        self.send_to_portal(key, Portal::refundCall { index: U256::from(index), message }).map(drop)
+    }
+}

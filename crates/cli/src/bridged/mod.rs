@@ -1,0 +1,136 @@
+//! What a bridge adds to a cluster's directory, its genesis and its restore.
+//!
+//! | Path | Holds |
+//! |---|---|
+//! | `bridge.json` | the portal's address, and the URLs of Ethereum, a gateway and the attesters |
+//! | `bridge.hex` | the code that creates the bridge at genesis |
+//! | `bridge/` | the keys, data and processes of [`up --bridge`](local) |
+
+pub mod local;
+
+use crate::{cluster_dir::ClusterDir, files, well_known};
+use alloy_primitives::{Address, Bytes, U256};
+use anyhow::{Context, Result, anyhow, ensure};
+use flotilla_bridge::{BRIDGE, Config, Deployment, HOME, Key, Node, RESERVE, Terms};
+use flotilla_protocol::{
+    Params,
+    genesis::{Genesis, GenesisAccount},
+};
+use flotilla_restore::Point;
+use std::{
+    env,
+    fmt::Display,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+const CONTRACTS_VARIABLE: &str = "FLOTILLA_BRIDGE_CONTRACTS";
+
+fn config_file(dir: &ClusterDir) -> PathBuf {
+    dir.path().join("bridge.json")
+}
+
+fn code_file(dir: &ClusterDir) -> PathBuf {
+    dir.path().join("bridge.hex")
+}
+
+pub fn config(dir: &ClusterDir) -> Result<Config> {
+    files::read_json(&config_file(dir)).context("this needs the file that `flotilla bridge deploy` wrote")
+}
+
+/// A key, or code.
+pub fn read_hex<T: FromStr<Err: Display>>(path: &Path) -> Result<T> {
+    String::from_utf8_lossy(&files::read(path)?)
+        .trim()
+        .parse()
+        .map_err(|error| anyhow!("{}: {error}", path.display()))
+}
+
+/// What `contracts/bridge` has built. This program lies at most two folders below its release's or checkout's root.
+fn built() -> Result<PathBuf> {
+    let program = env::current_exe()?;
+    let beside =
+        || program.ancestors().take(4).map(|root| root.join("contracts/bridge")).find(|it| it.is_dir());
+    let contracts = env::var_os(CONTRACTS_VARIABLE).map(PathBuf::from).or_else(beside);
+    let contracts =
+        contracts.with_context(|| format!("set {CONTRACTS_VARIABLE} to the release's contracts/bridge"))?;
+    let out = contracts.join("out");
+    ensure!(
+        out.join("Portal.json").exists(),
+        "build the bridge first: run `npm ci` in {}",
+        contracts.display()
+    );
+    Ok(out)
+}
+
+/// Deploys a portal, and writes its files. `place` gives the config for its address.
+pub fn deploy(
+    dir: &ClusterDir,
+    ethereum: &Node,
+    key: &Key,
+    terms: Terms,
+    place: impl FnOnce(Address) -> Config,
+) -> Result<Address> {
+    ensure!(
+        !dir.holds_cluster(),
+        "{} already holds a cluster, and a bridge must be in its genesis",
+        dir.path().display()
+    );
+    ensure!(!config_file(dir).exists(), "{} already names a portal", config_file(dir).display());
+    let code = |name| anyhow::Ok(files::read_json::<well_known::Artifact>(&built()?.join(name))?.bytecode);
+    let codes = [code("Portal.json")?, code("Bridge.json")?];
+    // No ETH is spent unless the files can be written.
+    files::write(&code_file(dir), "")?;
+    let (portal, code) = flotilla_bridge::deploy(ethereum, key, terms, codes)?;
+    files::write(&code_file(dir), code.to_string())?;
+    files::write_json(&config_file(dir), &place(portal)).map(|()| portal)
+}
+
+/// Adds the bridge and its reserve to a genesis that is otherwise whole.
+pub fn add_to(genesis: &mut Genesis, dir: &ClusterDir, params: &Params, is_test_network: bool) -> Result<()> {
+    let deployment = Deployment::new(config(dir)?);
+    let (chains, backed) = (deployment.chains()?, deployment.genesis_coin()?);
+    ensure!(chains == params.chains, "the portal was deployed for --chains {chains}");
+    ensure!(deployment.checkpointed_record()?.is_none(), "the portal already serves another network");
+    ensure!(!deployment.is_frozen()?, "the portal is frozen");
+    if !is_test_network {
+        let accounts = params.all_chains().iter().flat_map(|chain| genesis.state(chain).into_values());
+        let coin = accounts.fold(U256::ZERO, |sum, value| sum.saturating_add(value.as_account().balance));
+        ensure!(
+            coin <= backed,
+            "the balances on all chains add up to {coin} wei, but the portal backs only {backed}"
+        );
+    }
+    let code: Bytes = read_hex(&code_file(dir))?;
+    let created = well_known::create(params, HOME, Address::ZERO, 0, U256::ZERO, code)?.into_values().next();
+    let bridge = GenesisAccount { balance: RESERVE, ..created.unwrap_or_default() };
+    check_serves(&deployment, &bridge)?;
+    let replaced = genesis.chain_alloc.entry(HOME).or_default().insert(BRIDGE, bridge);
+    ensure!(
+        replaced.is_none() && !genesis.alloc.contains_key(&BRIDGE),
+        "--alloc lists the bridge's address, {BRIDGE}"
+    );
+    Ok(())
+}
+
+fn check_serves(deployment: &Deployment, bridge: &GenesisAccount) -> Result<()> {
+    let id = U256::from_be_bytes(deployment.id()?.0);
+    ensure!(
+        bridge.storage.values().any(|word| *word == id),
+        "bridge.json names the portal of another network"
+    );
+    Ok(())
+}
+
+/// The record of the last checkpoint, if the network has a bridge. Losing `bridge.json` alone does not hide one.
+pub fn last_checkpoint(dir: &ClusterDir) -> Result<Option<Point>> {
+    let bridge =
+        dir.genesis().ok().and_then(|mut genesis| genesis.chain_alloc.remove(&HOME)?.remove(&BRIDGE));
+    let bridge = bridge.filter(|account| account.balance == RESERVE);
+    if bridge.is_none() && !config_file(dir).exists() {
+        return Ok(None);
+    }
+    let deployment = Deployment::new(config(dir)?);
+    bridge.iter().try_for_each(|bridge| check_serves(&deployment, bridge))?;
+    Ok(deployment.checkpointed_record()?.map(|(slot, hash)| Point { slot, hash }))
+}

@@ -1,0 +1,266 @@
+//! `flotilla bridge`: deploying, running and using a bridge to Ethereum.
+
+use crate::{
+    bridged::{self, read_hex},
+    cluster_dir::ClusterDir,
+    export_rpc::Gateway,
+    local::{self, LOOPBACK},
+};
+use alloy_primitives::{Address, TxHash, U256};
+use anyhow::{Context, Result, ensure};
+use flotilla_bridge::{Attester, COIN, Config, Deployment, Key, Node, Terms};
+use flotilla_follower::{Follower, Scope, Store};
+use flotilla_protocol::{Chain, MAX_CHAINS};
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Deploy a portal on Ethereum, for `plan --bridge` in the same directory
+    Deploy(Deploy),
+    /// Verify every final record, and sign deposits and checkpoints
+    Attest(Attest),
+    /// Carry deposits and checkpoints across. Anyone may
+    Relay(Signer),
+    /// Send ETH or a listed token from Ethereum to a chain
+    Deposit(Transfer),
+    /// Send coin or a bridged token from a chain to Ethereum, where `claim` collects it
+    Withdraw {
+        #[command(flatten)]
+        transfer: Transfer,
+        /// Post it on Ethereum, so that checkpoints stop if the network ignores it. This also needs DIR/config.toml
+        #[arg(long)]
+        force: bool,
+    },
+    /// Have the portal pay the withdrawals that a transaction made
+    Claim {
+        /// The transaction's hash on Flotilla
+        hash: TxHash,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Have a frozen portal give back a deposit that its last checkpoint lacks
+    Refund {
+        /// The number that `deposit` printed
+        message: u64,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Have a frozen portal pay the key's balance at its last checkpoint. Name a follower as --gateway
+    Escape(Asset),
+    /// Run the anvil of `up --bridge` alone, as `restore` needs
+    Anvil {
+        #[command(flatten)]
+        dir: ClusterDir,
+        /// That of `ethereum` in DIR/bridge.json
+        #[arg(long)]
+        port: u16,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Signer {
+    #[command(flatten)]
+    dir: ClusterDir,
+    /// A file with a secp256k1 key as hex
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// An Ethereum node [default: that of DIR/bridge.json]
+    #[arg(long, value_name = "URL")]
+    ethereum: Option<String>,
+    /// A gateway, such as http://127.0.0.1:8545 [default: that of DIR/bridge.json]
+    #[arg(long, value_name = "URL")]
+    gateway: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Asset {
+    #[command(flatten)]
+    signer: Signer,
+    /// The number of Flotilla's chain
+    #[arg(long, value_name = "N")]
+    chain: Chain,
+    /// The token's address on Ethereum [default: ETH]
+    #[arg(long, value_name = "ADDRESS", default_value_t = COIN, hide_default_value = true)]
+    token: Address,
+}
+
+#[derive(clap::Args)]
+pub struct Transfer {
+    #[command(flatten)]
+    asset: Asset,
+    /// In wei, or the token's smallest unit
+    #[arg(long, value_name = "N")]
+    amount: u128,
+    /// The recipient [default: the key's address]
+    #[arg(long, value_name = "ADDRESS")]
+    to: Option<Address>,
+}
+
+#[derive(clap::Args)]
+pub struct Deploy {
+    #[command(flatten)]
+    signer: Signer,
+    /// Give five. They can never change
+    #[arg(long, value_name = "ADDRESS=URL", required = true, value_parser = attester)]
+    attester: Vec<(Address, String)>,
+    /// Who may list tokens, raise caps and pause
+    #[arg(long, value_name = "ADDRESS")]
+    owner: Address,
+    /// The most ETH that withdrawals take in one day
+    #[arg(long, value_name = "WEI")]
+    daily_cap: u128,
+    /// The key pays this into the portal, to back the balances of --alloc. The first relayer needs one on chain 1
+    #[arg(long, value_name = "WEI")]
+    genesis_coin: U256,
+    /// How long a checkpoint waits before it pays, and before the next
+    #[arg(long, value_name = "S", default_value_t = 3600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    delay_s: u64,
+    /// How many chains the network will have
+    #[arg(long, value_name = "N", default_value_t = MAX_CHAINS, value_parser = clap::value_parser!(u8).range(1..=MAX_CHAINS.into()))]
+    chains: u8,
+}
+
+#[derive(clap::Args)]
+pub struct Attest {
+    #[command(flatten)]
+    signer: Signer,
+    /// Where the history is kept
+    #[arg(long)]
+    data_dir: PathBuf,
+    /// Serve signatures on this port
+    #[arg(long)]
+    port: u16,
+    /// Serve a follower's JSON-RPC on this port
+    #[arg(long, value_name = "PORT")]
+    follower_port: u16,
+    /// Listen on this address
+    #[arg(long, default_value = LOOPBACK)]
+    host: IpAddr,
+    /// Count these messages' exits as served, if a reorg made them fail through no fault of the builder
+    #[arg(long, value_name = "N,N", value_delimiter = ',')]
+    excuse: Vec<u64>,
+}
+
+fn attester(text: &str) -> Result<(Address, String)> {
+    let (address, url) = text.split_once('=').context("expected an address, `=` and a URL")?;
+    Ok((address.parse()?, url.into()))
+}
+
+impl Signer {
+    fn config(&self) -> Result<Config> {
+        let saved = bridged::config(&self.dir)?;
+        let ethereum = self.ethereum.clone().unwrap_or(saved.ethereum);
+        Ok(Config { ethereum, gateway: self.gateway.clone().unwrap_or(saved.gateway), ..saved })
+    }
+
+    fn open(&self) -> Result<(Deployment, Key)> {
+        Ok((Deployment::new(self.config()?), read_hex(&self.key)?))
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    local::end_with_parent()?;
+    match args {
+        Args::Deploy(args) => deploy(args)?,
+        Args::Attest(args) => crate::block_on(attest(args))?,
+        Args::Anvil { dir, port } => bridged::local::become_anvil(&dir, port)?,
+        Args::Relay(signer) => {
+            let (deployment, key) = signer.open()?;
+            super::node::start_logging();
+            flotilla_bridge::relay(&deployment, &key)
+        }
+        Args::Deposit(Transfer { asset: Asset { signer, chain, token }, amount, to }) => {
+            let (deployment, key) = signer.open()?;
+            println!("{}", deployment.deposit(&key, chain, token, amount, to.unwrap_or(key.address()))?);
+            eprintln!("That is its message's number. It arrives once Ethereum has finalized it.");
+        }
+        Args::Withdraw {
+            transfer: Transfer { asset: Asset { signer, chain, token }, amount, to },
+            force,
+        } => {
+            let (deployment, key) = signer.open()?;
+            let to = to.unwrap_or(key.address());
+            let hash = match force {
+                true => deployment.force_withdrawal(
+                    &key,
+                    &signer.dir.cluster()?.params,
+                    chain,
+                    token,
+                    amount,
+                    to,
+                )?,
+                false => deployment.withdraw(&key, chain, token, amount, to)?,
+            };
+            println!("{hash}");
+            eprintln!("Give that hash to `flotilla bridge claim` after the next checkpoint's delay.");
+        }
+        Args::Claim { hash, signer } => claim(hash, &signer)?,
+        Args::Refund { message, signer } => {
+            let (deployment, key) = signer.open()?;
+            deployment.refund(&key, message)?;
+            println!("message {message} is refunded");
+        }
+        Args::Escape(Asset { signer, chain, token }) => {
+            let (deployment, key) = signer.open()?;
+            println!("{} is paid to {}", deployment.escape(&key, chain, token)?, key.address());
+        }
+    }
+    Ok(())
+}
+
+/// One withdrawal that fails does not hold up the others.
+fn claim(hash: TxHash, signer: &Signer) -> Result<()> {
+    let (deployment, key) = signer.open()?;
+    let mut failures = Vec::new();
+    for index in deployment.withdrawals_of(hash)? {
+        match deployment.claim(&key, index) {
+            Ok(U256::ZERO) => println!("withdrawal {index} is paid"),
+            Ok(left) => {
+                failures.push(format!("withdrawal {index}: the daily cap leaves {left} to claim another day"))
+            }
+            Err(error) => failures.push(format!("withdrawal {index}: {error}")),
+        }
+    }
+    ensure!(failures.is_empty(), failures.join("; "));
+    Ok(())
+}
+
+fn deploy(
+    Deploy { signer, attester, owner, daily_cap, genesis_coin, delay_s, chains }: Deploy,
+) -> Result<()> {
+    let (ethereum, gateway) = signer.ethereum.zip(signer.gateway).context("give --ethereum and --gateway")?;
+    let (addresses, urls): (Vec<_>, Vec<_>) = attester.into_iter().unzip();
+    let attesters = addresses.as_slice().try_into().ok().context("give --attester five times")?;
+    let terms = Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin };
+    let node = Node::new("Ethereum", ethereum.clone());
+    let place = |portal| Config { portal, ethereum, gateway, attesters: urls };
+    println!("{}", bridged::deploy(&signer.dir, &node, &read_hex(&signer.key)?, terms, place)?);
+    eprintln!(
+        "That is the portal. It freezes for good unless it gets its first checkpoint within seven days."
+    );
+    Ok(())
+}
+
+/// Unlike `follow`, it takes the genesis from its own files.
+async fn attest(Attest { signer, data_dir, port, follower_port, host, excuse }: Attest) -> Result<()> {
+    super::node::start_logging();
+    let (mut config, key, params) = (signer.config()?, read_hex(&signer.key)?, signer.dir.cluster()?.params);
+    let listen = |port| super::follow::listen(SocketAddr::new(host, port));
+    let (reads, signatures) = (listen(follower_port).await?, listen(port).await?);
+    let scope = Scope { chains: params.all_chains(), params: params.clone() };
+    let store = Arc::new(Store::open(&data_dir.join("follower"), || anyhow::Ok(scope.clone()))?);
+    ensure!(store.scope == scope, "{} follows another network, or only some chains", data_dir.display());
+    let follower = Follower::resume(store.clone(), || signer.dir.boxed_genesis_state())?;
+
+    let gateway =
+        Gateway::new(std::mem::replace(&mut config.gateway, format!("http://{}", reads.local_addr()?)));
+    let attester = Attester { deployment: Deployment::new(config), params, key, excused: excuse };
+    tokio::select! {
+        failed = super::follow::serve(reads, store, follower, gateway) => failed,
+        failed = attester.serve(signatures) => Ok(failed?),
+    }
+}
