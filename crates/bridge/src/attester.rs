@@ -13,7 +13,7 @@ use crate::{
     quorum::Attestation,
 };
 use alloy_eips::BlockNumberOrTag::Finalized;
-use alloy_primitives::{B256, U64, U256, keccak256};
+use alloy_primitives::{B256, U256, keccak256};
 use alloy_sol_types::SolValue;
 use axum::{
     Router,
@@ -22,7 +22,7 @@ use axum::{
     routing::get,
 };
 use flotilla_protocol::{Params, Slot, Transaction};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
 use std::{ops::Range, sync::Arc};
 use tokio::{net::TcpListener, task::spawn_blocking};
@@ -37,13 +37,6 @@ pub struct Attester {
     pub key: Key,
     /// The messages whose exits count as served, whatever became of them.
     pub excused: Vec<u64>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Entry {
-    block_number: U64,
-    gas_used: U64,
 }
 
 impl Attester {
@@ -68,7 +61,7 @@ impl Attester {
 
     fn queue(&self, count: u64) -> Result<Attestation> {
         let hash = self.finalized_queue_hash(count)?;
-        Ok(Attestation { statement: hash.into(), signature: self.key.sign(queue_digest(hash)) })
+        Ok(Attestation::new(hash.into(), queue_digest(hash), &self.key))
     }
 
     fn checkpoint(&self, slot: Slot) -> Result<Attestation> {
@@ -96,8 +89,11 @@ impl Attester {
             queue_hash,
             withdrawal_root,
         };
-        let signature = self.key.sign(checkpoint.digest(deployment.id()?, round));
-        Ok(Attestation { statement: checkpoint.abi_encode().into(), signature })
+        Ok(Attestation::new(
+            checkpoint.abi_encode().into(),
+            checkpoint.digest(deployment.id()?, round),
+            &self.key,
+        ))
     }
 
     fn first_owed(&self, indexes: Range<u64>, slot: Slot) -> Result<Option<u64>> {
@@ -113,12 +109,9 @@ impl Attester {
         Ok(None)
     }
 
-    /// A builder can use up a nonce with a failed entry, which runs nothing. Then the slot before that is what counts.
     fn is_owed(&self, exit: &Transaction, slot: Slot) -> Result<bool> {
         let chain = self.deployment.chain(exit.home);
-        let entry: Option<Entry> = chain.request("eth_getTransactionReceipt", json!([exit.hash]))?;
-        let failed = entry.filter(|entry| entry.gas_used.is_zero());
-        let slot = failed.map_or(slot, |entry| slot.min(entry.block_number.to::<Slot>() - 1));
+        let slot = exit::judged_at(slot, chain.request("eth_getTransactionReceipt", json!([exit.hash]))?);
         Ok(exit::can_run(exit, chain.account(exit.signer, slot.into())?))
     }
 }

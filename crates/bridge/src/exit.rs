@@ -9,10 +9,10 @@ use crate::{
     rpc::calling,
 };
 use alloy_consensus::{Transaction as _, TxEip1559};
-use alloy_primitives::U256;
+use alloy_primitives::{U64, U256};
 use alloy_sol_types::SolCall;
 use flotilla_machine::IChains::callOnCall;
-use flotilla_protocol::{Account, Chain, ChainSet, Params, SYSTEM_ADDRESS, Transaction};
+use flotilla_protocol::{Account, Chain, ChainSet, Params, SYSTEM_ADDRESS, Slot, Transaction};
 
 /// Enough to complete 64 levels of the withdrawals' tree.
 const GAS: u64 = 2_000_000;
@@ -50,6 +50,21 @@ pub fn cost(exit: &impl alloy_consensus::Transaction) -> U256 {
 /// False once it has run.
 pub fn can_run(exit: &Transaction, signer: Account) -> bool {
     signer.nonce == exit.envelope.nonce() && signer.balance >= cost(&exit.envelope)
+}
+
+/// An exit's receipt.
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Entry {
+    block_number: U64,
+    gas_used: U64,
+}
+
+/// An exit is owed at a checkpoint if it can run at the end of this slot. A builder can use up its nonce with a failed
+/// entry, which runs nothing, so then the slot before that is what counts.
+pub fn judged_at(checkpoint: Slot, entry: Option<Entry>) -> Slot {
+    let failed = entry.filter(|entry| entry.gas_used.is_zero());
+    failed.map_or(checkpoint, |entry| checkpoint.min(entry.block_number.to::<Slot>() - 1))
 }
 
 #[cfg(test)]
@@ -90,6 +105,16 @@ mod tests {
             }
         }
         assert!(posted(exact(9)).is_none());
+    }
+
+    #[test]
+    fn a_failed_entry_does_not_serve_it() {
+        let entry =
+            |slot: u64, gas: u64| Some(Entry { block_number: U64::from(slot), gas_used: U64::from(gas) });
+        assert_eq!(
+            [None, entry(5, 90_000), entry(5, 0), entry(12, 0)].map(|it| judged_at(9, it)),
+            [9, 9, 4, 9]
+        );
     }
 
     #[test]

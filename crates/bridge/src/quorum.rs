@@ -1,6 +1,6 @@
 //! Asking the attesters. Any two of them may be silent, or say anything.
 
-use crate::{Error, Result, rpc::agent};
+use crate::{Error, Key, Result, rpc::agent};
 use alloy_primitives::{Address, B256, Bytes, Signature};
 use flotilla_protocol::recover_signer;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -12,7 +12,18 @@ pub const QUORUM: usize = 3;
 pub struct Attestation {
     /// ABI-encoded.
     pub statement: Bytes,
-    pub signature: Signature,
+    pub signature: Bytes,
+}
+
+impl Attestation {
+    pub fn new(statement: Bytes, digest: B256, key: &Key) -> Self {
+        Self { statement, signature: key.sign(digest).as_bytes().into() }
+    }
+}
+
+/// It takes only the form that the contracts take.
+fn signer(signature: &[u8], digest: B256) -> Option<Address> {
+    recover_signer(&Signature::from_raw(signature).ok()?, digest).filter(|_| matches!(signature[64], 27 | 28))
 }
 
 /// Asks all at once, and gives the replies as they come.
@@ -43,10 +54,10 @@ pub fn agree(
         let Ok(Attestation { statement, signature }) = reply.map_err(|failure| failures.push(failure)) else {
             continue;
         };
-        match digest(&statement).and_then(|digest| recover_signer(&signature, digest)) {
+        match digest(&statement).and_then(|digest| signer(&signature, digest)) {
             Some(signer) if is_attester(signer)? => {
                 let signatures = signed.entry(statement.clone()).or_default();
-                signatures.insert(signer, signature.as_bytes().into());
+                signatures.insert(signer, signature);
                 if let Ok(signatures) = Vec::from_iter(signatures.values().cloned()).try_into() {
                     return Ok((statement, signatures));
                 }
@@ -61,7 +72,6 @@ pub fn agree(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Key;
     use alloy_primitives::keccak256;
 
     fn key(number: u8) -> Key {
@@ -71,7 +81,7 @@ mod tests {
     /// Keys 1 to 5 are the attesters'.
     fn agreed(replies: &[(u8, &'static str)]) -> Result<(Bytes, [Bytes; QUORUM])> {
         let attest = |&(number, text): &(u8, &'static str)| {
-            Ok(Attestation { statement: text.into(), signature: key(number).sign(keccak256(text)) })
+            Ok(Attestation::new(text.into(), keccak256(text), &key(number)))
         };
         let replies = [Err("down".into())].into_iter().chain(replies.iter().map(attest));
         agree(
@@ -87,8 +97,7 @@ mod tests {
         assert!(matches!(agreed(&replies), Err(Error::NoQuorum(_))));
         replies.push((3, "true"));
         let (statement, signatures) = agreed(&replies).unwrap();
-        let signers = signatures
-            .map(|bytes| recover_signer(&Signature::from_raw(&bytes).unwrap(), keccak256(&statement)));
+        let signers = signatures.map(|bytes| signer(&bytes, keccak256(&statement)));
         let mut expected = [1, 2, 3].map(|number| Some(key(number).address()));
         expected.sort();
         assert_eq!((&statement[..], signers), (&b"true"[..], expected));

@@ -1,0 +1,154 @@
+// They run in order, and the last two end the network.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { cpSync, existsSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { decodeAbiParameters, parseEther, toHex } from "viem";
+import { FAUCET, GATEWAY, connect, eventually, rpc } from "../support.mjs";
+import { pidsOf } from "../tools/operator.mjs";
+import { survivesFaults } from "./faults.mjs";
+import { COIN, DIR, Refuser, allDelivered, anvil, attested, balance, bridge, config, deposit, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
+
+const ETHER = parseEther("1");
+const first = connect(1, FAUCET);
+
+/** @param {string} functionName @param {unknown[]} args */
+const callBridge = (functionName, ...args) => first.writeContractSync({ address: bridge.address, abi: bridge.abi, functionName, args });
+
+/** @param {number} days */
+async function wait(days) {
+  await anvil("evm_increaseTime", days * 86_400);
+  await anvil("evm_mine");
+}
+
+/** @param {string} hash @param {string[]} flags */
+const claim = (hash, flags) =>
+  eventually(() => flotilla("bridge", "claim", hash, ...flags).catch(({ stderr }) => assert.match(stderr, /is not final|no checkpoint/)));
+
+test("the example deposits, trades across three chains and withdraws", async () => {
+  const { stdout } = await promisify(execFile)(process.execPath, [join(import.meta.dirname, "../../../examples/bridge/main.mjs"), GATEWAY], { timeout: 600_000 });
+  assert.match(stdout, /withdrew 0.9 ETH/);
+});
+
+test("the portal's assets equal what is bridged and owed, through kills and reorgs of both sides", survivesFaults);
+
+test("attesters sign only what Ethereum has finalized and Flotilla has made final", async () => {
+  const { blockNumber } = await deposit(COIN, 1n, 2, FAUCET.address);
+  const count = await portal.read("queueLength");
+  await eventually(() => attested(`queue/${count}`));
+  assert.ok(BigInt((await anvil("eth_getBlockByNumber", "finalized", false)).number) >= BigInt(blockNumber));
+  const { openSlot } = await rpc(1, "flotilla_getStatus");
+  await eventually(() => attested(`checkpoint/${openSlot}`));
+  assert.equal((await rpc(1, "flotilla_getSlot", toHex(openSlot))).state, "final");
+});
+
+test("a delivery that fails is a credit, and blocks nobody", async () => {
+  const [{ address }, index] = [await newKey(), await portal.read("queueLength")];
+  for (const chain of [1, 5]) {
+    const { contractAddress } = await connect(chain, FAUCET).sendTransactionSync({ data: Refuser.bytecode });
+    await deposit(COIN, 3n, chain, contractAddress ?? assert.fail());
+  }
+  await deposit(COIN, 4n, 5, address);
+  await allDelivered();
+  assert.equal(await balance(5, COIN, address), 4n);
+  for (const credit of [index, index + 1n]) {
+    const [, , count] = await bridge.read("summary");
+    await callBridge("sendBack", credit);
+    assert.deepEqual(await bridge.read("withdrawals", [count]), [COIN, FAUCET.address, 3n]);
+  }
+});
+
+test("an exit that is ignored for a day stops checkpoints until it is served", async () => {
+  const [{ flags }, { address: to }] = [await newKey(), await newKey()];
+  await flotilla("bridge", "deposit", "--chain", 20, "--amount", ETHER, ...flags);
+  await allDelivered();
+  const before = await balance(0, COIN, to);
+  /** @param {string[]} more */
+  const withdraw = (...more) => flotilla("bridge", "withdraw", "--chain", 20, "--amount", 1000, "--to", to, ...flags, ...more);
+  const hashes = [await withdraw()];
+
+  // This test is now the relayer, and does everything but send the exit.
+  await without(["relayer"], async () => {
+    hashes.push(await withdraw("--force"));
+    const queue = await messages();
+    const { blockNumber } = await callBridge("deliver", queue.slice(-1), (await eventually(() => attested(`queue/${queue.length}`))).signatures);
+    await wait(1);
+    const { statement, signatures } = await eventually(() => attested(`checkpoint/${blockNumber}`));
+    const post = portal.abi.find((item) => item.type === "function" && item.name === "post");
+    const [checkpoint] = decodeAbiParameters(post?.type === "function" ? post.inputs.slice(0, 1) : [], statement);
+    await assert.rejects(portal.read("post", [checkpoint, signatures]), new RegExp(`Overdue.*\\s+\\(${queue.length - 1}\\)`));
+  });
+  for (const hash of hashes) await claim(hash, flags);
+  assert.equal(await balance(0, COIN, to), before + 2000n);
+  await assert.rejects(flotilla("bridge", "claim", hashes[1], ...flags), /AlreadyPaid/);
+});
+
+test("outside test networks, a genesis may have only the coin that its portal backs", async () => {
+  const [{ address, file }, dir] = [await newKey(), join(DIR, "../planned")];
+  const attesters = [1, 2, 3, 4, 5].flatMap((number) => ["--attester", `${toHex(number, { size: 20 })}=${config.attesters[0]}`]);
+  const terms = ["--owner", address, "--daily-cap", ETHER, "--genesis-coin", 1000, "--chains", 2, ...attesters];
+  await flotilla("bridge", "deploy", "--dir", dir, "--key", file, "--ethereum", config.ethereum, "--gateway", GATEWAY, ...terms);
+  const [machines, alloc] = [join(dir, "machines.toml"), join(dir, "alloc.json")];
+  writeFileSync(machines, Array.from({ length: 16 }, (_, at) => `[[machine]]\nhost = "127.0.0.${at + 1}"\ncores = 4\nmemory_gib = 16\n`).join(""));
+  /** @param {number} balance on each chain */
+  function plan(balance, chains = 2) {
+    writeFileSync(alloc, JSON.stringify({ [address]: { balance } }));
+    return flotilla("plan", machines, "--dir", dir, "--chains", chains, "--alloc", alloc, "--bridge");
+  }
+  await assert.rejects(plan(501), /add up to 1002 wei, but the portal backs only 1000/);
+  await assert.rejects(plan(1, 3), /deployed for --chains 2/);
+  await plan(500);
+});
+
+test("when the network ends", async (t) => {
+  // The second has the longest account that a proof can hold, from delegated.json.
+  const [user, delegated, token] = [await newKey(), await newKey(`0x${"11".repeat(32)}`), await listToken(0)];
+  await deposit(COIN, ETHER, 9, delegated.address);
+  await deposit(COIN, ETHER, 64, user.address);
+  await deposit(token, 500n, 64, user.address);
+  await allDelivered();
+  const hash = await flotilla("bridge", "withdraw", "--chain", 64, "--token", token, "--amount", 200, ...user.flags);
+  const [coin, [, , withdrawals]] = [await balance(64, COIN, user.address), await bridge.read("summary")];
+  const checkpoint = async () => portal.read("checkpoints", [await portal.read("lastCheckpoint")]);
+  await eventually(async () => (await checkpoint())[3] === withdrawals);
+  for (const pid of pidsOf("")) process.kill(pid, "SIGKILL");
+  await eventually(() => pidsOf("").every((pid) => !existsSync(`/proc/${pid}`)));
+
+  await t.test("restore refuses a history that lacks the last checkpoint", async () => {
+    const [[slot], copy] = [await checkpoint(), join(DIR, "../copy")];
+    for (const name of ["config.toml", "genesis.json", "population.json", "keys", "archive"]) cpSync(join(DIR, name), join(copy, name), { recursive: true });
+    for (const name of readdirSync(join(copy, "archive"), { recursive: true, encoding: "utf8" })) {
+      if (Number(/(\d+)\.record$/.exec(name)?.[1]) >= slot) rmSync(join(copy, "archive", name));
+    }
+    await assert.rejects(flotilla("restore", "--dir", copy, "--force"), /cannot read the bridge's last checkpoint/);
+    cpSync(join(DIR, "bridge.json"), join(copy, "bridge.json"));
+    await assert.rejects(flotilla("restore", "--dir", copy, "--force"), /lacks the bridge's last checkpoint/);
+    assert.match(await flotilla("restore", "--dir", DIR, "--force"), /restored to slot/);
+  });
+
+  await t.test("users leave after seven days, with only a follower's help", async () => {
+    const slots = await Promise.all(config.attesters.map(async (url) => (await fetch(`${url}/slot`)).json()));
+    const newest = new URL(config.attesters[slots.indexOf(Math.max(...slots))]);
+    const follower = ["--gateway", `http://127.0.0.1:${Number(newest.port) + 10}`];
+    /** How much the portal pays for a command, which it must then refuse. @param {import("viem").Hex} asset @param {unknown[]} args */
+    async function paidOnce(asset, ...args) {
+      const before = await balance(0, asset, portal.address);
+      await flotilla("bridge", ...args, ...follower);
+      await assert.rejects(flotilla("bridge", ...args, ...follower), /AlreadyPaid/);
+      return before - (await balance(0, asset, portal.address));
+    }
+    const message = await flotilla("bridge", "deposit", "--chain", 3, "--amount", 77, ...user.flags);
+    await wait(6);
+    await assert.rejects(flotilla("bridge", "refund", message, ...user.flags), /NotFrozen/);
+    await wait(1);
+    assert.equal(await paidOnce(COIN, "refund", message, ...user.flags), 77n);
+    assert.equal(await paidOnce(token, "claim", hash, ...user.flags), 200n);
+    assert.equal(await paidOnce(token, "escape", "--chain", 64, "--token", token, ...user.flags), 300n);
+    assert.equal(await paidOnce(COIN, "escape", "--chain", 64, ...user.flags), coin);
+    assert.equal(await paidOnce(COIN, "escape", "--chain", 9, ...delegated.flags), ETHER);
+  });
+});

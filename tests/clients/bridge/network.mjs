@@ -1,0 +1,124 @@
+// Both sides of the cluster under test, which `up --bridge` started, and the programs between them.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { createWalletClient, http, maxUint256, parseEther, publicActions, toHex, zeroAddress } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { anvil as chain } from "viem/chains";
+import { FAUCET, ask, compileFile, connect, eventually } from "../support.mjs";
+
+/** @import { Abi, Hex } from "viem" */
+/** @typedef {{ blockNumber?: bigint }} At */
+
+export const { FLOTILLA_BINARY: BINARY = "", FLOTILLA_DIR: DIR = "", FLOTILLA_BRIDGE_CONTRACTS: CONTRACTS = "" } = process.env;
+export const COIN = zeroAddress;
+/** @param {string[]} path */
+const json = (...path) => JSON.parse(readFileSync(join(...path), "utf8"));
+/** @type {{ portal: Hex, ethereum: string, attesters: string[] }} */
+export const config = json(DIR, "bridge.json");
+
+/** As the portal's owner. */
+export const ethereum = createWalletClient({ account: FAUCET, chain, transport: http(config.ethereum, { timeout: 120_000 }), cacheTime: 0 }).extend(publicActions);
+
+/** @param {string} method @param {unknown[]} params */
+export async function anvil(method, ...params) {
+  const { result, error } = await ask(config.ethereum, method, ...params);
+  assert.equal(error, undefined);
+  return result;
+}
+
+/** @param {Hex} hash */
+async function mined(hash) {
+  const receipt = await eventually(() => anvil("eth_getTransactionReceipt", hash));
+  assert.equal(receipt.status, "0x1");
+  return receipt;
+}
+
+/** @param {Pick<import("viem").PublicActions, "readContract">} client @param {Hex} address @param {Abi} abi */
+export const contract = (client, address, abi) => ({
+  address,
+  abi,
+  /** @param {string} functionName @param {unknown[]} args @param {At} at @returns {Promise<any>} */
+  read: (functionName, args = [], at = {}) => client.readContract({ address, abi, functionName, args, ...at }),
+  /** On Ethereum. @param {string} functionName @param {unknown[]} args */
+  write: async (functionName, args, value = 0n) => mined(await ethereum.writeContract({ address, abi, functionName, args, value, gas: 1_000_000n })),
+});
+
+export const portal = contract(ethereum, config.portal, json(CONTRACTS, "out/Portal.json").abi);
+export const bridge = contract(connect(1, FAUCET), "0x000000000000000000000000000000000000f108", json(CONTRACTS, "out/Bridge.json").abi);
+export const { Token, Refuser } = compileFile("../../contracts/bridge/test/Awkward.sol");
+
+/** @param {number} quirk @returns {Promise<Hex>} */
+export async function listToken(quirk) {
+  const token = contract(ethereum, (await mined(await ethereum.deployContract({ ...Token, args: [quirk] }))).contractAddress, Token.abi);
+  await token.write("mint", [FAUCET.address, parseEther("1000000")]);
+  await token.write("approve", [portal.address, maxUint256]);
+  await portal.write("list", [token.address, parseEther("1000000"), "USD", 6]);
+  return token.address;
+}
+
+/** @param {Hex} token @param {bigint} amount @param {number} chain @param {Hex} to */
+export const deposit = (token, amount, chain, to) => portal.write("deposit", [token, amount, chain, to], token === COIN ? amount : 0n);
+
+/** @returns {Promise<{ chain: number, token: Hex, from: Hex, to: Hex, amount: bigint, data: Hex }[]>} */
+export async function messages() {
+  const events = await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Enqueued", fromBlock: 0n });
+  return events.map((/** @type {any} */ { args }) => args.message);
+}
+
+export const allDelivered = () => eventually(async () => (await bridge.read("delivered")) === (await portal.read("queueLength")));
+
+/** Chain 0 is Ethereum. @param {number} chain @param {Hex} token @param {Hex} address @returns {Promise<bigint>} */
+export async function balance(chain, token, address) {
+  const client = chain ? connect(chain, FAUCET) : ethereum;
+  if (token === COIN) return client.getBalance({ address });
+  return contract(client, chain ? await bridge.read("wrapped", [token]) : token, Token.abi).read("balanceOf", [address]);
+}
+
+/** A key that has ETH only on Ethereum, and the flags that name it. */
+export async function newKey(key = generatePrivateKey()) {
+  const account = privateKeyToAccount(key);
+  const file = join(DIR, `${account.address}.key`);
+  writeFileSync(file, key);
+  await anvil("anvil_setBalance", account.address, toHex(parseEther("100")));
+  return { account, address: account.address, file, flags: ["--dir", DIR, "--key", file] };
+}
+
+/** What the command prints. @param {unknown[]} args */
+export const flotilla = async (...args) => (await promisify(execFile)(BINARY, args.map(String))).stdout.trim();
+
+/** @type {{ name: string, pid: number, command: string[] }[]} */
+const processes = json(DIR, "bridge/processes.json");
+
+/** Kills these of the bridge's programs, and starts them again after `run`. @param {string[]} names @param {() => Promise<unknown>} run */
+export async function without(names, run) {
+  const victims = processes.filter(({ name }) => names.includes(name));
+  for (const { pid } of victims) process.kill(pid, "SIGKILL");
+  await eventually(() => victims.every(({ pid }) => !existsSync(`/proc/${pid}`)));
+  try {
+    await run();
+  } finally {
+    for (const victim of victims) {
+      const child = spawn(BINARY, victim.command.slice(1), { stdio: "ignore", env: { FLOTILLA_PARENT: `${process.pid}` } });
+      child.unref();
+      victim.pid = child.pid ?? assert.fail();
+    }
+  }
+}
+
+/** What three attesters sign, or nothing if one refuses. @param {string} path */
+export async function attested(path) {
+  const signer = (/** @type {number} */ number) => BigInt(accountOf(`attester-${number}`).address);
+  const replies = await Promise.all([0, 1, 2].sort((a, b) => (signer(a) < signer(b) ? -1 : 1)).map((number) => fetch(`${config.attesters[number]}/${path}`)));
+  if (!replies.every(({ ok }) => ok)) return undefined;
+  /** @type {{ statement: Hex, signature: Hex }[]} */
+  const all = await Promise.all(replies.map((reply) => reply.json()));
+  return { statement: all[0].statement, signatures: all.map(({ signature }) => signature) };
+}
+
+/** @param {string} name */
+export const accountOf = (name) => privateKeyToAccount(/** @type {Hex} */ (readFileSync(join(DIR, `bridge/${name}.key`), "utf8")));
