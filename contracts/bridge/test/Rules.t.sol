@@ -89,8 +89,8 @@ contract Rules is Fixture {
         deposit(COIN, 5, 7, address(refuser));
         deposit(COIN, 6, 1, address(refuser));
         deposit(COIN, 7, 1, user);
-        succeeds(BRIDGE, delivery(3));
-        assert(user.balance == 7 && BRIDGE.balance == RESERVE - 7);
+        (bool success,) = BRIDGE.call{gas: 1_200_000}(delivery(3));
+        assert(success && user.balance == 7 && BRIDGE.balance == RESERVE - 7);
         vm.prank(user, user);
         fails(BRIDGE, abi.encodeCall(bridge.sendBack, (0)), Bridge.NotAllowed.selector);
         bridge.sendBack(0);

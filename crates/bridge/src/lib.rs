@@ -41,7 +41,7 @@ pub enum Error {
     NoQuorum(String),
     #[error("the bridge has taken messages that are not in the portal's finalized queue")]
     OtherQueue,
-    #[error("the logs of Ethereum's node lack message {0}")]
+    #[error("Ethereum's node has no log of message {0}")]
     NoMessage(u64),
     #[error("slot {0} is too old for a checkpoint")]
     OldSlot(Slot),

@@ -107,8 +107,10 @@ impl Relayer<'_> {
             deployment.messages(unserved)?.into_iter().filter_map(|message| exit::parse(&params, message))
         {
             let chain = deployment.chain(exit.home);
-            if exit::can_run(&exit, chain.account(exit.signer, Latest)?) {
-                chain.request::<TxHash>("eth_sendRawTransaction", json!([exit.raw]))?;
+            if exit::can_run(&exit, chain.account(exit.signer, Latest)?)
+                && let Err(error) = chain.request::<TxHash>("eth_sendRawTransaction", json!([exit.raw]))
+            {
+                tracing::warn!(%error, transaction = %exit.hash, "cannot send an exit");
             }
         }
         Ok(())

@@ -107,7 +107,10 @@ impl Deployment {
     }
 
     pub fn refund(&self, key: &Key, index: u64) -> Result<()> {
-        let message = self.messages(index..index.saturating_add(1))?.pop().ok_or(Error::NoMessage(index))?;
+        if index >= self.portal(Portal::queueLengthCall {})? {
+            return Err(Error::NoMessage(index));
+        }
+        let message = self.messages(index..index + 1)?.remove(0);
         self.send_to_portal(key, Portal::refundCall { index: U256::from(index), message }).map(drop)
     }
 }

@@ -75,12 +75,16 @@ const withdrawSome = (tokens) =>
 /** Drops all that it can, and takes the nonce of the first delivery that is not final, so that no redo brings that back. */
 async function reorgFlotilla() {
   const relayer = accountOf("relayer");
-  await eventually(async () => {
-    const { sealedSlot, verifiedSlot } = await rpc(1, "flotilla_getStatus");
-    const nonce = await first.getTransactionCount({ address: relayer.address, blockNumber: BigInt(verifiedSlot) });
+  const [hasDropped] = await eventually(async () => {
+    const { sealedSlot, finalSlot } = await rpc(1, "flotilla_getStatus");
+    const kept = Math.min(sealedSlot, finalSlot + 1);
+    const [nonce, next] = await Promise.all([{ blockNumber: BigInt(kept) }, {}].map((at) => first.getTransactionCount({ address: relayer.address, ...at })));
     const competitor = await relayer.signTransaction({ chainId: chainId(1), nonce, to: relayer.address, gas: 21_000n, maxFeePerGas: 10n ** 9n });
-    return reorg(sealedSlot - verifiedSlot, competitor).catch(() => reorg(0)).catch(() => false);
+    return reorg(sealedSlot - kept, competitor)
+      .then(() => [nonce < next], () => reorg(0).then(() => [false]))
+      .catch(() => undefined);
   });
+  if (hasDropped) console.log("a reorg competed with a delivery");
 }
 
 export async function survivesFaults() {
