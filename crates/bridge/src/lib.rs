@@ -18,6 +18,7 @@ pub use deployment::{Config, Deployment, Terms, deploy};
 pub use key::Key;
 pub use relayer::relay;
 pub use rpc::Node;
+pub use user::Transfer;
 
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Chain, Slot};

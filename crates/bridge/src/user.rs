@@ -1,4 +1,4 @@
-//! Deposits, withdrawals and refunds. `token` is always Ethereum's address for it, or [`COIN`].
+//! Deposits, withdrawals and refunds.
 
 use crate::{
     BRIDGE, COIN, Deployment, Error, Key, Result,
@@ -11,16 +11,18 @@ use alloy_primitives::{Address, TxHash, U256, keccak256};
 use flotilla_protocol::{Chain, Params};
 use serde_json::{Value, json};
 
+pub struct Transfer {
+    pub chain: Chain,
+    /// Its address on Ethereum, or [`COIN`].
+    pub token: Address,
+    pub amount: u128,
+    pub to: Address,
+}
+
 impl Deployment {
     /// Gives the message's index.
-    pub fn deposit(
-        &self,
-        key: &Key,
-        chain: Chain,
-        token: Address,
-        amount: u128,
-        to: Address,
-    ) -> Result<U256> {
+    pub fn deposit(&self, key: &Key, transfer: Transfer) -> Result<U256> {
+        let Transfer { chain, token, amount, to } = transfer;
         let portal = self.config.portal;
         let mut deposit = calling(portal, &Portal::depositCall { token, amount, chain: chain.number(), to });
         // This also shows that the address has a portal, before any ETH goes there.
@@ -42,14 +44,8 @@ impl Deployment {
     }
 
     /// Gives the hash of its transaction.
-    pub fn withdraw(
-        &self,
-        key: &Key,
-        chain: Chain,
-        token: Address,
-        amount: u128,
-        to: Address,
-    ) -> Result<TxHash> {
+    pub fn withdraw(&self, key: &Key, transfer: Transfer) -> Result<TxHash> {
+        let Transfer { chain, token, amount, to } = transfer;
         // This shows that the network has a bridge, before any coin goes there.
         self.summary(Latest)?;
         let call = Bridge::withdrawCall { token, amount: U256::from(amount), to };
@@ -57,15 +53,8 @@ impl Deployment {
     }
 
     /// The same, but the transaction is posted to the portal as an exit, and not sent.
-    pub fn force_withdrawal(
-        &self,
-        key: &Key,
-        params: &Params,
-        chain: Chain,
-        token: Address,
-        amount: u128,
-        to: Address,
-    ) -> Result<TxHash> {
+    pub fn force_withdrawal(&self, key: &Key, params: &Params, transfer: Transfer) -> Result<TxHash> {
+        let Transfer { chain, token, amount, to } = transfer;
         let account = self.chain(chain).account(key.address(), Latest)?;
         let call = Bridge::withdrawCall { token, amount: U256::from(amount), to };
         let unsigned = exit::withdrawal(params, chain, account.nonce, &call);

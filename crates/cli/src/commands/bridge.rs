@@ -162,6 +162,13 @@ impl Signer {
     }
 }
 
+impl Transfer {
+    fn by(&self, key: &Key) -> flotilla_bridge::Transfer {
+        let Self { asset: Asset { chain, token, .. }, amount, to } = *self;
+        flotilla_bridge::Transfer { chain, token, amount, to: to.unwrap_or(key.address()) }
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     local::end_with_parent()?;
     match args {
@@ -173,27 +180,19 @@ pub fn run(args: Args) -> Result<()> {
             super::node::start_logging();
             flotilla_bridge::relay(&deployment, &key)
         }
-        Args::Deposit(Transfer { asset: Asset { signer, chain, token }, amount, to }) => {
-            let (deployment, key) = signer.open()?;
-            println!("{}", deployment.deposit(&key, chain, token, amount, to.unwrap_or(key.address()))?);
+        Args::Deposit(transfer) => {
+            let (deployment, key) = transfer.asset.signer.open()?;
+            println!("{}", deployment.deposit(&key, transfer.by(&key))?);
             eprintln!("That is its message's number. It arrives once Ethereum has finalized it.");
         }
-        Args::Withdraw {
-            transfer: Transfer { asset: Asset { signer, chain, token }, amount, to },
-            force,
-        } => {
+        Args::Withdraw { transfer, force } => {
+            let signer = &transfer.asset.signer;
             let (deployment, key) = signer.open()?;
-            let to = to.unwrap_or(key.address());
             let hash = match force {
-                true => deployment.force_withdrawal(
-                    &key,
-                    &signer.dir.cluster()?.params,
-                    chain,
-                    token,
-                    amount,
-                    to,
-                )?,
-                false => deployment.withdraw(&key, chain, token, amount, to)?,
+                true => {
+                    deployment.force_withdrawal(&key, &signer.dir.cluster()?.params, transfer.by(&key))?
+                }
+                false => deployment.withdraw(&key, transfer.by(&key))?,
             };
             println!("{hash}");
             eprintln!("Give that hash to `flotilla bridge claim` after the next checkpoint's delay.");
