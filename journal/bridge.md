@@ -49,4 +49,6 @@ for each message, and six words for each checkpoint.
 - `clients::bridge` checks after each fault that the portal's assets exactly equal what is bridged and owed. Its load is
   the bridge's own traffic, about 160 deposits and withdrawals.
 - An exit with a failed entry was made once on a cluster, by a reorg, and attesters held it as owed. CI has only a unit test of that.
+- A wrong guess: the escape first read a witness as if it had one key, and its unit test agreed. The cluster showed that
+  `flotilla_getProof` always proves the account too.
 - Nothing has run against a real Ethereum network, and no attester has followed a large one.

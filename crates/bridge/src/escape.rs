@@ -7,7 +7,7 @@ use crate::{
 use alloy_primitives::{Address, B256, Bytes, U64, U256, eip191_hash_message, keccak256};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::{Chain, Key as StateKey, Value, codec};
-use flotilla_trie::WITNESS_VERSION;
+use flotilla_trie::{Access, Accesses, BucketHasher, Leaf, WITNESS_VERSION, combine};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -34,7 +34,7 @@ impl Deployment {
         };
         let Reply { proof } = self.chain(chain).request("flotilla_getProof", request)?;
         let [witness] = &proof[..] else { return Err(Error::ProofFormat) };
-        let (value, siblings) = open(witness, key.path()).ok_or(Error::ProofFormat)?;
+        let (value, siblings) = open(witness, key).ok_or(Error::ProofFormat)?;
         let account = value.as_account();
         let amount = if token == COIN { account.balance } else { value.as_word() };
         if amount.is_zero() {
@@ -54,31 +54,32 @@ impl Deployment {
     }
 }
 
-/// A key's value, and its siblings from the root down, from a whole chain's witness of that key alone.
-fn open(witness: &[u8], path: B256) -> Option<(Value, Vec<B256>)> {
-    let mut reader = Reader { tags: &[], count: 0, data: witness.strip_prefix(&[WITNESS_VERSION])? };
+/// A key's value, and its siblings from the root down, from a whole chain's witness of that key and its account.
+fn open(witness: &[u8], key: StateKey) -> Option<(Value, Vec<B256>)> {
+    let data = witness.strip_prefix(&[WITNESS_VERSION])?;
+    let mut reader = Reader { data, sought: key.path(), ..Reader::default() };
     reader.tags = reader.sized()?;
-    let goes_right = |depth: usize| Some(path.get(depth / 8)? & (0x80 >> (depth % 8)) != 0);
-    // Nodes are in pre-order, so left siblings come on the way down, and right ones on the way up.
-    let mut siblings = Vec::new();
-    let value = loop {
-        match reader.tag()? {
-            SUBTREE if goes_right(siblings.len())? => siblings.push(Some(reader.sibling()?)),
-            SUBTREE => siblings.push(None),
-            LISTED => break codec::decode(reader.sized()?).ok()?,
-            _ => return Some((Value::Absent, Vec::new())),
-        }
-    };
-    for right in siblings.iter_mut().rev().filter(|sibling| sibling.is_none()) {
-        *right = reader.sibling();
-    }
-    Some((value, siblings.into_iter().collect::<Option<_>>()?))
+    reader.subtree(0, proved_with(key).all())?;
+    reader.siblings.reverse();
+    Some((reader.value, reader.siblings))
 }
 
+fn proved_with(key: StateKey) -> Accesses {
+    match key {
+        StateKey::Storage(account, _) => Accesses::reading(&[key, StateKey::Account(account)]),
+        _ => Accesses::reading(&[key]),
+    }
+}
+
+/// It checks nothing, since the portal does.
+#[derive(Default)]
 struct Reader<'a> {
     tags: &'a [u8],
     count: usize,
     data: &'a [u8],
+    sought: B256,
+    value: Value,
+    siblings: Vec<B256>,
 }
 
 impl<'a> Reader<'a> {
@@ -94,11 +95,32 @@ impl<'a> Reader<'a> {
         Some(tag)
     }
 
-    fn sibling(&mut self) -> Option<B256> {
+    /// The hash of the next subtree, which has these keys under it.
+    fn subtree(&mut self, depth: usize, keys: &[Access]) -> Option<B256> {
         match self.tag()? {
             EMPTY => Some(B256::ZERO),
-            SUBTREE => self.data.split_off(..32).map(B256::from_slice),
-            _ => None,
+            SUBTREE if keys.is_empty() => self.data.split_off(..32).map(B256::from_slice),
+            SUBTREE if depth < 256 => {
+                let side = |path: &B256| usize::from(path[depth / 8] >> (7 - depth % 8)) & 1;
+                let (left, right) = keys.split_at(keys.partition_point(|key| side(&key.path) == 0));
+                let children = [self.subtree(depth + 1, left)?, self.subtree(depth + 1, right)?];
+                if keys.iter().any(|key| key.path == self.sought) {
+                    self.siblings.push(children[1 - side(&self.sought)]);
+                }
+                Some(combine(&children))
+            }
+            LISTED => {
+                let which = if keys.len() > 1 { *self.data.split_off_first()? } else { 0 };
+                let leaf = Leaf { path: &keys.get(usize::from(which))?.path, value: self.sized()? };
+                if *leaf.path == self.sought {
+                    self.value = codec::decode(leaf.value).ok()?;
+                }
+                let mut hasher = BucketHasher::default();
+                hasher.push(0, [leaf]);
+                hasher.finish().pop()
+            }
+            // Another key's leaf shows that the value is absent, so no hash matters.
+            _ => self.data.split_off(..64).map(|_| B256::ZERO),
         }
     }
 }
@@ -108,22 +130,25 @@ mod tests {
     use super::*;
     use crate::HOME;
     use flotilla_protocol::Shard;
-    use flotilla_trie::{Accesses, MemoryState, prefix};
+    use flotilla_trie::{MemoryState, prefix};
 
     #[test]
     fn a_witness_gives_the_value_and_the_roots_of_the_neighbouring_subtrees() {
-        let key = |number: u64| StateKey::Storage(BRIDGE, U256::from(number));
+        let key = |number: u64| match number {
+            1 => StateKey::Account(BRIDGE),
+            _ => StateKey::Storage(BRIDGE, U256::from(number)),
+        };
         let state =
             MemoryState::from_iter((0..100).map(|number| (key(number), Value::word(U256::from(number)))));
-        for key in (0..120).map(key) {
-            let witness = state.witness(Shard { chain: HOME, bits: 0, index: 0 }, &Accesses::reading(&[key]));
-            let (value, siblings) = open(&witness, key.path()).unwrap();
-            assert_eq!((&value, siblings.is_empty()), (&state.get(&key), value == Value::Absent));
-            for (bits, sibling) in (1..=8).zip(siblings) {
+        for key in (0..300).map(key) {
+            let witness = state.witness(Shard { chain: HOME, bits: 0, index: 0 }, &proved_with(key));
+            let (value, siblings) = open(&witness, key).unwrap();
+            assert!(value == state.get(&key) && siblings.len() > 3);
+            for (bits, sibling) in (1..=8).zip(siblings).filter(|_| value != Value::Absent) {
                 let index = prefix(&key.path(), bits) as u8 ^ 1;
                 assert_eq!(sibling, state.shard_root(Shard { chain: HOME, bits, index }));
             }
-            assert!(value == Value::Absent || open(&witness[..witness.len() - 1], key.path()).is_none());
+            assert!(open(&witness[..witness.len() - 1], key).is_none());
         }
     }
 }
