@@ -119,6 +119,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
 - [One package for applications](package.md)
+- [A bridge to Ethereum](bridge.md)
 
 ## Operating
 
