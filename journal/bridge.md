@@ -51,4 +51,6 @@ for each message, and six words for each checkpoint.
 - An exit with a failed entry was made once on a cluster, by a reorg, and attesters held it as owed. CI has only a unit test of that.
 - A wrong guess: the escape first read a witness as if it had one key, and its unit test agreed. The cluster showed that
   `flotilla_getProof` always proves the account too.
+- Another model reviewed the contracts but for BLAKE3, by reading, and found no way to take money. It found that `sendBack`
+  took the recipient's address from any chain, which is fixed, and asked for tests of awkward recipients, exits and proofs.
 - Nothing has run against a real Ethereum network, and no attester has followed a large one.

@@ -64,11 +64,11 @@ contract Bridge is Attested, ReentrancyGuardTransient {
         this.pay(index, _takeCredit(index));
     }
 
-    /// Turns a credit into a withdrawal to its depositor. The depositor or the recipient may call it, from any chain.
+    /// Turns a credit into a withdrawal to its depositor. The recipient may call it, or the depositor from any chain.
     function sendBack(uint256 index) external nonReentrant {
         Message memory credit = _takeCredit(index);
-        (, address caller) = Chains.sender();
-        require(caller == credit.from || caller == credit.to, NotAllowed());
+        (uint256 chainId, address caller) = Chains.sender();
+        require(caller == credit.from || (caller == credit.to && chainId == Chains.id(credit.chain)), NotAllowed());
         _record(Withdrawal(credit.token, credit.from, credit.amount));
     }
 

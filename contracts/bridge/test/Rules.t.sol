@@ -93,7 +93,12 @@ contract Rules is Fixture {
         assert(success && user.balance == 7 && BRIDGE.balance == RESERVE - 7);
         vm.prank(user, user);
         fails(BRIDGE, abi.encodeCall(bridge.sendBack, (0)), Bridge.NotAllowed.selector);
-        bridge.sendBack(0);
+        vm.prank(address(refuser), user);
+        fails(BRIDGE, abi.encodeCall(bridge.sendBack, (0)), Bridge.NotAllowed.selector);
+        vm.chainId(Chains.id(7));
+        vm.prank(address(refuser), user);
+        Chains.SYSTEM.callOn(Chains.id(1), BRIDGE, abi.encodeCall(bridge.sendBack, (0)));
+        vm.chainId(Chains.id(1));
         refuser.setOpen(true);
         bridge.retry(1);
         for (uint256 index; index < 3; index++) {

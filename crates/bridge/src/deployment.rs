@@ -91,6 +91,10 @@ impl Deployment {
         self.portal(Portal::chainsCall {})
     }
 
+    pub fn is_attester(&self, signer: Address) -> Result<bool> {
+        self.portal(Portal::isAttesterCall { signer })
+    }
+
     pub fn is_frozen(&self) -> Result<bool> {
         self.portal(Portal::isFrozenCall {})
     }

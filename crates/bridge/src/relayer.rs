@@ -50,7 +50,7 @@ impl Relayer<'_> {
         path: &str,
         digest: impl Fn(&[u8]) -> Option<B256>,
     ) -> Result<(Bytes, [Bytes; QUORUM])> {
-        let is_attester = |signer| self.deployment.portal(Portal::isAttesterCall { signer });
+        let is_attester = |signer| self.deployment.is_attester(signer);
         agree(ask(&self.deployment.config.attesters, path), digest, is_attester)
     }
 

@@ -7,11 +7,12 @@ import { cpSync, existsSync, readdirSync, rmSync, writeFileSync } from "node:fs"
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { decodeAbiParameters, parseEther, toHex } from "viem";
-import { FAUCET, GATEWAY, connect, eventually, rpc } from "../support.mjs";
+import { decodeAbiParameters, decodeFunctionData, parseEther, toHex } from "viem";
+import { call, declaring, system } from "../contracts.mjs";
+import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { COIN, DIR, Refuser, allDelivered, anvil, attested, balance, bridge, config, deposit, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
+import { COIN, DIR, Refuser, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
 
 const ETHER = parseEther("1");
 const first = connect(1, FAUCET);
@@ -62,8 +63,26 @@ test("a delivery that fails is a credit, and blocks nobody", async () => {
   }
 });
 
+test("no recipient's code holds up a batch", async () => {
+  const [{ address }, client, index] = [await newKey(), connect(5, FAUCET), await portal.read("queueLength")];
+  await client.sendTransactionSync(call(system, "open", chainId(50), address));
+  // It crosses to a chain that no deposit names.
+  const recipients = [await contract(client, system.address, system.abi).read("proxyOf", [chainId(50), address])];
+  // Dependent cold reads for ever, a busy loop, and 200 KB of revert data.
+  for (const code of ["5f5b80540160010160015600", "5b5f56", "62030d405ffd"]) {
+    recipients.push((await client.sendTransactionSync({ data: `0x7f${code.padEnd(64, "0")}5f5260205ff3` })).contractAddress);
+  }
+  await without(["relayer"], async () => {
+    for (const to of [...recipients, address]) await deposit(COIN, 9n, 5, to);
+    await eventually(() => attested(`queue/${index + 5n}`));
+  });
+  await allDelivered();
+  assert.deepEqual([await balance(50, COIN, address), await balance(5, COIN, address)], [9n, 9n]);
+  for (const offset of [1n, 2n, 3n]) assert.equal((await bridge.read("credits", [index + offset]))[4], 9n);
+});
+
 test("an exit that is ignored for a day stops checkpoints until it is served", async () => {
-  const [{ flags }, { address: to }] = [await newKey(), await newKey()];
+  const [{ account, flags }, { address: to }] = [await newKey(), await newKey()];
   await flotilla("bridge", "deposit", "--chain", 20, "--amount", ETHER, ...flags);
   await allDelivered();
   const before = await balance(0, COIN, to);
@@ -73,9 +92,16 @@ test("an exit that is ignored for a day stops checkpoints until it is served", a
 
   // This test is now the relayer, and does everything but send the exit.
   await without(["relayer"], async () => {
+    // None of these can run, so none may count as owed.
+    const inner = call(bridge, "withdraw", COIN, 1n, to).data;
+    const exact = { ...call(system, "callOn", chainId(1), bridge.address, inner), chainId: chainId(20), nonce: 1, value: 1n, gas: 2_000_000n, maxFeePerGas: 10n ** 8n, accessList: declaring(1) };
+    const changes = [{ nonce: 0 }, { nonce: 9 }, { maxFeePerGas: 1n }, { gas: 21_000n }, { chainId: 1 }, { chainId: chainId(21), nonce: 0 }];
+    const unrunnable = ["0x02ff", ...(await Promise.all(changes.map((change) => account.signTransaction({ ...exact, ...change }))))];
+    for (const raw of unrunnable) await portal.write("exit", [raw]);
+
     hashes.push(await withdraw("--force"));
     const queue = await messages();
-    const { blockNumber } = await callBridge("deliver", queue.slice(-1), (await eventually(() => attested(`queue/${queue.length}`))).signatures);
+    const { blockNumber } = await callBridge("deliver", queue.slice(-1 - unrunnable.length), (await eventually(() => attested(`queue/${queue.length}`))).signatures);
     await wait(1);
     const { statement, signatures } = await eventually(() => attested(`checkpoint/${blockNumber}`));
     const post = portal.abi.find((item) => item.type === "function" && item.name === "post");
@@ -150,5 +176,15 @@ test("when the network ends", async (t) => {
     assert.equal(await paidOnce(token, "escape", "--chain", 64, "--token", token, ...user.flags), 300n);
     assert.equal(await paidOnce(COIN, "escape", "--chain", 64, ...user.flags), coin);
     assert.equal(await paidOnce(COIN, "escape", "--chain", 9, ...delegated.flags), ETHER);
+
+    const escapes = await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Escaped", fromBlock: 0n });
+    assert.equal(escapes.length, 3);
+    for (const { transactionHash } of escapes) {
+      const { input } = await anvil("eth_getTransactionByHash", transactionHash);
+      const [real, signature] = /** @type {any[]} */ (decodeFunctionData({ abi: portal.abi, data: input }).args);
+      for (const change of [{ amount: real.amount + 1n }, { chain: 2 }, { siblings: real.siblings.slice(1) }, { siblings: real.siblings.with(0, transactionHash) }]) {
+        await assert.rejects(portal.read("escape", [{ ...real, ...change }, signature]), /BadProof/);
+      }
+    }
   });
 });

@@ -9,7 +9,7 @@
 pub mod local;
 
 use crate::{cluster_dir::ClusterDir, files, well_known};
-use alloy_primitives::{Address, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_bridge::{BRIDGE, Config, Deployment, HOME, Key, Node, RESERVE, Terms};
 use flotilla_protocol::{
@@ -102,6 +102,14 @@ pub fn add_to(genesis: &mut Genesis, dir: &ClusterDir, params: &Params, is_test_
         );
     }
     let code: Bytes = read_hex(&code_file(dir))?;
+    // The constructor's last arguments, which it requires to differ.
+    for attester in code.as_rchunks().1.iter().rev().take(5).map(|word| Address::from_word(B256::new(*word)))
+    {
+        ensure!(
+            deployment.is_attester(attester)?,
+            "bridge.hex names {attester}, which is not the portal's attester"
+        );
+    }
     let created = well_known::create(params, HOME, Address::ZERO, 0, U256::ZERO, code)?.into_values().next();
     let bridge = GenesisAccount { balance: RESERVE, ..created.unwrap_or_default() };
     check_serves(&deployment, &bridge)?;
