@@ -43,6 +43,8 @@ use tokio::{
 /// Running followers look for a leader all the time, and are heard within this.
 const HEARING: Duration = Duration::from_secs(1);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A new log stops after this, so a disk that stalls for a moment must not be enough.
+const FIRST_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(20);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -339,9 +341,11 @@ impl<'a> Guard<'a> {
         while let Some(archive) = self.archive {
             let reach = self.reach(&GetReach::default()).await;
             let mut probing = pin!(probe(archive, &reach));
-            let probed = match timeout(ARCHIVE_TIMEOUT, &mut probing).await {
+            let is_first = reach.is_new && !reach.is_trusted;
+            let patience = if is_first { FIRST_ARCHIVE_TIMEOUT } else { ARCHIVE_TIMEOUT };
+            let probed = match timeout(patience, &mut probing).await {
                 Ok(probed) => probed,
-                Err(_) if reach.is_new && !reach.is_trusted => Err(ArchiveError::Silent),
+                Err(_) if is_first => Err(ArchiveError::Silent),
                 Err(_) => {
                     tell(Err(ArchiveError::Silent.to_string()));
                     probing.await
@@ -359,9 +363,7 @@ impl<'a> Guard<'a> {
                     tell(Ok(()));
                 }
                 Err(error @ ArchiveError::OtherRecord(_)) => return Err(error.into()),
-                Err(error)
-                    if reach.is_new && !reach.is_trusted && !matches!(error, ArchiveError::WrongId(_)) =>
-                {
+                Err(error) if is_first && !matches!(error, ArchiveError::WrongId(_)) => {
                     return Err(Error::Unchecked(error));
                 }
                 Err(error) => {
