@@ -109,6 +109,8 @@ fn a_guess_does_not_stand_for_a_sender_who_has_since_become_too_poor() {
 #[test]
 fn a_revert_is_postponed_only_while_nothing_depends_on_it() {
     let mut duel = Duel::with(false, Scheduling::Never);
+    // By the wall clock, a worker that lost its core would hurry and make no guess to postpone.
+    duel.parallel = duel.parallel.with_clock(Clock::stepping(Duration::from_micros(1)));
     let count = asm().load(0).push(1).ops(&[ADD]).save(0).ops(&[STOP]);
     let goes_on = asm().load(0).push(10).ops(&[XOR]).if_zero(asm().ops(&[STOP]));
     let seen = asm().load(0).ops(&[PUSH0, CALLDATALOAD, BALANCE, ADD]).finish(REVERT);
