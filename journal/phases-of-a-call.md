@@ -42,27 +42,47 @@ in thousands a second, without a builder's loop or its scouts.
 | | Rate | 36 | 35 |
 
 - **Reruns.** The committer hands on the values written since the last postponed turn, and each helper keeps its own table of them. That replaces
-  the undo log and its sort. The switched-off runs also spent 1.5 µs more on ending than the builder above did, so expect about 3 µs from this in a
-  builder: a cap 14% higher, not 55%.
+  the undo log and its sort. The switched-off runs also spent 1.5 µs more on ending than the builder above did, so this overstates the gain.
 - **Rehearsals** cost the decoding threads one run in the machine, which a worker no longer makes. They get at most 0.5 ms for 16 transactions.
   A target stays rehearsed even if that does not end its misses. They were also off in the exchange's "before".
 - **Signposts** are compared with the state 256 at a time, once a slot, where all were forgotten every 600 s. That was tested, not timed.
 
+## In a cluster, little of that showed
+
+These came after the changes were kept. One builder had 8 cores of a quiet 32-core machine, with 100,000 users and no LTO. Each figure is
+one 4 s window, in thousands a second. "On" includes the chunk sizing that was reverted. Only the runs at 40,000 were checked.
+
+| Offered | Off | On | |
+|---|---|---|---|
+| `bots.toml`, 60 | 50.4, 51.8 | 53.4, 52.1 | 50.8 without chunk sizing, which is the code that was kept |
+| `bots.toml`, 40 | 37.6 | 39.7 | Over the whole 9 s from cold, 36.2 and **35.7**. No violations. |
+| `launchpad`, 100 | 75.5 | **71.4** | Misses went from 1.02 to 0.01, but 35% ran on the committer, against 1% |
+| `order-book`, 100 | 66.3 | 69.0 | |
+| The V3 rush, 100 | | 82.5 | |
+| The exchange, 40 | 39.3 | Not run | Off: 6,381 refusals for cold reads, and 8 slow refusals |
+
+- **Early reruns moved the cap by less than the noise.** Reruns after the last commit fell from 2.4 to 1.0 µs and ending from 1.3 to 0.8, but
+  committing rose from 8.6 to 9.5. At 40,000, where calls are small, the engine's time fell from 23.4 to 19.2 µs. Of that, 3.3 was less
+  guessing by the committer, so reverting the chunk sizing was probably wrong.
+- **Rehearsals did not raise `launchpad`'s rate.** They saved 3.9 µs of guessing, counting and loop, and committing rose by 4.8, since forecasts
+  were off for a third of the offers. Why was not found. Calls that met the time limit may have counted against them.
+- On the exchange, reruns that ended in a miss took the committer 4.4 of its 12.5 µs before the fix.
+
 ## Rooflines
 
-The roofline is a million over the committing time plus 1.5 µs, as before. Cluster rates are from the earlier entry, so from before these changes.
+The roofline is a million over the committing time plus 1.5 µs, as before. Cluster rates that are not above are from the earlier entry.
 Rates are in thousands a second.
 
 | Workload | Aim | Committing, µs | Roofline | In a cluster | Ratio |
 |---|---|---|---|---|---|
-| `bots.toml`, with reverts postponed | 40; 50 flat out | 8.0-10.8 | 81-105 | 49.8 | 1.6-2.1 |
+| `bots.toml`, with reverts postponed | 40; 50 flat out | 8.0-10.8 | 81-105 | 50.8 | 1.6-2.1 |
 | Ranked play | 90 | 4.1-4.4 | 174 | 98.6; 57 on a rented VM | met; 3.1 |
 | Loot | 90 | 0.7-1.2 | 400 | 98.7; 80 | met; 5.0 |
 | The dragon | 90 | 5.0-5.7 | 146 | 88.6; 60 | 1.6; 2.4 |
 | The V3 rush | 100 | 3.8-4.2 | 182 | 82.5 | 2.2 |
-| `order-book` | 100 | 5.5-5.7 | 141 | 56.2 | 2.5 |
+| `order-book` | 100 | 5.5-5.7 | 141 | 69.0 | 2.0 |
 | `four-books` | 100 | 5.4-5.5 | 144 | 73.9 | 1.9 |
-| `launchpad` | 100 | 1.7-1.9 | 300 | 40.6 | 7.4 |
+| `launchpad` | 100 | 1.7-1.9 | 300 | 71.4 | 4.2 |
 
 Only the first row's committing was timed again. The other files of `workloads/real` met their aims. **No miss is shown to be within 1.5 times.**
 
@@ -80,6 +100,6 @@ engine loses 0.5 to 0.9 s against a warm one. A backlog of 0.3 s counts as overl
 | Not built | Why |
 |---|---|
 | Postponing reverts of senders with several transactions in a call | They are only 3% of `bots.toml`. |
-| Creation in programs | 99% of `launchpad` already stands on forecasts. Its cost was the second offer, which rehearsals remove for any uncovered call. |
+| Creation in programs | 99% of `launchpad` stood on forecasts. It would help whenever they stop, as they later did. |
 
 Wrong guesses: that putting lookahead off caused the exchange's refusals, and that throttling or hot senders held `bots.toml` below its cap.
