@@ -146,6 +146,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The highest rate on separate machines](ceiling-on-machines.md)
 - [Where a transaction's CPU goes](cpu-by-role.md)
 - [One machine, before and after the redesign](redesign-on-one-machine.md)
+- [0.3.0 against 0.4.0 on one machine](release-0.4.0.md)
 - [Runtime threads, and cores of their own](runtime-threads.md)
 - [Staying flat for thirty minutes](soak.md)
 - [The judge](the-judge.md). Partly superseded: its rules for rates and waits, by the next entry.
