@@ -47,6 +47,20 @@ It was of 64430081, on 531 other VMs, where a bare upload took 5.4 and 13.9 ms. 
 The mean upload stayed at 11 to 15 ms, and a cold read fell to 11 to 14. But the builder's loop was 62 to 72% busy, a frame's execution took 2.4 to 3.2 ms where it had taken about 2, and the builder sent 11,000 packets a second instead of 7,500. The machines differ, but [runs on the same machines](ceiling-on-machines.md) also show a slower builder. That is the next thing to fix.
 
 ## The release, at a quarter of the size
-Only 101 core-hours of rented machines were left, and starting the full size and making its state takes about that. The largest cluster that can run the same ten minutes and the same faults has 64 chains of 12.5 GB. It keeps two copies, eight shards a chain, five voters, the archive and 12.5 GB on each chain machine, of which it has 128.
+Only 101 core-hours of rented machines were left, and starting the full size and making its state takes about that. The largest cluster that can run the same ten minutes and the same faults has 64 chains of 12.5 GB. It keeps two copies, eight shards a chain, five voters, the archive and 12.5 GB on most chain machines.
 
 The question: does the release meet the conditions there, and what do the three failures cost on real links now that the redo has changed?
+
+It was of 2ac4565c, on 163 VMs with 248 cores, and cost 90 core-hours. Chains 7 and 1 had 20 of the 144 chain machines. Gateways and voters had 6 cores, and verifiers 4. A bare upload took 3.9 and 7.8 ms, so **these hosts were quieter than the first two runs', and the better waits cannot be credited to the code.** The generators' merged report was not kept, so these figures are from its printed summary and the nodes' metrics.
+
+- **`check` found no violation** in 29.8 million transactions, with the three failures and power cuts of a chain machine and a voter. The archive kept up.
+- **The conditions were missed in 3 of 60 windows,** the first three after warm-up, with 104, 104 and 115 ms. The other 57 had 61 to 99. The p50 fell from 51 ms to 32 as the run went on, probably as the builder's cache filled. 1,788 sends were refused in the first 10 s, and none in the next 650.
+- Takeovers gave a receipt in 1.27 and 0.58 s, and refused 50,862 and 4,719. In the first, the successor had its epoch within a second, and then began with 52,000 waiting and about 13,000 cold misses.
+- **The redo of 381,033 took 6.1 s,** and refused 154,668. Clients had recovered after 8.0 s. The builder's loop was busy throughout, at 58,000 to 86,000 tx/s, and had at most 6 frames unconfirmed. So the builder's CPU limits it, and no longer the log.
+
+| A final transaction, whole run | Result | Aim |
+|---|---|---|
+| The builder's output, over the record's 441 bytes | 1.24 | 1.6 |
+| The log's, likewise | 11.9 | 10 |
+| The builder's packets a second, when calm | 10,000 | 4,000 |
+| Chain nodes' CPU, in cores | 14, or 29 with their machines' networking | 12 |
