@@ -8,7 +8,7 @@ flotilla bench workloads/NAME.toml [--rate TPS] --seconds S --seed N --uniswap t
 ```
 
 Cells give runs 1 / 2 / 3. Times are in ms. "None" means that over 1% were refused, so there is no p99. No send was left unanswered or
-not final, and every violation was of promise 8. `v3-rush.toml` and the game did not fit in the time, and were not run.
+not final, and every violation was of promise 8.
 
 - **Better:** the median wait fell by a third, flat out it serves a quarter more, and three failures refuse nothing.
 - **Worse:** flat out, two runs had many slow outcomes. After a reorg the first receipt comes later. At 40,000, builders and log nodes take about a quarter and a fifth more CPU.
@@ -86,3 +86,19 @@ The host disturbed both of the runs that had many slow outcomes. It disturbed 0.
 
 In 0.4.0 the first second of `bots.toml` had 24,000 to 28,000 receipts, which is only a third of the shortfall. After that, every second
 or third second fell to between 31,000 and 37,000. So the cold start is not the main cause, and that of the dips was not found.
+
+These two ran the same way on another such machine. Rates are thousands of receipts a second. The host kept 0.4.0's second run waiting for 25 s, and the others for 1 to 3.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| **`v3-rush.toml`, 14 s:** seed | 3038 / 18710 / 11657 | 10200 / 10725 / 13813 |
+| In the rush | 61 / 73 / 73 | 82 / 75 / 77 |
+| `slow-refusal` | 0 / 1 / 0 | 0 / 0 / 0 |
+| **`game-season.toml`, 12 s:** seed | 4324 / 11996 / 14453 | 28769 / 31816 / 23369 |
+| First phase | 35 / 35 / 36 | 76 / 85 / 72 |
+| Second | 86 / 83 / 82 | 83 / 87 / 89 |
+| Third | 50 / 52 / 50 | 67 / 69 / 69 |
+| Refused for cold reads | 26 / 84 / 24 | **4,159** / 0 / **11,697** |
+| `slow-refusal` | 0 / 0 / 0 | **2** / 0 / **5** |
+
+The game's slow refusals came in the two runs with many refusals for cold reads. Their cause was not looked for.
