@@ -119,7 +119,7 @@ impl Intake {
         if *line.next_sequence.borrow() > sequence {
             return Ok(());
         }
-        let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
+        let (is_small, predictor) = (transactions.len() <= crate::knob::k(7, INLINE_DECODE), self.predictor.clone());
         let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
         // A wait for a decoder counts towards the deadline too.
         let arrived = Instant::now();

@@ -258,3 +258,4 @@ fn router(intake: &Arc<Intake>, faults: &Arc<Faults>, fault_injection: bool) -> 
             std::future::ready(fault_injection)
         })
 }
+#[path = "../../knob.rs"] mod knob;

@@ -29,7 +29,7 @@ impl Overlap {
         there: impl FnOnce() -> A + Send,
         here: impl FnOnce() -> B,
     ) -> (A, B) {
-        let Some(thread) = self.0.as_ref().filter(|_| transactions >= LEAST_TRANSACTIONS) else {
+        let Some(thread) = self.0.as_ref().filter(|_| transactions >= crate::knob::k(0, LEAST_TRANSACTIONS)) else {
             return (there(), here());
         };
         let mut theirs = None;

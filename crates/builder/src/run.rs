@@ -123,7 +123,7 @@ impl Runner {
         let prepare = |job| match job {
             Job::Frame { id, batch, submitters, redo_cursor } => {
                 let origins = submitters.into_origins(&batch);
-                let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
+                let shares = lister.draft(batch).share_out(&self.faults, crate::knob::k(6, self.encoders));
                 encode(shares).map(move |body| (id, Step::Frame { body, origins, redo_cursor })).left_future()
             }
             Job::Seal { id, next_timestamp, verified, settings } => {

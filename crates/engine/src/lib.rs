@@ -234,3 +234,4 @@ impl Engine {
         }
     }
 }
+#[path = "../../knob.rs"] mod knob;

@@ -40,3 +40,4 @@ pub use wanted::Answers;
 
 /// A key of one chain.
 pub type ChainKey = (flotilla_protocol::Chain, flotilla_protocol::Key);
+#[path = "../../knob.rs"] mod knob;

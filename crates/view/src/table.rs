@@ -57,7 +57,7 @@ impl Table {
         meanwhile: impl FnOnce() -> T,
     ) -> T {
         let stripes = self.stripes.iter_mut().filter(|_| updates > 0);
-        let Some(helpers) = self.helpers.as_ref().filter(|_| updates >= PARALLEL_UPDATES) else {
+        let Some(helpers) = self.helpers.as_ref().filter(|_| updates >= crate::knob::k(5, PARALLEL_UPDATES)) else {
             stripes.for_each(work);
             return meanwhile();
         };

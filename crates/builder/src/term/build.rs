@@ -64,7 +64,7 @@ impl Term {
     /// Until when a frame of new transactions would wait for the log, if it would.
     pub fn log_holds_until(&self, now: Instant) -> Option<Instant> {
         let on_their_way = self.run.frame_began.saturating_duration_since(self.outbox.waiting_since()?);
-        let until = self.run.frame_began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
+        let until = self.run.frame_began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(Duration::from_micros(crate::knob::k(8, OVERLAP_AFTER.as_micros() as usize) as u64));
         (now < until && !self.has_full_frame()).then_some(until)
     }
 

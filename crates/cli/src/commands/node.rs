@@ -61,6 +61,7 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(runtime_workers(&spec))
+        .thread_name_fn({ let (n, w) = (std::sync::atomic::AtomicUsize::new(0), runtime_workers(&spec)); move || { let i = n.fetch_add(1, std::sync::atomic::Ordering::Relaxed); if i < w { format!("rt-{i}") } else { "blocking".into() } } })
         .enable_all()
         .build()?;
 

@@ -180,6 +180,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
                     recruit(threads_for(unclaimed, took));
                 }
+                if crate::knob::k(3, 0) > 0 && chunk.guesses.get().is_none() { let t = Instant::now(); while chunk.guesses.get().is_none() && t.elapsed() < Duration::from_micros(300) { std::hint::spin_loop() } }
                 self.commit(number, &mut committer, scratch);
                 self.committed.store(number + 1, Ordering::Release);
             }
@@ -297,7 +298,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             match own.pop_front_if(|number| *number < committed && (has_lead || !is_guessing)) {
                 Some(number) => self.build_receipts(&self.chunks[number], scratch),
                 None if is_guessing => is_guessing = self.guess_next(thread, &mut own, scratch).is_some(),
-                None if own.len() <= FEW_CHUNKS && self.postponed.get().is_none() => {
+                None if own.len() < crate::knob::k(1, FEW_CHUNKS + 1) && self.postponed.get().is_none() => {
                     self.left_behind.lock().extend(own);
                     self.gone.fetch_add(1, Ordering::Relaxed);
                     return;
@@ -427,5 +428,5 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
 }
 
 fn threads_for(chunks: usize, each: Duration) -> usize {
-    (chunks * each.as_micros() as usize).div_ceil(WORK_PER_THREAD.as_micros() as usize).min(chunks)
+    (chunks * each.as_micros() as usize).div_ceil(crate::knob::k(2, WORK_PER_THREAD.as_micros() as usize)).min(chunks)
 }

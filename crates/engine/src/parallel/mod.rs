@@ -248,8 +248,8 @@ impl Parallel {
         let batch = Batch { transactions: included, changes, ..Batch::default() };
 
         let entries = scratch.iter_mut().flat_map(|scratch| scratch.get_mut().entries.drain()).collect();
-        let mut wanted = self.read_ahead.after_call(state, &batch, (&roll.left_out, &entries));
-        self.guide.note_misses(transactions, &roll.left_out, &entries);
+        let mut wanted = Vec::new(); if crate::knob::k(4, 1) > 0 { wanted = self.read_ahead.after_call(state, &batch, (&roll.left_out, &entries));
+        self.guide.note_misses(transactions, &roll.left_out, &entries); }
         wanted.extend(std::mem::replace(&mut self.lines, notes.lines).into_iter().flat_map(Line::into_keys));
         let outcome = Outcome { wanted, ..roll.into_outcome(batch) };
         let time = plain.clock.beside().now().saturating_sub(started);
