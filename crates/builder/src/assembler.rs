@@ -111,7 +111,7 @@ impl Lister {
 impl Draft {
     /// Splits the work into at most `threads` shares, which may be encoded at once.
     pub fn share_out(self, faults: &Faults, threads: usize) -> Vec<Share> {
-        if faults.would_corrupt() && self.batch.reused.stands.is_empty() {
+        if faults.would_corrupt() {
             let mut parts = self.batch.into_parts(self.frame);
             faults.corrupt(&mut parts);
             return vec![Share::Corrupt(parts)];

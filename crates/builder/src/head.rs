@@ -4,7 +4,7 @@ use crate::{
     clock::Clock,
     cold::ColdKeys,
     overlap::Overlap,
-    redo::{AbandonedTapes, RUN_AHEAD, RedoStart, TIME_BUDGET, Tapes},
+    redo::{RUN_AHEAD, RedoStart, TIME_BUDGET},
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
@@ -50,9 +50,6 @@ pub struct Head {
     pub reorged_at: Option<Instant>,
     /// See [`TIME_BUDGET`].
     pub redo_budget: Duration,
-    pub tapes: Tapes,
-    /// Until the redo's first frame.
-    abandoned: AbandonedTapes,
 }
 
 impl Head {
@@ -79,8 +76,6 @@ impl Head {
             redo_casualties: 0,
             reorged_at: None,
             redo_budget: TIME_BUDGET,
-            tapes: Tapes::default(),
-            abandoned: Arc::default(),
         }
     }
 
@@ -108,12 +103,10 @@ impl Head {
         match event {
             Event::Start { base, open } => {
                 self.verified = base.slot();
-                self.tapes = Tapes::default();
                 self.branch(open, None, now)
             }
             Event::Reorg(reorg) => {
                 self.reorged_at = Some(now);
-                self.abandoned = self.tapes.abandon_after(reorg.fork.slot());
                 self.verified = self.verified.min(reorg.fork.slot());
                 self.branch(&reorg.open, Some(&reorg.redo), now)
             }
@@ -138,13 +131,13 @@ impl Head {
                 self.verified = *slot;
                 return self.pace.verified(*slot, now);
             }
-            Event::Final { slot } => return self.tapes.finalize(*slot),
-            Event::Epoch(_) | Event::Heartbeat | Event::Origins(_) | Event::Extract(_) => return,
+            Event::Epoch(_)
+            | Event::Heartbeat
+            | Event::Origins(_)
+            | Event::Extract(_)
+            | Event::Final { .. } => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
-        if self.redo.as_ref().is_none_or(|redo| self.redo_cursor > 0 || redo.after_invalid_record) {
-            self.abandoned = Arc::default();
-        }
         if !was_redoing {
             self.redo_casualties = matches!(event, Event::CaughtUp { .. }).into();
         }
@@ -159,7 +152,6 @@ impl Head {
             suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
             is_thorough: self.redo_casualties > 1,
             cursor: self.redo_cursor,
-            tapes: self.abandoned.clone(),
             redo,
         })
     }

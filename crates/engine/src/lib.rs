@@ -28,7 +28,6 @@ mod roll;
 mod routine;
 mod scout;
 mod serial;
-mod tape;
 mod trace;
 mod walk;
 
@@ -42,10 +41,9 @@ pub use load::Load;
 pub use options::{Options, Scheduling, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use scout::Scout;
-pub use tape::{Fingerprint, Tape, Use};
 
-use alloy_primitives::{B256, TxHash, map::B256Map};
-use flotilla_machine::{Env, Machine, RandomReaders};
+use alloy_primitives::{TxHash, map::B256Map};
+use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, Key, Params, SlotEnv, StateReader, Transaction};
 use parallel::Parallel;
 use plain::{Plain, Stopped};
@@ -61,8 +59,6 @@ pub struct Engine {
     pulse: Pulse,
     /// Those of a serial engine's last call.
     long_runs: LongRuns,
-    /// Those of the slot that has this seed. A long transaction's run may span many calls.
-    random_readers: (B256, Arc<RandomReaders>),
 }
 
 enum Kind {
@@ -94,7 +90,6 @@ impl Engine {
             clock: Clock::default(),
             pulse: Pulse::default(),
             long_runs: LongRuns::default(),
-            random_readers: Default::default(),
         }
     }
 
@@ -118,12 +113,7 @@ impl Engine {
         transactions: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
-        let mut env = Env::new(&self.params, slot);
-        if self.random_readers.0 != env.prevrandao {
-            self.random_readers = (env.prevrandao, Arc::default());
-        }
-        env.random_readers = Some(self.random_readers.1.clone());
-        self.execute_in(&env, state, transactions, limits)
+        self.execute_in(&Env::new(&self.params, slot), state, transactions, limits)
     }
 
     /// The same in any block environment, such as one from Ethereum's tests.
@@ -135,7 +125,7 @@ impl Engine {
         limits: Limits,
     ) -> Outcome {
         let plain = Plain { env, clock: &self.clock, pulse: &self.pulse };
-        let mut outcome = match &mut self.kind {
+        match &mut self.kind {
             Kind::Serial(machine, stale) => serial::execute(
                 machine,
                 stale.as_ref(),
@@ -146,9 +136,7 @@ impl Engine {
                 &mut self.long_runs,
             ),
             Kind::Parallel(parallel) => parallel.execute(plain, state, transactions, limits),
-        };
-        outcome.tape.finish(&outcome.batch, &outcome.left_out, env.random_readers.as_deref());
-        outcome
+        }
     }
 
     /// Gives a function that runs a transaction on the calling thread, only for the keys that it misses, in ascending order.

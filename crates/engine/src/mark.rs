@@ -42,12 +42,6 @@ impl Mark {
         product as u64 ^ (product >> 64) as u64
     }
 
-    /// Half as long, and as strong as that allows.
-    #[inline]
-    pub fn short(self) -> u64 {
-        self.0[0] ^ self.0[1] << 56
-    }
-
     #[inline]
     pub fn chain(self) -> Chain {
         Chain::new(self.0[1] as u8).expect("it was made from a chain")

@@ -1,6 +1,6 @@
 //! What a caller asks of one call to the engine, and what it gets back.
 
-use crate::{Load, Tape};
+use crate::Load;
 use alloy_primitives::Address;
 use flotilla_protocol::{Batch, Chain, Key, Refusal};
 use std::time::Duration;
@@ -49,7 +49,6 @@ pub struct Outcome {
     /// Every transaction that is not in the batch, by its place in the offer, ascending.
     pub left_out: Vec<(usize, LeftOut)>,
     pub load: Load,
-    pub tape: Tape,
     /// Keys that later calls will probably need. Nothing waits for them, and some may be in memory.
     pub wanted: Vec<(Chain, Key)>,
 }

@@ -1,6 +1,6 @@
 //! Who gets a turn in one call: its limits, and the order among transactions that wait.
 
-use crate::{Clock, LeftOut, Limits, Load, Order, Outcome, Tape};
+use crate::{Clock, LeftOut, Limits, Load, Order, Outcome};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use flotilla_protocol::{Batch, Chain, TX_GAS_CAP, Transaction};
@@ -45,7 +45,6 @@ pub struct Roll {
     /// Senders that have a transaction waiting.
     waiting: HashSet<(Option<Chain>, Address)>,
     pub left_out: Vec<(usize, LeftOut)>,
-    pub tape: Tape,
     /// Of the included transactions' entries.
     weight: u64,
     /// Of their keys.
@@ -67,7 +66,6 @@ impl Roll {
             },
             waiting: HashSet::default(),
             left_out: Vec::new(),
-            tape: Tape::default(),
             weight: 0,
             keys: Load::default(),
         }
@@ -128,7 +126,7 @@ impl Roll {
     }
 
     pub fn into_outcome(self, batch: Batch) -> Outcome {
-        Outcome { batch, load: self.load(), left_out: self.left_out, tape: self.tape, wanted: Vec::new() }
+        Outcome { batch, load: self.load(), left_out: self.left_out, wanted: Vec::new() }
     }
 
     fn line(&self, (home, signer): (Chain, Address)) -> (Option<Chain>, Address) {

@@ -26,7 +26,6 @@ pub fn execute(
     let mut keys = Load::default();
     let mut included = Vec::with_capacity(transactions.len());
     for (index, transaction) in transactions.iter().enumerate() {
-        roll.tape.begin(index);
         let result = match roll.obstacle(transaction) {
             obstacle if index > 0 && roll.deadlines.stops_new_work() => {
                 Err(obstacle.unwrap_or(LeftOut::NoRoom))
@@ -63,7 +62,6 @@ pub fn execute(
                     weight::entries(transaction, &outcome.executed),
                     keys,
                 );
-                roll.tape.note_access(&outcome.access);
                 overlay.commit(&outcome.access);
                 included.push(Included {
                     transaction: transaction.clone(),

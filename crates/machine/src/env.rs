@@ -1,7 +1,6 @@
 //! What execution knows of its slot.
 
-use crate::RandomReaders;
-use alloy_primitives::{Address, B256, TxHash, U256};
+use alloy_primitives::{Address, B256, U256};
 use flotilla_protocol::{Chain, ChainIds, ChainSet, Params, Rules, Slot, SlotEnv};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -24,8 +23,6 @@ pub struct Env {
     pub ancestor_hash: Arc<dyn Fn(Chain, Slot) -> B256 + Send + Sync>,
     /// Accounts whose code a simulation has replaced. That code runs even in place of a precompile or the system contract.
     pub overridden_code: BTreeSet<(Chain, Address)>,
-    /// If given, it learns who reads `prevrandao` or `ancestor_hash`.
-    pub random_readers: Option<Arc<RandomReaders>>,
 }
 
 impl Env {
@@ -51,14 +48,7 @@ impl Env {
             always_tips: false,
             ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),
             overridden_code: BTreeSet::new(),
-            random_readers: None,
         }
-    }
-
-    /// Execution must reach `prevrandao` and `ancestor_hash` through this, or a redo could keep a result that has changed.
-    pub fn randomness_for(&self, reader: &TxHash) -> &Self {
-        self.random_readers.iter().for_each(|readers| readers.insert(reader));
-        self
     }
 
     /// Whether only the slot differs. Otherwise no result or program of one holds in the other.
@@ -78,7 +68,6 @@ impl Env {
                 prevrandao: _,
                 ancestor_hash: _,
                 overridden_code: _,
-                random_readers: _,
             } = *env;
             (chains, rules, coinbase, base_fee, burns_base_fee, gas_limit, chain_ids, always_tips)
         };

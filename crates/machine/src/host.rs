@@ -129,7 +129,7 @@ impl Host for World<'_> {
     }
 
     fn prevrandao(&self) -> Option<U256> {
-        Some(self.read_slot().randomness_for(&self.context.hash).prevrandao.into())
+        Some(self.read_slot().prevrandao.into())
     }
 
     fn block_number(&self) -> U256 {
@@ -187,7 +187,7 @@ impl Host for World<'_> {
     }
 
     fn block_hash(&mut self, number: u64) -> Option<B256> {
-        Some((self.read_slot().randomness_for(&self.context.hash).ancestor_hash)(self.chain, number))
+        Some((self.read_slot().ancestor_hash)(self.chain, number))
     }
 
     /// As in EIP-6780: only a contract that this transaction created is removed.

@@ -1,7 +1,7 @@
 //! Results of execution, before they are grouped by chain.
 
 use crate::{
-    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Reused, Transaction, TxContext,
+    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Transaction, TxContext,
 };
 use alloy_primitives::{Bytes, TxHash, map::B256Map};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -39,8 +39,6 @@ pub struct Batch {
     pub dropped: Vec<(Chain, TxHash)>,
     /// The CPU time of its long transactions, by rank. Only a redo's allowances depend on it, and nobody verifies it.
     pub long_runs: BTreeMap<u32, Duration>,
-    /// In a redo: the frame's other transactions. Only [`Grouped`](crate::Grouped) can encode those.
-    pub reused: Reused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,10 +50,6 @@ pub struct Included {
 }
 
 impl Batch {
-    pub fn gas_used(&self) -> u64 {
-        self.reused.gas_used + self.transactions.iter().map(|it| it.executed.gas_used).sum::<u64>()
-    }
-
     pub fn note_long_runs(&mut self, times: &B256Map<Duration>) {
         if times.is_empty() {
             return;
@@ -69,7 +63,6 @@ impl Batch {
 
     /// Groups the batch by chain, in ascending order, as frame number `frame` of its slot. A [`Part`] has no times.
     pub fn into_parts(self, frame: u32) -> Vec<Part> {
-        assert!(self.reused.stands.is_empty(), "it has all of its results");
         let mut parts = BTreeMap::new();
         let mut counts = [0; MAX_CHAINS as usize];
         for included in &self.transactions {

@@ -10,14 +10,14 @@ use std::hint::black_box;
 pub struct Grouped {
     batch: Batch,
     frame: u32,
-    /// By chain: places in the batch, each with its rank in the frame.
-    ranks: [Vec<(u32, u32)>; MAX_CHAINS as usize],
+    /// By chain.
+    ranks: [Vec<u32>; MAX_CHAINS as usize],
 }
 
 impl Grouped {
     pub fn new(batch: Batch, frame: u32) -> Self {
         let mut ranks = [const { Vec::new() }; _];
-        for (rank, included) in (0..).zip(batch.reused.other_ranks()).zip(&batch.transactions) {
+        for (rank, included) in (0..).zip(&batch.transactions) {
             included.executed.touched().iter().for_each(|chain| ranks[chain.index()].push(rank));
         }
         Self { batch, frame, ranks }
@@ -32,16 +32,16 @@ impl Grouped {
     }
 
     pub fn entries(&self, chain: Chain) -> usize {
-        self.ranks[chain.index()].len() + self.batch.reused.count(chain)
+        self.ranks[chain.index()].len()
     }
 
     pub fn encode(&self, chain: Chain) -> (PartInfo, EncodedPart) {
-        let Batch { transactions, changes, dropped, long_runs, reused } = &self.batch;
-        let seen = |&(place, rank): &(u32, u32)| Seen {
-            included: &transactions[place as usize],
+        let Batch { transactions, changes, dropped, long_runs } = &self.batch;
+        let seen = |&rank: &u32| Seen {
+            included: &transactions[rank as usize],
             rank,
             chain,
-            took: long_runs.get(&place).copied(),
+            took: long_runs.get(&rank).copied(),
         };
         let entries = &Vec::from_iter(self.ranks[chain.index()].iter().map(seen));
         entries.chunks(16).for_each(|few| load(few.iter().map(|seen| seen.included), chain));
@@ -49,8 +49,7 @@ impl Grouped {
             &Vec::from_iter(dropped.iter().filter(|(home, _)| *home == chain).map(|(_, hash)| *hash));
         let unchanged = Changes::default();
         let changes = changes.get(&chain).unwrap_or(&unchanged);
-        PartSource { chain, frame: self.frame, changes, entries, copied: &reused.entries(chain), dropped }
-            .encode()
+        PartSource { chain, frame: self.frame, changes, entries, dropped }.encode()
     }
 }
 

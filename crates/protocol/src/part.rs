@@ -127,7 +127,7 @@ impl Part {
 
     fn source(&self) -> PartSource<'_, Entry> {
         let Self { chain, frame, changes, entries, dropped } = self;
-        PartSource { chain: *chain, frame: *frame, changes, entries, copied: &[], dropped }
+        PartSource { chain: *chain, frame: *frame, changes, entries, dropped }
     }
 }
 
@@ -135,7 +135,6 @@ impl<E: EntrySource> PartSource<'_, E> {
     fn totals(&self) -> Totals {
         let mut totals = Totals::default();
         self.entries.iter().for_each(|entry| totals += entry.totals());
-        self.copied.iter().flat_map(|(_, entries)| entries).for_each(|(_, entry)| totals += entry.totals);
         totals
     }
 

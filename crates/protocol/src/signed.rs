@@ -1,9 +1,9 @@
 //! A part, read only as far as executing its transactions again takes.
 //!
-//! Most of a full decode goes on hashes that the part leaves out, and on results. Those stay as they are stored.
+//! Most of a full decode goes on hashes that the part leaves out, and on results that a reorg has made void.
 
 use crate::{
-    Chain, Changes, EncodedPart, StoredEntries,
+    Chain, Changes, EncodedPart,
     codec::DecodeError,
     packing::{Table, decompress},
     recover_signer,
@@ -21,7 +21,6 @@ pub struct SignedPart {
     /// Those whose home this chain is.
     pub transactions: Vec<SignedEntry>,
     pub dropped: Vec<TxHash>,
-    pub stored: StoredEntries,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,14 +51,11 @@ pub struct ListedPart {
 impl EncodedPart {
     pub fn decode_signed(&self) -> Result<SignedPart, DecodeError> {
         let packed = decompress(&self.0)?;
-        let mut mappings = Vec::new();
-        let (table, rest) = Table::read_with(&packed, |places| mappings.push(places))?;
+        let (table, rest) = Table::read(&packed)?;
         let mut reader = table.reader(rest);
-        let (changes, (transactions, entries)) = (reader.changes()?, reader.signed_entries()?);
-        let (chain, dropped) = (table.chain, reader.dropped()?);
-        reader.finish()?;
-        let stored = StoredEntries { table, mappings, packed, entries };
-        Ok(SignedPart { chain, changes, transactions, dropped, stored })
+        let (changes, transactions) = (reader.changes()?, reader.signed_entries()?);
+        let part = SignedPart { chain: table.chain, changes, transactions, dropped: reader.dropped()? };
+        reader.finish().map(|()| part)
     }
 
     pub fn decode_listed(&self) -> Result<ListedPart, DecodeError> {

@@ -244,9 +244,7 @@ fn a_redo_resumes_from_its_cursor() {
     assert_eq!((redo.transactions(), redo.sources.len()), (9, 6));
 }
 
-fn signed(
-    Part { chain, changes, entries, dropped, .. }: Part,
-) -> (Chain, Changes, Vec<SignedEntry>, Vec<B256>) {
+fn signed(Part { chain, changes, entries, dropped, .. }: Part) -> SignedPart {
     let at_home = |Entry { rank, context, kind, .. }| match kind {
         EntryKind::Home { raw, gas_used, revisions, .. } => Some(SignedEntry {
             rank,
@@ -258,7 +256,7 @@ fn signed(
         }),
         EntryKind::Guest => None,
     };
-    (chain, changes, entries.into_iter().filter_map(at_home).collect(), dropped)
+    SignedPart { chain, changes, transactions: entries.into_iter().filter_map(at_home).collect(), dropped }
 }
 
 proptest! {
@@ -298,10 +296,9 @@ proptest! {
         let encoded = EncodedPart([vec![PART_VERSION], zstd::bulk::compress(&plain, 1)?].concat().into());
 
         prop_assert_eq!(encoded.outline().is_ok(), encoded.decode().is_ok());
-        let read = encoded.decode_signed().map(|it| (it.chain, it.changes, it.transactions, it.dropped));
-        prop_assert_eq!(read.ok(), encoded.decode().ok().map(signed));
+        prop_assert_eq!(encoded.decode_signed().ok(), encoded.decode().ok().map(signed));
         if let (Ok(outline), Ok(part)) = (encoded.outline(), encoded.decode()) {
-            let signers = signed(part.clone()).2.iter().map(|entry| entry.signer).collect();
+            let signers = signed(part.clone()).transactions.iter().map(|entry| entry.signer).collect();
             let (chain, senders) = encoded.decode_senders().unwrap();
             prop_assert_eq!((chain, Vec::from_iter(senders.iter().map(|(signer, ..)| *signer))), (part.chain, signers));
             prop_assert_eq!((outline.chain, outline.frame), (part.chain, part.frame));

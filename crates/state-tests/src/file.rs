@@ -153,7 +153,6 @@ impl Block {
             always_tips: true,
             // The tests' convention.
             overridden_code: Default::default(),
-            random_readers: None,
             ancestor_hash: Arc::new(|_, number| keccak256(number.to_string())),
         }
     }

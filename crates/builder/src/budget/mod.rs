@@ -137,7 +137,7 @@ impl Budget {
 
     /// Counts a frame, apart from its code.
     pub fn spend(&mut self, batch: &Batch, load: Load) -> NewCode {
-        self.gas += batch.gas_used();
+        self.gas += batch.transactions.iter().map(|included| included.executed.gas_used).sum::<u64>();
         self.weights.push(self.load.weight);
         self.load.weight += load.weight + weight::frame(batch.dropped.len());
 

@@ -1,15 +1,11 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
-use super::{
-    AbandonedTapes,
-    cost::Cost,
-    reuse::{OldFrame, Precedent},
-};
+use super::cost::Cost;
 use crate::digest;
 use alloy_consensus::Transaction as _;
-use alloy_primitives::{Bytes, TxHash};
+use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{
-    Chain, ChainIds, Frame, FrameHash, KeccakBatch, RedoSource, SignedEntry, SignedPart, Transaction,
+    Chain, ChainIds, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction,
 };
 use flotilla_signatures::recover_signers;
 use flotilla_view::ChainKey;
@@ -76,15 +72,16 @@ impl Item {
         Self { place, transaction: transaction.map(Arc::new), ..Self::default() }
     }
 
-    fn revoked(place: u64, (home, entry): (Chain, SignedEntry), hash: TxHash, ids: ChainIds) -> Self {
+    fn revoked(place: u64, (home, entry): &(Chain, SignedEntry), ids: ChainIds) -> Self {
         let SignedEntry { raw, signer, gas_used, revisions, took, .. } = entry;
-        let transaction = Transaction::with_signer_and_hash(raw, signer, hash, ids).ok();
+        let transaction = Transaction::with_signer(raw.clone(), *signer, ids).ok();
+        let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
         Self {
-            revoked: Some((home, hash)),
+            revoked: Some((*home, hash)),
             revisions: revisions.saturating_add(1),
             keeps_nonce: true,
-            is_barred: gas_used == 0,
-            cost: Cost::after_using(gas_used, took),
+            is_barred: *gas_used == 0,
+            cost: Cost::after_using(*gas_used, *took),
             ..Self::new(place, transaction)
         }
     }
@@ -97,57 +94,40 @@ pub struct Chunk {
     /// What they touched last time.
     pub keys: Vec<ChainKey>,
     pub(super) highest_gas_limit: u64,
-    /// `None` if the redo has no tapes.
-    pub(super) precedent: Option<Precedent>,
 }
 
 impl Chunk {
-    pub fn of(sources: &[Source], ids: ChainIds, tapes: &AbandonedTapes) -> Self {
-        let (mut chunk, mut old) = (Self::default(), Vec::new());
-        chunk.items.reserve(sources.iter().map(Source::places).sum());
+    pub fn of(sources: &[Source], ids: ChainIds) -> Self {
+        let mut chunk = Self::default();
         for Source { start, content } in sources {
             match content {
                 Content::Competing(raw) => {
                     chunk.items.push(Item::new(*start, Transaction::recover(raw.clone(), ids).ok()))
                 }
-                Content::Abandoned(frame, ranks) => {
-                    let mut added = chunk.add_abandoned(frame, *start, ranks.clone(), ids);
-                    let taped = tapes.get(&frame.header.hash());
-                    added.taped = taped.filter(|it| *ranks == (0..it.tape.transactions() as u64)).cloned();
-                    old.extend((!tapes.is_empty()).then_some(added));
-                }
+                Content::Abandoned(frame, ranks) => chunk.add_abandoned(frame, *start, ranks.clone(), ids),
             }
         }
-        if chunk.items.iter().any(|item| item.runnable().is_none() || !item.listed.is_empty()) {
-            old.iter_mut().for_each(|frame| frame.taped = None);
-        }
-        let precedent = (!tapes.is_empty()).then(|| Precedent::new(sources[0].start..chunk.end(), old));
         let asked = chunk.items.iter().filter_map(|item| Some(item.runnable()?.envelope.gas_limit()));
-        Self { highest_gas_limit: asked.max().unwrap_or(0), precedent, ..chunk }
+        Self { highest_gas_limit: asked.max().unwrap_or(0), ..chunk }
     }
 
     /// There is an item for each place even if the frame has too few, since the cursor counts what the log counted.
-    fn add_abandoned(&mut self, frame: &Frame, start: u64, ranks: Range<u64>, ids: ChainIds) -> OldFrame {
-        let (mut homes, mut listed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
-        for SignedPart { chain, changes, transactions, dropped, stored } in digest::signed(frame) {
+    fn add_abandoned(&mut self, frame: &Frame, start: u64, ranks: Range<u64>, ids: ChainIds) {
+        let (mut homes, mut listed) = (Vec::new(), Vec::new());
+        for SignedPart { chain, changes, transactions, dropped } in digest::signed(frame) {
             self.keys.extend(changes.keys().map(|key| (chain, *key)));
             listed.extend(dropped.into_iter().map(|hash| (chain, hash)));
             homes.extend(transactions.into_iter().map(|entry| (chain, entry)));
-            parts.push((chain, changes, stored));
         }
-        homes.sort_by_cached_key(|(home, entry)| (entry.rank, *home));
-        let (transactions, mut hashes) = (homes.len() as u32, KeccakBatch::default());
-        homes.iter().for_each(|(_, entry)| hashes.push(&entry.raw));
-        let mut entries = homes.into_iter().zip(hashes.finish()).skip(ranks.start as usize);
+        homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
         for (place, rank) in (start..).zip(ranks) {
-            let revoked = entries.next().map(|(entry, hash)| Item::revoked(place, entry, hash, ids));
-            let mut item = revoked.unwrap_or_else(|| Item::new(place, None));
+            let entry = homes.get(rank as usize);
+            let mut item = entry.map_or(Item::new(place, None), |entry| Item::revoked(place, entry, ids));
             if rank == 0 {
                 item.listed = std::mem::take(&mut listed);
             }
             self.items.push(item);
         }
-        OldFrame { transactions, parts, taped: None }
     }
 
     /// The place after its last.

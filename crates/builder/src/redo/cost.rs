@@ -84,22 +84,14 @@ impl Cost {
         self.has_exceeded
     }
 
-    pub fn old_gas(&self) -> u64 {
-        self.old.map_or(0, |(gas, _)| gas)
-    }
-
-    /// What the budget pays for a call to the engine, given the time of its long runs and the gas of any result.
-    pub fn charge_run(&mut self, took: Option<&Duration>, gas_used: u64) -> Duration {
-        took.map_or(Duration::ZERO, |took| self.charge_time(*took)).max(self.charge_gas(gas_used))
-    }
-
-    fn charge_gas(&self, gas_used: u64) -> Duration {
+    /// What the budget pays for a result with this gas.
+    pub fn charge_gas(&self, gas_used: u64) -> Duration {
         let excess = self.old.map_or(0, |(gas, _)| gas_used.saturating_sub(allowed_gas(gas)));
         Duration::from_nanos(excess * GAS_PRICE_NANOS)
     }
 
     /// What more it pays now that the engine's runs have taken `total`.
-    fn charge_time(&mut self, total: Duration) -> Duration {
+    pub fn charge_time(&mut self, total: Duration) -> Duration {
         let due = self.old.map_or(Duration::ZERO, |old| total.saturating_sub(allowed_time(old) + self.paid));
         self.paid += due;
         due

@@ -1,9 +1,6 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{
-    AbandonedTapes, Chunk, OwedKeys, RedoStart, Source, chunk::Content, owed::Gathering,
-    queue::REUSED_TRANSACTIONS,
-};
+use super::{Chunk, OwedKeys, RedoStart, Source, chunk::Content, owed::Gathering};
 use crate::{
     digest::Digest,
     offload::offload,
@@ -14,7 +11,7 @@ use alloy_primitives::{
     map::{B256Map, B256Set},
 };
 use flotilla_log::LogClient;
-use flotilla_protocol::{ChainIds, FRAME_WEIGHT, Frame, FrameHash, RedoSource};
+use flotilla_protocol::{ChainIds, Frame, FrameHash, RedoSource};
 use flotilla_view::{Census, ChainKey};
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -41,10 +38,10 @@ impl Loader {
     pub async fn load(self, start: RedoStart, chunks: mpsc::Sender<Chunk>) {
         let (census, recover_signers) = (self.census.clone(), start.redo.after_invalid_record);
         let (trusted_from, ids) = (start.cursor + start.suspects, self.chain_ids);
-        let (tapes, court) = (start.tapes.clone(), self.court.clone());
-        let mut loaded = pin!(self.read(groups(start.sources(), &tapes), move |sources| {
+        let court = self.court.clone();
+        let mut loaded = pin!(self.read(groups(start.sources()), move |sources| {
             let is_suspect = sources[0].start < trusted_from;
-            let mut chunk = Chunk::of(&sources, ids, &tapes);
+            let mut chunk = Chunk::of(&sources, ids);
             if recover_signers {
                 chunk.correct_signers();
             }
@@ -76,9 +73,7 @@ impl Loader {
     pub async fn owed_keys(self, start: RedoStart) -> OwedKeys {
         let all = Arc::new(Gathering::new(&start.redo));
         let (shared, ids) = (all.clone(), self.chain_ids);
-        self.read(groups(start.key_sources(), &start.tapes), move |sources| shared.add(&sources, ids))
-            .count()
-            .await;
+        self.read(groups(start.key_sources()), move |sources| shared.add(&sources, ids)).count().await;
         all.finish()
     }
 
@@ -95,7 +90,7 @@ impl Loader {
                 parts.flat_map(|(chain, changes)| changes.reads.into_iter().map(move |key| (chain, key))),
             )
         };
-        self.read(groups(redone, &start.tapes), reads).concat().await
+        self.read(groups(redone), reads).concat().await
     }
 
     /// Decodes groups of sources on other threads, and gives the results in order.
@@ -148,23 +143,10 @@ async fn try_out(sitting: &mut Sitting, chunk: &Chunk, hints: Vec<ChainKey>) -> 
     guilty
 }
 
-/// A group of frames that have tapes may become one frame, so it must fit in one, with room for its reruns.
-pub(super) fn groups(sources: impl Iterator<Item = (u64, RedoSource)>, tapes: &AbandonedTapes) -> Vec<Group> {
-    let (mut groups, mut last_kind, mut places, mut weight) = (Vec::<Group>::new(), None, 0, 0);
-    for (place, source) in sources {
-        let taped = frame_of(&source).map(|frame| tapes.get(&frame));
-        // Nothing passes a competing transaction, so its trial must not wait for that of the revoked ones after it.
-        let kind = taped.map(|taped| taped.map(|it| it.conditions));
-        let (most, its_weight) =
-            taped.flatten().map_or((GROUP, 0), |it| (REUSED_TRANSACTIONS, it.load.weight));
-        (places, weight) = (places + source.transactions(), weight + its_weight);
-        if last_kind.replace(kind) != Some(kind) || places > most || weight > FRAME_WEIGHT / 2 {
-            (places, weight) = (source.transactions(), its_weight);
-            groups.push(Vec::new());
-        }
-        groups.last_mut().expect("the first source starts one").push((place, source));
-    }
-    groups
+/// Nothing passes a competing transaction, so its trial must not wait for that of the revoked ones after it.
+fn groups(sources: impl Iterator<Item = (u64, RedoSource)>) -> Vec<Group> {
+    let group = |(place, source): &(u64, RedoSource)| (place / GROUP, frame_of(source).is_some());
+    Vec::from_iter(sources).chunk_by(|one, next| group(one) == group(next)).map(<[_]>::to_vec).collect()
 }
 
 #[cfg(test)]
@@ -176,6 +158,6 @@ mod tests {
         let competing = RedoSource::Competing(Default::default());
         let revoked = RedoSource::Abandoned { frame: Default::default(), skip: 0, count: 1 };
         let sources = (0..).zip([competing.clone(), competing, revoked.clone(), revoked]);
-        assert!(groups(sources, &Default::default()).iter().map(Vec::len).eq([2, 2]));
+        assert!(groups(sources).iter().map(Vec::len).eq([2, 2]));
     }
 }

@@ -13,7 +13,6 @@ mod load;
 mod owed;
 mod passing;
 mod queue;
-mod reuse;
 mod review;
 mod slots;
 #[cfg(test)]
@@ -26,7 +25,6 @@ pub use load::Loader;
 pub use owed::OwedKeys;
 pub use passing::Passing;
 pub use queue::{Progress, RUN_AHEAD, RedoQueue, Setting};
-pub use reuse::{AbandonedTapes, Conditions, Tapes};
 pub use slots::Slots;
 
 use flotilla_protocol::{FrameHash, Redo, RedoSource};
@@ -40,8 +38,6 @@ pub struct RedoStart {
     pub suspects: u64,
     /// Whether the redo has outlived two builders, so that its trial gets more time.
     pub is_thorough: bool,
-    /// Empty unless the cursor is at the fork.
-    pub tapes: AbandonedTapes,
 }
 
 impl RedoStart {

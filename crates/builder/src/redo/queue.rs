@@ -6,11 +6,10 @@ use super::{
     Chunk, OwedKeys, RedoStart,
     chunk::Item,
     cost::TimeBudget,
-    reuse::{Base, Conditions, Precedent, Rerunner, Reuse},
     review::{Reviewer, Ruling},
 };
 use crate::cold::ColdKeys;
-use flotilla_engine::{Clock, LeftOut, Limits, Load, LongRuns, Outcome, Pulse, Tape};
+use flotilla_engine::{Clock, LeftOut, Load, LongRuns, Outcome, Pulse};
 use flotilla_machine::{Env, Overlay};
 use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, Transaction, weight};
 use flotilla_view::{ChainKey, View};
@@ -25,13 +24,11 @@ use std::{
 /// less for each transaction, and nobody is waiting for any one of these.
 const FRAME_TRANSACTIONS: usize = 2048;
 const FRAME_BYTES: usize = 1 << 20;
-/// The most in a frame that reuses results.
-pub const REUSED_TRANSACTIONS: u64 = 4096;
 /// The work on transactions behind one that waits is wasted, but for the keys that they name. So offers shrink to this.
 const SMALLEST_OFFER: usize = 32;
 /// How far beyond the committed cursor a builder executes, and so how many its successor must suspect.
 /// When the log is the bottleneck, it is also how many a new frame has to queue behind.
-pub const RUN_AHEAD: u64 = 10 * REUSED_TRANSACTIONS;
+pub const RUN_AHEAD: u64 = 20 * FRAME_TRANSACTIONS as u64;
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
 const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
 /// Dry runs hold up the execution thread, so an attempt starts none once they have taken this long.
@@ -52,14 +49,11 @@ pub struct RedoQueue {
     offer_size: usize,
     budget: TimeBudget,
     reviewer: Reviewer,
-    reuse: Reuse,
 }
 
 /// What an attempt at a frame works with.
 pub struct Setting<'a> {
     pub env: &'a Env,
-    pub conditions: Conditions,
-    pub limits: Limits,
     pub view: &'a View,
     pub cold: &'a mut ColdKeys,
     /// `None` until the abandoned frames have been read.
@@ -77,16 +71,11 @@ pub struct Progress {
     pub places: usize,
     pub batch: Batch,
     pub load: Load,
-    pub tape: Tape,
     /// The next transaction does not fit in the limits that the engine was given.
     pub lacks_room: bool,
     /// For another thread to free.
-    pub garbage: (Vec<Arc<Transaction>>, Option<Precedent>),
+    pub garbage: Vec<Arc<Transaction>>,
 }
-
-/// Runs an offer in strict order.
-pub trait Execute: FnMut(&Base, &[Arc<Transaction>], Limits) -> (Outcome, LongRuns) {}
-impl<F: FnMut(&Base, &[Arc<Transaction>], Limits) -> (Outcome, LongRuns)> Execute for F {}
 
 impl RedoQueue {
     pub fn new(start: &RedoStart, budget: Duration, now: Instant) -> Self {
@@ -102,7 +91,6 @@ impl RedoQueue {
             offer_size: FRAME_TRANSACTIONS,
             budget: TimeBudget::new(budget, now),
             reviewer: Reviewer::default(),
-            reuse: Reuse::default(),
         }
     }
 
@@ -127,7 +115,7 @@ impl RedoQueue {
     /// Whether a frame can be attempted, given the log's cursor.
     pub fn is_ready(&self, committed: u64) -> bool {
         let has_items = !self.items.is_empty() || self.unloaded == 0;
-        has_items && self.issued_to + REUSED_TRANSACTIONS <= committed + RUN_AHEAD
+        has_items && self.issued_to + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
     }
 
     /// The keys that the next transaction is waiting for.
@@ -153,48 +141,26 @@ impl RedoQueue {
         self.loaded_to = self.loaded_to.max(chunk.end());
         self.highest_gas_limit = self.highest_gas_limit.max(chunk.highest_gas_limit);
         self.items.extend(chunk.items);
-        self.reuse.extend(chunk.precedent);
     }
 
-    pub fn attempt(&mut self, mut setting: Setting, mut execute: impl Execute) -> Progress {
+    /// `execute` runs an offer in strict order.
+    pub fn attempt(
+        &mut self,
+        mut setting: Setting,
+        execute: impl FnOnce(&[Arc<Transaction>]) -> (Outcome, LongRuns),
+    ) -> Progress {
         self.budget.tick(setting.now);
-        let progress = self.by_reuse(&setting, &mut execute).unwrap_or_else(|| {
-            setting.end = setting.end.min(self.reuse.end());
-            let mut progress = self.by_engine(&mut setting, execute);
-            progress.garbage.1 = self.reuse.follow(&progress.batch, self.cursor());
-            progress
-        });
-        if progress.places > 0 {
-            self.issued_to = self.cursor();
-        }
-        progress
-    }
-
-    fn by_reuse(&mut self, setting: &Setting, execute: impl Execute) -> Option<Progress> {
-        let reruns = &mut Reruns { items: &mut self.items, budget: &mut self.budget, execute };
-        let (Outcome { mut batch, load, tape, .. }, precedent) =
-            self.reuse.attempt((setting.view, setting.conditions, setting.limits), reruns)?;
-        let (places, mut reruns) = (batch.reused.stands.len(), batch.transactions.iter_mut());
-        let mut garbage = Vec::with_capacity(places);
-        for (item, stands) in self.items.drain(..places).zip(&batch.reused.stands) {
-            if !stands {
-                reruns.next().expect("all were included").revisions = item.revisions;
-            }
-            garbage.extend(item.transaction);
-        }
-        Some(Progress { places, batch, load, tape, lacks_room: false, garbage: (garbage, Some(precedent)) })
-    }
-
-    fn by_engine(&mut self, setting: &mut Setting, mut execute: impl Execute) -> Progress {
-        let (mut progress, can_next_run) = self.fail_or_drop(setting);
+        let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
         if progress.places == 0 && can_next_run {
             let next = self.items.iter().take(self.fitting(self.offer_size, setting.end));
             let offer = Vec::from_iter(next.enumerate().map_while(|(index, item)| {
                 item.runnable().filter(|_| index == 0 || !item.needs_review).cloned()
             }));
-            let ran = execute(&Base { view: setting.view, overlay: None }, &offer, setting.limits);
-            progress = self.settle(offer.len(), ran, setting);
-            progress.garbage.0.extend(offer);
+            progress = self.settle(offer.len(), execute(&offer), &mut setting);
+            progress.garbage.extend(offer);
+        }
+        if progress.places > 0 {
+            self.issued_to = self.cursor();
         }
         progress
     }
@@ -202,7 +168,8 @@ impl RedoQueue {
     /// How many of the next `most` items, before the place `end`, fit in one frame even if all are dropped.
     fn fitting(&self, most: usize, end: u64) -> usize {
         let next = self.items.iter().take(most).take_while(|item| item.place < end);
-        prefetch(next.clone());
+        // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
+        black_box(next.clone().flat_map(|item| &item.transaction).map(Arc::strong_count).sum::<usize>());
         let (mut hashes, mut bytes) = (0, 0);
         let fits = |(index, item): &(usize, &Item)| {
             hashes += item.listed.len() + usize::from(item.revisions);
@@ -256,7 +223,7 @@ impl RedoQueue {
         (outcome, long_runs): (Outcome, LongRuns),
         setting: &mut Setting,
     ) -> Progress {
-        let Outcome { batch, left_out, load, tape, .. } = outcome;
+        let Outcome { batch, left_out, load, .. } = outcome;
         let mut verdicts = left_out.into_iter().peekable();
         let mut included = batch.transactions.iter().map(|it| it.executed.gas_used).enumerate();
         // For each item before the first that stays, its place in the batch if it has one.
@@ -265,11 +232,12 @@ impl RedoQueue {
         for (index, item) in self.items.iter_mut().take(offered).enumerate() {
             let verdict = verdicts.next_if(|(at, _)| *at == index).map(|(_, verdict)| verdict);
             let took = item.runnable().and_then(|it| long_runs.get(&it.hash)).filter(|_| stop.is_none());
-            let entry = verdict.is_none().then(|| included.next().expect("what is not left out is included"));
-            let (entry, gas_used) = entry.unzip();
-            let charge = item.cost.charge_run(took, gas_used.unwrap_or(0));
+            let (mut entry, mut charge) =
+                (None, took.map_or(Duration::ZERO, |took| item.cost.charge_time(*took)));
             match verdict {
                 None => {
+                    let (at, gas_used) = included.next().expect("what is not left out is included");
+                    (entry, charge) = (Some(at), charge.max(item.cost.charge_gas(gas_used)));
                     // The first has just been reviewed.
                     item.needs_review = !charge.is_zero() && index > 0 && self.budget.is_spent();
                     is_sound &= stop.is_none() && !item.needs_review;
@@ -295,7 +263,7 @@ impl RedoQueue {
         }
         let lacks_room = stop == Some(LeftOut::NoRoom);
         self.resize_offers(dealt_with.len(), stop.is_some() && !lacks_room);
-        let mut progress = Progress { batch, load, tape, lacks_room, ..Progress::default() };
+        let mut progress = Progress { batch, load, lacks_room, ..Progress::default() };
         dealt_with.into_iter().for_each(|entry| self.pop_into(entry, &mut progress));
 
         if let Some(verdict) = stop {
@@ -321,42 +289,9 @@ impl RedoQueue {
             Some(at) => batch.transactions[at].revisions = item.revisions,
             None => batch.dropped.extend(item.revoked.into_iter().cycle().take(item.revisions.into())),
         }
-        progress.garbage.0.extend(item.transaction);
+        progress.garbage.extend(item.transaction);
         progress.places += 1;
     }
-}
-
-struct Reruns<'a, F> {
-    items: &'a mut VecDeque<Item>,
-    budget: &'a mut TimeBudget,
-    execute: F,
-}
-
-impl<F: Execute> Rerunner for Reruns<'_, F> {
-    fn old_gas(&self, rank: usize) -> u64 {
-        self.items[rank].cost.old_gas()
-    }
-
-    fn rerun(&mut self, state: &Base, ranks: &[usize], limits: Limits) -> Option<Outcome> {
-        prefetch(ranks.iter().map(|rank| &self.items[*rank]));
-        let offer: Vec<_> =
-            ranks.iter().map(|rank| self.items[*rank].runnable().cloned()).collect::<Option<_>>()?;
-        let (outcome, long_runs) = (self.execute)(state, &offer, limits);
-        let outcome = outcome.left_out.is_empty().then_some(outcome)?;
-        let charge = |(rank, included): (&usize, &Included)| {
-            let took = long_runs.get(&included.executed.context.hash);
-            self.items[*rank].cost.charge_run(took, included.executed.gas_used)
-        };
-        let charges: Duration = ranks.iter().zip(&outcome.batch.transactions).map(charge).sum();
-        let may_publish = charges.is_zero() || !self.budget.is_spent();
-        self.budget.pay(charges);
-        may_publish.then_some(outcome)
-    }
-}
-
-/// Each count is in another core's cache. Reads wait for them together, and increments would take turns.
-fn prefetch<'a>(items: impl Iterator<Item = &'a Item>) {
-    black_box(items.flat_map(|item| &item.transaction).map(Arc::strong_count).sum::<usize>());
 }
 
 impl Setting<'_> {

@@ -197,7 +197,7 @@ fn a_second_reorg_needs_no_trial_once_the_suspects_are_redone() {
     bench.reorg(2 * RUN_AHEAD);
     bench.take_over();
     let invalid = |start| Source { start, content: Content::Competing(Bytes::new()) };
-    let suspects = Chunk::of(&Vec::from_iter((0..RUN_AHEAD).map(invalid)), ChainIds::TEST, &Arc::default());
+    let suspects = Chunk::of(&Vec::from_iter((0..RUN_AHEAD).map(invalid)), ChainIds::TEST);
     bench.handle(Input::Run(RunNews::Redo(suspects)));
     while bench.cursor < RUN_AHEAD {
         bench.submit([]);
@@ -372,8 +372,7 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
 #[test]
 fn a_false_signer_is_corrected() {
     let right = [0, 2, 4].map(|user| sign(user, 0, address(1), 1));
-    let mut chunk =
-        Chunk::of(&right.map(|transaction| source(&transaction)), ChainIds::TEST, &Arc::default());
+    let mut chunk = Chunk::of(&right.map(|transaction| source(&transaction)), ChainIds::TEST);
     chunk.items[0].transaction = None;
     Arc::make_mut(chunk.items[2].transaction.as_mut().unwrap()).signer = address(9);
     chunk.correct_signers();

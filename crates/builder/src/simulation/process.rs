@@ -51,7 +51,6 @@ struct Run {
     news: VecDeque<RunNews>,
     redo: VecDeque<(u64, RedoSource)>,
     recover_signers: bool,
-    tapes: crate::redo::AbandonedTapes,
     unread: Option<RedoStart>,
 }
 
@@ -168,7 +167,7 @@ impl Process {
 
     fn load_redo(&mut self, log: &Log) -> Option<Input> {
         let run = self.run.as_mut().filter(|_| self.sequencer.wants_redo())?;
-        let mut chunk = Chunk::of(&[fetch(run.redo.pop_front()?, log)], ChainIds::TEST, &run.tapes);
+        let mut chunk = Chunk::of(&[fetch(run.redo.pop_front()?, log)], ChainIds::TEST);
         if run.recover_signers {
             chunk.correct_signers();
         }
@@ -194,7 +193,6 @@ impl Process {
                         news: VecDeque::new(),
                         redo: unread.iter().flat_map(RedoStart::sources).collect(),
                         recover_signers: unread.as_ref().is_some_and(|start| start.redo.after_invalid_record),
-                        tapes: unread.as_ref().map(|start| start.tapes.clone()).unwrap_or_default(),
                         unread,
                     });
                 }

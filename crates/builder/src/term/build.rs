@@ -11,7 +11,7 @@ use crate::{
     pool::{Delay, FRAME_TRANSACTIONS},
     stage::Stage,
 };
-use flotilla_engine::{Limits, Load, Outcome, Tape};
+use flotilla_engine::{Limits, Outcome};
 use flotilla_protocol::{Batch, Overload, Rules, SlotEnv};
 use std::time::{Duration, Instant};
 
@@ -228,7 +228,7 @@ impl Term {
             offer.interleave();
         }
         let gas_before = self.run.budget.gas();
-        let (Outcome { batch, load, tape, wanted, .. }, Turn { mut settled, submitters, arrivals }) =
+        let (Outcome { batch, wanted, .. }, Turn { mut settled, submitters, arrivals }) =
             self.execute((head, executor, inbox), (offer, env, limits), now, effects);
         (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
         let dealt_with =
@@ -242,7 +242,7 @@ impl Term {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             head.pace.spend(asked, self.run.budget.gas() - gas_before);
             self.pool.note_gas(&settled.included, &batch);
-            self.issue(head, (batch, load, tape), (settled.included, submitters), now, effects);
+            self.issue(batch, (settled.included, submitters), now, effects);
         }
         for (pending, refusal) in settled.refused {
             self.outbox.refuse(pending, refusal);
@@ -284,8 +284,7 @@ impl Term {
     /// The view and the budget must have the batch.
     pub(super) fn issue(
         &mut self,
-        head: &mut Head,
-        (batch, load, tape): (Batch, Load, Tape),
+        batch: Batch,
         (included, submitters): (Vec<Pending>, Submitters),
         now: Instant,
         effects: &mut Vec<Effect>,
@@ -293,7 +292,6 @@ impl Term {
         self.pool.note_nonces(&included, &batch, now);
         self.run.frame_began = now;
         let id = self.outbox.issue(included, now);
-        head.tapes.push(id.clone(), self.run.env.as_ref().expect("a slot is open"), tape, load);
         effects.push(Effect::Publish(Job::Frame {
             id,
             batch,

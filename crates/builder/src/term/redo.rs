@@ -6,11 +6,11 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Conditions, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
+    redo::{Chunk, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
 };
 use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
-use flotilla_protocol::{FRAME_WEIGHT, Refusal, Settings, Slot, SlotEnv, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{Refusal, Settings, Slot, SlotEnv, TX_GAS_CAP, Transaction};
 use flotilla_view::View;
 use std::{
     sync::Arc,
@@ -176,11 +176,8 @@ impl Term {
         let Some(redo) = &mut self.run.redo else { return };
         redo.turn_began.get_or_insert(now);
         redo.retry_at = Some(now + RETRY_GAP);
-        // Once the log has caught up there will be room for a whole frame, which can reuse results.
-        let is_worth_it = |limits: &Limits| limits.load.weight >= FRAME_WEIGHT || self.outbox.steps() == 0;
-        let Progress { places, batch, load, tape, lacks_room, garbage } =
-            match self.run.budget.limits(&head.params, head.tip.record(), Duration::ZERO).filter(is_worth_it)
-            {
+        let Progress { places, batch, load, lacks_room, garbage } =
+            match self.run.budget.limits(&head.params, head.tip.record(), Duration::ZERO) {
                 None => Progress { lacks_room: true, ..Progress::default() },
                 Some(limits) => {
                     let limits = Limits { time: FRAME_TIME, order: Order::Strict, ..limits };
@@ -188,8 +185,6 @@ impl Term {
                     let (end, is_checked) = (redo.slot_end(), redo.after_invalid_record);
                     let setting = Setting {
                         env: &Env::new(&head.params, env),
-                        conditions: Conditions::of(env),
-                        limits,
                         view,
                         cold,
                         owed,
@@ -198,8 +193,8 @@ impl Term {
                         pulse: executor.pulse(),
                         clock: executor.clock.clone(),
                     };
-                    redo.queue.attempt(setting, |state, offer, limits| {
-                        (executor.execute(state, env, offer, limits, is_checked), executor.long_runs())
+                    redo.queue.attempt(setting, |offer| {
+                        (executor.execute(view, env, offer, limits, is_checked), executor.long_runs())
                     })
                 }
             };
@@ -219,7 +214,7 @@ impl Term {
         self.pool.redo_reached(self.run.redo_cursor);
         metrics::counter!("flotilla_builder_redone_total").increment(places as u64);
         apply(&mut head.view, &mut self.run.budget, (&batch, load), &[]);
-        self.issue(head, (batch, load, tape), Default::default(), now, effects);
+        self.issue(batch, Default::default(), now, effects);
         if is_finished {
             tracing::info!(transactions = self.run.redo_cursor, "redone");
             (self.run.redo, self.trusted) = (None, None);

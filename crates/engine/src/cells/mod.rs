@@ -13,7 +13,7 @@ pub use table::{CellId, Table};
 pub use trail::{Shift, Trail};
 
 use crate::{
-    Load, Use,
+    Load,
     found::{Found, Kind},
     mark::Mark,
     program::Field,
@@ -182,10 +182,7 @@ impl<'c> Cells<'c> {
                 cell
             }
         };
-        for read in 0..count {
-            let cell = cell(self, read);
-            self.table.tape.note(self.table.mark(cell), Use::Read);
-        }
+        (0..count).for_each(|read| _ = cell(self, read));
         for (read, value) in writes {
             let cell = cell(self, read);
             self.set(cell, &value);
@@ -207,17 +204,15 @@ impl<'c> Cells<'c> {
 
     /// `before` is the coinbase's account from before the call.
     pub fn open_coinbase(&mut self, tip: &Tip, before: &Value) {
-        let (chain, key) = (tip.chain, &tip.key());
-        let cell = self.open_marked(Mark::new(chain, key), || Found::new(chain, key, before));
+        let cell = self.open(tip.chain, &tip.key(), before);
+        self.table.set(cell, Field::Balance, self.field(cell, Field::Balance));
         self.coinbases[tip.chain.index()] = Some(cell);
     }
 
     #[inline]
     pub fn credit(&mut self, tip: &Tip) {
         let cell = self.coinbases[tip.chain.index()].expect("it has been opened");
-        let balance = self.field(cell, Field::Balance).saturating_add(tip.amount);
-        self.table.set_as(Use::Credit, cell, Field::Balance, balance);
-        self.table.tape.note_tip(tip.amount);
+        self.table.set(cell, Field::Balance, self.field(cell, Field::Balance).saturating_add(tip.amount));
     }
 
     /// Code that a program stands for has no cell, but the changes list it.
@@ -237,12 +232,7 @@ impl<'c> Cells<'c> {
         self.table.set(cell, Field::Nonce, U256::ONE);
         self.table.set(cell, Field::CodeHash, hash.into());
         let cell = self.open(self.table.mark(cell).chain(), &Key::Code(hash), &Value::Absent);
-        self.set_code(cell, code.into());
-    }
-
-    fn set_code(&mut self, cell: CellId, code: Bytes) {
-        self.table.tape.note(self.table.mark(cell), Use::Write);
-        self.codes.insert(cell, code);
+        self.codes.insert(cell, code.into());
     }
 
     #[inline]
@@ -270,7 +260,7 @@ impl<'c> Cells<'c> {
     fn set(&mut self, cell: CellId, value: &Value) {
         match value {
             Value::Word(word) => self.table.set(cell, Field::Word, *word),
-            Value::Code(code) => self.set_code(cell, code.clone()),
+            Value::Code(code) => drop(self.codes.insert(cell, code.clone())),
             _ if self.first(cell).kind == Kind::Storage => self.table.set(cell, Field::Word, U256::ZERO),
             account => {
                 for field in [Field::Balance, Field::Nonce] {
@@ -285,15 +275,13 @@ impl<'c> Cells<'c> {
     }
 
     fn open(&mut self, chain: Chain, key: &Key, first: &Value) -> CellId {
-        let mark = Mark::new(chain, key);
-        self.table.tape.note(mark, Use::Read);
-        self.open_marked(mark, || Found::new(chain, key, first))
+        self.open_marked(Mark::new(chain, key), || Found::new(chain, key, first))
     }
 
     #[inline]
     fn open_marked(&mut self, mark: Mark, first: impl FnOnce() -> Found) -> CellId {
         let known = self.table.len();
-        let cell = self.table.open_unread(mark, OWN + self.own.len() as u32);
+        let cell = self.table.open(mark, OWN + self.own.len() as u32);
         if cell == known {
             self.own.push(first());
         }

@@ -1,6 +1,6 @@
 //! What a call has written, by mark. It knows neither keys nor the state from before the call.
 
-use crate::{Tape, Use, mark::Mark, program::Field};
+use crate::{mark::Mark, program::Field};
 use alloy_primitives::U256;
 use foldhash::HashMap;
 use hashbrown::{HashTable, hash_table::Entry};
@@ -36,8 +36,6 @@ pub struct Table {
     code_hashes: HashMap<CellId, U256>,
     /// Those since the first [point](Self::point).
     changes: Option<Vec<Change>>,
-    /// Notes each cell that is opened or set.
-    pub tape: Tape,
 }
 
 #[inline]
@@ -51,8 +49,8 @@ fn bit(field: Field) -> u8 {
 
 impl Table {
     pub fn with_capacity(cells: usize) -> Self {
-        let (index, tape) = (HashTable::with_capacity(cells), Tape::with_capacity(5 * cells / 2));
-        Self { index, cells: Vec::with_capacity(cells), code_hashes: HashMap::default(), changes: None, tape }
+        let index = HashTable::with_capacity(cells);
+        Self { index, cells: Vec::with_capacity(cells), code_hashes: HashMap::default(), changes: None }
     }
 
     #[inline]
@@ -68,12 +66,6 @@ impl Table {
     /// Finds the mark's cell, or adds one that has this origin.
     #[inline]
     pub fn open(&mut self, mark: Mark, origin: u32) -> CellId {
-        self.tape.note(mark, Use::Read);
-        self.open_unread(mark, origin)
-    }
-
-    #[inline]
-    pub(super) fn open_unread(&mut self, mark: Mark, origin: u32) -> CellId {
         let Self { index, cells, .. } = self;
         let mark_of = |cell: &CellId| cells[*cell as usize].mark;
         match index.entry(mark.hash(), |cell| mark_of(cell) == mark, |cell| mark_of(cell).hash()) {
@@ -136,16 +128,10 @@ impl Table {
 
     #[inline]
     pub fn set(&mut self, id: CellId, field: Field, value: U256) {
-        self.set_as(Use::Write, id, field, value);
-    }
-
-    #[inline]
-    pub(super) fn set_as(&mut self, how: Use, id: CellId, field: Field, value: U256) {
         if self.changes.is_some() {
             self.remember(id, field);
         }
         let cell = &mut self.cells[id as usize];
-        self.tape.note(cell.mark, how);
         cell.written |= bit(field);
         match field {
             Field::Word | Field::Balance => cell.word = value,

@@ -192,7 +192,6 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 postponed.help(self.setting, scratch);
                 (cells, notes.postponed) = postponed.settle(self.setting.state, &mut roll);
             }
-            roll.tape = std::mem::take(&mut cells.table.tape);
             let chains =
                 cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
             let offered = |index: usize| {

@@ -147,14 +147,13 @@ impl<'c, 'a> Postponed<'c, 'a> {
         let (mut cells, mut settled) =
             (self.past.write().take().expect("it is settled once").cells, Settled::default());
         let (known, mut reads) = (cells.table.len(), Vec::new());
-        let mut include = |index, (outcome, trail): Run, roll: &mut Roll| -> Option<Executed> {
+        let mut include = |(outcome, trail): Run, roll: &mut Roll| -> Option<Executed> {
             reads.clear();
             reads.extend(trail.marks.iter().zip(&trail.found).map(|(mark, found)| cells.read(*mark, found)));
             // The only newer cells that are written are the accounts of earlier postponed senders.
             let is_stale = |read: &Read| matches!(read, Read::Cell(cell) if *cell >= known && cells.table.is_written(*cell));
             let is_alone = matches!(reads[0], Read::State(..)) && !reads.iter().any(is_stale);
             (is_alone && writes_only_its_sender(&outcome, &trail) && !roll.is_full()).then_some(())?;
-            cells.table.tape.begin(index);
             cells.commit_trail(&mut reads, &trail, state);
             roll.include(outcome.executed.gas_used, trail.weight, cells.load());
             Some(outcome.executed)
@@ -163,7 +162,7 @@ impl<'c, 'a> Postponed<'c, 'a> {
             roll.release(transaction.envelope.gas_limit());
             let run = std::mem::replace(&mut *run.lock(), Err(LeftOut::NoRoom));
             let culprit = run.is_ok().then(|| target(transaction));
-            match run.and_then(|run| include(index, run, roll).ok_or(LeftOut::NoRoom)) {
+            match run.and_then(|run| include(run, roll).ok_or(LeftOut::NoRoom)) {
                 Ok(executed) => settled
                     .included
                     .push((index, Included { transaction: transaction.clone(), executed, revisions: 0 })),

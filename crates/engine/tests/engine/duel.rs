@@ -6,8 +6,8 @@ use alloy_eips::{
     eip2930::{AccessList, AccessListItem},
 };
 use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
-use flotilla_engine::{Engine, Fingerprint, LeftOut, Limits, Options, Outcome, Scheduling, Use};
-use flotilla_machine::{Env, Machine, MemoryState, Overlay};
+use flotilla_engine::{Engine, LeftOut, Limits, Options, Outcome, Scheduling};
+use flotilla_machine::{Env, MemoryState};
 use flotilla_protocol::{
     Account, Batch, Chain, ChainIds, EntryKind, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS, SlotEnv,
     StateReader, Transaction, Value, genesis::Genesis, weight,
@@ -104,29 +104,6 @@ fn assert_encodes_like_its_parts(batch: &Batch) {
     assert!(
         grouped.chains().iter().map(|chain| grouped.encode(chain)).eq(parts.iter().map(|part| part.encode()))
     );
-    assert_entries_are_copied(batch, parts);
-}
-
-/// As in a redo in which two in three results stand.
-fn assert_entries_are_copied(batch: &Batch, parts: Vec<Part>) {
-    let mut stored = vec![Vec::new(); flotilla_protocol::MAX_CHAINS.into()];
-    for part in &parts {
-        stored[part.chain.index()].push((0, part.encode().1.decode_signed().unwrap().stored));
-    }
-    let (mut redone, mut right) = (batch.clone(), batch.clone());
-    redone.transactions = batch.transactions.iter().skip(1).step_by(3).cloned().collect();
-    redone.reused.stands = (0..batch.transactions.len()).map(|rank| rank % 3 != 1).collect();
-    redone.reused.parts = stored.into();
-    right
-        .transactions
-        .iter_mut()
-        .zip(&redone.reused.stands)
-        .for_each(|(it, stands)| it.revisions = (*stands).into());
-    let redone = flotilla_protocol::Grouped::new(redone, 4);
-    for right in right.into_parts(4) {
-        let (info, part) = redone.encode(right.chain);
-        assert_eq!((info.totals, part.decode().unwrap()), (right.totals(), right));
-    }
 }
 
 /// What a reader counts against its limit on a part.
@@ -146,20 +123,6 @@ pub fn unpacked_bytes(Part { changes, entries, .. }: &Part) -> u64 {
         }
     }
     (bytes + 32 * items) as u64
-}
-
-fn assert_tape_covers(Outcome { tape: ours, .. }: &Outcome, Outcome { tape: theirs, batch, .. }: &Outcome) {
-    let keys = batch.changes.iter().flat_map(|(chain, changes)| changes.keys().map(|key| (*chain, key)));
-    let codes = keys.filter(|(_, key)| matches!(key, Key::Code(_)));
-    let codes = HashSet::<_>::from_iter(codes.map(|(chain, key)| Fingerprint::new(chain, key)));
-    for rank in 0..theirs.transactions() {
-        let noted = HashSet::<_>::from_iter(ours.uses(rank).map(|(key, how)| (key, how as u8)));
-        for (key, how) in theirs.uses(rank) {
-            let is_code = how == Use::Read && codes.contains(&key);
-            assert!(is_code || noted.contains(&(key, how as u8)), "{rank}'s {how:?} is not on the tape");
-        }
-        assert_eq!(ours.tip(rank), theirs.tip(rank));
-    }
 }
 
 /// `state` must have the batch's changes.
@@ -235,30 +198,10 @@ impl Duel {
             return Err("a trace did not reproduce the machine's result".into());
         }
         assert_encodes_like_its_parts(&parallel.batch);
-        let is_randomness_noted = self.is_randomness_noted(parallel, serial);
         self.apply(&serial.batch);
         difference(parallel, serial).map_or(Ok(()), Err)?;
-        is_randomness_noted.then_some(()).ok_or("a use of randomness is not on the tape")?;
-        assert_tape_covers(parallel, serial);
         [parallel, serial].into_iter().for_each(|outcome| assert_load_covers_parts(outcome, &self.state));
         Ok(())
-    }
-
-    /// A program leaves out a read that makes no difference.
-    fn is_randomness_noted(&self, parallel: &Outcome, serial: &Outcome) -> bool {
-        let unnoted =
-            Vec::from_iter(serial.tape.random.iter().filter(|it| !parallel.tape.random.contains(it)));
-        let other = Env::new(&params(), &SlotEnv { branch: self.slot.branch + 1, ..self.slot.clone() });
-        let (mut machine, mut state, env) = (Machine::new(), Overlay::new(&self.state), self.env());
-        let mut ranked =
-            (0..).zip(&serial.batch.transactions).take_while(|(rank, _)| unnoted.last() >= Some(&rank));
-        ranked.all(|(rank, it)| {
-            let outcome = machine.execute(&env, &state, &it.transaction).unwrap();
-            let is_right = !unnoted.contains(&&rank)
-                || machine.execute(&other, &state, &it.transaction).as_ref() == Ok(&outcome);
-            state.commit(&outcome.access);
-            is_right
-        })
     }
 
     /// Includes the whole offer in as many frames as it takes to fetch its keys, of which none is in memory at first.

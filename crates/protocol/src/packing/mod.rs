@@ -15,7 +15,6 @@
 //!
 //! Counts, lengths and other integers are LEB128. [`pack`] has the order of the fields.
 
-mod copy;
 mod envelope;
 mod mappings;
 mod pack;
@@ -26,8 +25,6 @@ mod unpack;
 mod words;
 mod writer;
 
-pub use copy::StoredEntries;
-pub(crate) use copy::{Copied, StoredEntry};
 pub(crate) use envelope::{compress, decompress};
 pub(crate) use pack::pack;
 pub(crate) use reader::{Reader, Table};
@@ -62,8 +59,6 @@ mod flag {
     pub const HASHES: u8 = 32;
     /// It was a long run, whose milliseconds of CPU time follow its revisions.
     pub const TIMED: u8 = 64;
-    /// Those of an entry whose hash is not stored.
-    pub const HASH_LEFT_OUT: u8 = HOME | RLP | HASHES;
 }
 
 /// Reserved first bytes in RLP that is stored item by item. Any other starts the word of an integer.

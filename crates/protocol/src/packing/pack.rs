@@ -1,7 +1,6 @@
 //! A part's fields, in the order stored.
 
 use super::{
-    copy::Copier,
     flag,
     mappings::Mappings,
     source::{EntrySource, Home, PartSource},
@@ -21,27 +20,15 @@ thread_local! {
 pub(crate) fn pack(part: &PartSource<impl EntrySource>) -> Vec<u8> {
     BUFFERS.with_borrow_mut(|(writer, mappings)| {
         writer.out.clear();
-        writer.words.start(4 * part.count() + 2 * part.changes.writes.len());
-        // The parts that entries are copied from bring their own mappings.
-        let explained = if part.copied.is_empty() { mappings.explain(part) } else { Vec::new() };
-        let (mut explained, mut own) = (explained.into_iter().peekable(), part.entries.iter().peekable());
+        writer.words.start(4 * part.entries.len() + 2 * part.changes.writes.len());
+        let mut explained = mappings.explain(part).into_iter().peekable();
         // Entries go first, so that the words that they keep repeating get the short places.
-        writer.integer(part.count() as u64);
-        for (from, entries) in part.copied {
-            let mut copier = Copier::new(from, writer);
-            for &(rank, entry) in entries {
-                while let Some(earlier) = own.next_if(|own| own.rank() < rank) {
-                    copier.writer.entry(part.chain, earlier);
-                }
-                copier.copy(entry, rank);
-            }
-        }
-        for (number, entry) in own.enumerate() {
+        writer.list(part.entries.iter().enumerate(), |writer, (number, entry)| {
             while let Some((slot, balance)) = explained.next_if(|(_, balance)| balance.entry == number) {
                 writer.words.add_mapping(&slot, &balance.holder, &B256::with_last_byte(balance.base));
             }
             writer.entry(part.chain, entry);
-        }
+        });
         writer.list(part.dropped, |writer, hash| writer.word(hash));
         let entries = writer.out.len();
         writer.changes(part.changes);

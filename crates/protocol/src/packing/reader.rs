@@ -33,20 +33,8 @@ impl Table {
         Self { chain, frame, words: Vec::new() }
     }
 
-    pub(super) fn words(&self) -> &[B256] {
-        &self.words
-    }
-
     /// Also returns the rest of the part.
-    pub fn read(packed: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        Self::read_with(packed, |_| ())
-    }
-
-    /// `note_mapping` gets the places of each mapping's slot, key and base.
-    pub fn read_with(
-        mut rest: &[u8],
-        mut note_mapping: impl FnMut([usize; 3]),
-    ) -> Result<(Self, &[u8]), DecodeError> {
+    pub fn read(mut rest: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let mut table = Self::empty(Chain::new(1).expect("a chain"), 0);
         let mut reader = table.reader(rest);
         let (chain, frame, items) = (reader.chain()?, reader.integer()?, reader.count()?);
@@ -62,10 +50,7 @@ impl Table {
                 _ => return Err(OUT_OF_RANGE.into()),
             };
             rest = reader.rest;
-            if let Some(places @ [key, base]) = preimage {
-                slots.defer(places, &mut table.words)?;
-                note_mapping([table.words.len(), key, base]);
-            }
+            preimage.map_or(Ok(()), |places| slots.defer(places, &mut table.words))?;
             table.words.push(word);
         }
         slots.fill(&mut table.words);
@@ -186,7 +171,7 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     #[inline(always)]
-    pub(super) fn place(&mut self) -> Read<usize> {
+    fn place(&mut self) -> Read<usize> {
         Ok(match usize::from(self.byte()?) {
             place @ ..ONE_BYTE_PLACES => place,
             high if high < usize::from(item::STRING) => {

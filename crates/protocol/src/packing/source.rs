@@ -1,6 +1,5 @@
 //! What is packed, borrowed from a [`Part`](crate::Part) or straight from the [`Included`] that it would be copied from.
 
-use super::Copied;
 use crate::{Call, CallEffects, Chain, Changes, Entry, EntryKind, Included, Log, Totals, TxContext};
 use alloy_primitives::{TxHash, keccak256};
 use std::time::Duration;
@@ -10,15 +9,7 @@ pub(crate) struct PartSource<'a, E> {
     pub frame: u32,
     pub changes: &'a Changes,
     pub entries: &'a [E],
-    /// They go among `entries`, in order of rank.
-    pub copied: &'a [Copied<'a>],
     pub dropped: &'a [TxHash],
-}
-
-impl<E> PartSource<'_, E> {
-    pub fn count(&self) -> usize {
-        self.entries.len() + self.copied.iter().map(|(_, entries)| entries.len()).sum::<usize>()
-    }
 }
 
 /// The fields of [`EntryKind::Home`], and the CPU time of a long run.

@@ -1,8 +1,7 @@
 //! Reads a part's fields, as [`super::pack`] orders them.
 
 use super::{
-    HASHES_AT_ONCE, StoredEntry,
-    flag::{self, HASH_LEFT_OUT},
+    HASHES_AT_ONCE, flag,
     reader::{OUT_OF_RANGE, Read, Reader},
 };
 use crate::{
@@ -12,6 +11,9 @@ use crate::{
 };
 use alloy_primitives::{Bytes, TxHash};
 use std::time::Duration;
+
+/// The flags of an entry whose hash is not stored.
+const HASH_LEFT_OUT: u8 = flag::HOME | flag::RLP | flag::HASHES;
 
 impl Reader<'_, '_> {
     pub fn changes(&mut self) -> Read<Changes> {
@@ -115,31 +117,24 @@ impl Reader<'_, '_> {
         Ok(kept)
     }
 
-    /// Checks all entries, and returns those at home, and where each of all is. It works out no hashes.
-    pub fn signed_entries(&mut self) -> Read<(Vec<SignedEntry>, Vec<StoredEntry>)> {
-        let (count, mut scratch) = (self.count()?, Vec::new());
-        let (mut signed, mut stored) = (Vec::new(), Vec::with_capacity(count.min(1 << 12)));
-        for _ in 0..count {
-            let rest = self.rest;
-            let mut read = |reader: &mut Self| reader.entry_up_to_calls(&mut scratch, TxHash::ZERO);
-            // Skimming leaves only RLP in the scratch.
-            let is_opaque = rest.first().is_some_and(|flags| flags & (flag::HOME | flag::RLP) == flag::HOME);
-            let (entry, logs) = if is_opaque { read(self) } else { self.skim(read) }?;
+    /// Reads all entries, and returns those at home. It works out no hashes.
+    pub fn signed_entries(&mut self) -> Read<Vec<SignedEntry>> {
+        let (mut signed, mut scratch) = (Vec::new(), Vec::new());
+        for _ in 0..self.count()? {
+            let (entry, _) = self.entry_up_to_calls(&mut scratch, TxHash::ZERO)?;
             self.skim(Self::calls)?;
-            let totals = Totals { logs: logs as u64, ..entry.totals() };
-            stored.push(StoredEntry { rank: entry.rank, from_end: rest.len() as u32, totals });
             if let EntryKind::Home { raw, gas_used, revisions, .. } = entry.kind {
                 signed.push(SignedEntry {
                     rank: entry.rank,
                     signer: entry.context.signer,
-                    raw: if is_opaque { raw } else { Bytes::copy_from_slice(&scratch) },
+                    raw,
                     gas_used,
                     revisions,
                     took: Duration::from_millis(self.took_millis.into()),
                 });
             }
         }
-        Ok((signed, stored))
+        Ok(signed)
     }
 
     /// Skims all entries, and returns the signers and nonces of those at home. `sponsored` gets the signed bytes of

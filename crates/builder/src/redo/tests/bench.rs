@@ -22,9 +22,6 @@ pub struct Bench {
     pub after_invalid_record: bool,
     /// Whether the log commits frames.
     pub commits: bool,
-    pub frames_in_a_group: usize,
-    /// Those of the next branch.
-    pub settings: Option<flotilla_protocol::Settings>,
     pub cursor: u64,
     pub seals: u64,
     /// What the shards hold.
@@ -64,8 +61,6 @@ impl Bench {
             unreadable: None,
             after_invalid_record: false,
             commits: false,
-            frames_in_a_group: usize::MAX,
-            settings: None,
             cursor: 0,
             seals: 0,
             state: only_coin,
@@ -115,18 +110,9 @@ impl Bench {
     }
 
     pub fn load_sources(&mut self, which: Range<usize>) {
-        let start = self.start.clone().unwrap();
-        let chunk = |group: &[_]| {
-            let sources = group.iter().cloned().map(|source| Source::new(source, |hash| self.body(hash)));
-            Input::Run(RunNews::Redo(Chunk::of(&Vec::from_iter(sources), ChainIds::TEST, &start.tapes)))
-        };
-        let groups =
-            crate::redo::load::groups(start.sources().take(which.end).skip(which.start), &start.tapes);
-        let mut chunks =
-            Vec::from_iter(groups.iter().flat_map(|it| it.chunks(self.frames_in_a_group)).map(chunk));
-        let last = chunks.pop().unwrap();
-        chunks.into_iter().for_each(|chunk| self.sequencer.handle(chunk, self.now));
-        self.handle(last);
+        let sources = self.start.as_ref().unwrap().sources().take(which.end).skip(which.start);
+        let sources = Vec::from_iter(sources.map(|source| Source::new(source, |hash| self.body(hash))));
+        self.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
     }
 
     /// After its committed frames.
@@ -141,8 +127,9 @@ impl Bench {
         self.branch += 1;
         let fork = Arc::new(RecordHeader::genesis(&Params::default()));
         let redo = Redo { sources, after_invalid_record: self.after_invalid_record }.into();
-        let open = flotilla_protocol::SlotEnv { settings: self.settings, ..fork.child(self.branch, 0) };
-        self.follow(Event::Reorg(Reorg { open, fork, dropped: Vec::new(), redo }.into()));
+        self.follow(Event::Reorg(
+            Reorg { open: fork.child(self.branch, 0), fork, dropped: Vec::new(), redo }.into(),
+        ));
     }
 
     pub fn follow(&mut self, event: Event) {
@@ -223,7 +210,7 @@ impl Bench {
     }
 
     pub fn load(&mut self, owed: &Arc<Transaction>) {
-        self.handle(Input::Run(RunNews::Redo(Chunk::of(&[source(owed)], ChainIds::TEST, &Arc::default()))));
+        self.handle(Input::Run(RunNews::Redo(Chunk::of(&[source(owed)], ChainIds::TEST))));
     }
 
     pub fn wait(&mut self, seconds: u64) {

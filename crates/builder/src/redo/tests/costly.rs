@@ -4,7 +4,6 @@ mod known;
 mod long_calls;
 mod passing;
 mod refusals;
-mod reuse;
 mod serial;
 mod slow_gas;
 mod waiting;

@@ -14,7 +14,7 @@ fn builder() -> Bench {
 /// Moves the redo on by one place.
 fn advance(bench: &mut Bench) {
     let invalid = Source { start: bench.cursor, content: Content::Competing(Bytes::new()) };
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&[invalid], ChainIds::TEST, &Arc::default()))));
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&[invalid], ChainIds::TEST))));
 }
 
 /// Lets 9 s pass, in which the redo is too slow to end but never stalls, and then expects a refusal for load.

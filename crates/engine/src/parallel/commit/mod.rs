@@ -93,7 +93,6 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         scratch: &mut Scratch,
     ) {
         self.buffers.index = index;
-        self.cells.table.tape.begin(index);
         self.shares.turns_left -= 1;
         let Some(head) = drafted.drafts.heads[drafted.own.clone()].first() else {
             return self.take_slow_turn((index, transaction), guess, drafted, Ok(None), scratch);
