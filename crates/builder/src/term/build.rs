@@ -163,7 +163,9 @@ impl Term {
     /// The slot for the next frame, if the log can be sent one.
     fn open_slot(&self, head: &Head, now: Instant) -> Option<&SlotEnv> {
         let is_overdue = self.outbox.waiting_since().is_some_and(|since| now >= since + OVERDUE);
-        let most = if is_overdue { MAX_OVERDUE } else { MAX_UNCONFIRMED };
+        // A redo's full frames are slow to commit, and it bounds them itself.
+        let redone = self.run.redo_cursor.saturating_sub(head.redo_cursor) as usize / FRAME_TRANSACTIONS;
+        let most = if is_overdue { MAX_OVERDUE + redone } else { MAX_UNCONFIRMED };
         self.run.env.as_ref().filter(|_| self.outbox.steps() < most && !self.is_closed(head))
     }
 
