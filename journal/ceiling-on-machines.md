@@ -37,7 +37,7 @@ These ran in turn on 32 cores without IFMA. Its host was noisy, except in the la
 ## Why is a rented builder half as fast?
 Alone on 8 cores of a quiet machine, the builder shows no regression. The `pipeline` example served 163, 199, 182 and 195 thousand a second at 734448e3, and 222, 218, 208 and 202 at 07b100f5, in turn. So the question is one for rented machines: which of the threads' placement, priorities and thresholds decides the rate there? Fourteen machines with 92 cores are the fewest that fill one builder.
 
-One build of 07b100f5, without link-time optimisation, drew every setting below afresh every 2 s, during one unchecked run with 135,000 tx/s offered. Least squares over 73 windows gives each one's gain alone, with a standard error of about 2,000 tx/s. That removes the drift of a rented host, which separate runs suffer from. The cluster took 15 core-hours.
+One build of 07b100f5 with switches (9368c333), without link-time optimisation, drew every setting below afresh every 2 s, during one unchecked run with 135,000 tx/s offered. Least squares over 73 windows gives each one's gain alone, with a standard error of about 2,000 tx/s. That removes the drift of a rented host, which separate runs suffer from. The cluster took 15 core-hours.
 
 **It served 120,000 tx/s on average, at 46 µs a transaction.** So the 88,000 to 103,000 above was not a lasting cap, though 734448e3 did not run on these machines, and the earlier gap stays unexplained. No setting matters much.
 
