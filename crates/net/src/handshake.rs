@@ -19,10 +19,7 @@ use std::{
 
 /// The versions that this release speaks. Releases work together if theirs overlap.
 pub const VERSIONS: RangeInclusive<u16> = Rules::V4.number()..=Rules::NEWEST.number();
-const _: () = assert!(
-    *VERSIONS.start() < *VERSIONS.end() || *VERSIONS.end() == Rules::V4.number(),
-    "a release must work beside the one before it"
-);
+const _: () = assert!(*VERSIONS.start() < *VERSIONS.end(), "a release must work beside the one before it");
 
 pub(crate) fn protocols(network: &str, versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
     let versioned = versions.rev().map(|version| format!("flotilla/{network}/{version}"));
