@@ -3,10 +3,10 @@
 import { formatTransactionReceipt, keccak256, parseTransaction, recoverTransactionAddress } from "viem";
 import { DroppedError, RefusedError, UnknownOutcomeError } from "./errors.mjs";
 import { waitForFinality } from "./finality.mjs";
-import { findReceipt, gatewayOf, read, replyOf } from "./gateway.mjs";
-import { defaultSignal, jittered, sleep, unlessAborted } from "./waits.mjs";
+import { findReceipt, gatewayOf, membersOf, read, replyOf } from "./gateway.mjs";
+import { abortError, defaultSignal, jittered, ownReply, sleep } from "./waits.mjs";
 
-/** @import { Client, Hex, Transport, TransactionSerialized } from "viem" */
+/** @import { Client, Hex, TransactionSerialized } from "viem" */
 /** @import { Receipt } from "./errors.mjs" */
 /** @import { OutcomeOptions } from "./finality.mjs" */
 /** @typedef {OutcomeOptions & { raw: Hex, expiresAtMs?: number }} ResendParameters */
@@ -21,18 +21,22 @@ const REFUSALS = [NOT_READY, 6, -32000, -32005, -32600, -32601, -32602];
  * @returns {Promise<Receipt>}
  */
 export async function resend(client, parameters) {
+  // A wallet's send has no bytes, and any other error would say that it had no effect.
+  if (!parameters.raw) throw new UnknownOutcomeError({ cause: new TypeError("resend needs `raw`: with only a hash, call waitForFinality") });
   const { chainId } = parseTransaction(parameters.raw);
   if (chainId && chainId !== client.chain?.id) throw new TypeError(`it is signed for chain ${chainId}, but the client's is ${client.chain?.id}`);
-  return settle(client, await deliver(client, parameters, { isInDoubt: true }), parameters);
+  return settle(client, { receipt: await deliver(client, parameters, { isInDoubt: true }), raw: parameters.raw }, parameters);
 }
 
 /**
  * A reorg can turn a revert into a success. So a revert is thrown, which invites a new signature, only once it is final.
- * @param {Client} client @param {Receipt} receipt @param {OutcomeOptions} options
+ * @param {Client} client @param {{ receipt: Receipt, raw?: Hex }} sent @param {OutcomeOptions} options
  */
-export async function settle(client, receipt, { abi, throwOnRevert = true, signal }) {
+export async function settle(client, { receipt, raw }, { abi, throwOnRevert = true, signal }) {
   if (receipt.status === "success" || !throwOnRevert) return receipt;
-  return waitForFinality(client, { hash: receipt.transactionHash, abi, signal });
+  return waitForFinality(client, { hash: receipt.transactionHash, abi, signal }).catch((error) => {
+    throw error instanceof UnknownOutcomeError ? Object.assign(error, { raw }) : error;
+  });
 }
 
 /**
@@ -42,20 +46,20 @@ export async function settle(client, receipt, { abi, throwOnRevert = true, signa
  */
 export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isInDoubt }) {
   const hash = keccak256(raw);
-  const gateways = gatewaysOf(gatewayOf(client));
+  const gateways = membersOf(gatewayOf(client));
   /** @type {any} */
   const request = { method: "eth_sendRawTransactionSync", params: expiresAtMs === undefined ? [raw] : [raw, null, { expiresAtMs }] };
+  if (signal.aborted && !isInDoubt) throw abortError(signal);
   let cause = signal.reason;
   for (let attempt = 0; !signal.aborted; attempt++) {
-    try {
-      /** @type {any} */
-      const receipt = await unlessAborted(signal, gateways[attempt % gateways.length](request, { retryCount: 0 }));
+    const sent = gateways[attempt % gateways.length](request, { retryCount: 0 }).then((/** @type {any} */ receipt) => {
       if (receipt?.transactionHash !== hash) throw new Error("the reply is not this transaction's receipt");
       return formatTransactionReceipt(receipt);
-    } catch (error) {
-      cause = error;
-    }
-    const { code = 0, data } = replyOf(cause) ?? {};
+    });
+    const { result, error } = await ownReply(signal, sent);
+    if (result) return result;
+    cause = error ?? signal.reason;
+    const { code = 0, data } = replyOf(error) ?? {};
     if (!REFUSALS.includes(code)) {
       isInDoubt = true;
     } else if (code !== NOT_READY && data?.retryAfterMs === undefined) {
@@ -67,18 +71,6 @@ export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal
     await sleep(jittered(data?.retryAfterMs ?? Math.min(25 * 2 ** attempt, 1000)), signal);
   }
   throw isInDoubt ? new UnknownOutcomeError({ hash, raw, cause }) : new RefusedError({ cause });
-}
-
-/**
- * A `fallback` transport reports only its last gateway's error, which would hide a lost send behind a refusal.
- * So its gateways are tried one by one.
- * @param {{ request: Client["request"], transport?: Record<string, any> }} client
- * @returns {Client["request"][]}
- */
-function gatewaysOf({ request, transport }) {
-  /** @type {ReturnType<Transport>[] | undefined} */
-  const members = transport?.transports;
-  return members?.flatMap((member) => gatewaysOf({ request: member.request, transport: member.value })) ?? [request];
 }
 
 /**

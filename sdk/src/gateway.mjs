@@ -3,7 +3,7 @@
 import { createClient, formatTransactionReceipt, http } from "viem";
 import { defaultSignal, jittered, sleep, unlessAborted } from "./waits.mjs";
 
-/** @import { Client, Hash } from "viem" */
+/** @import { Client, Hash, Transport } from "viem" */
 /** @import { Receipt } from "./errors.mjs" */
 /** @typedef {{ code: number, details: string, data?: { reason?: string, retryAfterMs?: number } }} ErrorReply */
 
@@ -15,6 +15,17 @@ export function gatewayOf(client) {
   const { account, chain, pollingInterval, transport } = client;
   const isWallet = account?.type === "json-rpc" || transport.type === "custom";
   return isWallet ? createClient({ chain, pollingInterval, transport: http() }) : client;
+}
+
+/**
+ * A `fallback` transport repeats a request that fails, and reports only the last error. So a send goes to one member.
+ * @param {{ request: Client["request"], transport?: Record<string, any> }} client
+ * @returns {Client["request"][]}
+ */
+export function membersOf({ request, transport }) {
+  /** @type {ReturnType<Transport>[] | undefined} */
+  const members = transport?.transports;
+  return members?.flatMap((member) => membersOf({ request: member.request, transport: member.value })) ?? [request];
 }
 
 /** An error, its cause, and so on. @param {unknown} error @returns {any[]} */

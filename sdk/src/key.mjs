@@ -29,7 +29,7 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
     const transaction = { ...unique(declared, fee), chainId, nonce: next, maxFeePerGas: fee };
     const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ (transaction));
     await onSigned?.({ raw, hash: keccak256(raw) });
-    return deliver(client, { raw, expiresAtMs, signal }, { isInDoubt: false });
+    return { raw, receipt: await deliver(client, { raw, expiresAtMs, signal }, { isInDoubt: false }) };
   }
   return nonce === undefined ? inTurn(`${chainId} ${signer.address.toLowerCase()}`, signal, signAndDeliver) : signAndDeliver();
 }

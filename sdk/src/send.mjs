@@ -29,10 +29,10 @@ import { sendWithWallet } from "./wallet.mjs";
 export async function send(client, { chainId, throwOnRevert, ...parameters }) {
   const { chain, signer } = signerOf(client, parameters.account);
   if (chainId !== undefined && Number(chainId) !== chain.id) throw new TypeError(`the call is for chain ${chainId}, but the client's is ${chain.id}`);
-  const receipt = await (signer.type === "local"
+  const sent = await (signer.type === "local"
     ? sendWithKey(client, chain.id, signer, parameters)
     : sendWithWallet(client, chain.id, signer.address, parameters));
-  return settle(client, receipt, { ...parameters, throwOnRevert });
+  return settle(client, sent, { ...parameters, throwOnRevert });
 }
 
 /**

@@ -1,7 +1,16 @@
 // Waits that end when a signal aborts.
 
+import { BaseError } from "viem";
+
 /** What an action obeys if it is given no signal. */
 export const defaultSignal = () => AbortSignal.timeout(120_000);
+
+/**
+ * The signal's reason, unless that is another call's error, which would pass for this call's outcome.
+ * @param {AbortSignal} signal @returns {unknown}
+ */
+export const abortError = ({ reason }) =>
+  reason instanceof BaseError ? Object.assign(new DOMException("This operation was aborted", "AbortError"), { reason }) : reason;
 
 /**
  * Stops waiting for `work`, which goes on.
@@ -11,11 +20,22 @@ export const defaultSignal = () => AbortSignal.timeout(120_000);
  */
 export function unlessAborted(signal, work) {
   return new Promise((resolve, reject) => {
-    const abort = () => reject(signal?.reason);
+    const abort = () => reject(signal && abortError(signal));
     if (signal?.aborted) abort();
     signal?.addEventListener("abort", abort);
     work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
   });
+}
+
+/**
+ * The request's own result or error, or neither if the signal aborts first. Nothing else can refuse a send.
+ * @template T
+ * @param {AbortSignal | undefined} signal @param {Promise<T>} request
+ * @returns {Promise<{ result?: T, error?: any }>}
+ */
+export function ownReply(signal, request) {
+  const reply = request.then((result) => ({ result }), (error) => ({ error }));
+  return unlessAborted(signal, reply).catch(() => ({}));
 }
 
 /** Gives false if the signal cut it short. @param {number} ms @param {AbortSignal} signal */

@@ -3,8 +3,9 @@
 import { formatTransactionRequest, isHash, toHex } from "viem";
 import { declareChains } from "./declare.mjs";
 import { RefusedError, UnknownOutcomeError } from "./errors.mjs";
+import { membersOf } from "./gateway.mjs";
 import { pollReceipt } from "./poll.mjs";
-import { unlessAborted } from "./waits.mjs";
+import { ownReply, unlessAborted } from "./waits.mjs";
 
 /** @import { Address, Client } from "viem" */
 /** @import { SendParameters } from "./send.mjs" */
@@ -16,16 +17,29 @@ const UNSIGNED = [4001, 4100, 4200, 5000];
 export async function sendWithWallet(client, chainId, from, { nonce, maxFeePerGas, expiresAtMs, onSigned, signal, ...call }) {
   if (onSigned || expiresAtMs !== undefined) throw new TypeError("onSigned and expiresAtMs need a local account: a wallet sends by itself");
   const declared = await declareChains(client, { ...call, signal });
-  const current = Number(await unlessAborted(signal, client.request({ method: "eth_chainId" })));
+  const { request, current } = await unlessAborted(signal, firstToAnswer(membersOf(client)));
   if (current !== chainId) throw new RefusedError({ cause: new Error(`the wallet is on chain ${current}, not ${chainId}`) });
 
   const transaction = { ...formatTransactionRequest({ ...declared, from, nonce, maxFeePerGas }), chainId: toHex(chainId) };
   // viem's `sendTransaction` would ask again, as `wallet_sendTransaction`, after an error such as `already known`.
-  const asked = client.request({ method: "eth_sendTransaction", params: [transaction] }, { retryCount: 0 });
-  const hash = await unlessAborted(signal, asked).catch((cause) => {
-    // Even a gateway's refusal settles nothing, because the wallet may have sent the bytes more than once.
-    throw UNSIGNED.includes(cause?.code) ? new RefusedError({ cause }) : new UnknownOutcomeError({ cause });
-  });
-  if (!isHash(hash)) throw new UnknownOutcomeError({ cause: new Error("the wallet's reply is not a hash") });
-  return pollReceipt(client, { hash, signal }, ["executed", "final"]);
+  const asked = request({ method: "eth_sendTransaction", params: [transaction] }, { retryCount: 0 });
+  const { result: hash, error } = await ownReply(signal, asked);
+  if (UNSIGNED.includes(error?.code)) throw new RefusedError({ cause: error });
+  // Even a gateway's refusal settles nothing, because the wallet may have sent the bytes more than once.
+  if (!hash || !isHash(hash)) throw new UnknownOutcomeError({ cause: error ?? signal?.reason ?? new Error("the wallet's reply is not a hash") });
+  return { receipt: await pollReceipt(client, { hash, signal }, ["executed", "final"]) };
+}
+
+/**
+ * The first of these wallets that says which chain it is on.
+ * @param {Client["request"][]} wallets
+ * @returns {Promise<{ request: Client["request"], current: number }>}
+ */
+async function firstToAnswer([request, ...others]) {
+  try {
+    return { request, current: Number(await request({ method: "eth_chainId" })) };
+  } catch (error) {
+    if (others.length === 0) throw error;
+    return firstToAnswer(others);
+  }
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { decodeRevert, defineNetwork, resend, run, send, waitForFinality } from "@flotilla/sdk";
+import { decodeRevert, defineNetwork, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
 import { createClient, custom, fallback, http, keccak256, parseTransaction } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
@@ -40,9 +40,9 @@ function gateway(script) {
 const connect = (transport) => createClient({ account: privateKeyToAccount(generatePrivateKey()), chain, transport, pollingInterval: 1 });
 
 /** A signal, and a wrapper for the answer at which it aborts. */
-function abortable() {
+function abortable(reason = undefined) {
   const controller = new AbortController();
-  return [controller.signal, (answer) => (params) => (controller.abort(), answer(params))];
+  return [controller.signal, (answer) => (params) => (controller.abort(reason), answer(params))];
 }
 
 test("one signature outlasts every kind of passing failure", async () => {
@@ -96,6 +96,42 @@ test("an abort is unknown while a send is unanswered, and sends nothing if it co
   await assert.rejects(send(client, { ...payment, signal }), { name: "AbortError" });
   await assert.rejects(send(client, { ...payment, onSigned: () => Promise.reject(new Error("disk full")) }), /disk full/);
   assert.equal(asked(SEND).length, 1);
+});
+
+test("an abort's reason is never taken for the send's own reply", async () => {
+  const refused = await send(gateway({ [SEND]: [tooLow] }).client, payment).catch((error) => error);
+  const unknown = new UnknownOutcomeError({ hash, raw: "0x" });
+  for (const reason of [refused, refused.cause, new Error("the job failed", { cause: refused }), unknown, { code: 4001 }]) {
+    const [signal, abortAt] = abortable(reason);
+    const { client, asked } = gateway({ [SEND]: [abortAt(() => new Promise(() => {}))] });
+    const error = await send(client, { ...payment, signal }).catch((error) => error);
+    assert.deepEqual([error.name, error.raw], ["UnknownOutcomeError", asked(SEND)[0][0]]);
+    const unsent = await send(client, { ...payment, signal }).catch((error) => error);
+    assert.equal(unsent.raw, undefined, "it gives another payment's bytes");
+
+    const [walletSignal, abortAtWallet] = abortable(reason);
+    const request = async ({ method }) => (method === "eth_chainId" ? "0x1f5" : abortAtWallet(() => new Promise(() => {}))());
+    const wallet = createClient({ account: payment.to, chain, transport: custom({ request }) });
+    await assert.rejects(send(wallet, { ...payment, signal: walletSignal }), { name: "UnknownOutcomeError", raw: undefined });
+  }
+});
+
+test("a revert that is not yet final is unknown, with its bytes", async () => {
+  const [signal, abortAt] = abortable();
+  const { client, asked } = gateway({ [SEND]: [reverted, executed], flotilla_getTransactionStatus: [abortAt(state("executed"))] });
+  const unknown = await send(client, { ...payment, signal }).catch((error) => error);
+  assert.deepEqual([unknown.name, unknown.raw], ["UnknownOutcomeError", asked(SEND)[0][0]]);
+  assert.equal((await resend(client, { raw: unknown.raw })).status, "success");
+  await assert.rejects(resend(client, { raw: undefined }), { name: "UnknownOutcomeError", message: /waitForFinality/ });
+});
+
+test("of a fallback's wallets, only the first that answers is asked to sign", async () => {
+  const down = gateway({ eth_chainId: [lost] });
+  const [first, second] = [1, 2].map(() => gateway({ eth_chainId: [result("0x1f5")], eth_sendTransaction: [lost] }));
+  const wallets = [down, first, second];
+  const client = createClient({ account: payment.to, chain, transport: fallback(wallets.map(({ transport }) => transport)) });
+  await assert.rejects(send(client, payment), { name: "UnknownOutcomeError" });
+  assert.deepEqual(wallets.map(({ asked }) => asked("eth_sendTransaction").length), [0, 1, 0]);
 });
 
 test("stored bytes are dropped only once their nonce is final and they have no receipt", async () => {
