@@ -2,11 +2,9 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { cpSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
@@ -18,27 +16,14 @@ await useOwnCluster("--chains", "3", "--slot-ms", "200");
 const { call, leg, send, system } = await import("./contracts.mjs");
 const { ask, calldata, chainId, eventually, httpUrl, newCounter, newUser, reached, rpc } = await import("./support.mjs");
 const { openSocket } = await import("./socket.mjs");
+const { follow, scratch } = await import("./tools/follower.mjs");
 const { reorg, skip } = await import("./tools/operator.mjs");
 const { open, skip: noBrowser } = await import("./tools/status-page.mjs");
 const { startPonder } = await import("./tools/ponder.mjs");
 
-const { FLOTILLA_BINARY: binary = "", FLOTILLA_GATEWAY: gateway = "" } = process.env;
+const { FLOTILLA_GATEWAY: gateway = "" } = process.env;
 const PAYEE = /** @type {const} */ (`0x${"9a".repeat(20)}`);
 const TRACER = { tracer: "callTracer" };
-const scratch = mkdtempSync(join(tmpdir(), "flotilla-follow-"));
-process.on("exit", () => rmSync(scratch, { recursive: true }));
-
-/** Waits until it is ready, or has failed. @param {import("node:test").TestContext} t @param {string} name @param {string[]} flags */
-async function follow(t, name, from = gateway, ...flags) {
-  const child = spawn(binary, ["follow", "--gateway", from, "--dir", join(scratch, name), "--port", "0", ...flags]);
-  let [output, isClosed] = ["", false];
-  for (const stream of [child.stdout, child.stderr]) stream.on("data", (more) => (output += more));
-  const closed = once(child, "close").then(() => (isClosed = true));
-  const kill = async () => void (child.kill("SIGKILL"), await closed);
-  t.after(kill);
-  await eventually(() => isClosed || /^ready/m.test(output));
-  return { base: /^ready.*(http:\/\/[^/]+)/m.exec(output)?.[1] ?? "", output, code: child.exitCode, kill };
-}
 
 /** The URL of a gateway whose replies are changed. @param {(reply: string) => string} change */
 async function changing(change) {
@@ -87,6 +72,7 @@ test("a follower", { skip }, async (t) => {
   await t.test("gives a gateway's answers, and resumes after a crash", async () => {
     await first.compare(follower.base);
     await follower.kill();
+    cpSync(join(scratch, "all"), join(scratch, "older"), { recursive: true });
     const second = await pay();
     follower = await follow(t, "all");
     await second.compare(follower.base);
@@ -143,6 +129,19 @@ test("a follower", { skip }, async (t) => {
     await follower.kill();
     const younger = await changing((reply) => JSON.stringify({ result: { ...JSON.parse(reply).result, slot: "0x1" } }));
     assert.match((await follow(t, "all", younger)).output, /another network or history/);
+  });
+
+  await t.test("refuses a copy with one database that is older than its state, and catches up a state that is older", async () => {
+    for (const database of ["versions", "blocks", "addresses", "state"]) {
+      const path = (/** @type {string} */ name) => join(scratch, name, "follower", database);
+      cpSync(join(scratch, "all"), join(scratch, "mixed"), { recursive: true, filter: (from) => from !== path("all") });
+      cpSync(path("older"), path("mixed"), { recursive: true });
+      const { base, output, kill } = await follow(t, "mixed");
+      if (database === "state") assert.equal((await ask(`${base}/chain/2`, "eth_getBalance", PAYEE)).result, "0x6");
+      else assert.match(output, /the store lacks part of slot/);
+      await kill();
+      rmSync(join(scratch, "mixed"), { recursive: true });
+    }
   });
 });
 

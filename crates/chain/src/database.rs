@@ -50,7 +50,7 @@ fn check_version_file(dir: &Path) -> Result<()> {
     if is_damaged { Err(Error::corrupt(&path)) } else { Ok(()) }
 }
 
-fn check_table_lists(dir: &Path) -> Result<()> {
+pub fn check_table_lists(dir: &Path) -> Result<()> {
     for keyspace in entries(&dir.join("keyspaces"))? {
         // A keyspace has none while it is being made.
         let path = keyspace.path().join("current");

@@ -49,7 +49,7 @@ mod transfer;
 mod window;
 mod witnesses;
 
-pub use database::open_despite_tear;
+pub use database::{check_table_lists, open_despite_tear};
 pub use error::Error;
 pub use label::check_network;
 pub use ledger::Ledger;

@@ -57,6 +57,13 @@ pub enum Error {
     Undecodable(#[from] DecodeError),
     #[error("the stored state of chain {0} is damaged, so follow into a new directory")]
     DamagedState(Chain),
+    #[error(
+        "the store lacks part of slot {0}: it is damaged, or was copied while in use. Put back a copy that was made \
+         while its follower was stopped, or follow into a new directory"
+    )]
+    Incomplete(Slot),
+    #[error("the store's folder failed: {0}")]
+    Folder(#[from] std::io::Error),
     #[error("the store needs a newer release")]
     Version,
 }
@@ -99,8 +106,13 @@ impl Follower {
                 newest.roots.as_ref().is_none_or(|roots| roots[chain.index()].after == state.root());
             is_whole.then_some(state).ok_or(Error::DamagedState(chain))
         };
-        let states =
+        let states: Vec<_> =
             Vec::from_iter(store.scope.chains.iter()).into_par_iter().map(load).collect::<Result<_, _>>()?;
+        let first = store.final_header(1)?.and_then(|header| header.roots);
+        let genesis_root = |state: &ChainState| {
+            (state.chain, first.as_ref().map_or(state.root(), |roots| roots[state.chain.index()].before))
+        };
+        store.check_whole(newest.record.slot(), &Vec::from_iter(states.iter().map(genesis_root)))?;
         Ok(Self { store, states, newest: newest.record })
     }
 

@@ -44,19 +44,22 @@ impl<R: FnMut(u64) -> Result<Leaves, Error>> Buckets for StoredBuckets<R> {
     }
 }
 
+/// `read` gives the leaves whose paths have a bucket's number as their first `bits`.
+pub fn tree_of(bits: u8, read: impl FnMut(u64) -> Result<Leaves, Error>) -> Result<Tree, Error> {
+    let (mut buckets, mut hasher) = (StoredBuckets::new(read), BucketHasher::default());
+    for bucket in 0..1 << bits {
+        hasher.push(bits, buckets.leaves(bucket)?);
+    }
+    Ok(Tree::new(0, hasher.finish()))
+}
+
 impl ChainState {
     /// Reads and hashes every leaf.
     pub fn load(store: &Store, chain: Chain) -> Result<Self, Error> {
         let leaves = store.leaves(chain, 0, 0).try_fold(0usize, |count, leaf| leaf.map(|_| count + 1))?;
         let bits = leaves.div_ceil(LEAVES_PER_BUCKET).max(LEAST_BUCKETS).next_power_of_two().ilog2() as u8;
-        let (mut buckets, mut hasher) = (
-            StoredBuckets::new(|bucket| store.leaves(chain, bits, bucket).collect()),
-            BucketHasher::default(),
-        );
-        for bucket in 0..1 << bits {
-            hasher.push(bits, buckets.leaves(bucket)?);
-        }
-        Ok(Self { chain, tree: Tree::new(0, hasher.finish()), leaves })
+        let tree = tree_of(bits, |bucket| store.leaves(chain, bits, bucket).collect())?;
+        Ok(Self { chain, tree, leaves })
     }
 
     pub fn root(&self) -> B256 {

@@ -12,7 +12,9 @@
 //! | `hashes` | chain, hash | The [`Location`] of the transaction's entry |
 //! | `drops` | chain, hash, slot, frame, number | The [`Location`] that lists it as dropped |
 //! | `addresses` | address, !slot, !frame, !rank, chain | [`Listing`] |
+//! | All but `notes`, `headers` and `leaves` | zeros, slot | A [mark](marks): the record's hash |
 
+mod marks;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -136,8 +138,12 @@ impl Store {
         self.headers.last_key_value().map(value).transpose()
     }
 
+    pub(crate) fn final_header(&self, slot: Slot) -> Result<Option<FinalHeader>, Error> {
+        get(&self.headers, &slot.to_be_bytes())
+    }
+
     pub(crate) fn hash_of(&self, slot: Slot) -> Result<Option<RecordHash>, Error> {
-        Ok(get::<FinalHeader>(&self.headers, &slot.to_be_bytes())?.map(|header| header.record.hash()))
+        Ok(self.final_header(slot)?.map(|header| header.record.hash()))
     }
 
     /// The newest leaves whose paths have `bucket` as their first `bits`, in order.
@@ -206,6 +212,8 @@ impl Store {
             });
             self.databases.commit(rows)
         })?;
+        // One mark stands for all those batches, so none may be left in a journal, which could lose it alone.
+        self.versions.rotate_memtable_and_wait()?;
         let header = FinalHeader { record: RecordHeader::genesis(&self.scope.params).into(), roots: None };
         self.write(&header, Vec::new()).map(|()| header)
     }
@@ -253,11 +261,14 @@ impl Store {
         self.begin(&header.record)?;
         let last =
             Row(&self.headers, header.record.slot().to_be_bytes().into(), Some(codec::encode(header).into()));
-        self.databases.commit(rows.into_iter().flatten().chain([last]))
+        self.databases.commit(rows.into_iter().flatten().chain(self.marks(&header.record)).chain([last]))
     }
 
     fn begin(&self, record: &RecordHeader) -> Result<(), Error> {
         let begun = (record.slot(), record.hash());
+        if self.has_rows_of_another(record)? {
+            return Err(Error::OtherHistory(begun.0));
+        }
         match get::<(Slot, RecordHash)>(&self.notes, BEGUN.as_bytes())? {
             Some((slot, hash)) if slot == begun.0 && hash != begun.1 => Err(Error::OtherHistory(slot)),
             _ => self.databases.commit([Row(&self.notes, BEGUN.into(), Some(codec::encode(&begun).into()))]),
@@ -272,7 +283,7 @@ impl History for Store {
     }
 
     fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError> {
-        Ok(get(&self.headers, &slot.to_be_bytes())?)
+        Ok(self.final_header(slot)?)
     }
 
     fn parts(

@@ -1,5 +1,6 @@
 use super::*;
-use flotilla_protocol::Params;
+use crate::state::ChainState;
+use flotilla_protocol::{Params, Tip};
 use std::fs;
 
 fn open(dir: &Path) -> Result<Store, Error> {
@@ -67,4 +68,52 @@ fn a_slot_that_was_cut_short_can_be_finished_only_with_the_same_record() {
     let store = open(dir.path()).unwrap();
     assert!(matches!(store.write(&other, Vec::new()), Err(Error::OtherHistory(0))));
     store.write(&begun, Vec::new()).unwrap();
+}
+
+/// Stores a genesis of one leaf and some empty slots. Gives the root.
+fn fill(store: &Store, newest: Slot) -> [(Chain, B256); 1] {
+    store.databases.commit(store.state_rows(chain(), 0, &B256::ZERO, &[7])).unwrap();
+    let mut record = RecordHeader::genesis(&store.scope.params);
+    let mut tip = Tip::open(record.child(0, 1), 1);
+    for _ in 0..=newest {
+        store.write(&FinalHeader { record: record.into(), roots: None }, Vec::new()).unwrap();
+        record = tip.seal(1);
+    }
+    [(chain(), ChainState::load(store, chain()).unwrap().root())]
+}
+
+#[test]
+fn a_store_with_no_marks_is_audited_and_then_marked() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path()).unwrap();
+    let roots = fill(&store, 3);
+    let clear = |table: &Table| table.iter().for_each(|row| table.remove(row.key().unwrap()).unwrap());
+
+    clear(&store.parts);
+    store.check_whole(3, &roots).unwrap();
+    assert_eq!(store.parts.len().unwrap(), 4);
+    let first = Listing { hash: B256::ZERO, chain: chain(), slot: 3, frame: u32::MAX, rank: u32::MAX };
+    assert!(store.listings(Address::ZERO, &first, 9).unwrap().is_empty());
+
+    clear(&store.versions);
+    assert!(matches!(store.check_whole(3, &roots), Err(Error::Incomplete(0))));
+}
+
+#[test]
+fn rows_that_are_ahead_of_a_lost_state_admit_no_other_history() {
+    let dir = tempfile::tempdir().unwrap();
+    fill(&open(dir.path()).unwrap(), 3);
+    fs::remove_dir_all(dir.path().join("state")).unwrap();
+    let other = FinalHeader { record: RecordHeader::genesis(&Params::default()).into(), roots: None };
+    assert!(matches!(open(dir.path()).unwrap().write(&other, Vec::new()), Err(Error::OtherHistory(0))));
+}
+
+#[test]
+fn it_opens_after_a_kill_that_left_a_database_half_made() {
+    for folder in ["blocks", "blocks.new"] {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir_all(dir.path().join(folder).join("keyspaces")).unwrap();
+        fs::write(dir.path().join(folder).join("0.jnl"), []).unwrap();
+        open(dir.path()).unwrap();
+    }
 }
