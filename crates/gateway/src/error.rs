@@ -60,6 +60,11 @@ pub enum RpcError {
          block {from} on, and go on with this error's cursor"
     )]
     RemovalsUnknown { from: Slot, cursor: Bytes },
+    #[error(
+        "release 0.4.0 made this cursor inside a block, and its place there is not known: discard all logs from block \
+         {from} on, and go on with this error's cursor"
+    )]
+    AmbiguousCursor { from: Slot, cursor: Bytes },
     #[error("the cursor is from another network, or from final blocks that a restore gave up")]
     OtherHistory,
     #[error("unknown account: this node holds no keys, so sign locally and use eth_sendRawTransaction")]
@@ -159,7 +164,7 @@ impl RpcError {
         let data = match &self {
             Self::Reverted(output) => Some(Data::Output(output)),
             Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
-            Self::RemovalsUnknown { from, cursor } => {
+            Self::RemovalsUnknown { from, cursor } | Self::AmbiguousCursor { from, cursor } => {
                 Some(Data::Resume { from_block: U64::from(*from), cursor })
             }
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),

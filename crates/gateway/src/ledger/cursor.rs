@@ -21,11 +21,15 @@ pub struct Cursor {
     pub offset: Offset,
 }
 
-/// A place in a slot: after all earlier [`Group`]s, and so many of this one's logs.
+/// A place in a slot: after all earlier [`Group`]s, all of this one's entries before `entry`, and so many more logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offset {
     pub group: u32,
     pub logs: usize,
+    /// A rank and a chain. A step may leave out any of several chains that has nothing to report, so a cursor of several
+    /// counts only within one entry. A token stores this apart, to keep 0.4.0's form when there is none.
+    #[serde(skip)]
+    pub entry: Option<(u32, Chain)>,
 }
 
 /// What a cursor passes next, all in one slot.
@@ -36,6 +40,7 @@ pub struct Step {
     pub removed: bool,
     /// Unless the slot is open or abandoned.
     pub header: Option<SlotHeader>,
+    pub chains: ChainSet,
     /// In ascending order, whichever way the step goes.
     groups: Vec<Group>,
 }
@@ -79,7 +84,12 @@ impl Offset {
     const END: Self = Self::before(u32::MAX);
 
     pub const fn before(group: u32) -> Self {
-        Self { group, logs: 0 }
+        Self { group, logs: 0, entry: None }
+    }
+
+    /// 0.4.0 counted a frame's logs on whichever of several chains it had fetched, and did not note which.
+    pub fn is_ambiguous(&self, chains: ChainSet) -> bool {
+        chains.len() > 1 && self.logs > 0 && self.entry.is_none()
     }
 }
 
@@ -129,6 +139,7 @@ impl Step {
             to: Cursor::after(&header),
             removed: false,
             header: Some(header),
+            chains,
             groups: groups.into_iter().map(|(index, parts)| Group { index, parts, revising: None }).collect(),
         })
     }
@@ -173,7 +184,7 @@ impl Ledger {
         }
         let (from, groups) =
             (Cursor::before(env).with(cursor.offset), groups(held, chains, cursor.offset.group));
-        Next::Step(Step { from, to, removed: false, header: header.cloned(), groups }.into())
+        Next::Step(Step { from, to, removed: false, header: header.cloned(), chains, groups }.into())
     }
 
     /// One step towards the fork, for a cursor that is not on the current branch. `None` if the ledger lacks its own.
@@ -188,6 +199,7 @@ impl Ledger {
             to,
             removed: true,
             header: None,
+            chains,
             groups: groups(&gone.held, chains, 0),
         })
     }
@@ -256,7 +268,7 @@ mod tests {
     #[test]
     fn one_that_slept_through_two_reorgs_unwinds_only_what_it_had_passed() {
         for chains in [ChainSet::only(FAR), ChainSet::first(2)] {
-            for offset in [Offset::before(1), Offset { group: 0, logs: 1 }] {
+            for offset in [Offset::before(1), Offset { logs: 1, ..Offset::START }] {
                 let mut story = story(1 << 20);
                 let mut cursor = before(&story, 3).with(offset);
                 story.reorg(2);

@@ -1,5 +1,8 @@
 //! Selects and renders a step's logs: in the network's one order or, for a step back, its reverse.
 
+#[cfg(test)]
+mod tests;
+
 use super::watch::{Items, Page};
 use crate::{
     block::{BlockRef, LogPlace, PlacedPart},
@@ -10,7 +13,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterSet};
-use flotilla_protocol::{Log, codec::DecodeError};
+use flotilla_protocol::{Chain, Log, codec::DecodeError};
 use flotilla_view::SizedCache;
 use std::{hash::Hash, sync::Arc};
 
@@ -22,6 +25,13 @@ pub struct RankedLog {
     order: (u32, u32),
     place: LogPlace,
     pub log: Log,
+}
+
+impl RankedLog {
+    /// Its [`Offset::entry`], by which a frame's logs are ordered.
+    fn entry(&self) -> (u32, Chain) {
+        (self.order.1, self.place.transaction.block.chain)
+    }
 }
 
 pub struct LogQuery {
@@ -101,12 +111,18 @@ pub fn walk(
             |part: &BlockPart| cache.get_or_insert_with(&(part.block.hash, part.nth), || logs_of(part));
         let parts = group.parts.iter().map(cached).collect::<Result<Vec<_>, _>>()?;
         let mut logs = Vec::from_iter(parts.iter().flat_map(|(logs, _)| logs.iter()));
-        logs.sort_by_key(|it| it.order);
+        logs.sort_by_key(|it| it.entry());
+        let before = |entry| logs.partition_point(|it| Some(it.entry()) < entry);
         let whole = if step.removed { logs.len() } else { 0 };
-        let mut passed = if group.index == from.group { from.logs.min(logs.len()) } else { whole };
+        let mut passed = if group.index == from.group {
+            before(from.entry).saturating_add(from.logs).min(logs.len())
+        } else {
+            whole
+        };
         while passed != logs.len() - whole {
             if !has_room {
-                return Ok(Some(Offset { group: group.index, logs: passed }));
+                let entry = logs[..passed].last().filter(|_| step.chains.len() > 1).map(|it| it.entry());
+                return Ok(Some(Offset { group: group.index, logs: passed - before(entry), entry }));
             }
             let next = if step.removed { passed - 1 } else { passed + 1 };
             has_room = visit(logs[passed.min(next)])?;

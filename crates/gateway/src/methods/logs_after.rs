@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     error::RpcError,
-    ledger::{Cursor, Reach},
+    ledger::{Cursor, Offset, Reach},
     message::Params,
     render::Json,
 };
@@ -42,6 +42,18 @@ impl Api {
                 Token::new(heights.slot_of(from), cursor, final_before(cursor).await?)
             }
         };
+        let Cursor { slot, offset, .. } = token.cursor;
+        if offset.is_ambiguous(chains) {
+            token.restart_slot();
+            return Err(RpcError::AmbiguousCursor { from: slot, cursor: token.encode(scope) });
+        }
+        // Only a node that has caught up with the log can tell that a block which it lacks was abandoned.
+        let last_read = if offset == Offset::START { slot.saturating_sub(1) } else { slot };
+        if self.mirror.source.view().is_none() && last_read > heights.finalized {
+            return Err(RpcError::unavailable(format!(
+                "the cursor is ahead: this follower has not reached block {last_read} yet"
+            )));
+        }
 
         let watch = Watch::Logs(LogQuery::extended(filter.select(token.first..))?, Reach::Sealed);
         let (logs, has_more) = loop {

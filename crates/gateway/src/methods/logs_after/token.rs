@@ -4,7 +4,12 @@
 //! therefore carries the logs that its client holds and that are not final yet. Its client can change it, and so mislead
 //! only itself.
 
-use crate::{error::RpcError, ledger::Cursor, methods::feed::SlotChanges, render::Json};
+use crate::{
+    error::RpcError,
+    ledger::{Cursor, Offset},
+    methods::feed::SlotChanges,
+    render::Json,
+};
 use alloy_primitives::{B256, Bytes};
 use alloy_rpc_types_eth::Filter;
 use flotilla_protocol::{ChainSet, Slot, codec};
@@ -133,8 +138,18 @@ impl Token {
         Ok(Some(removals))
     }
 
+    /// Goes back to the start of the cursor's slot, for a client that discards its logs of that.
+    pub fn restart_slot(&mut self) {
+        self.cursor.offset = Offset::START;
+        self.unfinal.retain(|given| given.slot.slot < self.cursor.slot);
+    }
+
+    /// 0.4.0 would misread a cursor that has an entry, and refuses it for the bytes at the end.
     pub fn encode(&self, scope: Scope) -> Bytes {
-        let mut bytes = codec::encode(self);
+        let mut bytes = match self.cursor.offset.entry {
+            Some(entry) => codec::encode(&(self, entry)),
+            None => codec::encode(self),
+        };
         bytes.extend(scope.check(&bytes));
         bytes.into()
     }
@@ -142,7 +157,12 @@ impl Token {
     pub fn decode(scope: Scope, bytes: &[u8]) -> Result<Self, RpcError> {
         let checked = bytes.split_last_chunk().filter(|(body, check)| scope.check(body) == **check);
         let (body, _) = checked.ok_or_else(invalid)?;
-        let token: Self = codec::decode(body).map_err(|_| invalid())?;
+        let with_entry = |(mut token, entry): (Self, _)| {
+            token.cursor.offset.entry = Some(entry);
+            token
+        };
+        let token =
+            codec::decode(body).or_else(|_| codec::decode(body).map(with_entry)).map_err(|_| invalid())?;
         let is_ordered = token.unfinal.is_sorted_by(|a, b| a.slot.slot < b.slot.slot);
         (is_ordered && token.carried_bytes() <= CARRIED_BYTES).then_some(token).ok_or_else(invalid)
     }

@@ -1,0 +1,77 @@
+use super::*;
+use crate::{
+    fixtures::{FAR, HOME, SIGNER, Story, TARGET, crossing},
+    ledger::{Next, Reach},
+};
+use flotilla_protocol::ChainSet;
+use flotilla_view::sized_cache;
+use rand::prelude::*;
+
+/// One sealed slot. Only the `matching` chains have logs of [`TARGET`].
+fn story(dice: &mut StdRng, matching: ChainSet) -> Story {
+    let mut story = Story::new(1 << 20);
+    for frame in 0..dice.random_range(1..5) {
+        let transactions = (0..dice.random_range(1..6)).map(|nth| {
+            let mut included = crossing(10 * frame + nth, true);
+            let logs = (0..dice.random_range(0..8)).map(|_| {
+                let chain = if dice.random() { HOME } else { FAR };
+                let address = if matching.contains(chain) && dice.random() { TARGET } else { SIGNER };
+                (chain, Log { address, topics: Vec::new(), data: Default::default() })
+            });
+            included.executed.logs = logs.collect();
+            included
+        });
+        story.execute(transactions.collect());
+    }
+    story.seal();
+    story
+}
+
+/// Adds up to `room` logs of [`TARGET`] to `found`.
+fn page(step: &Step, from: Offset, mut room: usize, found: &mut Vec<(Chain, u64)>) -> Option<Offset> {
+    let visit = |RankedLog { place, log, .. }: &RankedLog| {
+        if log.address == TARGET {
+            found.push((place.transaction.block.chain, place.index));
+            room -= 1;
+        }
+        Ok(room > 0)
+    };
+    walk(&sized_cache(1 << 20), step, from, visit).unwrap()
+}
+
+#[test]
+fn tiny_pages_from_nodes_that_fetch_different_chains_add_up_to_one_scan() {
+    let chains = ChainSet::first(2);
+    for seed in 0..500 {
+        let dice = &mut StdRng::seed_from_u64(seed);
+        let matching = *[chains, ChainSet::only(HOME), ChainSet::only(FAR)].choose(dice).unwrap();
+        let mut story = story(dice, matching);
+        let stored = |fetched: ChainSet| {
+            let blocks = Vec::from_iter(fetched.iter().map(|chain| story.ledger.block(chain, 1).unwrap()));
+            Step::through(blocks[0].header.clone(), Offset::START, chains, blocks).unwrap()
+        };
+        let start = stored(chains).from;
+        let Next::Step(held) = story.ledger.next(start, chains, Reach::Sealed) else { panic!("it is held") };
+        let nodes = [*held, stored(chains), stored(matching)];
+        let (mut scan, mut paged, mut stops) = (Vec::new(), Vec::new(), Vec::new());
+        page(&nodes[0], Offset::START, usize::MAX, &mut scan);
+
+        let mut at = Offset::START;
+        while let Some(rest) = page(nodes.choose(dice).unwrap(), at, dice.random_range(1..4), &mut paged) {
+            assert!(!rest.is_ambiguous(chains) && scan.starts_with(&paged), "seed {seed}");
+            stops.push((rest, paged.len()));
+            at = rest;
+        }
+        assert_eq!(paged, scan, "seed {seed}");
+
+        story.reorg(0);
+        for (stop, given) in stops {
+            let back = story.ledger.back(start.with(stop), chains).unwrap();
+            let (mut rest, mut removed) = (Some(stop), Vec::new());
+            while let Some(at) = rest {
+                rest = page(&back, at, dice.random_range(1..4), &mut removed);
+            }
+            assert!(removed.iter().rev().eq(&scan[..given]), "seed {seed}");
+        }
+    }
+}
