@@ -1,7 +1,9 @@
 //! Where the final records come from: the public JSON-RPC, as for any outsider.
 
-use alloy_primitives::{B256, Bytes, U64};
-use flotilla_protocol::{Record, RecordHash, Slot, codec};
+mod pieces;
+
+use alloy_primitives::{B256, U64};
+use flotilla_protocol::{ChainSet, MAX_CHAINS, Overload, Record, RecordHash, Slot};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use std::{
@@ -55,9 +57,23 @@ struct Reply<T> {
     error: Option<serde_json::Value>,
 }
 
+/// Why a call failed, with the gateway's error object if it gave one.
+struct Failure {
+    error: SourceError,
+    object: serde_json::Value,
+}
+
+impl From<Failure> for SourceError {
+    fn from(failure: Failure) -> Self {
+        failure.error
+    }
+}
+
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct SlotReply {
     slot: U64,
+    record_bytes: U64,
     hash: RecordHash,
     blocks: Vec<BlockReply>,
 }
@@ -65,6 +81,7 @@ struct SlotReply {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct BlockReply {
+    chain_id: U64,
     parent_state_root: Option<B256>,
     state_root: Option<B256>,
 }
@@ -96,27 +113,49 @@ impl Gateways {
         method: &str,
         params: serde_json::Value,
     ) -> Result<T, SourceError> {
+        Ok(self.try_call(method, params)?)
+    }
+
+    fn try_call<T: DeserializeOwned>(&self, method: &str, params: serde_json::Value) -> Result<T, Failure> {
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
-        let mut cause = "no gateway was named".to_owned();
+        let (mut cause, mut object) = ("no gateway was named".to_owned(), serde_json::Value::Null);
         for _ in 0..ROUNDS * self.urls.len() {
             let current = self.current.load(Ordering::Relaxed);
             let url = &self.urls[current % self.urls.len()];
             match self.post(url, &request) {
-                Ok(result) => return Ok(result),
+                Ok(Reply { result: Some(result), .. }) => return Ok(result),
+                Ok(Reply { error: Some(error), .. }) => (cause, object) = (format!("{url}: {error}"), error),
+                Ok(_) => cause = format!("{url}: it has no such slot"),
                 Err(error) => cause = format!("{url}: {error}"),
             }
             self.current.fetch_max(current + 1, Ordering::Relaxed);
             thread::sleep(RETRY_PAUSE);
         }
-        Err(SourceError { request: format!("{method}{params}"), cause })
+        Err(Failure { error: SourceError { request: format!("{method}{params}"), cause }, object })
     }
 
-    fn post<T: DeserializeOwned>(&self, url: &str, request: &str) -> Result<T, Box<dyn std::error::Error>> {
-        let mut response = self.agent.post(url).content_type("application/json").send(request)?;
-        let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
-        let Reply { result, error } = serde_json::from_slice(&body)?;
-        result.ok_or_else(|| error.map_or("it has no such slot".into(), |error| error.to_string()).into())
+    /// Waits for its quota. To fail instead would waste what the earlier calls for one record have spent.
+    fn post<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        request: &str,
+    ) -> Result<Reply<T>, Box<dyn std::error::Error>> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let mut response = self.agent.post(url).content_type("application/json").send(request)?;
+            let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
+            let reply: Reply<T> = serde_json::from_slice(&body)?;
+            match reply.error.as_ref().and_then(quota_wait) {
+                Some(wait) if Instant::now() < deadline => thread::sleep(wait.min(TIMEOUT)),
+                _ => return Ok(reply),
+            }
+        }
     }
+}
+
+fn quota_wait(error: &serde_json::Value) -> Option<Duration> {
+    let data = Some(&error["data"]).filter(|data| data["reason"] == Overload::Quota.name())?;
+    data["retryAfterMs"].as_u64().map(Duration::from_millis)
 }
 
 impl Source for Gateways {
@@ -133,11 +172,13 @@ impl Source for Gateways {
 
     fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError> {
         let number = format!("{slot:#x}");
-        let SlotReply { hash, blocks, .. } = self.call("flotilla_getSlot", json!([number]))?;
+        let SlotReply { hash, blocks, record_bytes, .. } = self.call("flotilla_getSlot", json!([number]))?;
         let record = match &self.reader {
             Some(read) => read(slot, hash),
-            None => codec::decode(&self.call::<Bytes>("flotilla_getRecord", json!([number]))?)
-                .map_err(|error| error.to_string()),
+            None => {
+                let ids = ChainSet::first(MAX_CHAINS).iter().zip(blocks.iter().map(|block| block.chain_id));
+                Ok(self.record(slot, record_bytes.to(), &Vec::from_iter(ids))?)
+            }
         };
         let record = record.map_err(|cause| SourceError { request: format!("record {slot}"), cause })?;
         let roots = blocks.iter().map(|block| block.parent_state_root.zip(block.state_root)).collect();

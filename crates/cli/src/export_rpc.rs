@@ -6,7 +6,7 @@ use flotilla_check::Gateways;
 use flotilla_follower::{Unavailable, Upstream};
 use flotilla_load::Population;
 use flotilla_protocol::{
-    Chain, ChainIds, ChainSet, MAX_CHAINS, Params, Record, RecordHash, Shard, Slot, codec,
+    Chain, ChainIds, ChainSet, MAX_CHAINS, Params, Record, RecordHash, Shard, Slot,
     genesis::{Genesis, GenesisState},
     rpc::shard::PIECE_BYTES,
 };
@@ -23,8 +23,7 @@ use std::{
 
 /// How long to wait for the verdicts on a slot that is sealed.
 pub const VERDICT_PATIENCE: Duration = Duration::from_secs(30);
-/// A larger record is fetched a chain at a time, to stay within a gateway's limits.
-const WHOLE_RECORD_BYTES: u64 = 16 << 20;
+const CHANGED: &str = "the slot changed while it was being fetched";
 
 type Witnesses = BTreeMap<Chain, Vec<bytes::Bytes>>;
 
@@ -66,9 +65,6 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
     let params = gateway.params()?;
     let (header, roots) = gateway.verified(slot)?;
     let record = gateway.record(slot, &header, params.all_chains(), params.chain_ids)?;
-    let is_same =
-        |hash| (hash == header.hash).then_some(()).context("the slot changed while it was being fetched");
-    is_same(record.header.hash())?;
     ensure!(record.header.slot() == slot, "the gateway gave slot {}", record.header.slot());
     let trusted = Trusted::new(&record, params.clone(), params.all_chains().iter().zip(roots).collect());
 
@@ -81,7 +77,7 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
         _ => gateway.rebuild(&record, chains, params.chain_ids)?,
     };
     // Witnesses and earlier records are asked for by number, so after a reorg they would be another branch's.
-    is_same(gateway.header(slot)?.hash)?;
+    ensure!(gateway.header(slot)?.hash == header.hash, CHANGED);
     Ok(Export { trusted, record, witnesses })
 }
 
@@ -160,22 +156,17 @@ impl Gateway {
     }
 
     fn record(&self, slot: Slot, header: &Header, chains: ChainSet, ids: ChainIds) -> Result<Record> {
-        let asked = Vec::from_iter(chains.iter().map(|chain| U64::from(chain.id(ids))));
-        let at_once = if header.record_bytes > WHOLE_RECORD_BYTES { 1 } else { MAX_CHAINS.into() };
-        let mut pieces = asked.chunks(at_once).map(|ids| -> Result<Record> {
-            Ok(codec::decode(&self.0.call::<Bytes>("flotilla_getRecord", json!([U64::from(slot), ids]))?)?)
-        });
-        let mut record = pieces.next().context("the network has no such chain")??;
-        for piece in pieces {
-            record.blocks.extend(piece?.blocks);
-        }
+        let asked = Vec::from_iter(chains.iter().map(|chain| (chain, U64::from(chain.id(ids)))));
+        ensure!(!asked.is_empty(), "the network has no such chain");
+        let record = self.0.record(slot, header.record_bytes.to(), &asked)?;
+        ensure!(record.header.hash() == header.hash, CHANGED);
         Ok(record)
     }
 
     fn witnesses(&self, slot: Slot, chains: ChainSet, ids: ChainIds) -> Result<Witnesses> {
         let witness = |chain: Chain| {
-            let params = json!([U64::from(slot), U64::from(chain.id(ids))]);
-            Ok((chain, codec::decode(&self.0.call::<Bytes>("flotilla_getWitness", params)?)?))
+            let shards = self.0.witnesses(slot, U64::from(chain.id(ids)))?;
+            Ok((chain, shards.into_iter().map(Into::into).collect()))
         };
         chains.iter().map(witness).collect()
     }

@@ -21,6 +21,9 @@ pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// A record as one object in the archive. S3 takes no more in one upload.
 pub const MAX_OBJECT_BYTES: u64 = 5_000_000_000;
 
+/// How much of a record an outsider asks a gateway for at once. A larger block comes in pieces of this size.
+pub const RECORD_PIECE_BYTES: usize = 16 << 20;
+
 // What one transaction can do. Gas bounds these, so every transaction fits in an empty frame and an empty slot.
 
 /// Its weight on all chains together. Crossings, which both of their chains record, weigh most for their gas.

@@ -15,7 +15,9 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{Locate, PIECE_BYTES, Parts, Prove, ShardError, Sighting, Sought, StoredPart, Witness},
+        shard::{
+            Locate, PIECE_BYTES, Parts, Piece, Prove, ShardError, Sighting, Sought, StoredPart, Witness,
+        },
     },
 };
 use futures::{
@@ -190,9 +192,14 @@ impl Shards {
         }
     }
 
+    /// One piece of a witness, from any copy.
+    pub async fn witness_piece(&self, request: &Witness, number: usize) -> Result<Piece, FetchError> {
+        Ok(self.newest().ask(request.shard, &request.piece(number), WITNESS, Vec::new()).await?.0)
+    }
+
     /// About the most that a witness can take.
     pub async fn witness_bytes(&self, request: &Witness) -> Result<usize, FetchError> {
-        let (first, _) = self.newest().ask(request.shard, &request.piece(0), WITNESS, Vec::new()).await?;
+        let first = self.witness_piece(request, 0).await?;
         Ok(first.bytes.len() + first.count.saturating_sub(1).saturating_mul(PIECE_BYTES))
     }
 

@@ -1,7 +1,17 @@
 //! What lets anyone verify the network: witnesses, proofs and the genesis.
 
-use super::{Api, Reply, accounts::storage_key};
-use crate::{block::Stage, clients::hold, error::RpcError, message::Params, render::Json};
+use super::{
+    Api, Reply,
+    accounts::storage_key,
+    record_pieces::{no_such_piece, render_piece},
+};
+use crate::{
+    block::{SlotHeader, Stage},
+    clients::hold,
+    error::RpcError,
+    message::Params,
+    render::Json,
+};
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use flotilla_protocol::{
     Chain, Key, Shard, Slot, codec,
@@ -51,17 +61,39 @@ fn read_json(path: PathBuf) -> Result<Box<RawValue>, RpcError> {
 }
 
 impl Api {
-    pub(super) async fn witness(&self, params: &Params<'_>) -> Reply {
-        let chain = self.chain_with_id(params.required(1)?)?;
+    /// The sealed slot that the first argument names.
+    pub(super) async fn sealed_header(&self, params: &Params<'_>) -> Result<Option<SlotHeader>, RpcError> {
         let slot = self.mirror.resolve_sealed(params.required(0)?).await?;
-        let header = self.mirror.header(slot).await?;
-        let Some(header) = header.filter(|header| header.stage != Stage::Open && slot > 0) else {
-            return Ok(Json::null());
+        Ok(self.mirror.header(slot).await?.filter(|header| header.stage != Stage::Open))
+    }
+
+    /// What to ask each shard for, of the slot and the chain that the first arguments name.
+    async fn witness_requests(&self, params: &Params<'_>) -> Result<Option<Vec<Witness>>, RpcError> {
+        let chain = self.chain_with_id(params.required(1)?)?;
+        let Some(header) = self.sealed_header(params).await?.filter(|header| header.slot() > 0) else {
+            return Ok(None);
         };
+        let (slot, record) = (header.slot(), header.hash);
+        let shards = self.mirror.shards()?.witnessed_in(chain, slot);
+        Ok(Some(shards.map(|shard| Witness { shard, slot, record }).collect()))
+    }
+
+    pub(super) async fn witness_piece(&self, params: &Params<'_>) -> Reply {
+        let (shard, number) = (params.required::<U64>(2)?.to::<usize>(), params.required::<U64>(3)?.to());
+        let Some(requests) = self.witness_requests(params).await? else { return Ok(Json::null()) };
+        let shards = requests.len();
+        let &request = requests.get(shard).ok_or_else(|| RpcError::invalid_params("no such shard"))?;
+        // The piece, and that in hex.
+        hold(3 * PIECE_BYTES)?;
+        let piece = self.mirror.shards()?.witness_piece(&request, number).await.map_err(no_witness)?;
+        self.workers.run(move || Ok(render_piece(request.record, Some(shards), &piece))).await
+    }
+
+    pub(super) async fn witness(&self, params: &Params<'_>) -> Reply {
+        let Some(requests) = self.witness_requests(params).await? else { return Ok(Json::null()) };
         hold(PIECE_BYTES)?;
         let (shards, mut witnesses) = (self.mirror.shards()?, Vec::new());
-        for shard in shards.witnessed_in(chain, slot) {
-            let request = Witness { shard, slot, record: header.hash };
+        for request in requests {
             // The witness, its encoding, and that in hex.
             hold(shards.witness_bytes(&request).await.map_err(no_witness)?.saturating_mul(4))?;
             witnesses.push(shards.witness(&request, &[]).await.map_err(no_witness)?.0);
@@ -174,6 +206,7 @@ fn no_witness(error: FetchError) -> RpcError {
         FetchError::Refused { error: ShardError::Pruned { oldest }, .. } => RpcError::Execution(format!(
             "witnesses are kept from slot {oldest}: `flotilla verify --gateway` rebuilds older ones"
         )),
+        FetchError::Refused { error: ShardError::TooLarge, .. } => no_such_piece(),
         error => error.into(),
     }
 }

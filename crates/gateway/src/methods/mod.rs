@@ -20,6 +20,7 @@ mod pending;
 mod polls;
 mod reads;
 mod receipts;
+mod record_pieces;
 mod revisions;
 mod sends;
 mod simulate;
@@ -87,6 +88,7 @@ pub struct Api {
     frame_revisions: Arc<revisions::FrameRevisions>,
     fetched: Arc<logs::Fetched>,
     log_summaries: Arc<log_summary::LogSummaries>,
+    record_files: Arc<record_pieces::RecordFiles>,
 }
 
 /// One connection, or one HTTP request.
@@ -293,6 +295,7 @@ impl Api {
             frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
             log_summaries: Arc::new(sized_cache(LOG_SUMMARIES_BYTES)),
             fetched: Arc::new(sized_cache(FETCHED_BYTES)),
+            record_files: Arc::default(),
         }
     }
 

@@ -34,11 +34,11 @@ const REDO_CHECK: Duration = Duration::from_millis(50);
 /// How many simple reads a method counts as, going by the memory that it can take.
 pub(super) fn weight(method: &str, params: Option<&str>) -> u32 {
     match method {
-        "flotilla_getRecord" | "debug_traceTransaction" => 256,
+        "flotilla_getRecord" | "flotilla_getRecordPiece" | "debug_traceTransaction" => 256,
         "flotilla_getWitness" | "flotilla_getGenesis" | "flotilla_getProof" => 256,
         "debug_traceBlockByNumber" | "debug_traceBlockByHash" => 256,
         "eth_simulateV1" | "eth_getBlockReceipts" | "debug_traceCall" | "flotilla_getBusiestContracts" => 64,
-        "flotilla_getGenesisBytes" => 64,
+        "flotilla_getGenesisBytes" | "flotilla_getWitnessPiece" => 64,
         "eth_getLogs" | "eth_getFilterLogs" | "eth_getFilterChanges" | "flotilla_getLogsAfter" => 32,
         "eth_getBlockByNumber" | "eth_getBlockByHash" | "eth_getHeaderByNumber" | "eth_getHeaderByHash" => 8,
         "eth_getStorageValues" => 8,
@@ -54,9 +54,9 @@ pub(super) fn weight(method: &str, params: Option<&str>) -> u32 {
 /// How many arguments a read takes. `None` for one that is not served.
 pub(super) fn arity(method: &str) -> Option<usize> {
     Some(match method {
-        "eth_call" | "eth_estimateGas" => 4,
+        "eth_call" | "eth_estimateGas" | "flotilla_getWitnessPiece" => 4,
         "eth_createAccessList" | "eth_getStorageAt" | "eth_feeHistory" | "debug_traceCall" => 3,
-        "flotilla_getProof" => 3,
+        "flotilla_getProof" | "flotilla_getRecordPiece" => 3,
         "flotilla_getWitness" | "flotilla_getGenesisBytes" | "flotilla_getLogsAfter" | "eth_simulateV1" => 2,
         "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => 2,
         "eth_getStorageValues" | super::addresses::METHOD => 2,
@@ -354,7 +354,9 @@ impl Api {
             "flotilla_getBusiestContracts" => self.busiest_contracts().await,
             "flotilla_getSlot" => self.slot(params).await,
             "flotilla_getRecord" => self.record(params).await,
+            "flotilla_getRecordPiece" => self.record_piece(params).await,
             "flotilla_getWitness" => self.witness(params).await,
+            "flotilla_getWitnessPiece" => self.witness_piece(params).await,
             "flotilla_getGenesis" => self.genesis().await,
             "flotilla_getGenesisBytes" => self.genesis_bytes(params).await,
             "flotilla_getProof" => self.proof(chain?, params).await,

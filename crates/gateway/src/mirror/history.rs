@@ -195,6 +195,16 @@ impl Mirror {
 
     /// Some chains' blocks of one slot, with its stage. For the open slot, the record so far.
     pub async fn record(&self, slot: Slot, chains: ChainSet) -> Result<Option<(Record, Stage)>, RpcError> {
+        self.record_within(slot, chains, hold).await
+    }
+
+    /// The same, but what must be fetched is counted by `reserve`, and not against the client.
+    pub async fn record_within(
+        &self,
+        slot: Slot,
+        chains: ChainSet,
+        reserve: fn(usize) -> Result<(), RpcError>,
+    ) -> Result<Option<(Record, Stage)>, RpcError> {
         {
             let ledger = self.ledger()?;
             if slot > ledger.stored_through() {
@@ -209,7 +219,7 @@ impl Mirror {
         let record = if header.record.frames == 0 {
             Record { header: header.record, blocks: chains.iter().map(|chain| (chain, Vec::new())).collect() }
         } else {
-            hold(chains.iter().map(|chain| header.record.blocks[chain.index()].bytes as usize).sum())?;
+            reserve(header.record.bytes(chains) as usize)?;
             self.source.record(header.record, chains).await?
         };
         Ok(Some((record, Stage::Final)))

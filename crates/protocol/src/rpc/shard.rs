@@ -122,7 +122,7 @@ impl Witness {
 }
 
 /// The node waits a little for a record that it is still working on.
-/// Copies may cut a witness differently, so all its pieces must come from one node.
+/// Every piece but the last has [`PIECE_BYTES`], so the pieces of honest copies fit together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WitnessPiece {
     pub witness: Witness,
