@@ -157,7 +157,10 @@ struct Fragment {
 impl Fragment {
     /// Roughly how much memory it takes, with what the learner keeps.
     pub fn bytes(&self) -> usize {
-        self.routine.bytes() + self.outline.bytes() + 16 * self.size
+        self.routine.bytes()
+            + self.outline.bytes()
+            + self.sums.iter().map(Sum::bytes).sum::<usize>()
+            + 16 * self.size
     }
 }
 

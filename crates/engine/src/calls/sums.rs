@@ -12,12 +12,14 @@ use super::{
 };
 use crate::program::{Code, Op, Pure, Reg, Registers};
 use alloy_primitives::U256;
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet};
 
 /// Of one field.
 const MAX_CARRIERS: usize = 32;
 /// How often one load's word is looked at, whole or in parts.
 const MAX_TRIES: usize = 24;
+/// How many uses all flows together may visit, for each node of the path. Every load could otherwise reach every node.
+const VISITS_PER_NODE: usize = 8;
 
 /// A register, and the lowest of the bits in which it has a field.
 type Carrier = (Reg, u16);
@@ -55,6 +57,12 @@ struct Flow {
 type Cut = Option<u16>;
 
 impl Sum {
+    pub fn bytes(&self) -> usize {
+        let of =
+            |field: &Field| size_of::<Field>() + size_of_val(&*field.terms) + size_of_val(&*field.bounds);
+        size_of::<Self>() + self.fields.iter().map(of).sum::<usize>()
+    }
+
     pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
         [&mut self.account].into_iter().chain(&mut self.slot).for_each(&mut *visit);
         for Field { terms, bounds, .. } in &mut self.fields {
@@ -87,12 +95,15 @@ struct Path<'t> {
     users: Vec<Vec<Option<Reg>>>,
     /// The bits that can be set.
     ones: Vec<U256>,
+    /// `None` once they are overdrawn.
+    visits_left: Cell<Option<usize>>,
 }
 
 impl Trace {
-    /// `live` has every node that the whole path needs.
+    /// `live` has every node that the whole path needs. A path that is too tangled has no sums, so its reads must be exact.
     pub(super) fn sums(&self, live: &[usize]) -> Vec<Sum> {
-        let mut path = Path { trace: self, users: vec![Vec::new(); self.nodes.len()], ones: Vec::new() };
+        let (users, visits) = (vec![Vec::new(); self.nodes.len()], VISITS_PER_NODE * live.len());
+        let mut path = Path { trace: self, users, ones: Vec::new(), visits_left: Some(visits).into() };
         self.end.clone().visit(&mut |reg| path.users[usize::from(*reg)].push(None));
         let ops = || live.iter().filter_map(|at| self.nodes[*at].op);
         ops().for_each(|op| {
@@ -102,6 +113,9 @@ impl Trace {
 
         // Of two fields that meet, only one may move: if possible, one that is stored.
         let mut loads = Vec::from_iter(ops().filter_map(|op| path.flows(op)));
+        if path.visits_left.get().is_none() {
+            return Vec::new();
+        }
         loads.sort_by_key(|(_, flows)| flows.iter().all(|flow| flow.stores.is_empty()));
         let (mut moving, mut claimed) = (vec![U256::ZERO; self.nodes.len()], BTreeSet::new());
         let sum = |((account, slot), mut flows): (_, Vec<Flow>)| {
@@ -138,6 +152,13 @@ impl Path<'_> {
 
     fn effect(&self, op: Op) -> Option<&Effect> {
         (op.code == Code::Effect).then(|| &self.trace.effects[usize::from(op.imm)])
+    }
+
+    /// A node's users, if the budget covers a visit to each.
+    fn visit_users(&self, reg: Reg) -> Result<&[Option<Reg>], Cut> {
+        let users = &self.users[usize::from(reg)][..];
+        self.visits_left.update(|left| left?.checked_sub(users.len()));
+        self.visits_left.get().and(Some(users)).ok_or(None)
     }
 
     /// The nodes before it must have theirs.
@@ -179,7 +200,7 @@ impl Path<'_> {
         let (mut carriers, mut stores) = (vec![(word, bits.low)], BTreeSet::new());
         let mut field = Field { bits, terms: carriers.clone(), bounds: Vec::new() };
         // In the order of the path, so that every operand is settled before its use.
-        let mut ahead = BTreeSet::from_iter(&self.users[usize::from(word)]);
+        let mut ahead = BTreeSet::from_iter(self.visit_users(word)?);
         while let Some(user) = ahead.pop_first() {
             let op = user.and_then(|user| self.trace.nodes[usize::from(user)].op).ok_or(None)?;
             // Register zero, which stands for no operand, is a constant.
@@ -196,7 +217,7 @@ impl Path<'_> {
                     let Some(low) = self.carry(pure, op, lows, bits.len)? else { continue };
                     (carriers.len() < MAX_CARRIERS).then(|| carriers.push((op.out, low))).ok_or(None)?;
                     field.terms.extend(matches!(pure, Add | Sub).then_some((op.out, low)));
-                    ahead.extend(&self.users[usize::from(op.out)]);
+                    ahead.extend(self.visit_users(op.out)?);
                 }
                 _ => {
                     let (to, value) = match *self.effect(op).ok_or(None)? {
@@ -244,5 +265,48 @@ impl Path<'_> {
             }
             _ => return Err(None),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        calls::{End, Entry, compile::Node},
+        routine::Known,
+    };
+
+    /// The sums of a path that adds up `2^depth` loads of a balance in pairs, and compares the total as many times.
+    fn of_compared_total(depth: u32) -> Vec<Sum> {
+        let node = |op| Node { op, value: U256::ZERO, bits: 256, known: Known::NOTHING };
+        let mut nodes = vec![node(None)];
+        let mut push = |code, a, b| {
+            let out = nodes.len() as Reg;
+            nodes.push(node(Some(Op { code, out, args: [a, b, 0], imm: 0 })));
+            out
+        };
+        let mut terms = Vec::from_iter((0..1 << depth).map(|_| push(Code::Effect, 0, 0)));
+        while terms.len() > 1 {
+            terms = terms.chunks(2).map(|pair| push(Code::Pure(Pure::Add), pair[0], pair[1])).collect();
+        }
+        (0..1 << depth).for_each(|_| _ = push(Code::Pure(Pure::Lt), terms[0], 0));
+        let trace = Trace {
+            entry: Entry::default(),
+            start: crate::calls::Place::Start,
+            given: Vec::new(),
+            has_joins: false,
+            generation: 0,
+            nodes,
+            hashed: Vec::new(),
+            effects: vec![Effect::Balance { account: 0 }],
+            end: End::Join(0, Vec::new()),
+        };
+        trace.sums(&Vec::from_iter(0..trace.nodes.len()))
+    }
+
+    #[test]
+    fn a_path_whose_every_load_reaches_every_comparison_is_given_up() {
+        assert!(!of_compared_total(2).is_empty());
+        assert!((6..=10).all(|depth| of_compared_total(depth).is_empty()));
     }
 }
