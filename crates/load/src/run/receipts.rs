@@ -76,8 +76,6 @@ pub struct Seeker {
     /// Recent misses, and when each may be asked about again. They keep their places in the window.
     resting: VecDeque<(Micros, Sought)>,
     turns: u64,
-    /// Nothing is asked before this time.
-    resumes: Micros,
 }
 
 impl Seeker {
@@ -95,7 +93,7 @@ impl Seeker {
         while let Some((_, sought)) = self.resting.pop_front_if(|(due, _)| *due <= now) {
             self.waiting.insert(sought.turn, sought);
         }
-        while now >= self.resumes && self.asked.len() + self.resting.len() < SEEK_WINDOW {
+        while self.asked.len() + self.resting.len() < SEEK_WINDOW {
             let Some(next) = self.waiting.first_entry() else { return };
             let Some(gateway) = ask(next.get()) else { return };
             let sought = next.remove();
@@ -108,9 +106,7 @@ impl Seeker {
         self.asked.remove(&id).map(|(_, sought)| sought)
     }
 
-    /// `advised` is how long a gateway that refused the question for load said to wait, or else zero.
-    pub fn missed(&mut self, now: Micros, sought: Sought, advised: Micros) {
-        self.resumes = self.resumes.max(now + advised);
+    pub fn missed(&mut self, now: Micros, sought: Sought) {
         self.resting.push_back((now + SEEK_DELAY, Sought { misses: sought.misses + 1, ..sought }));
     }
 

@@ -336,7 +336,6 @@ impl Session {
         if is_hashed && kind == RECEIPT && matches!(reply, Ok(None)) {
             self.answer(id, at, gateway, Outcome::Unknown(NO_RECEIPT.into()));
         }
-        let advised = reply.as_ref().err().map_or(0, ReplyError::advised_wait);
         let result = reply.ok().flatten();
         if kind == STATUS && parse(result).is_some_and(|it: TxStatus| it.state == TxState::Dropped) {
             self.dropped(at, gateway, tracked);
@@ -346,7 +345,7 @@ impl Session {
             self.shared.progress.receipts.fetch_add(is_hashed.into(), Relaxed);
             self.received(at, gateway, tracked, &receipt);
         } else {
-            if is_hashed { &mut self.hashed } else { &mut self.revoked }.missed(at, sought, advised);
+            if is_hashed { &mut self.hashed } else { &mut self.revoked }.missed(at, sought);
         }
     }
 

@@ -240,19 +240,6 @@ fn a_reorg_revokes_only_receipts_past_its_fork_and_their_new_outcomes_are_fetche
 }
 
 #[test]
-fn a_lookup_that_is_refused_for_load_waits_as_advised() {
-    let mut script = Script::new();
-    script.send_plain();
-    let request = script.only("eth_getTransactionReceipt");
-    let error = json!({"code": -32005, "message": "overloaded", "data": {"retryAfterMs": 200}});
-    script.deliver(request.gateway, json!({"id": request.body["id"], "error": error}));
-    script.wait(SECOND / 5 - 1);
-    assert!(script.requests("eth_getTransactionReceipt").is_empty());
-    script.wait(1);
-    script.only("eth_getTransactionReceipt");
-}
-
-#[test]
 fn finality_exposes_a_reorg_whose_notice_was_missed() {
     let mut script = Script::new();
     let (_, request) = script.send();
@@ -375,7 +362,7 @@ fn only_a_window_of_revoked_transactions_is_asked_after_and_oldest_first() {
     assert_eq!(poll(&mut seeker, 0), Vec::from_iter(0..SEEK_WINDOW as u64));
     seeker.answered(0);
     let missed = seeker.answered(1).unwrap();
-    seeker.missed(0, missed, 0);
+    seeker.missed(0, missed);
     assert_eq!(poll(&mut seeker, 1), [SEEK_WINDOW as u64], "a miss keeps its place");
     assert_eq!(poll(&mut seeker, SECOND), [1]);
 }

@@ -1,6 +1,6 @@
 //! The JSON that gateways answer with.
 
-use crate::history::{LogsDigest, Micros, Overload, Receipt, TxState};
+use crate::history::{LogsDigest, Overload, Receipt, TxState};
 use alloy_primitives::{Address, B256, Bytes, U8, U32, U64};
 use flotilla_protocol::{Branch, RecordHash, Slot};
 use serde::Deserialize;
@@ -33,11 +33,6 @@ pub struct ReplyError {
 }
 
 impl ReplyError {
-    pub fn advised_wait(&self) -> Micros {
-        1_000
-            * Micros::from(Overload::deserialize(&self.data).unwrap_or_default().retry_after_ms.unwrap_or(0))
-    }
-
     /// As a history has it. What a refusal for load advises is taken from its data, which is what clients read.
     pub fn cause(self) -> String {
         match Overload::parse(&self.message) {
