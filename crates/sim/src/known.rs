@@ -71,7 +71,7 @@ impl Circumstances<'_> {
 
     /// The first moment from `start` on that begins 2 s with no slowed machines and none of these faults.
     fn unhindered_from(&self, start: Micros, hinders: impl Fn(&FaultNote) -> bool) -> Micros {
-        let faults = self.faults.iter().filter(|fault| hinders(fault));
+        let faults = self.faults.iter().filter(|fault| !fault.is_setting() && hinders(fault));
         let spans = faults.map(|fault| fault.start..fault.undone.unwrap_or(fault.applied) + REJOINING);
         let mut spans = Vec::from_iter(spans.chain(self.slowed.clone()));
         spans.sort_by_key(|span| span.start);

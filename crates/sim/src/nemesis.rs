@@ -172,11 +172,7 @@ impl<'a> Nemesis<'a> {
         // `check` times a takeover after any fault of "builder", and these need cause none.
         let is_mild = matches!(
             kind,
-            Kind::Starve
-                | Kind::SlowDisk
-                | Kind::WrongClock
-                | Kind::ResetConnections
-                | Kind::PartialPartition
+            Kind::SlowDisk | Kind::WrongClock | Kind::ResetConnections | Kind::PartialPartition
         );
         tracing::info!("FAULT {} {target} {node}", kind.name());
         let target = if is_mild { String::new() } else { target };

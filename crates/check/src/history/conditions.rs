@@ -24,17 +24,20 @@ pub struct Conditions<'a> {
     outages: Vec<Range<Micros>>,
     /// The outages, and when no verifier or no copy of some shard was up.
     stalls: Vec<Range<Micros>>,
+    pauses: Vec<Range<Micros>>,
 }
 
 impl<'a> Conditions<'a> {
     pub fn new(history: &'a History, nodes: &'a [NodeSpec]) -> Self {
         // A reorg that answers a wrong record comes some time after its fault.
         let reorgs = history.reorgs.iter().map(|notice| notice.at..notice.at);
-        let spans = history.faults.iter().map(in_force).chain(reorgs);
+        let spans = history.faults.iter().filter(|note| !note.is_setting()).map(in_force).chain(reorgs);
+        let pauses = history.faults.iter().filter(|note| note.kind == "pause_sends").map(in_force);
         Self {
             disturbances: spans.map(|span| span.start..span.end.saturating_add(AFTERMATH)).collect(),
             outages: spans_without(&history.faults, nodes, |up| can_serve(nodes, up)),
             stalls: spans_without(&history.faults, nodes, |up| can_serve(nodes, up) && can_verify(nodes, up)),
+            pauses: pauses.collect(),
             history,
             nodes,
         }
@@ -83,12 +86,17 @@ impl<'a> Conditions<'a> {
 
     /// Whether the operator may have had sends refused during this span. Each must still have its outcome in time.
     pub fn is_paused(&self, span: &Range<Micros>) -> bool {
-        self.history.faults.iter().any(|fault| fault.kind == "pause_sends" && overlap(&in_force(fault), span))
+        self.pauses.iter().any(|pause| overlap(pause, span))
+    }
+
+    /// Whether a send of this time may have met a pause before its outcome was due.
+    pub fn meets_pause(&self, sent: Micros) -> bool {
+        self.is_paused(&(sent..sent.saturating_add(SECOND)))
     }
 
     /// How to judge the rates and waits of this span.
     pub fn rigour(&self, span: &Range<Micros>) -> Rigour {
-        if self.stalls.iter().any(|stall| overlap(stall, span)) || self.is_paused(span) {
+        if self.stalls.iter().any(|stall| overlap(stall, span)) {
             Rigour::Unjudged
         } else if self.is_disturbed(span) {
             Rigour::Widened

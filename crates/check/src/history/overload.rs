@@ -81,6 +81,10 @@ fn judged_windows(case: Case<'_>) -> BTreeMap<Micros, Traffic> {
         let (traffic, waits) = windows.entry(send.sent - send.sent % WINDOW).or_default();
         let served = match send.class {
             Class::Probe => continue,
+            _ if case.conditions.meets_pause(send.sent) => {
+                case.tally.judged("rates served", Coverage::of(Rigour::Unjudged, 1));
+                continue;
+            }
             Class::Hot => &mut traffic.hot,
             Class::Cross => &mut traffic.cross,
             Class::Cold | Class::Other => &mut traffic.local,
@@ -97,7 +101,13 @@ fn judged_windows(case: Case<'_>) -> BTreeMap<Micros, Traffic> {
         let rigour = case.conditions.rigour(&(start..start + WINDOW + SECOND));
         case.tally.judged("rates served", Coverage::of(rigour, traffic.all().offered));
         let (near_a_fault, unrelated_wait) = (rigour.pick(false, true)?, percentile(&mut waits, 90));
-        Some((start, Traffic { unrelated_wait, near_a_fault, ..traffic }))
+        // Windows are compared by their counts, so what a pause leaves of one stands for all of it.
+        let moments = (start..start + WINDOW).step_by(1000);
+        let open = moments.clone().filter(|at| !case.conditions.meets_pause(*at)).count() as u64;
+        let whole = |count: u64| (count * moments.clone().count() as u64).checked_div(open);
+        let scaled = |it: Served| Some(Served { offered: whole(it.offered)?, executed: whole(it.executed)? });
+        let [hot, cross, local] = traffic.classes().map(scaled);
+        Some((start, Traffic { hot: hot?, cross: cross?, local: local?, unrelated_wait, near_a_fault }))
     };
     windows.into_iter().filter_map(finish).collect()
 }

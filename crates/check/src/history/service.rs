@@ -91,7 +91,8 @@ fn check_recovery(case: Case<'_>) {
         // An outage may excuse the ending, but not the whole run.
         Rigour::Unjudged => 0..NEVER,
     };
-    let sends = history.sends.iter().filter(|send| judged.contains(&send.sent));
+    let sends =
+        history.sends.iter().filter(|send| judged.contains(&send.sent) && !conditions.meets_pause(send.sent));
     let (offered, executed) =
         sends.fold((0, false), |(count, any), send| (count + 1, any || send.fate().is_some()));
     if offered > 0 && !executed {

@@ -35,7 +35,7 @@ pub struct Fate {
     gas_used: u32,
     logs: u64,
     pub revisions: u16,
-    /// If another share replays it, whatever would excuse it.
+    /// If only another share replays it, all that it could have read.
     pub slot_reads: SlotReads,
     /// `None` if it could not have run, or was not replayed.
     pub cost: Option<Cost>,
@@ -116,7 +116,7 @@ impl Fate {
         let mut logs = LogsDigest::default();
         listed.entry.logs.iter().for_each(|log| logs.add(&log.address, &log.topics, &log.data));
         let (slot_reads, cost) =
-            published.replayed.lock().unwrap_or((SlotReads { randomness: true, timestamp: false }, None));
+            published.replayed.lock().unwrap_or((SlotReads { randomness: true, timestamp: true }, None));
         Self {
             hash: half(&listed.entry.context.hash),
             signer: listed.entry.context.signer.into(),

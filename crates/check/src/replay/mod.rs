@@ -116,6 +116,13 @@ impl Replay<'_> {
         let writes = if self.method.share.has_slot(slot.number) {
             self.tally.compared("slots", 1);
             self.replay_slot(&slot.header.env, &mut slot.frames, settled)
+        } else if slot.frames.iter().flat_map(|frame| &frame.transactions).any(|it| it.at_home().3 > 0) {
+            // A redo is judged by what its transactions read and cost. The slot's own share reports on the replay.
+            Replay { tally: &Tally::default(), ..*self }.replay_slot(
+                &slot.header.env,
+                &mut slot.frames,
+                settled,
+            )
         } else {
             self.writes_of(&[&slot.frames])
         };

@@ -62,12 +62,14 @@ fn the_ten_seconds_start_when_a_builder_and_a_majority_of_the_log_are_up() {
 }
 
 #[test]
-fn a_pause_does_not_stop_the_ten_seconds() {
-    assert_limit(10 * SECOND, |run| {
-        run.fault("pause_sends", "");
-        let Some(Item::Fault(note)) = run.items.last_mut() else { unreachable!() };
-        note.undone = Some(run.now + 5 * SECOND);
-    });
+fn a_pause_or_a_change_of_settings_widens_no_limit() {
+    for kind in ["pause_sends", "set_params"] {
+        assert_limit(SECOND, |run| {
+            run.fault(kind, "");
+            let Some(Item::Fault(note)) = run.items.last_mut() else { unreachable!() };
+            note.undone = Some(run.now + 5 * TENTH);
+        });
+    }
 }
 
 #[test]

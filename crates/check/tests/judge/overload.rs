@@ -56,6 +56,17 @@ fn a_surge_that_lowers_the_rate_served_or_starves_the_pool() {
 }
 
 #[test]
+fn a_brief_pause_excuses_only_its_own_part_of_a_window() {
+    for (served, expected) in [(80, &[][..]), (50, &[Collapsed])] {
+        let mut run = run_of(&[&[(Other, 100, 0)], &[(Other, served, 200)]]);
+        run.now = 19 * SECOND;
+        run.fault("pause_sends", "");
+        (0..100).for_each(|_| run.refuse(Cross));
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
 fn refusals_that_outlast_a_surge_by_ten_seconds() {
     let [calm, surge, lame]: [&[_]; 3] = [&[(Other, 100, 0)], &[(Other, 100, 200)], &[(Other, 90, 10)]];
     assert_finds(&traffic(&[calm, surge, lame, calm]), &[]);

@@ -16,6 +16,7 @@ use revm::bytecode::opcode::*;
 type Revoked = (SendId, Transaction);
 type Fields = fn(TxEip1559) -> TxEip1559;
 
+const READ_TIME: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [TIMESTAMP].into(), ..blank };
 const PAY: Fields = |blank| blank;
 const COUNT: Fields = |blank| TxEip1559 { to: COUNTER.into(), ..blank };
 const DRAW: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [DIFFICULTY].into(), ..blank };
@@ -152,7 +153,6 @@ fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
 
 #[test]
 fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_reading_the_time() {
-    const READ_TIME: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [TIMESTAMP].into(), ..blank };
     let sent_late = |rules, fields: Fields, passes: bool| {
         judge(rules, [PAY], |run, [revoked]| {
             (!passes).then(|| redo(run, revoked));
@@ -182,6 +182,22 @@ fn a_failed_entry_needs_the_time_to_have_spent_the_budget_since_its_own_reorg() 
         run.transact(0, Other);
     });
     assert_finds(&findings, &[WrongDrop]);
+}
+
+#[test]
+fn a_stale_time_that_was_read_is_found_in_another_shares_slot() {
+    for (fields, expected) in [(PAY, &[][..]), (READ_TIME, &[WrongTimestamp])] {
+        let mut run = Run::new();
+        let fork = run.network.clone();
+        let (id, revoked) = run.send(0, Other);
+        let receipt = run.execute(&revoked);
+        run.answer(id, receipt);
+        run.reorg(fork);
+        send_late(&mut run, fields);
+        redo(&mut run, &(id, revoked));
+        let (network, history) = run.end();
+        assert_finds(&crate::shares::in_shares(&network, history.path()), expected);
+    }
 }
 
 #[test]

@@ -50,7 +50,7 @@ fn hand_in(network: &Network, number: u16, history: &Path) {
     std::fs::write(share(number).share.file(history), findings).unwrap();
 }
 
-fn in_shares(network: &Network, history: &Path) -> Findings {
+pub fn in_shares(network: &Network, history: &Path) -> Findings {
     (1..SHARES).for_each(|number| hand_in(network, number, history));
     network.check_by(Some(history), &share(0))
 }

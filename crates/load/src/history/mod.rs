@@ -364,3 +364,10 @@ pub struct FaultNote {
     /// Whether it may cause a reorg: an operator's, a vouch's, or the log's answer to an invalid record.
     pub reorgs: bool,
 }
+
+impl FaultNote {
+    /// A change of settings hinders no node, so it excuses no delay.
+    pub fn is_setting(&self) -> bool {
+        matches!(&*self.kind, "set_params" | "pause_sends")
+    }
+}

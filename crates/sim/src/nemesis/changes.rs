@@ -47,12 +47,14 @@ impl Nemesis<'_> {
         if !self.broken.lock().insert(member.host) {
             return false;
         }
+        let status = timeout(CALL_TIMEOUT / 4, self.world.log.status()).await.ok().and_then(Result::ok);
+        let builds = status.is_some_and(|status| status.lease.holder.as_ref() == Some(&member.spec.name));
         let start = self.now();
         tracing::info!("CHANGE stop {}", member.spec.name);
         member.stop().await;
         self.world.start(member);
         self.broken.lock().remove(&member.host);
-        self.note("stop", &member.spec.name, start, start);
+        self.note("stop", if builds { "builder" } else { "" }, &member.spec.name, start, start);
         true
     }
 
@@ -67,7 +69,7 @@ impl Nemesis<'_> {
         let (start, outcome) =
             (self.now(), timeout(CALL_TIMEOUT, self.world.log.change_settings(&changes)).await);
         tracing::info!("CHANGE settings: {outcome:?}");
-        self.note("set_params", "", start, start);
+        self.note("set_params", "", "", start, start);
     }
 
     async fn pause(&self, lasting: Duration) {
@@ -75,11 +77,11 @@ impl Nemesis<'_> {
         self.set_paused(true).await;
         let applied = self.now();
         sleep(lasting).await;
-        self.note("pause_sends", "", start, applied);
+        self.note("pause_sends", "", "", start, applied);
         // A fault may delay the resumption, and until then the network may be paused or not.
         let start = self.now();
         self.set_paused(false).await;
-        self.note("pause_sends", "", start, self.now());
+        self.note("pause_sends", "", "", start, self.now());
     }
 
     async fn set_paused(&self, paused: bool) {
@@ -91,8 +93,8 @@ impl Nemesis<'_> {
         tracing::info!("CHANGE paused: {paused}");
     }
 
-    fn note(&self, kind: &str, node: &str, start: Micros, applied: Micros) {
-        let (kind, target, node, undone) = (kind.into(), String::new(), node.into(), Some(self.now()));
+    fn note(&self, kind: &str, target: &str, node: &str, start: Micros, applied: Micros) {
+        let (kind, target, node, undone) = (kind.into(), target.into(), node.into(), Some(self.now()));
         let note = FaultNote { kind, target, node, start, applied, undone, reorgs: false };
         self.history.lock().push(Item::Fault(note));
     }
