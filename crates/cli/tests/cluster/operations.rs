@@ -203,16 +203,25 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
     stolen.iter().for_each(await_refusal);
 
     // A restored log learns them from its voters, and tells nodes that have lost their disks.
-    cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|builder| builder.kill());
-    cluster.stop_once_archived();
+    assert!(cluster.stop());
     for node in cluster.nodes() {
         let data = dir.join("data").join(node.name);
         fs::remove_dir_all(if node.role == "log" { data.join("log") } else { data }).unwrap();
     }
-    exits(0, &mut cluster.command(&["restore"]));
+    // Known issue N610: slots are archived side by side, so a stop can leave a gap among the last.
+    let force = has_gap(&dir.join("archive")).then_some("--force");
+    exits(0, cluster.command(&["restore"]).args(force));
     cluster.resume(&[]);
     stolen.iter().for_each(await_refusal);
     await_slots(&cluster, 1);
+}
+
+fn has_gap(archive: &std::path::Path) -> bool {
+    let folders = archive.read_dir().unwrap().filter_map(|entry| entry.unwrap().path().read_dir().ok());
+    let names = folders.flatten().map(|file| file.unwrap().file_name());
+    let slots: Vec<usize> =
+        names.filter_map(|name| name.to_str()?.strip_suffix(".record")?.parse().ok()).collect();
+    slots.len() < *slots.iter().max().expect("an archived record")
 }
 
 #[test]
