@@ -1,7 +1,7 @@
 # Bugs
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
-[The known issues](../../docs/reference/known-issues.md) list what is still open.
+[The known issues](../../README.md#known-issues) list what is still open.
 
 - [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
 - [K2: old disks served a fork](K2-old-disks-fork.md)
