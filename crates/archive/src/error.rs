@@ -60,14 +60,31 @@ pub enum ArchiveError {
     DamagedSalvage(String),
 }
 
+/// What a failed read shows of its object, from least to most. Of several archives' findings, the least holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Finding {
+    /// Nothing. It may be whole, and of any history.
+    Unknown,
+    Damaged,
+    Absent,
+}
+
 impl ArchiveError {
-    pub fn is_not_found(&self) -> bool {
-        matches!(self, Self::NotFound(_))
+    pub fn finding(&self) -> Finding {
+        match self {
+            Self::NotFound(_) => Finding::Absent,
+            Self::Damaged { .. } | Self::DamagedSalvage(_) => Finding::Damaged,
+            _ => Finding::Unknown,
+        }
     }
 
-    /// The archive answered with its id, and has no whole record.
+    pub fn is_not_found(&self) -> bool {
+        self.finding() == Finding::Absent
+    }
+
+    /// The archive answered with its id, and has no whole object.
     pub fn is_loss(&self) -> bool {
-        matches!(self, Self::NotFound(_) | Self::Damaged { .. })
+        self.finding() != Finding::Unknown
     }
 }
 

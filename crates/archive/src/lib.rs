@@ -20,7 +20,7 @@ mod salvage;
 mod store;
 mod survey;
 
-pub use error::ArchiveError;
+pub use error::{ArchiveError, Finding};
 pub use init::{init, init_directory};
 pub use location::{Location, S3Keys, check_distinct};
 pub use objects::{ObjectScrub, ObjectState, object_names};
@@ -134,7 +134,7 @@ impl Archive {
                 }
                 Some((_, Err(error))) => {
                     let both = failure.into_iter().chain([error]);
-                    failure = both.min_by_key(|error| (error.is_loss(), error.is_not_found()));
+                    failure = both.min_by_key(ArchiveError::finding);
                 }
                 None => return Err(failure.expect("some archive was tried")),
             }

@@ -21,7 +21,9 @@ pub enum Error {
     NotGathered(Vec<String>),
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("cannot read the archived record of slot {0}, which may be needed: {1}")]
+    #[error(
+        "cannot read the archived record of slot {0}, which may be needed. Run this again once it can be read: {1}"
+    )]
     Unreadable(Slot, String),
     #[error("{0}, and no disk has all of it. Put back a copy, or move it away to make it a gap")]
     Damaged(ArchiveError),

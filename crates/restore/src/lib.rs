@@ -51,7 +51,10 @@ pub async fn restore(
     let has_every_disk = storing_nodes(cluster).count() == disks.len();
     let is_due = |plan: &&Plan| !has_every_disk && plan.is_for(&disks, consent);
     if let Some(plan) = round.standing_plan().filter(is_due) {
-        return plan.apply(archive, disks).await;
+        match consent.checkpoint {
+            Some(checkpoint) if !plan.keeps(archive, checkpoint).await? => {}
+            _ => return plan.apply(archive, disks).await,
+        }
     }
     round.gather(&disks, has_every_disk).await?;
     round.inventories.retain(|node, _| !without.contains(node));

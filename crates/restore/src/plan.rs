@@ -98,9 +98,20 @@ impl Plan {
         };
         let is_as_asked = self.log.is_some() || !consent.force && !consent.replace_log;
         is_as_asked
-            && consent.checkpoint.is_none_or(|it| it.slot <= self.newest_archived)
             && [None, self.named, self.mark.base].contains(&consent.to)
             && disks.iter().all(is_weighed)
+    }
+
+    /// Whether its history has this record. The plan must stand, so that the archive holds that history alone.
+    pub async fn keeps(&self, archive: &Archive, Point { slot, hash }: Point) -> Result<bool> {
+        if slot > self.newest_archived {
+            return Ok(false);
+        }
+        Ok(match archive.hash_of(slot).await? {
+            Some(kept) => kept == hash,
+            None if archive.hash_of(slot + 1).await?.is_none() => false,
+            None => archive.info(slot + 1).await?.header.env.parent == hash,
+        })
     }
 
     /// The names of what it brought back of an unfinal slot. The next restore may have no disk with that.

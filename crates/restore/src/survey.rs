@@ -8,7 +8,7 @@ use crate::{
     round::{PIECES, RECORDS_AT_ONCE, Round},
     tree::{Path, Point, Sources, Tree},
 };
-use flotilla_archive::ArchiveError;
+use flotilla_archive::{ArchiveError, Finding};
 use flotilla_chain::{
     check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
 };
@@ -31,6 +31,8 @@ pub struct Survey<'a> {
     listed: Vec<BTreeSet<Slot>>,
     /// By slot and archive, the objects that are out of reach, as in cold storage.
     pub unreadable: BTreeMap<(Slot, usize), ArchiveError>,
+    /// The oldest slot of a header that an archive gave, or that a disk has as its newest final one.
+    oldest_seen: Slot,
     /// The headers that had to be made again.
     reheaded: BTreeMap<Slot, Vec<SlotInfo>>,
 }
@@ -45,8 +47,17 @@ impl<'a> Survey<'a> {
         let (slots, evidence) = outline(cluster, round, &listed, consent);
         let mut snapshots = list_snapshots(round, &evidence.shards).await?;
         let (unreadable, reheaded) = Default::default();
-        let mut survey =
-            Self { round, evidence, highest_branch: 0, listed: Vec::new(), unreadable, reheaded };
+        let heads = evidence.disks.values().filter_map(|disk| Some(disk.newest_final?.slot));
+        let oldest_seen = heads.min().unwrap_or(Slot::MAX);
+        let mut survey = Self {
+            round,
+            evidence,
+            highest_branch: 0,
+            listed: Vec::new(),
+            unreadable,
+            oldest_seen,
+            reheaded,
+        };
 
         let read = async |&slot: &Slot| {
             let holders = archives.iter().enumerate().filter(|(index, _)| listed[*index].contains(&slot));
@@ -86,10 +97,13 @@ impl<'a> Survey<'a> {
                 Ok(info) => {
                     self.highest_branch = self.highest_branch.max(info.header.env.branch);
                     self.evidence.tree.add(&info, Sources::archive(index), true);
+                    self.oldest_seen = self.oldest_seen.min(slot);
                     known.push(info);
                 }
-                Err(error) if error.is_loss() => {}
-                Err(error) => _ = self.unreadable.insert((slot, index), error),
+                Err(error) => match error.finding() {
+                    Finding::Absent | Finding::Damaged => {}
+                    Finding::Unknown => _ = self.unreadable.insert((slot, index), error),
+                },
             }
         }
         known
@@ -128,10 +142,16 @@ impl<'a> Survey<'a> {
     pub async fn remains(&self, slot: Slot) -> Result<Remains> {
         let mut remains =
             Remains { headers: self.reheaded.get(&slot).cloned().unwrap_or_default(), ..Remains::default() };
-        let gathered = self.round.inventories.values().filter_map(|it| it.pieces.get(&slot));
-        let planned = self.round.last_plans.iter().flat_map(|plan| plan.pieces(slot));
-        for name in BTreeSet::from_iter(gathered.chain(planned)) {
-            remains.merge(self.round.archive.take(PIECES, name).await?);
+        let gathered =
+            BTreeSet::from_iter(self.round.inventories.values().filter_map(|it| it.pieces.get(&slot)));
+        let planned = BTreeSet::from_iter(self.round.last_plans.iter().flat_map(|plan| plan.pieces(slot)));
+        for name in gathered.union(&planned) {
+            match self.round.archive.take(PIECES, name).await {
+                Ok(piece) => remains.merge(piece),
+                // The operator may remove the last restore's pieces once the network has gone on.
+                Err(error) if error.is_not_found() && !gathered.contains(name) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(remains)
     }
@@ -151,11 +171,7 @@ impl<'a> Survey<'a> {
                 }
             }
         }
-        let choices = self.evidence.choices(consent);
-        let needed_from = choices.iter().map(|choice| choice.bases.needed_from).max().unwrap_or(0);
-        if let Some(((slot, _), cause)) = self.unreadable.range((needed_from, 0)..).next() {
-            return Err(Error::Unreadable(*slot, cause.to_string()));
-        }
+        self.check_view(&self.evidence.choices(consent))?;
         let choice = self.evidence.decide(consent)?;
         let path = self.evidence.tree.path(choice.end);
         let needed = stream::iter(choice.bases.needed_from..=choice.end.slot);
@@ -163,18 +179,37 @@ impl<'a> Survey<'a> {
         Ok(choice)
     }
 
+    /// Fails if a record that could not be read is needed, or leaves a gap after anything that was read. Such a gap
+    /// would make what is before it look like another history. So only the very oldest records may be out of reach.
+    fn check_view(&self, choices: &[Choice]) -> Result<()> {
+        let needed_from = choices.iter().map(|choice| choice.bases.needed_from).max().unwrap_or(0);
+        let paths = Vec::from_iter(choices.iter().map(|choice| self.evidence.tree.path(choice.end)));
+        let is_gap = |slot| {
+            let lacks = |path: &Path| path.at(slot).is_none_or(|span| !span.sources.any());
+            slot >= self.oldest_seen && paths.iter().any(|path| slot <= path.tip.slot && lacks(path))
+        };
+        match self.unreadable.iter().find(|((slot, _), _)| *slot >= needed_from || is_gap(*slot)) {
+            Some(((slot, _), cause)) => Err(Error::Unreadable(*slot, cause.to_string())),
+            None => Ok(()),
+        }
+    }
+
     /// Fails unless the disks or some archive have the path's record undamaged.
     async fn check(&self, path: &Path<'_>, slot: Slot) -> Result<()> {
-        let (sources, mut outcome) = (path.at(slot).expect("a run has no gap").sources, Ok(()));
+        let (sources, mut failures) = (path.at(slot).expect("a run has no gap").sources, Vec::new());
         for (index, archive) in self.round.archive.copies().iter().enumerate() {
             if !sources.disks && sources.has_archive(index) {
-                outcome = match archive.check_whole(slot).await {
+                match archive.check_whole(slot).await {
                     Ok(_) => return Ok(()),
-                    Err(error) => Err(if error.is_loss() { Error::Damaged(error) } else { error.into() }),
-                };
+                    Err(error) => failures.push(error),
+                }
             }
         }
-        outcome
+        let Some(error) = failures.into_iter().min_by_key(ArchiveError::finding) else { return Ok(()) };
+        Err(match error.finding() {
+            Finding::Absent | Finding::Damaged => Error::Damaged(error),
+            Finding::Unknown => Error::Unreadable(slot, error.to_string()),
+        })
     }
 
     /// Sets aside each archived record that is not on the path, and archives the path's records from the disks. Gives

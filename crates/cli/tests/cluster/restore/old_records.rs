@@ -74,3 +74,19 @@ fn old_records_may_be_damaged_or_out_of_reach_while_a_snapshot_is_whole() {
         files.iter().for_each(|file| damage(file));
     }
 }
+
+#[test]
+fn nothing_is_set_aside_because_later_records_cannot_be_read() {
+    let network = with_a_snapshot();
+    fs::remove_dir_all(network.path("data")).unwrap();
+    let (older, hidden) = (network.records(1..3), network.records(3..6));
+    hidden.iter().for_each(|(path, _)| put_out_of_reach(path));
+    for flags in [&[][..], &["--force"]] {
+        assert!(network.restore(1, flags).contains("cannot read the archived record of slot 3"));
+    }
+    assert!(!network.path("data/log-0/log").exists());
+    hidden.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    put_back(&hidden);
+    network.restore_all(&[]);
+    assert_eq!(changed(&older), 0);
+}

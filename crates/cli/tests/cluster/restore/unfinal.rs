@@ -227,3 +227,17 @@ fn known_k1_a_receipt_outlives_every_voters_disk() {
     let status = cluster.gateway(0).call(signed.home, "flotilla_getTransactionStatus", json!([signed.hash]));
     assert_ne!(status["state"], "unknown", "K1: only the log's disks have the open slot");
 }
+
+#[test]
+fn the_last_restores_pieces_may_be_removed_once_the_network_has_gone_on() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let sealed = network.stop_with_a_sealed_trade();
+    network.lose_voters();
+    network.restore_all(&[]);
+    network.resume_with(&sealed);
+    network.stop_once_archived();
+    fs::remove_dir_all(network.folder().join("salvage/pieces")).unwrap();
+    network.lose_voters();
+    network.recover();
+}
