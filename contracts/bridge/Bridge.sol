@@ -2,17 +2,26 @@
 pragma solidity ^0.8.28;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {Create2} from "@openzeppelin/contracts/utils/Create2.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 import {Chains} from "../Chains.sol";
 import {MerkleLog} from "./MerkleLog.sol";
 import {Attested, COIN, EXIT, Message, Withdrawal, extend, leafOf} from "./Protocol.sol";
 import {CREATE2_FACTORY, Wrapped, wrappedAddress} from "./Wrapped.sol";
 
+/// Shows the bridge whether an account on another chain has code, without running it.
+contract CodeProbe {
+    function hasCode(address account) external view returns (bool) {
+        return account.code.length > 0;
+    }
+}
+
 /// The portal's counterpart on chain 1. Genesis gives it a reserve of coin, which only deposits release. It has no owner.
 contract Bridge is Attested, ReentrancyGuardTransient {
     using MerkleLog for MerkleLog.Tree;
 
-    uint256 private constant COIN_GAS = 250_000;
+    /// Coin's first delivery to a chain deploys the probe there.
+    uint256 private constant COIN_GAS = 500_000;
     /// A token's first delivery to a chain deploys it there.
     uint256 private constant TOKEN_GAS = 2_000_000;
     uint256 private constant GAS_TO_CALL = 10_000;
@@ -20,7 +29,7 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     address public immutable portal;
     uint64 public delivered;
     bytes32 public queueHash;
-    /// The deposits whose delivery failed.
+    /// The deposits that are taken and not paid: coin for an account with code, and any whose payment failed.
     mapping(uint256 index => Message) public credits;
     mapping(uint256 index => Withdrawal) public withdrawals;
     MerkleLog.Tree private tree;
@@ -40,6 +49,7 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     }
 
     /// Takes the portal's next messages. The signatures are of the hash that they lead to, so each is taken once, in order.
+    /// It runs no recipient's code, which could make a builder refuse the transaction, and so stop the queue.
     function deliver(Message[] calldata messages, bytes[3] calldata signatures) external nonReentrant {
         bytes32 hash = queueHash;
         for (uint256 i; i < messages.length; i++) hash = extend(hash, messages[i]);
@@ -59,9 +69,9 @@ contract Bridge is Attested, ReentrancyGuardTransient {
         }
     }
 
-    /// Tries a credit's delivery again, with all the caller's gas. Anyone may call it.
+    /// Pays a credit, with all the caller's gas. Anyone may call it.
     function retry(uint256 index) external nonReentrant {
-        this.pay(index, _takeCredit(index));
+        _pay(index, _takeCredit(index));
     }
 
     /// Turns a credit into a withdrawal to its depositor. The recipient may call it, or the depositor from any chain.
@@ -85,17 +95,8 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     /// It is external only so that it can fail alone.
     function pay(uint256 index, Message calldata message) external {
         require(msg.sender == address(this), NotAllowed());
-        uint256 chainId = Chains.id(message.chain);
-        if (message.token == COIN) {
-            Chains.callOn(chainId, message.to, message.amount, "");
-        } else {
-            try this.supplyOn(chainId, message.token) {}
-            catch {
-                Chains.callOn(chainId, CREATE2_FACTORY, 0, bytes.concat(abi.encode(message.token), type(Wrapped).creationCode));
-            }
-            Chains.callOn(chainId, wrapped(message.token), 0, abi.encodeCall(Wrapped.mint, (message.to, message.amount, message.data)));
-        }
-        emit Delivered(index);
+        require(message.token != COIN || !_hasCode(Chains.id(message.chain), message.to), NotAllowed());
+        _pay(index, message);
     }
 
     function wrapped(address token) public pure returns (address) {
@@ -116,6 +117,32 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     function prove(uint256 index, uint256 count) external view returns (Withdrawal memory, bytes32[] memory) {
         require(index < count && count <= tree.count, BadArgument());
         return (withdrawals[index], tree.proof(index, count));
+    }
+
+    function _pay(uint256 index, Message memory message) private {
+        uint256 chainId = Chains.id(message.chain);
+        if (message.token == COIN) {
+            Chains.callOn(chainId, message.to, message.amount, "");
+        } else {
+            try this.supplyOn(chainId, message.token) {}
+            catch {
+                Chains.callOn(chainId, CREATE2_FACTORY, 0, bytes.concat(abi.encode(message.token), type(Wrapped).creationCode));
+            }
+            Chains.callOn(chainId, wrapped(message.token), 0, abi.encodeCall(Wrapped.mint, (message.to, message.amount, message.data)));
+        }
+        emit Delivered(index);
+    }
+
+    function _hasCode(uint256 chainId, address account) private returns (bool) {
+        if (chainId == block.chainid) return account.code.length > 0;
+        address probe = Create2.computeAddress(0, keccak256(type(CodeProbe).creationCode), CREATE2_FACTORY);
+        bytes memory question = abi.encodeCall(CodeProbe.hasCode, (account));
+        try Chains.SYSTEM.readOn(chainId, probe, question) returns (bytes memory answer) {
+            return abi.decode(answer, (bool));
+        } catch {
+            Chains.callOn(chainId, CREATE2_FACTORY, 0, bytes.concat(bytes32(0), type(CodeProbe).creationCode));
+            return abi.decode(Chains.readOn(chainId, probe, question), (bool));
+        }
     }
 
     function _takeCredit(uint256 index) private returns (Message memory credit) {

@@ -68,7 +68,11 @@ contract Invariants is Fixture {
     }
 
     function stepDeliver(uint256 seed) external step {
+        // It would take a payment, so it stays empty only if its code is not run.
+        refuser.setOpen(true);
         succeeds(BRIDGE, delivery(Math.min(messages.length, bridge.delivered() + 1 + draw(seed, "count", 6))));
+        require(address(refuser).balance == 0, "a delivery ran its recipient's code");
+        refuser.setOpen(false);
         for (uint256 i; i < messages.length; i++) assert(creditOf(i) == 0 || messages[i].to == address(refuser));
     }
 

@@ -75,7 +75,9 @@ sol! {
         function summary() returns (uint64 delivered, bytes32 queue_hash, uint64 withdrawals, bytes32 withdrawal_root);
         function prove(uint256 index, uint256 count) returns (Withdrawal withdrawal, bytes32[] proof);
         function wrapped(address token) returns (address);
+        function credits(uint256 index) returns (uint8 chain, address token, address from, address to, uint128 amount);
 
+        function retry(uint256 index);
         function deliver(Message[] messages, bytes[3] signatures);
         function withdraw(address token, uint256 amount, address to);
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     BRIDGE, Error, HOME, Key, Node, Result,
-    abi::{Bridge, Checkpoint, Message, Portal},
+    abi::{Bridge, Checkpoint, Message, Portal, declaration},
     rpc::{Receipt, calling},
 };
 use alloy_consensus::TxEip1559;
@@ -12,7 +12,7 @@ use alloy_sol_types::{SolCall, SolConstructor, SolEvent};
 use flotilla_protocol::{Chain, Params, RecordHash, Slot};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, path::PathBuf};
 
 /// One request for logs stays within what hosted nodes allow.
 const BLOCKS_AT_ONCE: u64 = 500;
@@ -39,23 +39,26 @@ pub struct Terms {
     pub genesis_coin: U256,
 }
 
-/// Takes both contracts' creation code. Gives the portal's address, and the code that creates its bridge at genesis.
-pub fn deploy(
+/// Takes both contracts' creation code. `record` gets the portal's address, and the code that creates its bridge at
+/// genesis. Until it has succeeded, another call with the same outbox goes on with the same portal.
+pub fn deploy<T, E: From<Error>>(
     ethereum: &Node,
     key: &Key,
     terms: Terms,
     [portal_code, bridge_code]: [Bytes; 2],
-) -> Result<(Address, Bytes)> {
+    record: impl FnOnce(Address, Bytes) -> Result<T, E>,
+) -> Result<T, E> {
     let Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin } = terms;
     let ethereum_chain_id = ethereum.request("eth_chainId", json!([]))?;
     let arguments =
         Portal::constructorCall { owner, attesters, chains, delay: U256::from(delay_s), daily_cap };
     let input = [&portal_code[..], &arguments.abi_encode()].concat().into();
-    let receipt = ethereum
-        .send(key, TxEip1559 { to: TxKind::Create, value: genesis_coin, input, ..TxEip1559::default() })?;
-    let portal = receipt.contract_address.ok_or(Error::Reverted(receipt.transaction_hash))?;
-    let arguments = Bridge::constructorCall { ethereum_chain_id, portal, attesters };
-    Ok((portal, [&bridge_code[..], &arguments.abi_encode()].concat().into()))
+    let creation = TxEip1559 { to: TxKind::Create, value: genesis_coin, input, ..TxEip1559::default() };
+    ethereum.send_then(key, creation, |receipt| {
+        let portal = receipt.contract_address.ok_or(Error::Reverted(receipt.transaction_hash))?;
+        let arguments = Bridge::constructorCall { ethereum_chain_id, portal, attesters };
+        record(portal, [&bridge_code[..], &arguments.abi_encode()].concat().into())
+    })
 }
 
 pub struct Deployment {
@@ -77,6 +80,11 @@ impl Deployment {
         }
     }
 
+    /// For a user's transactions, which must not be made twice. See [`Node::with_outbox`].
+    pub fn with_outbox(self, outbox: PathBuf) -> Self {
+        Self { ethereum: self.ethereum.with_outbox(Some(outbox)), ..self }
+    }
+
     /// The hash of the empty queue, which the bridge's storage has at genesis.
     pub fn id(&self) -> Result<B256> {
         self.portal(Portal::idCall {})
@@ -95,17 +103,25 @@ impl Deployment {
         self.portal(Portal::isAttesterCall { signer })
     }
 
+    /// Fails if Ethereum's node is behind.
     pub fn is_frozen(&self) -> Result<bool> {
-        self.portal(Portal::isFrozenCall {})
+        self.ethereum.read(self.config.portal, &Portal::isFrozenCall {}, self.ethereum.present()?)
     }
 
+    /// Fails if Ethereum's node is behind. It names the block, so a balancer cannot pass the reads to one that is.
     pub fn checkpointed_record(&self) -> Result<Option<(Slot, RecordHash)>> {
-        let Checkpoint { slot, record_hash, .. } = self.last_checkpoint()?;
+        let Checkpoint { slot, record_hash, .. } = self.last_checkpoint_at(self.ethereum.present()?)?;
         Ok((slot > 0).then_some((slot, record_hash)))
     }
 
+    /// It may be out of date, so it is only for what the portal checks again.
     pub(crate) fn last_checkpoint(&self) -> Result<Checkpoint> {
-        self.portal(Portal::checkpointsCall { number: self.portal(Portal::lastCheckpointCall {})? })
+        self.last_checkpoint_at(Latest)
+    }
+
+    fn last_checkpoint_at(&self, at: BlockNumberOrTag) -> Result<Checkpoint> {
+        let number = self.ethereum.read(self.config.portal, &Portal::lastCheckpointCall {}, at)?;
+        self.ethereum.read(self.config.portal, &Portal::checkpointsCall { number }, at)
     }
 
     pub(crate) fn portal<C: SolCall>(&self, call: C) -> Result<C::Return> {
@@ -120,12 +136,19 @@ impl Deployment {
         self.ethereum.send(key, calling(self.config.portal, &call))
     }
 
+    /// It declares every chain, since a recipient's code could defeat an estimate.
+    pub(crate) fn send_to_bridge(&self, key: &Key, call: impl SolCall, gas_limit: u64) -> Result<Receipt> {
+        let params = self.params()?;
+        let access_list = declaration(params.all_chains(), params.chain_ids);
+        self.home.send(key, TxEip1559 { gas_limit, access_list, ..calling(BRIDGE, &call) })
+    }
+
     pub(crate) fn summary(&self, at: BlockNumberOrTag) -> Result<Bridge::summaryReturn> {
         self.home.read(BRIDGE, &Bridge::summaryCall {}, at)
     }
 
     pub(crate) fn chain(&self, chain: Chain) -> Node {
-        connect(&self.config, chain)
+        connect(&self.config, chain).with_outbox(self.ethereum.outbox.clone())
     }
 
     /// Only a gateway gives them.

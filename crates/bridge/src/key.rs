@@ -1,6 +1,6 @@
 //! A secp256k1 key.
 
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature};
 use flotilla_protocol::recover_signer;
@@ -30,8 +30,12 @@ impl Key {
         Signature::from_bytes_and_parity(&bytes, u8::from(parity) == 1)
     }
 
-    pub(crate) fn sign_transaction(&self, transaction: TxEip1559) -> Bytes {
+    pub(crate) fn signed(&self, transaction: TxEip1559) -> Signed<TxEip1559> {
         let signature = self.sign(transaction.signature_hash());
-        TxEnvelope::from(transaction.into_signed(signature)).encoded_2718().into()
+        transaction.into_signed(signature)
+    }
+
+    pub(crate) fn sign_transaction(&self, transaction: TxEip1559) -> Bytes {
+        TxEnvelope::from(self.signed(transaction)).encoded_2718().into()
     }
 }

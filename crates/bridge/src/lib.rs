@@ -1,15 +1,17 @@
-//! The programs around `contracts/bridge`. They speak only public JSON-RPC, and keep no state of their own, so each
-//! can be killed at any time.
+//! The programs around `contracts/bridge`. They speak only public JSON-RPC, and each can be killed at any time.
 
 mod abi;
 mod attester;
+mod credits;
 mod deployment;
 mod escape;
 mod exit;
 mod key;
+mod outbox;
 mod quorum;
 mod relayer;
 mod rpc;
+mod send;
 mod user;
 
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
@@ -32,8 +34,24 @@ pub enum Error {
     Request { node: &'static str, request: String, cause: String },
     #[error("transaction {0} reverted")]
     Reverted(TxHash),
-    #[error("transaction {0} may still take effect, so look it up before you send another: {1}")]
+    #[error("transaction {0} may still take effect: {1}")]
     UnknownOutcome(TxHash, String),
+    #[error("transaction {0} will never run, since another has used its nonce. It is safe to send it again")]
+    Displaced(TxHash),
+    #[error(
+        "an earlier deployment, transaction {0}, may have paid for a portal. Finish it, with the same key and \
+         arguments. If you know that it can never run, remove outbox/deploy"
+    )]
+    OtherUnderWay(TxHash),
+    #[error("cannot keep the transaction in {path}: {1}", path = .0.display())]
+    Outbox(std::path::PathBuf, std::io::Error),
+    #[error("Ethereum's node is still syncing. Wait for it, or name another in bridge.json")]
+    Syncing,
+    #[error(
+        "Ethereum's node is behind: by this machine's clock, its newest block is {0} s old. Wait for it, or name \
+         another in bridge.json"
+    )]
+    Behind(u64),
     #[error("transaction {0} is not final: its state is {1}")]
     NotFinal(TxHash, String),
     #[error("transaction {0} sent nothing over the bridge")]

@@ -3,13 +3,12 @@
 //! Each attempt starts from what both sides show now, so it sends again whatever a reorg has dropped.
 
 use crate::{
-    BRIDGE, Deployment, Error, Key, Result,
-    abi::{Bridge, Checkpoint, Portal, declaration, queue_digest},
+    Deployment, Error, Key, Result,
+    abi::{Bridge, Checkpoint, Portal, queue_digest},
+    credits::Credits,
     exit,
     quorum::{QUORUM, agree, ask},
-    rpc::calling,
 };
-use alloy_consensus::TxEip1559;
 use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{B256, Bytes, TxHash};
 use alloy_sol_types::SolValue;
@@ -23,20 +22,30 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 /// The key pays for gas on Ethereum and on chain 1.
 pub fn relay(deployment: &Deployment, key: &Key) -> ! {
-    let relayer = Relayer { deployment, key };
+    let relayer = &Relayer { deployment, key };
     thread::scope(|scope| {
-        scope.spawn(|| repeat("deliver", || relayer.deliver()));
-        repeat("post a checkpoint", || relayer.checkpoint())
+        // These two share the key's nonces on chain 1. Credits wait, since only messages have a deadline.
+        let mut credits = Credits::default();
+        scope.spawn(move || {
+            repeat(|| {
+                did("deliver", relayer.deliver()) || did("pay a credit", credits.pay_next(deployment, key))
+            })
+        });
+        repeat(|| did("post a checkpoint", relayer.checkpoint()))
     })
 }
 
 /// `attempt` says whether it did anything.
-fn repeat(duty: &str, attempt: impl Fn() -> Result<bool>) -> ! {
+fn repeat(mut attempt: impl FnMut() -> bool) -> ! {
     loop {
-        if !attempt().inspect_err(|error| tracing::warn!(%error, "cannot {duty}")).unwrap_or(false) {
+        if !attempt() {
             thread::sleep(PAUSE);
         }
     }
+}
+
+fn did(duty: &str, outcome: Result<bool>) -> bool {
+    outcome.inspect_err(|error| tracing::warn!(%error, "cannot {duty}")).unwrap_or(false)
 }
 
 struct Relayer<'a> {
@@ -58,7 +67,7 @@ impl Relayer<'_> {
         let next = self.deployment.summary(Latest)?.delivered;
         let end = self.deployment.finalized_portal(Portal::queueLengthCall {})?.min(next + BATCH);
         if next < end {
-            // A busy builder refuses slow transactions first, and recipients' code can make a batch slow.
+            // A busy builder refuses slow transactions first, and a bridge of 0.4.0 runs recipients' code in a batch.
             self.deliver_batch(next..end).or_else(|error| match end - next {
                 1 => Err(error),
                 _ => self.deliver_batch(next..next + 1),
@@ -70,14 +79,8 @@ impl Relayer<'_> {
     fn deliver_batch(&self, indexes: Range<u64>) -> Result<()> {
         let digest = |hash: &[u8]| hash.try_into().ok().map(queue_digest);
         let (_, signatures) = self.attested(&format!("queue/{}", indexes.end), digest)?;
-        let (messages, params) = (self.deployment.messages(indexes.clone())?, self.deployment.params()?);
-        // A recipient's code could defeat an estimate, of the gas or of the chains.
-        let delivery = TxEip1559 {
-            gas_limit: TX_GAS_CAP,
-            access_list: declaration(params.all_chains(), params.chain_ids),
-            ..calling(BRIDGE, &Bridge::deliverCall { messages, signatures })
-        };
-        self.deployment.home.send(self.key, delivery)?;
+        let messages = self.deployment.messages(indexes.clone())?;
+        self.deployment.send_to_bridge(self.key, Bridge::deliverCall { messages, signatures }, TX_GAS_CAP)?;
         tracing::info!(?indexes, "delivered");
         Ok(())
     }

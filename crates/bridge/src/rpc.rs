@@ -1,25 +1,29 @@
 //! A JSON-RPC client, for Ethereum or one of Flotilla's chains.
 
-use crate::{Error, Key, Result, abi::Portal::PortalErrors};
+use crate::{Error, Result, abi::Portal::PortalErrors};
 use alloy_consensus::TxEip1559;
 use alloy_eips::BlockNumberOrTag;
-use alloy_primitives::{Address, B256, Bytes, Log, TxHash, U64, U128, keccak256};
+use alloy_primitives::{Address, B256, Bytes, Log, TxHash, U64};
 use alloy_sol_types::{SolCall, SolEvent};
 use flotilla_protocol::Account;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use std::{fmt::Display, thread, time::Duration};
+use std::{
+    fmt::Display,
+    path::PathBuf,
+    time::{Duration, UNIX_EPOCH},
+};
 use ureq::tls::{RootCerts, TlsConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A node can lose sight of a transaction for a few polls while it is mined.
-const MOST_MISSES: u8 = 12;
+/// Five of Ethereum's slots.
+const OLDEST_HEAD_S: u64 = 60;
 
 pub struct Node {
     name: &'static str,
     url: String,
     agent: ureq::Agent,
+    pub(crate) outbox: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -27,7 +31,7 @@ pub struct Node {
 pub(crate) struct Receipt {
     pub transaction_hash: TxHash,
     pub contract_address: Option<Address>,
-    status: U64,
+    pub status: U64,
     logs: Vec<Log>,
 }
 
@@ -61,7 +65,12 @@ pub(crate) fn calling(contract: Address, call: &impl SolCall) -> TxEip1559 {
 
 impl Node {
     pub fn new(name: &'static str, url: String) -> Self {
-        Self { name, url, agent: agent() }
+        Self { name, url, agent: agent(), outbox: None }
+    }
+
+    /// Keeps each transaction in this folder from before it leaves until its outcome is known.
+    pub fn with_outbox(self, outbox: Option<PathBuf>) -> Self {
+        Self { outbox, ..self }
     }
 
     fn failure(&self, request: &str, cause: impl Display) -> Error {
@@ -104,47 +113,19 @@ impl Node {
         self.request("flotilla_getSlot", json!([at]))
     }
 
-    /// Fills in the chain, nonce and fees, and the gas if that is 0. Then sends it once, and waits for it to succeed.
-    pub(crate) fn send(&self, key: &Key, mut tx: TxEip1559) -> Result<Receipt> {
-        let fee = |method| self.request::<U128>(method, json!([])).map(|wei| wei.to::<u128>());
-        if tx.gas_limit == 0 {
-            let call = json!({
-                "from": key.address(), "to": tx.to, "value": tx.value, "data": tx.input, "accessList": tx.access_list,
-            });
-            // Another user's call may come first, and leave this one more slots to write.
-            tx.gas_limit = self.number("eth_estimateGas", json!([call]))?.saturating_mul(2);
+    /// The node's newest block, which is Ethereum's only if the node keeps up.
+    pub(crate) fn present(&self) -> Result<BlockNumberOrTag> {
+        #[derive(Deserialize)]
+        struct Head {
+            number: U64,
+            timestamp: U64,
         }
-        tx.chain_id = self.number("eth_chainId", json!([]))?;
-        tx.nonce = self.next_nonce(key.address())?;
-        tx.max_fee_per_gas = fee("eth_gasPrice")?.saturating_mul(3);
-        tx.max_priority_fee_per_gas = fee("eth_maxPriorityFeePerGas")?.min(tx.max_fee_per_gas);
-        let (nonce, raw) = (tx.nonce, key.sign_transaction(tx));
-        let hash = keccak256(&raw);
-        let sent = self.request::<TxHash>("eth_sendRawTransaction", json!([raw]));
-        match sent.and_then(|_| self.receipt(hash, key.address(), nonce)) {
-            Ok(Some(receipt)) if receipt.status.is_zero() => Err(Error::Reverted(hash)),
-            Ok(Some(receipt)) => Ok(receipt),
-            Ok(None) => Err(Error::UnknownOutcome(hash, "it is no longer pending".into())),
-            Err(error) => Err(Error::UnknownOutcome(hash, error.to_string())),
+        if self.request::<Value>("eth_syncing", json!([]))? != false {
+            return Err(Error::Syncing);
         }
-    }
-
-    fn next_nonce(&self, sender: Address) -> Result<u64> {
-        self.number("eth_getTransactionCount", json!([sender, "pending"]))
-    }
-
-    /// Waits for as long as it is pending. A reorg can drop it, or leave a gap before its nonce.
-    fn receipt(&self, hash: TxHash, sender: Address, nonce: u64) -> Result<Option<Receipt>> {
-        let mut misses = 0;
-        while misses < MOST_MISSES {
-            if let Some(receipt) = self.request("eth_getTransactionReceipt", json!([hash]))? {
-                return Ok(Some(receipt));
-            }
-            thread::sleep(POLL_INTERVAL);
-            let is_lost = self.request::<Value>("eth_getTransactionByHash", json!([hash]))?.is_null();
-            misses += u8::from(is_lost || self.next_nonce(sender)? <= nonce);
-        }
-        Ok(None)
+        let head: Head = self.request("eth_getBlockByNumber", json!(["latest", false]))?;
+        let age = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(head.timestamp.to());
+        if age > OLDEST_HEAD_S { Err(Error::Behind(age)) } else { Ok(head.number.to::<u64>().into()) }
     }
 }
 

@@ -31,7 +31,7 @@ impl Deployment {
         }
         if token == COIN {
             deposit.value = U256::from(amount);
-        } else {
+        } else if !self.ethereum.has_saved(key, &deposit)? {
             self.ethereum
                 .send(key, calling(token, &approveCall { spender: portal, amount: U256::from(amount) }))?;
         }

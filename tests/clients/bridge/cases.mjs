@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { cpSync, existsSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
@@ -12,7 +12,7 @@ import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { COIN, DIR, Refuser, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
+import { BINARY, COIN, DIR, Refuser, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
 
 const ETHER = parseEther("1");
 const first = connect(1, FAUCET);
@@ -29,6 +29,32 @@ async function wait(days) {
 /** @param {string} hash @param {string[]} flags */
 const claim = (hash, flags) =>
   eventually(() => flotilla("bridge", "claim", hash, ...flags).catch(({ stderr }) => assert.match(stderr, /is not final|no checkpoint/)));
+
+/** @param {string} dir @param {string} key @param {string} node */
+function deploying(dir, key, node, coin = 1000) {
+  const attesters = [1, 2, 3, 4, 5].flatMap((number) => ["--attester", `${toHex(number, { size: 20 })}=${config.attesters[0]}`]);
+  const terms = ["--owner", FAUCET.address, "--daily-cap", ETHER, "--genesis-coin", coin, "--chains", 2, ...attesters];
+  return ["bridge", "deploy", "--dir", dir, "--key", key, "--ethereum", node, "--gateway", GATEWAY, ...terms];
+}
+
+/**
+ * Kills a command as its transaction reaches the node, and gives that transaction, which the anvil has not seen.
+ * @param {import("node:test").TestContext} t @param {(node: string) => unknown[]} command @param {string} [price]
+ * @returns {Promise<string>}
+ */
+async function killedAsItSends(t, command, price) {
+  let raw = "";
+  const node = await faultyNode(t, (method, params) => {
+    if (method === "eth_gasPrice") return price;
+    if (method !== "eth_sendRawTransaction") return undefined;
+    [raw] = params;
+    return run.child.kill("SIGKILL");
+  });
+  /** @type {import("node:child_process").PromiseWithChild<unknown>} */
+  const run = promisify(execFile)(BINARY, command(node).map(String));
+  await assert.rejects(run, { signal: "SIGKILL" });
+  return raw;
+}
 
 test("the example deposits, trades across three chains and withdraws", async () => {
   const { stdout } = await promisify(execFile)(process.execPath, [join(import.meta.dirname, "../../../examples/bridge/main.mjs"), GATEWAY], { timeout: 600_000 });
@@ -77,8 +103,22 @@ test("no recipient's code holds up a batch", async () => {
     await eventually(() => attested(`queue/${index + 5n}`));
   });
   await allDelivered();
+  await eventually(() => balance(50, COIN, address));
   assert.deepEqual([await balance(50, COIN, address), await balance(5, COIN, address)], [9n, 9n]);
   for (const offset of [1n, 2n, 3n]) assert.equal((await bridge.read("credits", [index + offset]))[4], 9n);
+});
+
+test("a recipient that has code is paid in a transaction of its own", async () => {
+  for (const chain of [1, 6]) {
+    const to = (await connect(chain, FAUCET).sendTransactionSync({ data: "0x60015ff3" })).contractAddress ?? assert.fail();
+    const [index, fromBlock] = [await portal.read("queueLength"), await first.getBlockNumber()];
+    await deposit(COIN, 8n, chain, to);
+    /** @param {string} eventName */
+    const logged = async (eventName) => (await first.getContractEvents({ address: bridge.address, abi: bridge.abi, eventName, args: { index }, fromBlock }))[0];
+    const [paid, taken] = [await eventually(() => logged("Delivered")), await logged("Credited")];
+    assert.ok(taken && taken.transactionHash !== paid.transactionHash, "taking the message ran its code");
+    assert.equal(await balance(chain, COIN, to), 8n);
+  }
 });
 
 test("an exit that is ignored for a day stops checkpoints until it is served", async () => {
@@ -115,9 +155,7 @@ test("an exit that is ignored for a day stops checkpoints until it is served", a
 
 test("outside test networks, a genesis may have only the coin that its portal backs", async () => {
   const [{ address, file }, dir] = [await newKey(), join(DIR, "../planned")];
-  const attesters = [1, 2, 3, 4, 5].flatMap((number) => ["--attester", `${toHex(number, { size: 20 })}=${config.attesters[0]}`]);
-  const terms = ["--owner", address, "--daily-cap", ETHER, "--genesis-coin", 1000, "--chains", 2, ...attesters];
-  await flotilla("bridge", "deploy", "--dir", dir, "--key", file, "--ethereum", config.ethereum, "--gateway", GATEWAY, ...terms);
+  await flotilla(...deploying(dir, file, config.ethereum));
   const [machines, alloc] = [join(dir, "machines.toml"), join(dir, "alloc.json")];
   writeFileSync(machines, Array.from({ length: 16 }, (_, at) => `[[machine]]\nhost = "127.0.0.${at + 1}"\ncores = 4\nmemory_gib = 16\n`).join(""));
   /** @param {number} balance on each chain */
@@ -128,6 +166,44 @@ test("outside test networks, a genesis may have only the coin that its portal ba
   await assert.rejects(plan(501), /add up to 1002 wei, but the portal backs only 1000/);
   await assert.rejects(plan(1, 3), /deployed for --chains 2/);
   await plan(500);
+});
+
+test("a command pays once", async (t) => {
+  const { address, file, flags } = await newKey();
+  const sent = async () => Number(await anvil("eth_getTransactionCount", address, "pending"));
+  /** @param {string} dir */
+  const backing = (dir) => balance(0, COIN, JSON.parse(readFileSync(join(dir, "bridge.json"), "utf8")).portal);
+  /** @param {string} node */
+  const depositing = (node, amount = 5) => ["bridge", "deposit", "--chain", 2, "--amount", amount, "--ethereum", node, ...flags];
+
+  await t.test("though polls fail and the node loses its transaction", async (t) => {
+    const [dir, before, failing] = [join(DIR, "../flaky"), await sent(), new Set(["eth_sendRawTransaction", "eth_getTransactionReceipt"])];
+    await flotilla(...deploying(dir, file, await faultyNode(t, (method) => assert.ok(!failing.delete(method)))));
+    assert.deepEqual([await sent(), await backing(dir)], [before + 1, 1000n]);
+  });
+
+  await t.test("though it is killed and run again", async (t) => {
+    const [dir, before] = [join(DIR, "../killed"), await sent()];
+    await anvil("eth_sendRawTransaction", await killedAsItSends(t, (node) => deploying(dir, file, node)));
+    await assert.rejects(flotilla(...deploying(dir, file, config.ethereum, 999)), /an earlier deployment/);
+    await flotilla(...deploying(dir, file, config.ethereum));
+    await anvil("eth_sendRawTransaction", await killedAsItSends(t, depositing));
+    const message = await flotilla(...depositing(config.ethereum));
+    assert.deepEqual([await sent(), await backing(dir)], [before + 2, 1000n]);
+    assert.equal(Number(await flotilla(...depositing(config.ethereum))), Number(message) + 1);
+  });
+
+  await t.test("though fees rise, or another transaction takes its nonce", async (t) => {
+    const before = await sent();
+    await killedAsItSends(t, depositing, "0x0");
+    await flotilla(...depositing(config.ethereum));
+    await killedAsItSends(t, depositing);
+    await flotilla(...depositing(config.ethereum, 6));
+    await eventually(async () => Number(await anvil("eth_getTransactionCount", address, "finalized")) === before + 2);
+    await assert.rejects(flotilla(...depositing(config.ethereum)), /will never run/);
+    await flotilla(...depositing(config.ethereum));
+    assert.equal(await sent(), before + 3);
+  });
 });
 
 test("when the network ends", async (t) => {
@@ -154,6 +230,27 @@ test("when the network ends", async (t) => {
     cpSync(join(DIR, "bridge.json"), join(copy, "bridge.json"));
     await assert.rejects(flotilla("restore", "--dir", copy, "--force"), /lacks the bridge's last checkpoint/);
     assert.match(await flotilla("restore", "--dir", DIR, "--force"), /restored to slot/);
+  });
+
+  /** What one machine's restore does with this node. @param {string} node */
+  async function restoreWith(node) {
+    writeFileSync(join(DIR, "bridge.json"), JSON.stringify({ ...config, ethereum: node }));
+    return flotilla("restore", "--dir", DIR, "--name", "log-0").finally(() => writeFileSync(join(DIR, "bridge.json"), JSON.stringify(config)));
+  }
+
+  await t.test("restore believes no node that is behind", async (t) => {
+    const syncing = await faultyNode(t, (method) => (method === "eth_syncing" ? { highestBlock: "0xffffff" } : undefined));
+    await assert.rejects(restoreWith(syncing), /still syncing/);
+    const timestamp = toHex(Math.floor(Date.now() / 1000) - 600);
+    const stuck = await faultyNode(t, async (method, params) => (method === "eth_getBlockByNumber" ? { ...(await anvil(method, ...params)), timestamp } : undefined));
+    await assert.rejects(restoreWith(stuck), /node is behind/);
+  });
+
+  await t.test("no machine applies a plan once another history has a checkpoint", async (t) => {
+    assert.match(await restoreWith(config.ethereum), /restored to slot/);
+    const record = (await checkpoint())[4].slice(2);
+    const other = await faultyNode(t, async (method, params) => (method === "eth_call" ? (await anvil(method, ...params)).replace(record, "1".repeat(64)) : undefined));
+    await assert.rejects(restoreWith(other), /no node's data was changed/);
   });
 
   await t.test("users leave after seven days, with only a follower's help", async () => {

@@ -3,8 +3,11 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { promisify } from "node:util";
 import { createWalletClient, http, maxUint256, parseEther, publicActions, toHex, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
@@ -29,6 +32,26 @@ export async function anvil(method, ...params) {
   const { result, error } = await ask(config.ethereum, method, ...params);
   assert.equal(error, undefined);
   return result;
+}
+
+/**
+ * The URL of a node in front of the anvil, for one test. `rule` gives a result of its own, or nothing for the anvil's. If it
+ * throws, the node answers with HTTP 503.
+ * @param {import("node:test").TestContext} t @param {(method: string, params: any[]) => unknown} rule
+ */
+export async function faultyNode(t, rule) {
+  const server = createServer(async (request, response) => {
+    try {
+      const { method, params } = JSON.parse(await text(request));
+      const result = await rule(method, params);
+      response.end(JSON.stringify(result === undefined ? await ask(config.ethereum, method, ...params) : { result }));
+    } catch {
+      response.writeHead(503).end();
+    }
+  });
+  t.after(() => server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
 }
 
 /** @param {Hex} hash */

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `bridge.json` | the portal's address, and the URLs of Ethereum, a gateway and the attesters |
 //! | `bridge.hex` | the code that creates the bridge at genesis |
+//! | `outbox/` | the commands' transactions whose outcome is not known yet |
 //! | `bridge/` | the keys, data and processes of [`up --bridge`](local) |
 
 pub mod local;
@@ -32,6 +33,10 @@ fn config_file(dir: &ClusterDir) -> PathBuf {
 
 fn code_file(dir: &ClusterDir) -> PathBuf {
     dir.path().join("bridge.hex")
+}
+
+pub fn outbox(dir: &ClusterDir) -> PathBuf {
+    dir.path().join("outbox")
 }
 
 pub fn config(dir: &ClusterDir) -> Result<Config> {
@@ -81,9 +86,10 @@ pub fn deploy(
     let codes = [code("Portal.json")?, code("Bridge.json")?];
     // No ETH is spent unless the files can be written.
     files::write(&code_file(dir), "")?;
-    let (portal, code) = flotilla_bridge::deploy(ethereum, key, terms, codes)?;
-    files::write(&code_file(dir), code.to_string())?;
-    files::write_json(&config_file(dir), &place(portal)).map(|()| portal)
+    flotilla_bridge::deploy(ethereum, key, terms, codes, |portal, code| {
+        files::write(&code_file(dir), code.to_string())?;
+        files::write_json(&config_file(dir), &place(portal)).map(|()| portal)
+    })
 }
 
 /// Adds the bridge and its reserve to a genesis that is otherwise whole.

@@ -158,7 +158,7 @@ impl Signer {
     }
 
     fn open(&self) -> Result<(Deployment, Key)> {
-        Ok((Deployment::new(self.config()?), read_hex(&self.key)?))
+        Ok((Deployment::new(self.config()?).with_outbox(bridged::outbox(&self.dir)), read_hex(&self.key)?))
     }
 }
 
@@ -171,12 +171,22 @@ impl Transfer {
 
 pub fn run(args: Args) -> Result<()> {
     local::end_with_parent()?;
+    dispatch(args).map_err(|error| match error.downcast_ref() {
+        Some(flotilla_bridge::Error::UnknownOutcome(..)) => {
+            error.context("run the same command again to finish this, which does not pay twice")
+        }
+        _ => error,
+    })
+}
+
+fn dispatch(args: Args) -> Result<()> {
     match args {
         Args::Deploy(args) => deploy(args)?,
         Args::Attest(args) => crate::block_on(attest(args))?,
         Args::Anvil { dir, port } => bridged::local::become_anvil(&dir, port)?,
         Args::Relay(signer) => {
-            let (deployment, key) = signer.open()?;
+            // It needs no outbox, since the contracts take nothing of a relayer's twice.
+            let (deployment, key) = (Deployment::new(signer.config()?), read_hex(&signer.key)?);
             super::node::start_logging();
             flotilla_bridge::relay(&deployment, &key)
         }
@@ -235,7 +245,7 @@ fn deploy(
     let (addresses, urls): (Vec<_>, Vec<_>) = attester.into_iter().unzip();
     let attesters = addresses.as_slice().try_into().ok().context("give --attester five times")?;
     let terms = Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin };
-    let node = Node::new("Ethereum", ethereum.clone());
+    let node = Node::new("Ethereum", ethereum.clone()).with_outbox(Some(bridged::outbox(&signer.dir)));
     let place = |portal| Config { portal, ethereum, gateway, attesters: urls };
     println!("{}", bridged::deploy(&signer.dir, &node, &read_hex(&signer.key)?, terms, place)?);
     eprintln!(

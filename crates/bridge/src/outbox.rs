@@ -1,0 +1,76 @@
+//! Transactions that may have left, and whose outcome is not known yet.
+//!
+//! Each has a file, with a line of hex for every version that was signed. All versions have one nonce.
+
+use crate::{Error, Result};
+use alloy_consensus::{Signed, TxEip1559};
+use alloy_eips::{Decodable2718, Encodable2718};
+use alloy_primitives::hex;
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+pub(crate) struct Entry {
+    /// `None` if it is kept in memory alone.
+    file: Option<(PathBuf, File)>,
+    /// Oldest first.
+    versions: Vec<Signed<TxEip1559>>,
+}
+
+impl Entry {
+    /// Fails while another process has it open.
+    pub fn open(outbox: Option<&Path>, name: &str) -> Result<Self> {
+        let Some(outbox) = outbox else { return Ok(Self { file: None, versions: Vec::new() }) };
+        let path = outbox.join(name);
+        let open = || -> io::Result<Self> {
+            fs::create_dir_all(outbox)?;
+            let file = File::options().read(true).append(true).create(true).open(&path)?;
+            file.try_lock()?;
+            for folder in outbox.canonicalize()?.ancestors().take(2) {
+                File::open(folder)?.sync_all()?;
+            }
+            // A line that was cut short never left.
+            let text = io::read_to_string(&file)?;
+            let whole = &text[..text.rfind('\n').map_or(0, |last| last + 1)];
+            file.set_len(whole.len() as u64)?;
+            let decode = |line| Signed::decode_2718_exact(&hex::decode(line).ok()?).ok();
+            let versions = whole.lines().map(decode).collect::<Option<_>>();
+            Ok(Self {
+                versions: versions.ok_or(io::ErrorKind::InvalidData)?,
+                file: Some((path.clone(), file)),
+            })
+        };
+        open().map_err(|cause| Error::Outbox(path.clone(), cause))
+    }
+
+    pub fn versions(&self) -> &[Signed<TxEip1559>] {
+        &self.versions
+    }
+
+    pub fn add(&mut self, version: Signed<TxEip1559>) -> Result<()> {
+        if let Some((path, file)) = &mut self.file {
+            let saved = writeln!(file, "{}", hex::encode_prefixed(version.encoded_2718()));
+            saved.and_then(|()| file.sync_all()).map_err(|cause| Error::Outbox(path.clone(), cause))?;
+        }
+        self.versions.push(version);
+        Ok(())
+    }
+
+    /// Its outcome is known, so the same command now means another transaction.
+    pub fn close(mut self) -> Result<()> {
+        let Some((path, _lock)) = self.file.take() else { return Ok(()) };
+        let removed = fs::remove_file(&path).and_then(|()| File::open(path.with_file_name("."))?.sync_all());
+        removed.map_err(|cause| Error::Outbox(path, cause))
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        if let Some((path, _)) = self.file.as_ref().filter(|_| self.versions.is_empty()) {
+            // An empty file that stays does no harm.
+            _ = fs::remove_file(path);
+        }
+    }
+}
