@@ -158,3 +158,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [What independent checks left open](checks-of-right-answers.md)
 - [What the ordered redo and the other fixes cost together](cost-of-right-answers.md)
 - [Shortening CI](ci.md)
+- [Checks that were put back](restored-checks.md)

@@ -324,3 +324,21 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N431: with a fee recipient, every send waited for a redo](N431-fee-recipient-blocks-passing.md)
 - [N432: needless repairs held up the one that finality needed](N432-repairs-wait-for-builders.md)
 - [A restore refused chain nodes that had stopped at different slots](K4-chain-nodes-at-different-slots.md)
+- [N507: an outage made `restore` set old records aside](N507-unreadable-records-strand-older-ones.md)
+- [N508: the manual's clean-up broke later restores](N508-tidying-breaks-restore.md)
+- [N520: one large block stopped every follower and attester](N520-large-block-stops-followers.md)
+- [N521: one deposit stopped the queue](N521-one-deposit-stops-all.md)
+- [N522: one failed poll stranded the genesis ETH](N522-deploy-strands-genesis-coin.md)
+- [N523: `restore` believed a syncing Ethereum node](N523-restore-believes-a-lagging-node.md)
+- [N532: under a read quota, one large record stopped a follower](N532-quota-stops-follower.md)
+- [N540: the log cursor skipped and repeated final logs](N540-log-cursor-skips.md)
+- [N541: the package called an aborted send refused](N541-aborted-send-called-refused.md)
+- [N546: one send over `fallback` asked two wallets](N546-wallet-asked-twice.md)
+- [N547: `UnknownOutcomeError` could lack `raw`](N547-unknown-outcome-without-raw.md)
+- [N548: a damaged or copied follower was ready with wrong answers](N548-follower-store-has-holes.md)
+- [N549: a follower removed logs with no reorg](N549-follower-removes-standing-logs.md)
+- [N590: looking for sums took gigabytes](N590-sums-without-a-budget.md)
+- [N600: a follower that was killed at its first start never started again](N600-follower-killed-at-first-start.md)
+- [N610: a stop can leave a gap in the archive (open)](N610-stop-leaves-a-gap.md)
+- [N611: a wallet's sweep reverts or runs code (open)](N611-wallet-sweep.md)
+- [N612: `eth_simulateV1` overfills a block (open)](N612-simulation-overfills-a-block.md)
