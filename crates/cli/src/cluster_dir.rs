@@ -16,7 +16,7 @@ use crate::{files, local::LOOPBACK};
 use alloy_primitives::B256;
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
-use flotilla_net::{Identity, Network, Revocations};
+use flotilla_net::{Authority, Caller, Identity, Network, OPERATOR, Revocations};
 use flotilla_protocol::{
     cluster::{CONFIG_VERSION, Cluster},
     codec,
@@ -88,6 +88,10 @@ impl ClusterDir {
         self.path.join("keys")
     }
 
+    fn key_file(&self, node: &str) -> PathBuf {
+        self.keys().join(format!("{node}.pem"))
+    }
+
     pub fn revocations_file(&self) -> PathBuf {
         self.path.join(REVOCATIONS_FILE)
     }
@@ -119,7 +123,15 @@ impl ClusterDir {
 
     /// A node's key stays here when the node is removed from the config.
     pub fn holds_key_of(&self, node: &str) -> bool {
-        self.keys().join(format!("{node}.pem")).exists()
+        self.key_file(node).exists()
+    }
+
+    /// Whether some node has had this name. `remove` revokes it, which outlasts the key's file and its authority.
+    pub fn used_names(&self) -> Result<impl Fn(&str) -> bool> {
+        let revoked = read_revocations(&self.revocations_file())?;
+        Ok(move |name: &str| {
+            self.holds_key_of(name) || revoked.0.keys().any(|listed| listed.split('@').next() == Some(name))
+        })
     }
 
     pub fn create(
@@ -163,6 +175,20 @@ impl ClusterDir {
             )?;
         } else {
             flotilla_net::write_keys(&self.keys(), cluster)?;
+        }
+        self.save_config(cluster)
+    }
+
+    /// Writes the config, and keys only for its nodes from `first` on. An older node's may be absent because it is revoked.
+    pub fn save_added(&self, cluster: &Cluster, first: usize) -> Result<()> {
+        cluster.validate()?;
+        let (old, added) = cluster.nodes.split_at(first);
+        if let Some(newcomer) = added.first() {
+            let holders = old.iter().map(|node| &*node.name).chain([OPERATOR]);
+            let authority = Authority::load(&self.keys(), holders, &newcomer.name)?;
+            for node in added {
+                files::write(&self.key_file(&node.name), authority.issue(&Caller::node(node))?)?;
+            }
         }
         self.save_config(cluster)
     }

@@ -23,7 +23,7 @@ pub struct Args {
     /// Where final records go: an s3:// or file:// URL that every log node can reach. Give two, and each is mended from the other. Outside test networks, a lone directory needs ?redundant=true
     #[arg(long, value_name = "URL")]
     archive: Vec<String>,
-    /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two
+    /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two. With neither, make every key that DIR lacks, even a revoked node's
     #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding"])]
     add: bool,
     /// This many gateways follow whole frames and serve reads. The rest only send, and pass reads on to them
@@ -38,6 +38,7 @@ pub struct Args {
 pub async fn run(
     Args { machines, dir, port, archive, add, full_gateways, sharding, origin }: Args,
 ) -> Result<()> {
+    let only_makes_keys = machines.is_none() && archive.is_empty();
     let mut machines = machines.as_deref().map(layout::read_machines).transpose()?.unwrap_or_default();
     if add {
         let mut cluster = dir.cluster()?;
@@ -45,10 +46,10 @@ pub async fn run(
             machines.is_empty() || dir.holds_keys(),
             "the cluster's keys/ is missing, and new nodes need keys from its authority.pem"
         );
-        let first = cluster.nodes.len();
+        let (first, was_used) = (cluster.nodes.len(), dir.used_names()?);
         for machine in &machines {
             ensure!(!machine.roles.is_empty(), "give {} its `roles`", machine.host);
-            layout::add_nodes(&mut cluster.nodes, machine, |name| dir.holds_key_of(name));
+            layout::add_nodes(&mut cluster.nodes, machine, &was_used);
         }
         check_zones(&cluster.nodes)?;
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
@@ -62,7 +63,11 @@ pub async fn run(
             archives::identify_reachable(&mut cluster.archives[kept..]).await?;
             archives::check_pair(&cluster).await?;
         }
-        dir.save(&cluster)?;
+        if only_makes_keys {
+            make_missing_keys(&dir, &cluster)?;
+        } else {
+            dir.save_added(&cluster, first)?;
+        }
         if adds_archive {
             eprintln!("Copy config.toml to every machine, and restart the log's nodes one at a time.");
         }
@@ -83,6 +88,19 @@ pub async fn run(
         blueprint.create(&dir, nodes, urls)?;
     }
     print_plan(&dir.cluster()?);
+    Ok(())
+}
+
+fn make_missing_keys(dir: &ClusterDir, cluster: &Cluster) -> Result<()> {
+    let was_used = dir.used_names()?;
+    let keyless = cluster.nodes.iter().map(|node| &node.name).filter(|name| !dir.holds_key_of(name));
+    let revoked = Vec::from_iter(keyless.filter(|name| was_used(name)));
+    dir.save(cluster)?;
+    for name in revoked {
+        eprintln!(
+            "{name} was once revoked, and has a working key again. To keep it out, delete keys/{name}.pem."
+        );
+    }
     Ok(())
 }
 

@@ -263,3 +263,22 @@ fn the_manual_and_the_service_unit_start_a_node_alike() {
     let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/")).unwrap();
     assert_eq!(printed("flotilla node ").trim(), command.replace("%i", "chain-0"));
 }
+
+#[test]
+fn adding_gives_no_key_to_a_revoked_node_and_no_name_of_a_removed_one() {
+    let plan = Plan::new();
+    exits(0, &mut plan.first(&["--chains", "2"]));
+    exits(0, &mut plan.command(&[14], "'verifier', 'verifier'", &["--add"]));
+    let key = |name: &str| plan.path("net").join(format!("keys/{name}.pem"));
+    // Each node's key is kept only on its machine.
+    plan.config().nodes.iter().for_each(|node| fs::remove_file(key(&node.name)).unwrap());
+    plan.edit(|config| config.nodes.retain(|node| !["verifier-3", "verifier-4"].contains(&&*node.name)));
+    let revoked = r#"{"gateway-1": 1, "verifier-3": 1, "verifier-4@0123456789abcdef": 1}"#;
+    fs::write(plan.path("net").join("revoked.json"), revoked).unwrap();
+
+    exits(0, &mut plan.command(&[15], "'verifier'", &["--add"]));
+    let url = format!("file://{}?redundant=true", plan.path("elsewhere").display());
+    exits(0, flotilla(&["plan", "--add", "--archive", &url, "--dir"]).arg(plan.path("net")));
+    let names = plan.config().nodes.into_iter().map(|node| node.name);
+    assert_eq!(Vec::from_iter(names.filter(|name| key(name).exists())), ["verifier-5"]);
+}

@@ -23,7 +23,7 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
             event => {
                 event.check_rules()?;
                 if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
-                    mirror.inherit(Inherited::default(), redo.clone(), *redo_cursor);
+                    mirror.inherit(Inherited::unread(), redo.clone(), *redo_cursor);
                 }
                 mirror.observe(&event);
                 sender.observe(&event);

@@ -3,8 +3,11 @@
 //! Each revoked receipt is counted in exactly one place: in the `revisions` of an entry, by one listing among
 //! a part's `dropped`, or here, until a new frame deals with its place and takes the count over.
 
-use super::OwedNonces;
-use alloy_primitives::{TxHash, map::B256Map};
+use super::{Ledger, OwedNonces};
+use alloy_primitives::{
+    TxHash, keccak256,
+    map::{B256Map, B256Set},
+};
 use flotilla_protocol::{
     Chain, ChainIds, ChainSet, EncodedPart, FrameHash, Outline, Places, Redo, RedoSource,
 };
@@ -28,12 +31,15 @@ pub struct Mention {
 pub struct Inherited {
     mentions: B256Map<Vec<Mention>>,
     pub parts: Vec<(Chain, EncodedPart)>,
+    is_unread: bool,
 }
 
 /// An unfinished redo.
 pub(super) struct Owed {
     /// By an abandoned frame and a place in it: the places in the redo of the run that starts there.
     runs: BTreeMap<(FrameHash, u64), Range<u64>>,
+    /// The transactions that it runs first, which have had no receipt.
+    competing: B256Set,
     total: u64,
     cursor: u64,
     /// The start and the end of each run of places that was dealt with ahead of the cursor.
@@ -49,7 +55,20 @@ impl Mention {
     }
 }
 
+impl Ledger {
+    /// Whether an unfinished redo may execute the transaction.
+    pub fn may_redo(&self, hash: &TxHash) -> bool {
+        let may_owe = |owed: &Owed| self.inherited.is_unread || owed.competing.contains(hash);
+        self.owed.as_ref().is_some_and(may_owe) || self.awaits_redo(hash)
+    }
+}
+
 impl Inherited {
+    /// For a gateway that reads no frames. They may hold any transaction.
+    pub fn unread() -> Self {
+        Self { is_unread: true, ..Self::default() }
+    }
+
     /// Frames may come in any order.
     pub fn add(&mut self, frame: FrameHash, parts: &[Outline]) {
         let mut entries = B256Map::default();
@@ -82,8 +101,13 @@ impl Owed {
             _ => None,
         };
         let (runs, total) = (redo.placed().filter_map(run).collect(), redo.transactions());
+        let competitor = |(_, source): (_, &RedoSource)| match source {
+            RedoSource::Competing(raw) => Some(keccak256(raw)),
+            _ => None,
+        };
         Self {
             runs,
+            competing: redo.placed().filter_map(competitor).collect(),
             total,
             cursor,
             ahead: BTreeMap::new(),

@@ -23,6 +23,9 @@ use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
+/// Half of the time in which a refusal is promised.
+const BRIEF_SEARCH: Duration = Duration::from_millis(500);
+
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct SendOptions {
@@ -63,20 +66,39 @@ impl Api {
             }
         };
         let transaction = self.decode(url, raw)?;
-        let (hash, terms) =
-            (transaction.hash, Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) });
+        let (home, hash) = (transaction.home, transaction.hash);
+        let terms = Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) };
         let fail = move |failure| self.fail(Method::Sync, hash, failure);
         let entry = match self.sender().has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
-            false => self.send_for_entry(connection, transaction, terms).map_err(fail)?.right_future(),
+            false => ready(self.send_for_entry(connection, transaction, terms)).try_flatten().right_future(),
         };
-        Ok(timeout(wait, entry).then(move |entry| match entry.unwrap_or_else(|_| Err(timed_out(wait))) {
-            Ok(entry) => self
-                .render_receipt(connection, entry.clone())
-                .map_err(move |error| fail(not_found_out(error)))
-                .left_future(),
-            Err(failure) => ready(Err(fail(failure))).right_future(),
-        }))
+        Ok(timeout(wait, entry)
+            .unwrap_or_else(move |_| Err(timed_out(wait)))
+            .or_else(move |failure| self.find_despite(connection, home, hash, failure))
+            .and_then(move |entry| self.render_receipt(connection, entry).map_err(not_found_out))
+            .map_err(fail))
+    }
+
+    /// Every failure passes here before its verdict. Gives the entry if the refused bytes turn out to have executed.
+    fn find_despite<'a>(
+        &'a self,
+        connection: &'a Connection,
+        home: Chain,
+        hash: TxHash,
+        failure: Failure,
+    ) -> impl Future<Output = Result<Placed, Failure>> + use<'a> {
+        let turn = if let Failure::Refused(refusal) = &failure {
+            self.sender().turn_to_search(refusal)
+        } else {
+            None
+        };
+        let Some(turn) = turn else { return ready(Err(failure)).left_future() };
+        let search = async move {
+            let (_turn, found) = (turn, timeout(BRIEF_SEARCH, self.find(connection, home, hash)).await);
+            if let Ok(Ok(Some(entry))) = found { Ok(entry) } else { Err(failure) }
+        };
+        Box::pin(search).right_future()
     }
 
     async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {
@@ -88,9 +110,10 @@ impl Api {
     async fn find(
         &self,
         connection: &Connection,
-        transaction: &Transaction,
+        home: Chain,
+        hash: TxHash,
     ) -> Result<Option<Placed>, Failure> {
-        let (sender, home, hash) = (self.sender().clone(), transaction.home, transaction.hash);
+        let sender = self.sender().clone();
         look_up(connection, async move { sender.find_current(home, hash).await }, bytes_of)
             .await
             .map_err(not_found_out)
@@ -102,7 +125,7 @@ impl Api {
         transaction: Transaction,
         terms: Terms,
     ) -> Result<Placed, Failure> {
-        match self.find(connection, &transaction).await? {
+        match self.find(connection, transaction.home, transaction.hash).await? {
             Some(entry) => Ok(entry),
             None => self.send_for_entry(connection, transaction, terms)?.await,
         }
@@ -143,12 +166,21 @@ impl Api {
     ) -> Reply {
         params.at_most(1)?;
         let transaction = self.decode(url, params.required(0)?)?;
-        let (hash, wait) = (transaction.hash, limits::SEND_TIMEOUT);
+        let (home, hash, wait) = (transaction.home, transaction.hash, limits::SEND_TIMEOUT);
         let is_new = timeout(wait, self.commit_if_new(connection, transaction, refusal)).await;
         match is_new.unwrap_or_else(|_| Err(timed_out(wait))) {
             Ok(true) => Ok(Json::of(&hash)),
-            Ok(false) => Err(RpcError::AlreadyKnown),
-            Err(failure) => Err(self.fail(Method::Plain, hash, failure)),
+            Ok(false) => {
+                // What is known can be looked up, which takes its signer.
+                if self.sender().home_of(&hash).is_some() && self.sender().get(&hash).is_none() {
+                    self.sender().await_signers().await;
+                }
+                Err(RpcError::AlreadyKnown)
+            }
+            Err(failure) => Err(match self.find_despite(connection, home, hash, failure).await {
+                Ok(_) => RpcError::AlreadyKnown,
+                Err(failure) => self.fail(Method::Plain, hash, failure),
+            }),
         }
     }
 
@@ -189,10 +221,10 @@ impl Api {
 
     fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {
         let in_ledger = self.mirror.ledger().ok().and_then(|ledger| {
-            let revoked = || ledger.awaits_redo(&hash).then_some(Known::Unsettled);
+            let redone = || ledger.may_redo(&hash).then_some(Known::Unsettled);
             // A gateway that is behind may hold a receipt that is long revoked.
             let executed = if self.sender().is_current() { Known::Executed } else { Known::Unsettled };
-            ledger.executed(&hash).map(|_| executed).or_else(revoked)
+            ledger.executed(&hash).map(|_| executed).or_else(redone)
         });
         let earlier = || if self.sender().may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
         verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier))

@@ -1,6 +1,9 @@
 //! The answer to a send that gets no receipt. Every one is chosen here, from what the gateway knows. No I/O.
 
-use crate::{error::RpcError, send::Outcome};
+use crate::{
+    error::RpcError,
+    send::{Outcome, Search},
+};
 use alloy_primitives::TxHash;
 use flotilla_protocol::Refusal;
 
@@ -18,8 +21,7 @@ pub enum Known {
     Nothing,
     /// It had a receipt here, or was left with a builder. It may have been dropped since, or never have run.
     Earlier,
-    /// It had a receipt that a reorg has revoked, or may have. The builder then redoes or drops it by itself, whatever
-    /// happens to a resend.
+    /// It is part of a redo, or may be. The builder then executes or drops it by itself, whatever happens to a resend.
     Unsettled,
     Executed,
 }
@@ -63,12 +65,11 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
         Failure::JoinedRefused(refusal) => refusal.into(),
         Failure::Refused(refusal) => refusal,
     };
-    // Any other refusal says that the transaction was looked at.
-    let is_blind = refusal.is_overload() || matches!(refusal, RpcError::NotReady(_));
+    let is_conclusive = Search::before_error(&refusal).is_conclusive();
     match (known, refusal) {
         (Known::Executed, _) => unknown("it has just executed"),
-        (Known::Unsettled, _) => unknown("it has had a receipt, and may be being redone"),
-        (Known::Earlier, _) if is_blind => {
+        (Known::Unsettled, _) => unknown("a redo may execute it, or may have"),
+        (Known::Earlier, _) if !is_conclusive => {
             unknown("it was sent before, and the gateway cannot look it up now")
         }
         (_, RpcError::Refused(Refusal::NonceTooHigh { expected, got })) => {

@@ -1,14 +1,40 @@
 //! What the send path needs to know of the past. A full gateway has it, and one that only sends asks a full one.
 
-use super::Sender;
+use super::{Search, Sender};
 use crate::{block::Placed, error::RpcError};
 use alloy_primitives::TxHash;
 use flotilla_protocol::Chain;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// How many of the network's transactions a gateway that only sends remembers at least: 36 MiB.
 pub(super) const PASSED_TRANSACTIONS: usize = 1_800_000;
+const BRIEF_SEARCHES: usize = 1_024;
+const RATIONED_SEARCHES: usize = 64;
+
+/// Turns for the searches that a refusal can go without. More refusals than this at once are a flood.
+pub(super) struct Searches {
+    brief: Semaphore,
+    rationed: Semaphore,
+}
+
+impl Default for Searches {
+    fn default() -> Self {
+        Self { brief: Semaphore::new(BRIEF_SEARCHES), rationed: Semaphore::new(RATIONED_SEARCHES) }
+    }
+}
 
 impl Sender {
+    /// `None` if the refusal needs no further search, or none can be made now.
+    pub fn turn_to_search(&self, refusal: &RpcError) -> Option<SemaphorePermit<'_>> {
+        let turns = match Search::before_error(refusal) {
+            Search::Brief => &self.searches.brief,
+            Search::Rationed => &self.searches.rationed,
+            // A transaction stays pending until its thorough search has ended.
+            Search::Thorough | Search::Needless | Search::Unaffordable => return None,
+        };
+        turns.try_acquire().ok().filter(|_| self.is_current())
+    }
+
     /// Takes the start of each hash in a frame.
     pub fn note_passed(&self, executed: &[[u8; 8]]) {
         if let Some(mut passed) = self.passed.as_ref().map(|passed| passed.lock()) {

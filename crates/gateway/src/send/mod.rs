@@ -8,6 +8,7 @@
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
 mod confirm;
+mod doubt;
 mod drain;
 mod forward;
 mod history;
@@ -20,6 +21,7 @@ mod pending;
 mod recover;
 mod steady;
 
+pub use doubt::Search;
 pub use outcome::{Origin, Outcome};
 pub use pending::Nonce;
 
@@ -67,6 +69,7 @@ pub struct Sender {
     pub upstream: Option<Arc<Upstream>>,
     /// And this, in place of a ledger's index.
     passed: Option<Mutex<Recent<[u8; 8], ()>>>,
+    searches: history::Searches,
     /// The client that its events come from.
     pub followed: LogClient,
     unconfirmed: Unconfirmed,
@@ -115,6 +118,7 @@ impl Sender {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
             upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
             passed: node.spec.sends_only.then(|| Recent::new(history::PASSED_TRANSACTIONS).into()),
+            searches: Default::default(),
             directory,
             followed: LogClient::new(&node.net, node.cluster.clone()),
             unconfirmed: Unconfirmed::default(),

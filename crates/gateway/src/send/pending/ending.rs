@@ -4,7 +4,7 @@
 //! history first, so it knows that none of them executed the transaction.
 
 use super::{Nonce, Origin, Outcome, Pending, Stage, Waiters, Waiting};
-use crate::limits;
+use crate::{limits, send::Search};
 use alloy_primitives::{B64, TxHash};
 use flotilla_protocol::{Epoch, Overload, Refusal, Session};
 use std::time::{Duration, Instant};
@@ -42,10 +42,7 @@ impl Pending {
     /// then search the history, and call [`Self::settle`].
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal) -> Option<Nonce> {
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
-        // The builder does not look at the nonce of one that has expired.
-        let may_be_used =
-            matches!(refusal, Refusal::NonceTooLow { .. } | Refusal::NonceTaken | Refusal::Expired);
-        if waiting.may_be_in_history || may_be_used {
+        if waiting.may_be_in_history || Search::before(&refusal) == Search::Thorough {
             waiting.stage = Stage::Suspended;
             return Some(waiting.nonce);
         }

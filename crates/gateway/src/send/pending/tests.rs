@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot::{Receiver, error::TryRecvError};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1, reason: Overload::PoolFull };
+const EARLY: Refusal = Refusal::NonceTooHigh { expected: 0, got: 1 };
 const USED: Refusal = Refusal::NonceTooLow { expected: 1, got: 0 };
 
 pub fn hash(nonce: u64) -> TxHash {
@@ -51,9 +52,21 @@ fn the_only_builders_refusal_is_definite() {
 
 #[test]
 fn so_is_a_later_builders() {
-    for refusal in [Refusal::FeeCapTooLow, OVERLOADED] {
+    for refusal in [EARLY, OVERLOADED] {
         let (mut pending, mut outcome) = forwarded(3);
         pending.refused(3, hash(0), refusal.clone());
+        assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(told)) if told == refusal));
+    }
+}
+
+#[test]
+fn a_refusal_that_comes_before_the_nonce_is_checked_waits_for_the_history() {
+    let too_large = Refusal::Invalid("exceeds block gas limit".into());
+    for refusal in [Refusal::FeeCapTooLow, Refusal::GasCap, Refusal::Poisonous, Refusal::Expired, too_large] {
+        let (mut pending, mut outcome) = forwarded(1);
+        assert!(pending.refused(1, hash(0), refusal.clone()).is_some(), "{refusal}");
+        assert!(outcome.try_recv().is_err());
+        pending.settle(1, hash(0), Outcome::Refused(refusal.clone()));
         assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(told)) if told == refusal));
     }
 }
@@ -125,7 +138,7 @@ fn an_old_route_can_neither_take_nor_refuse() {
     pending.reroute(2);
     assert!(pending.take_batch(1, 1, Instant::now()).is_empty());
     assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
-    pending.refused(1, hash(0), Refusal::FeeCapTooLow);
+    pending.refused(1, hash(0), EARLY);
     assert!(outcome.try_recv().is_err());
 }
 
@@ -263,8 +276,8 @@ fn a_follower_that_restarts_finds_the_same_builder() {
     let (mut pending, mut outcome) = forwarded(1);
     assert!(!pending.reroute(1));
     assert!(pending.take_batch(1, 1, Instant::now()).is_empty());
-    pending.refused(1, hash(0), Refusal::FeeCapTooLow);
-    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::FeeCapTooLow))));
+    pending.refused(1, hash(0), EARLY);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(EARLY))));
 }
 
 #[test]
