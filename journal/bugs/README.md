@@ -342,3 +342,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N610: a stop can leave a gap in the archive (open)](N610-stop-leaves-a-gap.md)
 - [N611: a wallet's sweep reverts or runs code (open)](N611-wallet-sweep.md)
 - [N612: `eth_simulateV1` overfills a block (open)](N612-simulation-overfills-a-block.md)
+- [N613: two processes with one voter's key fork final history (open)](N613-two-processes-one-voter.md)
