@@ -28,13 +28,13 @@ struct Rule {
     copies: usize,
     /// Whether each voter has its own machine. Then two copies on one count once.
     by_host: bool,
-    /// The zones without which the voters still have a quorum.
+    /// The zones outside which a quorum of the voters are known to be. So copies on any quorum meet the rule.
     losable: BTreeSet<String>,
 }
 
 impl Rule {
     fn of(voters: Vec<&StoreInfo>, zones: &HashMap<String, String>) -> Self {
-        let outside = |zone| voters.iter().filter(|voter| voter.zone.as_ref() != Some(zone)).count();
+        let outside = |lost| voters.iter().flat_map(|voter| &voter.zone).filter(|zone| *zone != lost).count();
         Self {
             copies: SYNCED_COPIES.max(voters.len().div_ceil(2)),
             by_host: BTreeSet::from_iter(voters.iter().map(|voter| &voter.address.host)).len()
@@ -46,8 +46,8 @@ impl Rule {
 
 impl Safety {
     pub fn of(nodes: &LogNodes) -> Self {
-        let zones =
-            nodes.stores.iter().filter_map(|node| Some((node.address.name.clone(), node.zone.clone()?)));
+        let remaining = nodes.stores.iter().filter(|node| !node.is_retired);
+        let zones = remaining.filter_map(|node| Some((node.address.name.clone(), node.zone.clone()?)));
         let zones = HashMap::from_iter(zones);
         let mut rules =
             Vec::from([None, nodes.change].map(|it| Rule::of(nodes.voters_after(it).collect(), &zones)));
@@ -85,5 +85,35 @@ impl Safety {
 
     fn zone(&self, node: &StoreAddress) -> Option<&String> {
         self.zones.get(&node.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::stores::Stores, *};
+    use flotilla_net::testing::{TestCluster, specs};
+    use flotilla_protocol::cluster::Role;
+
+    /// Zones are edited one node at a time, so any mix of them occurs.
+    #[test]
+    fn copies_on_any_quorum_are_enough_whichever_nodes_have_zones() {
+        for (voters, is_retired) in [(3, false), (3, true), (4, false), (5, true)] {
+            let test = TestCluster::new(Default::default(), specs(Role::Log, voters + 1));
+            let mut nodes = LogNodes::of(&test.cluster);
+            (nodes.stores[voters].votes, nodes.stores[voters].is_retired) = (false, is_retired);
+            let all = Stores::new(test.operator(), &nodes).all();
+            for mix in 0..4usize << (2 * voters) {
+                for (id, node) in nodes.stores.iter_mut().enumerate() {
+                    node.zone = [None, Some("a"), Some("b"), Some("c")][mix >> (2 * id) & 3].map(Into::into);
+                }
+                let safety = Safety::of(&nodes);
+                for quorum in (0..1u32 << voters).filter(|set| set.count_ones() as usize > voters / 2) {
+                    assert!(
+                        safety.is_met(&all, |store| quorum >> store.id & 1 == 1),
+                        "{quorum:b} of {nodes:?}"
+                    );
+                }
+            }
+        }
     }
 }
