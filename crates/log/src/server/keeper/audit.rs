@@ -15,23 +15,32 @@ use crate::{
     },
 };
 use flotilla_protocol::Slot;
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many final slots one pass checks, so that it never goes by an old list of nodes for long.
 const AUDIT_SLOTS: u64 = 64;
 
 impl Keeper {
-    /// Fetches this node's share of the unfinal frames. Gives a final slot that has all other committed frames.
+    /// Waits until each frame that is unfinal now is on this node, or confirmed by all that should have it. Gives a
+    /// final slot that has all other committed frames.
     async fn refill_unfinal(&self) -> Result<Slot, Error> {
+        let (mut earlier, mut debts) = (None, Debts::default());
         loop {
             let duties = self.last_duties().await;
-            if let Ok(unfinal) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
+            if let Ok(mut unfinal) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
                 && let Ok(status) = self.log.status().await
             {
-                let (missing, _) = self.missing(&unfinal, &duties, &Debts::default()).await;
-                self.refill.send_replace(Refill::Unfinal { frames: missing.len() });
-                if self.repair_all(missing).await? {
+                let earlier: &HashSet<_> =
+                    earlier.get_or_insert_with(|| unfinal.iter().map(|frame| frame.hash).collect());
+                unfinal.retain(|frame| earlier.contains(&frame.hash));
+                let (missing, owed) = self.missing(&unfinal, &duties, &debts).await;
+                debts.note(&owed);
+                self.refill.send_replace(Refill::Unfinal { frames: missing.len() + owed.len() });
+                if self.repair_all(missing).await? && owed.is_empty() {
                     return Ok(status.finalized);
                 }
             }
@@ -84,19 +93,21 @@ impl Keeper {
                 Vec::from_iter(duties.stores.iter().map(|store| (store.alive && has_spares, store.has_room)));
             if roster != last_roster {
                 (audited, last_roster) = (0, roster);
+                unconfirmed.clear();
             }
             audited = audited.max(duties.archived);
             let whole_pass = audited + AUDIT_SLOTS;
-            self.audited.send_replace(audited);
+            unconfirmed = unconfirmed.split_off(&(duties.archived + 1));
+            self.tell_audited(audited, &unconfirmed);
             while audited < duties.finalized.min(whole_pass)
                 && let Some(owed) = self.audit_final(audited + 1, &duties, &debts).await?
             {
                 audited += 1;
-                self.audited.send_replace(audited);
                 unconfirmed.extend((!owed.is_empty()).then_some(audited));
+                self.tell_audited(audited, &unconfirmed);
             }
-            unconfirmed = unconfirmed.split_off(&(duties.archived + 1));
             self.confirm(&mut unconfirmed, &duties, &mut debts).await?;
+            self.tell_audited(audited, &unconfirmed);
             if audited < whole_pass {
                 if self.node.ready.get() {
                     sleep(AUDIT_INTERVAL).await;
@@ -104,6 +115,11 @@ impl Keeper {
                 self.fresh_duties().await;
             }
         }
+    }
+
+    /// A copy that another node owes is no copy, so a slot counts only once none is owed.
+    fn tell_audited(&self, checked: Slot, unconfirmed: &BTreeSet<Slot>) {
+        self.audited.send_replace(unconfirmed.first().map_or(checked, |slot| slot - 1));
     }
 
     /// Audits again the oldest of the slots of which other nodes owed copies, up to one of which they still do.

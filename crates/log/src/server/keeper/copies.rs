@@ -1,11 +1,11 @@
 //! Works out which nodes should have a body, and which do.
 
-use super::Keeper;
+use super::{Keeper, readiness::Refill};
 use crate::{
     COPIES,
     client::Safety,
     ledger::{FrameRef, StoreId},
-    messages::{Duties, HasBodies},
+    messages::{Duties, HasBodies, LogNodes},
     server::debts::{Debt, Debts},
 };
 use flotilla_protocol::FrameHash;
@@ -25,12 +25,12 @@ impl Keeper {
         let lacked = frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash));
         let (mut missing, mut others): (Vec<_>, Vec<_>) =
             lacked.partition(|frame| frame.holders.contains(&duties.you));
-        let safety = self.log.0.stores.safety();
+        let safety = Safety::of(&LogNodes { version: 0, change: None, stores: duties.stores.clone() });
+        let is_refilling = !matches!(*self.refill.borrow(), Refill::Done);
         let debtors = |frame: &FrameRef, copies: &HashSet<_>| {
             let has_it = |id| copies.contains(&(id, frame.hash));
-            Vec::from_iter(
-                keepers(frame, duties, &safety, debts, has_it).into_iter().filter(|&id| !has_it(id)),
-            )
+            let keepers = keepers(frame, duties, &safety, debts, is_refilling, has_it);
+            Vec::from_iter(keepers.into_iter().filter(|&id| !has_it(id)))
         };
         // A holder is named before it has synced, and its disk may then have hung or filled.
         let mut copies = self.copies(&others, duties, |frame, id| frame.holders.contains(&id)).await;
@@ -71,11 +71,15 @@ impl Keeper {
 
 /// The [`COPIES`] nodes that are furthest apart, on which a body belongs as well as on its holders. Those that have it
 /// come first, and then the live nodes that have room and are not late, from a point that its hash picks.
+///
+/// A node that `is_refilling` cannot know for which bodies it stood in. Unless a dead node explains a missing copy, it
+/// takes that as its own loss. So it does if no other node can, even though it has no room.
 fn keepers(
     frame: &FrameRef,
     duties: &Duties,
     safety: &Safety,
     debts: &Debts,
+    is_refilling: bool,
     has_it: impl Fn(StoreId) -> bool,
 ) -> Vec<StoreId> {
     let (count, store) = (duties.stores.len(), |id: StoreId| &duties.stores[usize::from(id)]);
@@ -83,8 +87,11 @@ fn keepers(
     let others =
         (start..start + count).map(|id| (id % count) as StoreId).filter(|id| !frame.holders.contains(id));
     let confirmed = frame.holders.iter().copied().chain(others.clone()).filter(|&id| has_it(id));
-    let stand_ins =
-        others.filter(|&id| !has_it(id) && store(id).alive && store(id).has_room && !debts.is_late(id));
+    let may_stand_in = |&id: &_| !has_it(id) && store(id).alive && store(id).has_room && !debts.is_late(id);
+    let mut stand_ins = Vec::from_iter(others.filter(may_stand_in));
+    if is_refilling && duties.stores.iter().all(|store| store.alive || store.is_retired) {
+        stand_ins.sort_by_key(|&id| id != duties.you);
+    }
     let (mut candidates, mut chosen) = (Vec::from_iter(confirmed.chain(stand_ins)), Vec::new());
     while chosen.len() < COPIES {
         let taken = Vec::from_iter(chosen.iter().map(|&id| &store(id).address));
@@ -92,13 +99,15 @@ fn keepers(
         let Some(best) = (0..candidates.len()).min_by_key(crowding) else { break };
         chosen.push(candidates.remove(best));
     }
+    if is_refilling && chosen.len() < COPIES && store(duties.you).alive && !chosen.contains(&duties.you) {
+        chosen.push(duties.you);
+    }
     chosen
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::messages::LogNodes;
     use flotilla_net::testing::specs;
     use flotilla_protocol::{ChainSet, cluster::Role};
 
@@ -121,7 +130,8 @@ mod tests {
             to_archive: vec![],
             may_write_archive: true,
         };
-        let chosen = |you| super::keepers(&frame, &duties(you), &safety, &Debts::default(), |id| id < 3);
+        let chosen =
+            |you| super::keepers(&frame, &duties(you), &safety, &Debts::default(), false, |id| id < 3);
         (0..5).filter(|&you| frame.holders.contains(&you) || chosen(you).contains(&you)).collect()
     }
 

@@ -33,7 +33,7 @@ pub(super) struct Keeper {
     duties: watch::Sender<Option<Arc<Duties>>>,
     voter: Arc<Voter>,
     hangs: Hangs,
-    /// The node has its share of the final slots up to this one.
+    /// Each frame of the final slots up to this one is on this node, or confirmed by all that should have it.
     audited: watch::Sender<Slot>,
     refill: watch::Sender<Refill>,
 }
