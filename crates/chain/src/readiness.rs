@@ -36,7 +36,7 @@ pub async fn report(
         biased;
         never = watch_lag(&lag, log, &published, caught_up.clone()) => never,
         never = watch_shards(&shards, node, placements, published.clone(), caught_up) => never,
-        never = watch_callers(&callable, node) => never,
+        never = watch_callers(&callable, node, log) => never,
     }
 }
 
@@ -62,11 +62,11 @@ async fn watch_lag(
 }
 
 /// Only voters that answer and cannot call back show that others cannot reach this node.
-async fn watch_callers(condition: &Condition, node: &Node) -> Infallible {
-    let voters = Vec::from_iter(node.cluster.nodes.iter().filter(|it| it.voter).map(|it| node.net.peer(it)));
+async fn watch_callers(condition: &Condition, node: &Node, log: &LogClient) -> Infallible {
     let request = CallBack { within: CALL_BACK_TIMEOUT, at: Introduce::of(&node.spec) };
     let interval = shared_interval(CALL_BACK_INTERVAL, node.cluster.with_role(Role::Chain).count());
     loop {
+        let voters = log.voters();
         let (calls, mut is_denied) =
             (voters.iter().map(|voter| voter.call(&request, 2 * CALL_BACK_TIMEOUT)), false);
         let answers = FuturesUnordered::from_iter(calls).inspect(|answer| is_denied |= *answer == Ok(false));
@@ -124,7 +124,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn a_node_is_not_ready_until_it_can_be_called() {
         let log = TestLog::start(Default::default(), specs(Role::Chain, 1)).await;
-        let node = log.nodes.node("chain-0");
+        let (node, client) = (log.nodes.node("chain-0"), log.client("chain-0"));
         let [callable] = node.ready.require(["callable"]);
         let listen_late = async {
             while !node.ready.reason().expect("it was ready too soon").contains("no voter can call it") {
@@ -136,7 +136,7 @@ mod tests {
             }
         };
         tokio::select! {
-            _ = watch_callers(&callable, &node) => {}
+            _ = watch_callers(&callable, &node, &client) => {}
             done = timeout(Duration::from_secs(60), listen_late) => done.unwrap(),
         }
     }

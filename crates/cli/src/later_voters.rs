@@ -23,8 +23,8 @@ pub fn add_to(cluster: &mut Cluster, data_dir: &Path) -> Result<()> {
 }
 
 /// Never returns.
-pub async fn keep(node: Node) {
-    let (log, mut kept) = (LogClient::new(&node.net, node.cluster.clone()), Vec::new());
+pub async fn keep(node: Node, log: LogClient) {
+    let mut kept = Vec::new();
     let mut has_file = node.data_dir.join(FILE).exists();
     loop {
         tokio::time::sleep(shared_interval(INTERVAL, node.cluster.with_role(node.spec.role).count())).await;

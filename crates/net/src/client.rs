@@ -198,18 +198,30 @@ impl Dialer {
         timeout(CONNECT_TIMEOUT, self.shake_hands(&addresses)).await?
     }
 
+    /// Succeeds only if the other end has a key of the node that is dialled, which is not revoked.
+    async fn authenticate(
+        &self,
+        connector: &TlsConnector,
+        addresses: &[SocketAddr],
+    ) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
+        let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
+        let stream = connector.connect(name, wire::socket(TcpStream::connect(addresses).await?)?).await?;
+        let key = PeerKey::of(stream.get_ref().1, &self.revoked)?;
+        key.check().map(|()| (stream, key))
+    }
+
     async fn shake_hands(&self, addresses: &[SocketAddr]) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
         self.isolation.wait_out().await;
-        let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
-        let socket = TcpStream::connect(addresses).await?;
-        let stream = self.connector.connect(name, wire::socket(socket)?).await;
-        let cause = stream.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        let opened = self.authenticate(&self.connector, addresses).await;
+        let cause = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         if let Some(AlertReceived(NoApplicationProtocol)) = cause {
+            // The alert comes before any certificate. A handshake that names no network shows who listens there.
+            let mut unnamed = rustls::ClientConfig::clone(self.connector.config());
+            unnamed.alpn_protocols.clear();
+            self.authenticate(&Arc::new(unnamed).into(), addresses).await?;
             return Err(self.note(Mismatch::Params));
         }
-        let mut stream = stream?;
-        let key = PeerKey::of(stream.get_ref().1, &self.revoked)?;
-        key.check()?;
+        let (mut stream, key) = opened?;
         handshake::agreed_version(stream.get_ref().1).map_err(|mismatch| self.note(mismatch))?;
         self.mismatched.send_if_modified(|nodes| nodes.remove(&self.to.name).is_some());
         stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));

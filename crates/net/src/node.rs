@@ -1,6 +1,6 @@
 //! What every role is started with.
 
-use crate::{Mismatch, Network, Ready, Router, ServeError, control, directory, server};
+use crate::{Mismatch, Network, Peer, Ready, Router, ServeError, control, directory, server};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use std::{path::PathBuf, sync::Arc};
 
@@ -26,13 +26,15 @@ impl Node {
         }
     }
 
-    /// Returns if most voters turn this node away for this reason, and names them.
-    pub async fn outvoted_on(&self, mismatch: Mismatch) -> Vec<&str> {
-        let voters = || self.cluster.nodes.iter().filter(|node| node.voter).map(|node| node.name.as_str());
+    /// Returns if most of the `voters` turn this node away for this reason, and names them.
+    pub async fn outvoted_on(&self, mismatch: Mismatch, voters: impl Fn() -> Arc<[Peer]>) -> Vec<String> {
         let mut mismatched = self.net.mismatched.subscribe();
         loop {
-            let against: Vec<_> = voters().filter(|name| self.net.mismatch(name) == Some(mismatch)).collect();
-            if against.len() > voters().count() / 2 {
+            let voters = voters();
+            let against =
+                voters.iter().map(Peer::name).filter(|name| self.net.mismatch(name) == Some(mismatch));
+            let against = Vec::from_iter(against.map(String::from));
+            if against.len() > voters.len() / 2 {
                 return against;
             }
             _ = mismatched.changed().await;

@@ -95,10 +95,18 @@ impl TestCluster {
         self.network_speaking(holder, VERSIONS)
     }
 
-    /// The same, as a release with other versions of messages would have it.
+    /// The same, with other parameters than this cluster's nodes have.
+    pub fn network_with_params(&self, holder: &Caller, params: &Params) -> Network {
+        Network::new(self.identity(holder).with_params(params))
+    }
+
+    fn identity(&self, holder: &Caller) -> Identity {
+        Identity::from_pem(&self.authority.issue(holder).expect("a valid name")).expect("a valid identity")
+    }
+
+    /// A network as a release with other versions of messages would have it.
     pub fn network_speaking(&self, holder: &Caller, versions: RangeInclusive<u16>) -> Network {
-        let pem = self.authority.issue(holder).expect("a valid name");
-        Network::new(Identity::from_pem(&pem).expect("a valid identity").speaking("", versions))
+        Network::new(self.identity(holder).speaking("", versions))
     }
 }
 

@@ -1,6 +1,7 @@
 use bytes::Bytes;
 use flotilla_net::{
-    CallError, Caller, Identity, KeyError, Network, OPERATOR, Peer, Refusal, Revocations, Router, VERSIONS,
+    CallError, Caller, Identity, KeyError, Mismatch, Network, OPERATOR, Peer, Refusal, Revocations, Router,
+    VERSIONS,
     control::{Isolate, Probe},
     testing::{TestCluster, cluster, specs},
     write_keys,
@@ -314,4 +315,19 @@ async fn a_chain_node_seldom_dials_a_log_node_that_is_down() {
     };
     _ = tokio::time::timeout(Duration::from_millis(900), futures::future::join(hang_up, keep_calling)).await;
     assert!((1..=5).contains(&dials), "{dials}");
+}
+
+#[tokio::test]
+async fn other_parameters_count_only_from_a_node_that_proves_who_it_is() {
+    let (test, strangers) = (two_nodes(), two_nodes());
+    let _server = start(&test).await;
+    let mismatch = async |callers: &TestCluster, revoked: &[&str]| {
+        let network = callers.network_with_params(&Caller::operator(), &Params::default());
+        network.revoked.add(&Revocations(revoked.iter().map(|name| (name.to_string(), 1)).collect()));
+        server_of(&test, &network).call(&Probe, LONG).await.unwrap_err();
+        network.mismatch("log-0")
+    };
+    assert_eq!(mismatch(&test, &[]).await, Some(Mismatch::Params));
+    assert_eq!(mismatch(&strangers, &[]).await, None);
+    assert_eq!(mismatch(&test, &["log-0"]).await, None);
 }

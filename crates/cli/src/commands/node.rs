@@ -77,14 +77,15 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         let keep = |revocations: Revocations| files::keep_json(revocations_file.clone(), revocations);
         let node = Node { spec, cluster: cluster.into(), data_dir, net, ready: Ready::default() };
         let terminations = signal(SignalKind::terminate())?;
-        tokio::spawn(later_voters::keep(node.clone()));
+        let log = LogClient::new(&node.net, node.cluster.clone());
+        tokio::spawn(later_voters::keep(node.clone(), log.clone()));
         tokio::select! {
             () = stop_at(terminations, &node.ready) => Ok(()),
             stopped = monitor::serve(&node, recorder) => stopped,
-            voters = node.outvoted_on(Mismatch::Release) => {
+            voters = node.outvoted_on(Mismatch::Release, || log.voters()) => {
                 bail!("this node cannot join {}: {}", voters.join(" and "), Mismatch::Release)
             }
-            voters = node.outvoted_on(Mismatch::Params) => {
+            voters = node.outvoted_on(Mismatch::Params, || log.voters()) => {
                 bail!("the `params` in config.toml differ from those of {}: copy theirs", voters.join(" and "))
             }
             dismissal = flotilla_log::attend(&node, release, keep) => Err(dismissal.into()),

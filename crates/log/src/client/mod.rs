@@ -264,6 +264,11 @@ impl LogClient {
         self.0.leader.call(&ListStores, Duration::ZERO).await.inspect(|nodes| self.adopt(nodes))
     }
 
+    /// As this client last heard from a leader, or else as in its config.
+    pub fn voters(&self) -> Arc<[flotilla_net::Peer]> {
+        self.0.contacts.voters()
+    }
+
     /// Takes a leader's word for which log nodes there are, unless it has had a later one.
     pub(crate) fn adopt(&self, nodes: &LogNodes) {
         if self.0.stores.adopt(nodes) {
