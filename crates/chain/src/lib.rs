@@ -114,15 +114,14 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
         Settings { index_slots, unarchived_lag, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
-    let (started_at, disk) = in_thread(move || {
-        ChainDisk::open(&on_disk)
-            .map(|disk| (disk.as_ref().map(ChainDisk::progress).unwrap_or_default(), disk))
-    })
-    .await?;
+    let started_at = in_thread(move || Ok(ChainDisk::open(&on_disk)?.map(|disk| disk.progress())));
+    let started_at = started_at.await?.unwrap_or_default();
     // Voters learn what it has seen sealed since from its follower.
-    let progress = move || {
-        let stored = newest.borrow().as_ref().map(|stored| (stored.slot, stored.record));
-        Progress { newest_final: stored.unwrap_or(started_at.newest_final), ..started_at }
+    let progress = move || match newest.borrow().as_deref() {
+        Some(Stored { slot, record, shards, .. }) => {
+            Progress { newest_final: (*slot, *record), has_shards: !shards.is_empty(), ..started_at }
+        }
+        None => started_at,
     };
     let with_progress = |router: Router| {
         let (all, of_final) = (progress.clone(), progress.clone());
@@ -142,7 +141,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     };
     let stopped = tokio::select! {
         served = node.serve(with_progress(router)) => served.map_err(Error::from),
-        worked = work(keeper, disk, publisher) => worked,
+        worked = work(keeper, started_at, publisher) => worked,
         never = log.follow_revocations(&node) => match never {},
         other = log.other_history() => Err(other.into()),
         Some(failure) = failed.recv() => Err(failure),
@@ -154,10 +153,14 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     stopped
 }
 
-async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publisher) -> Result<()> {
+async fn work(keeper: Keeper, disk: Progress, publisher: follow::Publisher) -> Result<()> {
     // Nothing is served from a store of another history, and nothing in it is changed.
-    if let Some(disk) = disk.filter(|disk| !disk.shards.is_empty()) {
-        keeper.log.confirm_final(disk.slot, disk.record).await?;
+    if let Progress { has_shards: true, newest_final: (slot, record), .. } = disk {
+        tokio::select! {
+            biased;
+            confirmed = keeper.log.confirm_final(slot, record) => confirmed?,
+            never = keeper.log.tell_progress(disk) => match never {},
+        }
     }
     let (settings, cluster) = (keeper.settings.clone(), keeper.node.cluster.clone());
     let ledger = in_thread(move || {

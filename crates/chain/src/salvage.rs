@@ -54,7 +54,11 @@ impl ChainDisk {
 
     pub fn progress(&self) -> Progress {
         let sealed = self.later_headers().map(|info| (info.header.env.branch, info.header.slot())).max();
-        Progress { newest_final: (self.slot, self.record), sealed: sealed.unwrap_or_default() }
+        Progress {
+            newest_final: (self.slot, self.record),
+            sealed: sealed.unwrap_or_default(),
+            has_shards: !self.shards.is_empty(),
+        }
     }
 
     /// The headers after the head's, in no order. Some may be final, as damage can silently undo the head's writes.

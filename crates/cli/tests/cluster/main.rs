@@ -23,6 +23,7 @@ mod operations;
 mod ports;
 mod procedures;
 mod recovery;
+mod replaced;
 mod resends;
 mod restore;
 mod segments;

@@ -1,10 +1,15 @@
 //! Whether the log has the history that a node has seen. After a restore, or on old disks, it may not.
 
 use super::{LogClient, LogError, Select, follower::persist};
+use crate::messages::{AnswerFor, Progress};
 use flotilla_protocol::{RecordHash, Slot};
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
+use tokio::task::JoinSet;
 
 const RESTORED_POLL: Duration = Duration::from_millis(250);
+/// Well within the time for which a voter in doubt listens.
+const TELL_INTERVAL: Duration = Duration::from_millis(250);
+const TELL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A node that learns this must stop, since all that it keeps may be of a history that was given up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +36,21 @@ impl LogClient {
             Ok(if logged == record { Ok(()) } else { Err(OtherHistory::Record(slot)) })
         };
         persist(compare).await
+    }
+
+    /// For a starting chain node, until the log serves. Voters that have gone back may not know to ask it.
+    pub async fn tell_progress(&self, progress: Progress) -> Infallible {
+        let (contacts, mut calls) = (&self.0.contacts, JoinSet::new());
+        loop {
+            let others = contacts.listed().into_iter().filter(|node| !contacts.is_candidate(&node.name));
+            for node in contacts.candidates().into_iter().chain(others) {
+                let (node, answer) =
+                    (contacts.peer(&node), AnswerFor(self.0.stores.network.name().into(), progress));
+                calls.spawn(async move { node.call(&answer, TELL_TIMEOUT).await });
+            }
+            tokio::time::sleep(TELL_INTERVAL).await;
+            while calls.try_join_next().is_some() {}
+        }
     }
 
     /// Waits until the slots that the last restore brought back as sealed are final. The lost log may have said so already.

@@ -42,6 +42,12 @@ pub struct Reach {
     pub is_trusted: bool,
     pub retired: BTreeSet<String>,
     pub placement: Option<Arc<Placement>>,
+    /// The one that holds an epoch now. 0.4.0 does not say.
+    #[serde(default)]
+    pub builder: Option<String>,
+    /// Whether a slot has been verified since genesis or the last restore, which takes every shard. 0.4.0 does not say.
+    #[serde(default)]
+    pub has_verified: Option<bool>,
 }
 
 /// How far a chain node's disk has come.
@@ -51,6 +57,16 @@ pub struct Progress {
     pub newest_final: (Slot, RecordHash),
     /// The branch and slot of the last record that it saw sealed. Within one history, this pair only rises.
     pub sealed: (flotilla_protocol::Branch, Slot),
+    /// Tells a store at genesis from an empty one. 0.4.0 does not say.
+    #[serde(default)]
+    pub has_shards: bool,
+}
+
+impl Progress {
+    /// Such a node follows no records, so it cannot show that the log has them all.
+    pub(crate) fn is_bare(&self) -> bool {
+        !self.has_shards && self.newest_final.0 == 0
+    }
 }
 
 /// A voter that is in doubt asks a chain node.
@@ -74,6 +90,7 @@ pub struct Vouch;
 request!(Vouch, "log.vouch", ());
 
 /// The operator answers [`GetProgress`] from the disk of a chain node that cannot run. It counts for one start.
+/// A chain node answers for itself unasked, since voters with old disks may not know of it. 0.4.0 refuses that.
 #[derive(Serialize, Deserialize)]
 pub struct AnswerFor(pub String, pub Progress);
 request!(AnswerFor, "log.answer_for", ());

@@ -1,10 +1,8 @@
 //! Which release each node runs, as the leader has heard, and so which rules the network may move to.
 
+use super::roster::Roster;
 use crate::messages::{ATTEND_POLL, Release, Releases};
-use flotilla_protocol::{
-    Rules,
-    cluster::{Cluster, Role},
-};
+use flotilla_protocol::{Rules, cluster::Role};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -26,8 +24,9 @@ pub(super) struct Attendance {
 }
 
 /// Those that would stop at rules that they lack, or refuse them. Chain nodes execute nothing.
-pub(super) fn expected(cluster: &Cluster) -> Arc<[String]> {
-    let judges = cluster.nodes.iter().filter(|node| node.role != Role::Chain);
+pub(super) fn expected(roster: &Roster) -> Arc<[String]> {
+    let roles = [Role::Log, Role::Builder, Role::Verifier, Role::Gateway];
+    let judges = roles.into_iter().flat_map(|role| roster.known(role));
     judges.map(|node| node.name.clone()).collect()
 }
 

@@ -4,6 +4,8 @@
 //! [doubt](super::trust) is cleared only once the archive and every chain node that has shards have said what they have,
 //! running followers have had time to say what they saw, and the voters' newest log has all of it. The voter stops if
 //! the log is behind, however late it learns that.
+//!
+//! An old log and an old config name old witnesses. One that has left, or has given its shards away, shows nothing.
 
 use super::{
     Archive, ArchiveError, Error,
@@ -11,6 +13,7 @@ use super::{
     ownership::{Witnesses, ends_of},
     raft::LogId,
     reach::GetHeld,
+    roster::Roster,
     trust::Doubts,
     voter::Voter,
 };
@@ -19,7 +22,7 @@ use crate::{
     messages::{Cursor, GetProgress, GetReach, NotLeader, Progress, Reach},
 };
 use flotilla_net::{Node, Revocations, control::ListRevoked};
-use flotilla_protocol::{Holder, Placement, RecordHash, RecordHeader, Slot, cluster::Role};
+use flotilla_protocol::{Holder, RecordHash, RecordHeader, Shard, Slot};
 use futures::{
     FutureExt,
     future::{join, join_all, select_ok, try_join4},
@@ -145,26 +148,16 @@ impl<'a> Guard<'a> {
         !self.voter.trust.get().open.is_empty()
     }
 
-    /// Every chain node, with the shards that the log gives it, and those in the config unless that is the older.
     async fn holders(&self) -> Result<Vec<Holder>, Error> {
-        let cluster = &self.node.cluster;
-        let Reach { placement, retired, .. } = self.reach(&GetReach::default()).await;
-        let placed = placement.map(Arc::unwrap_or_clone);
+        let reach = self.reach(&GetReach::default()).await;
         if !self.has_chain_nodes {
             return Ok(Vec::new());
         }
-        let age = self.config_age.get().await?;
-        let is_replaced = placed.as_ref().zip(age).is_some_and(|(placed, age)| placed.version >= age);
-        let mut holders = placed.map_or_else(Vec::new, |placed| placed.addressed_by(cluster).holders);
-        for mut listed in Placement::of(cluster).holders {
-            listed.shards.retain(|_| !is_replaced);
-            match holders.iter_mut().find(|holder| holder.name == listed.name) {
-                Some(holder) => holder.shards.extend(listed.shards),
-                None => holders.push(listed),
-            }
-        }
-        holders.retain(|holder| !retired.contains(&holder.name));
-        Ok(holders)
+        Ok(self.roster(&reach).chain_nodes(self.config_age.get().await?))
+    }
+
+    fn roster<'r>(&'r self, reach: &'r Reach) -> Roster<'r> {
+        Roster::of_reach(&self.node.cluster, reach)
     }
 
     /// How far it has come, and what it has seen revoked.
@@ -243,8 +236,11 @@ impl<'a> Guard<'a> {
         loop {
             let (heard, is_in_doubt) = (news.borrow_and_update().clone(), self.is_in_doubt());
             let has_listened = started.elapsed() > HEARING;
+            let mut unlisted = trust.chain_nodes();
+            unlisted.retain(|name, _| holders.iter().all(|holder| holder.name != *name));
+            let all = heard.chain_nodes.values().chain(unlisted.values());
             let request = GetReach {
-                slots: heard.chain_nodes.values().map(|progress| progress.newest_final.0).collect(),
+                slots: all.map(|progress| progress.newest_final.0).collect(),
                 followers: if is_in_doubt { trust.followers() } else { BTreeMap::new() },
             };
             let reach = self.reach(&request).await;
@@ -258,25 +254,21 @@ impl<'a> Guard<'a> {
                 trust.lose(loss.clone());
             } else if is_in_doubt {
                 let mut missing = self.missing(holders, &heard, &reach).await;
+                unlisted.retain(|name, _| !self.roster(&reach).is_retired(name));
+                for (name, progress) in &unlisted {
+                    missing.extend(self.objection(name, progress, &reach).await);
+                }
                 let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
-                if reach.has_builder && is_emptied {
-                    // Only a builder that has kept running knows of every frame that it made.
-                    let builders = self
-                        .node
-                        .cluster
-                        .with_role(Role::Builder)
-                        .filter(|it| !reach.retired.contains(&it.name));
-                    let unheard = builders.filter(|node| !request.followers.contains_key(&node.name));
-                    missing.extend(unheard.map(|node| {
-                        format!("{} as it ran before most voters' disks were emptied", node.name)
-                    }));
+                if is_emptied && reach.has_served() {
+                    missing.extend(self.unheard_builders(&request, &reach));
                 }
                 let is_vouched = trust.get().vouched && heard.archive.is_some();
                 if has_listened && (missing.is_empty() || is_vouched) {
                     if reach.is_new && self.has_started {
                         return Err(Error::SecondGenesis);
                     }
-                    let ahead = heard.chain_nodes.values().filter(|node| reach.lacks_sealed(node));
+                    let all = heard.chain_nodes.values().chain(unlisted.values());
+                    let ahead = all.filter(|node| reach.lacks_sealed(node));
                     let lost_branch = ahead.map(|node| node.sealed.0).max();
                     let may_have_lost = has_passed_over || is_emptied && is_vouched || lost_branch.is_some();
                     // Another voter's clearing may have come meanwhile, and a leader may serve already.
@@ -303,25 +295,50 @@ impl<'a> Guard<'a> {
         });
         // A holder that has nothing may have given its shards to any node.
         let is_bare = |holder: &Holder| {
-            !holder.shards.is_empty()
-                && heard.chain_nodes.get(&holder.name).is_some_and(|it| it.newest_final.0 == 0)
+            !holder.shards.is_empty() && heard.chain_nodes.get(&holder.name).is_some_and(Progress::is_bare)
         };
         let may_have_moved = reach.finalized > 0 && holders.iter().any(is_bare);
         for Holder { name, shards, .. } in holders {
             match heard.chain_nodes.get(name) {
                 None if shards.is_empty() && !may_have_moved => {}
                 None => missing.push(name.clone()),
-                Some(&Progress { newest_final: (slot, hash), .. }) if slot > 0 && self.is_other(slot, hash, reach).await => {
-                    missing.push(format!("{name} to have the log's slot {slot}, and not another"));
-                }
-                Some(progress) if reach.lacks_sealed(progress) => missing.push(format!(
-                    "the voters' disks that have slot {}, which {name} saw sealed (`flotilla restore` can bring it back)",
-                    progress.sealed.1
-                )),
-                Some(_) => {}
+                Some(progress) => missing.extend(self.objection(name, progress, reach).await),
             }
         }
+        // Until a slot is verified, the holders may have yet to build their shards.
+        if reach.has_served() && reach.has_verified.unwrap_or(reach.finalized > 0) {
+            missing
+                .extend(unwitnessed(holders, is_bare).map(|shard| format!("a chain node that has {shard}")));
+        }
         missing
+    }
+
+    /// What the log lacks, by this chain node's disk.
+    async fn objection(&self, name: &str, progress: &Progress, reach: &Reach) -> Option<String> {
+        let (slot, hash) = progress.newest_final;
+        if slot > 0 && self.is_other(slot, hash, reach).await {
+            return Some(format!("{name} to have the log's slot {slot}, and not another"));
+        }
+        (slot > reach.finalized || reach.lacks_sealed(progress)).then(|| {
+            format!(
+                "the voters' disks that have slot {}, which {name} saw sealed (`flotilla restore` can bring it back)",
+                slot.max(progress.sealed.1)
+            )
+        })
+    }
+
+    /// Only a builder that has kept running knows of every frame that it made.
+    fn unheard_builders(&self, heard: &GetReach, reach: &Reach) -> Vec<String> {
+        let is_named = reach.has_builder == reach.builder.is_some();
+        let builders = self.roster(reach).all_builders().filter(|_| is_named);
+        let unheard = match builders {
+            Some(names) => names.into_iter().filter(|name| !heard.followers.contains_key(*name)).collect(),
+            None => vec!["the log"],
+        };
+        unheard
+            .iter()
+            .map(|name| format!("{name} as it ran before most voters' disks were emptied"))
+            .collect()
     }
 
     async fn is_other(&self, slot: Slot, hash: RecordHash, reach: &Reach) -> bool {
@@ -410,6 +427,13 @@ impl<'a> Guard<'a> {
     }
 }
 
+/// A shard of which every holder is bare.
+fn unwitnessed(holders: &[Holder], is_bare: impl Fn(&Holder) -> bool) -> Option<Shard> {
+    let (bare, others): (Vec<_>, Vec<_>) = holders.iter().partition(|holder| is_bare(holder));
+    let held = Vec::from_iter(others.into_iter().flat_map(|holder| &holder.shards).copied());
+    bare.into_iter().flat_map(|holder| &holder.shards).copied().find(|shard| !shard.is_covered_by(&held))
+}
+
 fn warn(error: &ArchiveError) {
     metrics::counter!("flotilla_log_archive_failures_total").increment(1);
     tracing::warn!(%error, "cannot compare the log with its archive yet");
@@ -438,6 +462,11 @@ async fn probe(
 }
 
 impl Reach {
+    /// False for a new log, and for one that is just as a restore left it.
+    fn has_served(&self) -> bool {
+        !self.is_new && self.sealed.is_some()
+    }
+
     /// A new log that should not be is refused as a [second genesis](Error::SecondGenesis).
     fn lacks_sealed(&self, node: &Progress) -> bool {
         !self.is_new && self.sealed.is_some_and(|sealed| node.sealed > (self.branch, sealed))

@@ -17,6 +17,7 @@ mod mend;
 mod ownership;
 mod pacer;
 mod pieces;
+mod presence;
 mod raft;
 mod reach;
 mod reconfigure;

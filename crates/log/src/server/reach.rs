@@ -74,6 +74,8 @@ async fn of_feed(
         loss: furthest.map(|(name, seen)| feed.read(|ledger| loss(ledger, &name, seen))),
         is_new: status.lease.epoch == 0,
         has_builder: status.lease.holder.is_some(),
+        builder: status.lease.holder.clone(),
+        has_verified: Some(status.verified > status.restored_through()),
         is_trusted,
         placement,
         retired: feed.read(|ledger| ledger.members().retired.clone()),

@@ -43,7 +43,7 @@ pub(super) async fn take(
     match (step, change.filter(|change| !nodes.has_made(*change))) {
         (Step::AwaitBuilder, Some(_)) => {
             let has_builder = voter.feed.read(|ledger| ledger.lease().holder.is_some());
-            if has_builder && voter.lead(|roster, _| roster.stored_under)? < version {
+            if has_builder && voter.lead(|presence, _| presence.stored_under)? < version {
                 return Err(Obstacle::NotYet("the active builder has not heard of the change".into()));
             }
         }
@@ -133,7 +133,7 @@ async fn check_quorum(
     let mut troubles = Vec::new();
     for (other, is_current) in voters.iter().zip(answers) {
         let name = &other.address.name;
-        let audited = voter.lead(|roster, _| roster.audited(name)).unwrap_or(0);
+        let audited = voter.lead(|presence, _| presence.audited(name)).unwrap_or(0);
         let trouble = match is_current {
             None => format!("{name} does not answer"),
             Some(false) if other.votes || through.is_some() => {

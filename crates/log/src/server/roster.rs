@@ -1,82 +1,70 @@
-//! Whom the leader has heard from. None of this is replicated, and a new leader gives everyone a fresh start.
+//! Who the network's nodes are, as a log node knows. No I/O.
+//!
+//! A config may be older than the log, or newer than a log that has gone back. So a log node reads its list of nodes
+//! only through this, which corrects it by what the log has recorded, and says when it cannot know.
 
-use super::{attendance::Attendance, leases::Leases};
-use crate::messages::Report;
-use flotilla_net::health::Delays;
-use flotilla_protocol::{Epoch, Slot};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::time::Instant;
+use crate::{ledger::Ledger, messages::Reach};
+use flotilla_protocol::{
+    Holder, Placement,
+    cluster::{Cluster, NodeSpec, Role},
+};
+use std::{collections::BTreeSet, sync::Arc};
 
-/// Long enough that a quick restart does not set off a round of repairs.
-pub(super) const STORE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A builder's delays count for this long, which is less than a standby's patience.
-const DELAYS_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// A live builder was already waiting for the election to end, so it needs less time than usual to be heard.
-const SILENCE_AT_ELECTION: Duration = Duration::from_millis(200);
-
-pub(super) struct Roster {
-    pub term: u64,
-    pub attendance: Attendance,
-    /// Since when this voter has led without a break.
-    since: Instant,
-    builder: (Epoch, Instant),
-    pub leases: Leases,
-    /// When each last reported, whether it has room, and how far it has audited.
-    stores: BTreeMap<Arc<str>, (Instant, bool, Slot)>,
-    /// As in the newest [`StoresUnder`](crate::messages::StoresUnder) of an active builder.
-    pub stored_under: u64,
-    builder_delays: Option<(Epoch, Instant, Delays)>,
+pub(super) struct Roster<'a> {
+    config: &'a Cluster,
+    retired: &'a BTreeSet<String>,
+    placement: Option<&'a Arc<Placement>>,
+    /// The holder of the newest epoch.
+    builder: Option<&'a str>,
 }
 
-impl Roster {
-    pub fn new(term: u64, epoch: Epoch, just_elected: bool, leases: Leases, attendance: Attendance) -> Self {
-        let now = Instant::now();
-        let heard = now.checked_sub(SILENCE_AT_ELECTION).filter(|_| just_elected).unwrap_or(now);
-        Self {
-            term,
-            attendance,
-            since: now,
-            builder: (epoch, heard),
-            leases,
-            stores: BTreeMap::new(),
-            stored_under: 0,
-            builder_delays: None,
+impl<'a> Roster<'a> {
+    pub fn of_ledger(config: &'a Cluster, ledger: &'a Ledger) -> Self {
+        let builder = ledger.lease().holder.as_deref();
+        Self { config, retired: &ledger.members().retired, placement: ledger.placement(), builder }
+    }
+
+    pub fn of_reach(config: &'a Cluster, reach: &'a Reach) -> Self {
+        let builder = reach.builder.as_deref();
+        Self { config, retired: &reach.retired, placement: reach.placement.as_ref(), builder }
+    }
+
+    pub fn is_retired(&self, name: &str) -> bool {
+        self.retired.contains(name)
+    }
+
+    /// It lacks any that were added after the config was written.
+    pub fn known(&self, role: Role) -> impl Iterator<Item = &'a NodeSpec> {
+        self.config.with_role(role).filter(|node| !self.is_retired(&node.name))
+    }
+
+    /// `None` if there are none, or the log shows that the builders have changed since the config was written.
+    pub fn all_builders(&self) -> Option<Vec<&'a str>> {
+        let names = Vec::from_iter(self.config.with_role(Role::Builder).map(|node| node.name.as_str()));
+        let has_changed = names.iter().any(|name| self.is_retired(name))
+            || self.builder.is_some_and(|active| !names.contains(&active));
+        (!has_changed && !names.is_empty()).then_some(names)
+    }
+
+    /// For a log node that has reported none.
+    pub fn planned_zone(&self, name: &str) -> Option<&'a String> {
+        self.config.node(name)?.zone.as_ref()
+    }
+
+    /// Every chain node, with the shards that the log gives it, and those in the config unless that is the older.
+    pub fn chain_nodes(&self, config_age: Option<u64>) -> Vec<Holder> {
+        let is_replaced = self.placement.zip(config_age).is_some_and(|(placed, age)| placed.version >= age);
+        let placed = self.placement.map(|placed| Placement::clone(placed).addressed_by(self.config));
+        let mut holders = placed.map_or_else(Vec::new, |placed| placed.holders);
+        // A later node may have a retired one's name.
+        holders.retain(|holder| !holder.shards.is_empty() || !self.is_retired(&holder.name));
+        for mut listed in self.known(Role::Chain).map(Holder::of) {
+            listed.shards.retain(|_| !is_replaced);
+            match holders.iter_mut().find(|holder| holder.name == listed.name) {
+                Some(holder) => holder.shards.extend(listed.shards),
+                None => holders.push(listed),
+            }
         }
-    }
-
-    pub fn hear_builder_delays(&mut self, epoch: Epoch, delays: Delays) {
-        self.builder_delays = Some((epoch, Instant::now(), delays));
-    }
-
-    pub fn builder_delays(&self, epoch: Epoch) -> Option<Delays> {
-        let (of, heard, delays) = self.builder_delays.as_ref()?;
-        (*of == epoch && heard.elapsed() < DELAYS_TIMEOUT).then(|| delays.clone())
-    }
-
-    pub fn hear_builder(&mut self, epoch: Epoch) {
-        self.builder = (epoch, Instant::now());
-    }
-
-    /// Counts only up to `acked`, when a quorum last followed this leader, so its own stalls are not silence.
-    pub fn builder_silence(&mut self, epoch: Epoch, acked: Instant) -> Duration {
-        if epoch > self.builder.0 {
-            self.hear_builder(epoch);
-        }
-        acked.saturating_duration_since(self.builder.1)
-    }
-
-    pub fn hear_store(&mut self, name: Arc<str>, report: &Report) {
-        self.stores.insert(name, (Instant::now(), report.has_room, report.audited));
-    }
-
-    pub fn audited(&self, name: &str) -> Slot {
-        self.stores.get(name).map_or(0, |(.., audited)| *audited)
-    }
-
-    /// Whether it is alive, and whether it has room.
-    pub fn store(&self, name: &str) -> (bool, bool) {
-        let (heard, has_room, _) = self.stores.get(name).copied().unwrap_or((self.since, true, 0));
-        (heard.elapsed() < STORE_TIMEOUT, has_room)
+        holders
     }
 }

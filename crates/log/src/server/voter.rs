@@ -6,6 +6,7 @@ use super::{
     feed::Feed,
     guard::Guard,
     leases::Leases,
+    presence::Presence,
     raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Succession, Wal},
     reports::Reports,
     roster::Roster,
@@ -23,7 +24,10 @@ use flotilla_net::{
     Node,
     health::{Contest, RoundTrip, Stalls},
 };
-use flotilla_protocol::{Placement, cluster::Role};
+use flotilla_protocol::{
+    Placement,
+    cluster::{Cluster, Role},
+};
 use futures::{FutureExt, future::try_join5};
 use openraft::{
     Instant as _, ReadPolicy, TokioInstant, async_runtime::WatchReceiver,
@@ -31,7 +35,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -60,7 +64,7 @@ pub(super) struct Voter {
     pub raft: OnceLock<Raft>,
     mandate: Mutex<Option<Mandate>>,
     /// Kept only while this voter leads without a break, which is at least until the time beside it.
-    roster: Mutex<Option<(Roster, Instant)>>,
+    presence: Mutex<Option<(Presence, Instant)>>,
     /// Held while an operator's revocation or change of nodes is checked and written.
     pub operating: tokio::sync::Mutex<()>,
     /// This node's own client.
@@ -77,14 +81,11 @@ pub(super) struct Voter {
     /// It acts as leader only while this is sure.
     pub trust: Arc<Trust>,
     pub leading: watch::Sender<bool>,
-    /// Those of the config, with their cores.
-    verifiers: Vec<(Arc<str>, u16)>,
-    expected: Arc<[String]>,
+    /// Read it through [`Self::roster`].
+    config: Arc<Cluster>,
     /// The chain nodes'.
     attend_pause: Duration,
     hangs: Hangs,
-    /// The config's, for log nodes that have yet to report theirs.
-    zones: BTreeMap<String, String>,
     /// That of the config.
     placement: Arc<Placement>,
 }
@@ -115,7 +116,7 @@ impl Voter {
             items: Default::default(),
             raft: OnceLock::new(),
             mandate: Mutex::default(),
-            roster: Mutex::default(),
+            presence: Mutex::default(),
             operating: Default::default(),
             log,
             reports: Reports::default(),
@@ -128,19 +129,9 @@ impl Voter {
             last_term_led: 0.into(),
             trust,
             leading: watch::Sender::new(false),
-            verifiers: node
-                .cluster
-                .with_role(Role::Verifier)
-                .map(|node| (node.name.as_str().into(), node.threads as u16))
-                .collect(),
+            config: node.cluster.clone(),
             attend_pause: crate::messages::attend_pause(&node.cluster, Role::Chain),
-            expected: attendance::expected(&node.cluster),
             hangs,
-            zones: node
-                .cluster
-                .with_role(Role::Log)
-                .filter_map(|it| Some((it.name.clone(), it.zone.clone()?)))
-                .collect(),
             placement: Placement::of(&node.cluster).into(),
         });
         Ok((voter.clone(), voter.run(machine, host.clone(), node.clone())))
@@ -218,12 +209,12 @@ impl Voter {
         (current && Instant::now() < mandate.end()).then_some(mandate)
     }
 
-    /// If this voter leads, runs `act` on the roster and the time at which a quorum last followed it.
-    pub fn lead<T>(&self, act: impl FnOnce(&mut Roster, Instant) -> T) -> Result<T, NotLeader> {
-        let mut roster = self.roster.lock();
+    /// If this voter leads, runs `act` on whom it has heard from, and the time at which a quorum last followed it.
+    pub fn lead<T>(&self, act: impl FnOnce(&mut Presence, Instant) -> T) -> Result<T, NotLeader> {
+        let mut presence = self.presence.lock();
         let mandate = self.mandate().filter(|_| self.trust.get().is_sure());
-        roster.take_if(|(roster, end)| {
-            Instant::now() >= *end || mandate.is_none_or(|it| it.term != roster.term)
+        presence.take_if(|(presence, end)| {
+            Instant::now() >= *end || mandate.is_none_or(|it| it.term != presence.term)
         });
         if self.leading.send_if_modified(|leading| std::mem::replace(leading, mandate.is_some()) != *leading)
         {
@@ -234,24 +225,23 @@ impl Voter {
         let start = || {
             let just_elected = self.last_term_led.swap(term, Relaxed) != term;
             let (epoch, slot_ms) = self.feed.read(|ledger| (ledger.lease().epoch, ledger.params().slot_ms));
-            let leases = Leases::new(Duration::from_millis(slot_ms), &self.verifiers);
-            Roster::new(
-                term,
-                epoch,
-                just_elected,
-                leases,
-                Attendance::new(self.expected.clone(), self.attend_pause),
-            )
+            let (verifiers, expected) = self.roster(|roster| {
+                let verifiers =
+                    roster.known(Role::Verifier).map(|it| (it.name.as_str().into(), it.threads as u16));
+                (Vec::from_iter(verifiers), attendance::expected(&roster))
+            });
+            let leases = Leases::new(Duration::from_millis(slot_ms), &verifiers);
+            Presence::new(term, epoch, just_elected, leases, Attendance::new(expected, self.attend_pause))
         };
-        let (roster, end) = roster.get_or_insert_with(|| (start(), mandate.end()));
+        let (presence, end) = presence.get_or_insert_with(|| (start(), mandate.end()));
         *end = mandate.end();
-        Ok(act(roster, acked))
+        Ok(act(presence, acked))
     }
 
     /// Makes sure that no other voter had been elected when this call began. That is free within the lease.
     pub async fn confirm_lead(&self) -> Result<(), NotLeader> {
-        let is_leased = self.lead(|roster, acked| {
-            acked.elapsed() < LEAD_EXPIRY && !self.succession.voids_lease(roster.term)
+        let is_leased = self.lead(|presence, acked| {
+            acked.elapsed() < LEAD_EXPIRY && !self.succession.voids_lease(presence.term)
         })?;
         if is_leased { Ok(()) } else { self.read_untrusted(|_| ()).await }
     }
@@ -268,19 +258,23 @@ impl Voter {
             self.feed.read(|ledger| (ledger.stores().to_vec(), ledger.members().clone()));
         let voters = self.voters.borrow().clone();
         let Members { version, change, retired, zones, .. } = members;
-        self.lead(|roster, _| {
+        self.lead(|presence, _| {
             let describe = |(id, address): (StoreId, StoreAddress)| {
                 let ((alive, has_room), is_retired) =
-                    (roster.store(&address.name), retired.contains(&address.name));
+                    (presence.store(&address.name), retired.contains(&address.name));
                 let alive = alive && !is_retired && change != Some(Change::RemoveStore(id));
-                let (zone, votes) = (
-                    zones.get(&address.name).or(self.zones.get(&address.name)).cloned(),
-                    voters.contains(&id.into()),
-                );
+                let planned = || self.roster(|roster| roster.planned_zone(&address.name).cloned());
+                let (zone, votes) =
+                    (zones.get(&address.name).cloned().or_else(planned), voters.contains(&id.into()));
                 StoreInfo { address, zone, alive, has_room, votes, is_retired }
             };
             LogNodes { version, change, stores: (0..).zip(addresses).map(describe).collect() }
         })
+    }
+
+    /// As of the entries that it has applied.
+    pub fn roster<T>(&self, query: impl FnOnce(Roster) -> T) -> T {
+        self.feed.read(|ledger| query(Roster::of_ledger(&self.config, ledger)))
     }
 
     pub fn placement(&self) -> Arc<Placement> {

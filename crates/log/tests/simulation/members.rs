@@ -162,15 +162,11 @@ fn a_change_that_would_lose_a_quorum_or_a_copy_is_refused_and_a_dead_voter_is_re
 #[test]
 fn after_the_first_nodes_are_replaced_an_emptied_node_is_ready_only_once_its_copies_are_made_up() {
     let runs = for_seeds(seeds(0..16), async |dice| {
-        let world = Some(World::new(dice.clone(), 3, 5)).filter(|world| world.archive.is_none());
+        let world = Some(World::new(dice.clone(), 3, 6)).filter(|world| world.archive.is_none());
         let mut world = world?;
         world.oracle.lock().careful = true;
         world.wait_for("final slots", |status| status.finalized > 5).await;
         let made = world.oracle.lock().transactions_made;
-        if dice.chance(0.5) {
-            // The newest frames then stay unfinal.
-            (0..3).for_each(|n| world.cut_power(&format!("verifier-{n}").into()));
-        }
         let logs = Vec::from_iter(world.disks.keys().cloned());
         for new in 3..8 {
             world.start(&logs[new]);
@@ -185,12 +181,19 @@ fn after_the_first_nodes_are_replaced_an_emptied_node_is_ready_only_once_its_cop
             }
         }
         copy_config(&mut world).await;
+        // Beside a dead node, an emptied one first expects its copies of others.
+        if dice.chance(0.5) {
+            world.start(&logs[8]);
+            world.ready[&logs[8]].wait().await;
+            lose_disk(&mut world, &logs[8]);
+        }
+        sleep(Duration::from_secs(8)).await;
         let fewest_copies = |world: &World| {
             let stored = Vec::from_iter(logs.iter().map(|name| world.stored_on(name)));
             (1..=made).map(|number| stored.iter().filter(|it| it.contains(&number.to_string())).count()).min()
         };
         world.wait_for("three copies", |_| fewest_copies(&world) >= Some(3)).await;
-        for name in &logs[3..] {
+        for name in &logs[3..8] {
             lose_disk(&mut world, name);
             world.start(name);
             world.wait_for("a refill", |_| world.ready[name].get()).await;

@@ -11,7 +11,7 @@ use crate::{
     server::{
         Error,
         debts::{Debt, Debts},
-        roster::STORE_TIMEOUT,
+        presence::STORE_TIMEOUT,
     },
 };
 use flotilla_protocol::Slot;

@@ -4,7 +4,7 @@
 use super::{Keeper, REPORT_INTERVAL};
 use crate::{
     ledger::{Ledger, Status, StoreAddress},
-    server::roster::STORE_TIMEOUT,
+    server::presence::STORE_TIMEOUT,
 };
 use flotilla_net::health::{Condition, UNSERVED};
 use flotilla_protocol::Slot;

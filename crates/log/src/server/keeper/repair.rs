@@ -29,7 +29,7 @@ impl Keeper {
         if fetched.is_err() && !self.is_needed(frame).await {
             return Err(LogError::Unavailable);
         }
-        for builder in self.node.cluster.with_role(Role::Builder) {
+        for builder in &self.voter.roster(|roster| Vec::from_iter(roster.known(Role::Builder).cloned())) {
             if fetched.is_err()
                 && let Ok(Ok(Some(body))) = ask_for_body(&self.node.net.peer(builder), frame.hash).await
             {

@@ -139,7 +139,7 @@ impl Pusher {
     fn lead(&self) -> Result<Lead, NotLeader> {
         let epoch = self.voter.feed.read(|ledger| ledger.lease().epoch);
         let (silence, acked) =
-            self.voter.lead(|roster, acked| (roster.builder_silence(epoch, acked), acked))?;
+            self.voter.lead(|presence, acked| (presence.builder_silence(epoch, acked), acked))?;
         // No other voter had been elected at `acked`, so the ledger has every reorg that anyone knew of then.
         let branch = self.voter.feed.read(|ledger| (!ledger.awaits_branch()).then(|| ledger.branch()));
         let branch = branch.filter(|_| self.voter.unsettled().is_empty());

@@ -16,11 +16,11 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         })
         .add(Some(Role::Builder), |voter, caller, CompareBuilders { epoch, delays }| async move {
             let is_holder = voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch));
-            voter.lead(|roster, _| {
+            voter.lead(|presence, _| {
                 if is_holder {
-                    roster.hear_builder_delays(epoch, delays);
+                    presence.hear_builder_delays(epoch, delays);
                 }
-                roster.builder_delays(epoch)
+                presence.builder_delays(epoch)
             })
         })
         .0

@@ -66,7 +66,7 @@ pub(super) async fn propose(voter: &Voter, caller: &Caller, command: Command) ->
     if let Command::Append { epoch, .. } = command
         && voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch))
     {
-        voter.lead(|roster, _| roster.hear_builder(epoch))?;
+        voter.lead(|presence, _| presence.hear_builder(epoch))?;
     }
     if let Command::Append { items, .. } = &command
         && let Err(rejection) = seals::vet(voter, items).await?

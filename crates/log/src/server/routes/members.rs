@@ -16,9 +16,9 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         .add(None, |voter, _, GetReleases| async move {
             let (rules, retired) =
                 voter.feed.read(|ledger| (ledger.rules(), ledger.members().retired.clone()));
-            voter.lead(|roster, _| {
-                roster.attendance.excuse(&retired);
-                roster.attendance.releases(rules)
+            voter.lead(|presence, _| {
+                presence.attendance.excuse(&retired);
+                presence.attendance.releases(rules)
             })
         })
         .0
@@ -40,7 +40,7 @@ async fn attend(
     caller: Caller,
     Attend { release, revocations: seen, pause }: Attend,
 ) -> Result<(Rules, Option<Revocations>), NotLeader> {
-    voter.lead(|roster, _| roster.attendance.hear(&caller.name, release, pause))?;
+    voter.lead(|presence, _| presence.attendance.hear(&caller.name, release, pause))?;
     voter.feed.wait_for_revocations(seen, ATTEND_POLL).await;
     Ok(voter.feed.read(|ledger| {
         (ledger.rules(), Some(ledger.revocations()).filter(|now| Some(now.version()) != seen).cloned())

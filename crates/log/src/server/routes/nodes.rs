@@ -17,8 +17,8 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         })
         .add(Some(Role::Builder), |voter, caller, StoresUnder { epoch, version }| async move {
             let is_holder = voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch));
-            voter.lead(|roster, _| {
-                roster.stored_under = roster.stored_under.max(if is_holder { version } else { 0 })
+            voter.lead(|presence, _| {
+                presence.stored_under = presence.stored_under.max(if is_holder { version } else { 0 })
             })
         })
         .add_for_operator(|voter, request: ChangeNodes| async move {

@@ -5,7 +5,7 @@ use crate::{
     messages::*,
     server::{Voter, reach},
 };
-use flotilla_net::Router;
+use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
 
@@ -16,10 +16,16 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
                 voter.trust.vouch();
             }
         })
-        .add_for_operator(
-            |voter, AnswerFor(name, progress)| async move { voter.trust.hear_for(name, progress) },
-        )
         .0;
+    let trust = voter.trust.clone();
+    let may_answer = |caller: &Caller| matches!(caller.role, None | Some(Role::Chain));
+    let router = router.route_if(may_answer, move |caller: Caller, AnswerFor(name, progress)| {
+        match caller.is_operator() {
+            true => trust.hear_for(name, progress),
+            false => trust.hear_chain_node(&caller.name, progress),
+        }
+        std::future::ready(())
+    });
     Routes(router, Arc::new((voter, shelves)))
         .add(Some(Role::Log), |node, _, request| async move {
             reach::of_leader(&node.0, &node.1.store, request).await

@@ -19,7 +19,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
 }
 
 async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Duties, NotLeader> {
-    voter.lead(|roster, _| roster.hear_store(caller.name.clone(), &report))?;
+    voter.lead(|presence, _| presence.hear_store(caller.name.clone(), &report))?;
     let address = StoreAddress { name: caller.name.to_string(), host: report.host, port: report.port };
     if voter.feed.read(|ledger| ledger.members().zones.get(&address.name) != report.zone.as_ref()) {
         let zone = MembersCommand::Zone(address.name.clone(), report.zone);

@@ -23,7 +23,7 @@ async fn work(
     GetWork { seen_version, cores, workload }: GetWork,
 ) -> Result<Work, NotLeader> {
     if let Some((slot, record)) = voter.feed.read(|ledger| ledger.rejected_only_by(&caller.name))
-        && voter.lead(|roster, _| roster.leases.is_alone(&caller.name, JURY_WAIT))?
+        && voter.lead(|presence, _| presence.leases.is_alone(&caller.name, JURY_WAIT))?
     {
         tracing::warn!(
             slot,
@@ -41,8 +41,8 @@ async fn work(
 }
 
 fn lease(voter: &Voter, caller: &Caller, cores: u16, workload: &Workload) -> Result<Work, NotLeader> {
-    // The ledger is read under the roster's lock, so the leases never see it go back.
-    voter.lead(|roster, _| {
+    // The ledger is read under the presence's lock, so the leases never see it go back.
+    voter.lead(|presence, _| {
         let (records, placement, version) = voter.feed.read(|ledger| {
             let count = WORK_AHEAD_MS.div_ceil(ledger.params().slot_ms).clamp(LEAST_RECORDS, MOST_RECORDS);
             (
@@ -51,7 +51,7 @@ fn lease(voter: &Voter, caller: &Caller, cores: u16, workload: &Workload) -> Res
                 ledger.work_version(),
             )
         });
-        let leased = roster.leases.pull(&caller.name, cores, workload, &records);
-        Work { records, leased, verifiers: roster.leases.takers(version), placement, version }
+        let leased = presence.leases.pull(&caller.name, cores, workload, &records);
+        Work { records, leased, verifiers: presence.leases.takers(version), placement, version }
     })
 }
