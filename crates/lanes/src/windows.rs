@@ -49,14 +49,16 @@ struct Limit {
     short_for: Duration,
     /// For how long the line has had no backlog at all, with a prompt path.
     idle_for: Duration,
+    /// How much of that does not count. A line that deadlines have just emptied has not shown that it keeps up.
+    unproven_for: Duration,
     /// The line is overloaded now, so not even the places that come free are given out.
     is_shut: bool,
 }
 
 impl Limit {
     fn at(in_flight: usize, reason: Overload) -> Self {
-        let [short_for, idle_for] = [Duration::ZERO; 2];
-        Self { places: in_flight as f64, reason, short_for, idle_for, is_shut: false }
+        let [short_for, idle_for, unproven_for] = [Duration::ZERO; 3];
+        Self { places: in_flight as f64, reason, short_for, idle_for, unproven_for, is_shut: false }
     }
 }
 
@@ -87,8 +89,8 @@ impl Windows {
                 // A window that is nearly shut, or full of early nonces, serves too little to grow by its rate. So refusals
                 // beside an idle line make room too, and the more the longer it has been idle.
                 if self.surge.is_path_prompt() {
-                    limit.places +=
-                        (limit.idle_for.div_duration_f64(self.tuning.response).exp2() - 1.0) / 8.0;
+                    let idle_for = limit.idle_for.saturating_sub(limit.unproven_for);
+                    limit.places += (idle_for.div_duration_f64(self.tuning.response).exp2() - 1.0) / 8.0;
                 }
                 Err(limit.reason)
             }
@@ -113,6 +115,7 @@ impl Windows {
     pub fn shrink(&mut self, line: LineId) {
         if let Some(limit) = self.windows.get_mut(&line).and_then(|window| window.limit.as_mut()) {
             limit.places = (limit.places - 1.0).max(1.0);
+            limit.unproven_for = self.tuning.memory;
         }
     }
 

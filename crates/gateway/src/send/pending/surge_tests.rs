@@ -115,5 +115,5 @@ fn the_places_of_sends_that_met_their_deadline_are_not_given_out_again() {
     for (nonce, ..) in &gateway.unanswered {
         gateway.pending.refused(0, hash(*nonce), Overload::Execution.retry_in(MS));
     }
-    assert!(gateway.offer(100, 20, Some(Pressure::default())) < 50);
+    assert!(gateway.offer(100, 20, Some(Pressure::default())) < 10);
 }
