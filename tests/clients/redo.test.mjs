@@ -82,22 +82,37 @@ test("while a redo waits for chain nodes in a slot that has grown old, a strange
   assert.deepEqual([blockNumber, status], [old.blockNumber, "0x1"]);
 });
 
-test("a hundred calls that burned their gas at once, and now spin, hold a redo for only a few seconds", { skip }, async () => {
-  const [alice, bob, flag] = [await newUser(1), await newUser(1), "0x000000000000000000000000000000000000f1a9"];
+/**
+ * Redoes calls with these gas limits, which wasted 2.2 million gas at once and now run `spin` until their gas runs out.
+ * One more call follows them, which always did that, and must keep its result.
+ * @param {string} spin @param {bigint[]} limits
+ */
+async function redoTurned(spin, limits) {
+  const [alice, bob, flag] = [await newUser(1), await newUser(1), (0xf000 + limits.length).toString(16)];
   await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
-  // It wastes 2.2 million gas on a call that fails. Once the flag has been paid, it multiplies points until its gas runs out.
-  const spin = "5b60015f5260026020525f196040526001606052" + "5b5f5f60805f60075afa50602756";
-  const [turning, slow] = ["61f1a931", "62000001"].map((isSlow) => `0x${isSlow}6013575f5f5f5f6009622191c0fa00${spin}`);
-  const calls = [...Array(100).fill(turning), slow];
-  // The first half spend the budget on any machine. The rest stay within their gas, so only their time can fail them.
-  const gas = (/** @type {number} */ nonce) => (nonce < 50 ? 16_000_000n : 4_500_000n);
-  const sends = await Promise.all(calls.map((data, nonce) => alice.sign(nonce, { to: undefined, data, gas: gas(nonce) })));
+  const call = (/** @type {string} */ isSlow, /** @type {bigint} */ gas) => ({ to: undefined, data: `0x${isSlow}6013575f5f5f5f6009622191c0fa00${spin}`, gas });
+  const calls = [...limits.map((gas) => call(`61${flag}31`, gas)), call("62000001", 4_500_000n)];
+  const sends = await Promise.all(calls.map((fields, nonce) => alice.sign(nonce, fields)));
   const receipts = /** @type {any[]} */ ([]);
   for (const raw of sends) receipts.push(await rpc(1, "eth_sendRawTransactionSync", raw));
 
-  await reorg(4, await bob.sign(0, { to: flag, value: 1n }));
-  const began = Date.now();
-  assert.equal((await redone(receipts[100])).gasUsed, receipts[100].gasUsed, "it is no slower than it was");
-  const took = Date.now() - began;
-  assert.equal((await redone(receipts[99])).gasUsed, "0x0", `the redo took ${took} ms`);
+  await reorg(4, await bob.sign(0, { to: `0x${flag.padStart(40, "0")}`, value: 1n }));
+  const [began, slow, results] = [Date.now(), receipts.pop(), /** @type {{ failed: boolean, after: number }[]} */ ([])];
+  for (const old of receipts) results.push({ failed: (await redone(old)).gasUsed === "0x0", after: Date.now() - began });
+  assert.equal((await redone(slow)).gasUsed, slow.gasUsed, "it does what it did before");
+  return results;
+}
+
+test("calls that burned their gas at once, and now spin, fail once others' gas has spent a redo's budget", { skip }, async () => {
+  const multiply = "5b60015f5260026020525f196040526001606052" + "5b5f5f60805f60075afa50602756";
+  // The second half stay within their gas, so only their time can fail them.
+  const results = await redoTurned(multiply, [...Array(50).fill(16_000_000n), ...Array(50).fill(4_500_000n)]);
+  assert.ok(results[99].failed);
+});
+
+test("CPU time alone spends that budget too, and the rest of the redo is then cut short", { skip }, async () => {
+  // BLAKE2 takes the longest for its gas.
+  const results = await redoTurned("5b6080600253" + "5b5f5f60d55f60095afa50601956", Array(110).fill(4_500_000n));
+  const { failed, after } = results[109];
+  assert.ok(failed && after < 15_000, `the redo took ${after} ms, and failed ${results.filter((it) => it.failed).length} calls`);
 });

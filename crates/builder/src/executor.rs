@@ -38,6 +38,7 @@ pub struct Executor {
     pulse: Pulse,
     pub clock: Clock,
     steering: Steering,
+    long_runs: LongRuns,
 }
 
 impl Executor {
@@ -54,6 +55,7 @@ impl Executor {
             pulse,
             clock: Clock::default(),
             steering: Steering::new(Default::default()),
+            long_runs: LongRuns::default(),
         })
     }
 
@@ -65,6 +67,7 @@ impl Executor {
             for_stale_slots: Engine::for_stale_slots(params.clone(), NEEDS_RECENT_SLOT)
                 .with_clock(clock.clone()),
             steering: Steering::new(clock.clone()),
+            long_runs: LongRuns::default(),
             fast: Engine::serial(params.clone()).with_clock(clock.clone()),
             clock,
             checker: None,
@@ -79,6 +82,12 @@ impl Executor {
     #[cfg(test)]
     pub fn stepping(params: &Params) -> Self {
         Self::with_clock_step(params, Duration::from_millis(1))
+    }
+
+    /// The same, with a checker.
+    #[cfg(test)]
+    pub fn checking(params: &Params) -> Self {
+        Self { checker: Checker::start(params, 1, &Pulse::default()).ok(), ..Self::stepping(params) }
     }
 
     /// The real engine, by the clock of [`Self::serial`].
@@ -115,8 +124,9 @@ impl Executor {
         self.fast.reserving()
     }
 
+    /// See [`Engine::long_runs`]. These are of the last call to [`Self::execute`].
     pub fn long_runs(&self) -> LongRuns {
-        self.fast.long_runs()
+        self.long_runs.clone()
     }
 
     pub fn needs_slot(&self) -> bool {
@@ -174,9 +184,10 @@ impl Executor {
     }
 
     /// With `is_checked` the order is strict, and every result is one that the plain machine has given too.
+    /// See [`Engine::execute_on_part`] for the two states.
     pub fn execute(
         &mut self,
-        state: &(impl StateReader + Sync),
+        (state, whole): (&(impl StateReader + Sync), &impl StateReader),
         env: &SlotEnv,
         transactions: &[Arc<Transaction>],
         limits: Limits,
@@ -185,15 +196,20 @@ impl Executor {
         faults::crash_if_called(self.faults.crash_address(), transactions);
         metrics::counter!("flotilla_builder_engine_offers_total").increment(transactions.len() as u64);
         let started = Instant::now();
+        self.long_runs.clear();
         let Checked { mut outcome, found_fault } = match self.checker.as_ref().filter(|_| is_checked) {
             Some(checker) => checker.execute(state, env, transactions, limits, |state, run, limits| {
-                self.fast.execute(state, env, run, limits)
+                let proposal = self.fast.execute(state, env, run, limits);
+                self.long_runs.extend(self.fast.long_runs());
+                proposal
             }),
             None => {
-                Checked { outcome: self.fast.execute(state, env, transactions, limits), found_fault: false }
+                let outcome = self.fast.execute_on_part((state, whole), env, transactions, limits);
+                self.long_runs = self.fast.long_runs();
+                Checked { outcome, found_fault: false }
             }
         };
-        outcome.batch.note_long_runs(&self.long_runs());
+        outcome.batch.note_long_runs(&self.long_runs);
         if found_fault {
             self.replace_engine();
         }
@@ -238,8 +254,9 @@ mod tests {
         // The second fault is in the engine that has no programs.
         for _ in 0..2 {
             executor.fast = Engine::serial(Params { base_fee: params.base_fee - 1, ..params.clone() });
-            let is_right =
-                |is_checked| executor.execute(&state, &env, &offer, Limits::NONE, is_checked).batch == right;
+            let is_right = |is_checked| {
+                executor.execute((&state, &state), &env, &offer, Limits::NONE, is_checked).batch == right
+            };
             assert_eq!([false, true, false].map(is_right), [false, true, true]);
         }
     }

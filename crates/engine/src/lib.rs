@@ -124,6 +124,28 @@ impl Engine {
         transactions: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
+        self.call(env, (state, state), transactions, limits)
+    }
+
+    /// [`Self::execute`] on a `state` that withholds some keys of `whole`. Long runs, which earlier calls may have started, go on
+    /// reading `whole`. Their results count only in a call whose `state` has all that they read.
+    pub fn execute_on_part(
+        &mut self,
+        (state, whole): (&(impl StateReader + Sync), &impl StateReader),
+        slot: &SlotEnv,
+        transactions: &[Arc<Transaction>],
+        limits: Limits,
+    ) -> Outcome {
+        self.call(&Env::new(&self.params, slot), (state, whole), transactions, limits)
+    }
+
+    fn call(
+        &mut self,
+        env: &Env,
+        (state, whole): (&(impl StateReader + Sync), &impl StateReader),
+        transactions: &[Arc<Transaction>],
+        limits: Limits,
+    ) -> Outcome {
         let plain = Plain { env, clock: &self.clock, pulse: &self.pulse };
         match &mut self.kind {
             Kind::Serial(machine, stale) => serial::execute(
@@ -135,7 +157,7 @@ impl Engine {
                 limits,
                 &mut self.long_runs,
             ),
-            Kind::Parallel(parallel) => parallel.execute(plain, state, transactions, limits),
+            Kind::Parallel(parallel) => parallel.execute(plain, (state, whole), transactions, limits),
         }
     }
 

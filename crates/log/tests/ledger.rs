@@ -333,6 +333,24 @@ fn what_is_redone_ahead_of_the_cursor_is_not_owed_again() {
 }
 
 #[test]
+fn from_rules_5_a_reorg_inside_a_redo_keeps_the_redone_frames_of_its_slot_for_their_keys() {
+    for (rules, cursor, expected) in [(Rules::V4, 4, 0), (Rules::V5, 4, 1), (Rules::V5, 7, 0)] {
+        let mut bench = Bench::under(rules);
+        let frame = bench.frame(0);
+        bench.append(&[frame]);
+        bench.slots(2);
+        bench.reorg(2, "a");
+        let frame = bench.frame(cursor);
+        bench.append(&[frame]);
+        for competing in ["b", "c"] {
+            let redo = bench.reorg(0, competing).redo.clone();
+            let kept = redo.sources.iter().filter(|it| matches!(it, RedoSource::Abandoned { count: 0, .. }));
+            assert_eq!(kept.count(), expected, "at {cursor}");
+        }
+    }
+}
+
+#[test]
 fn a_reorg_inside_a_redo_keeps_the_rest_and_bodies_stay_until_it_is_final() {
     let mut bench = Bench::new();
     bench.slots(2);

@@ -2,6 +2,7 @@
 
 use crate::{Env, Error, Machine, Outcome, frame::Run, tx::Tx};
 use flotilla_protocol::{StateReader, Transaction};
+use std::ops::RangeInclusive;
 
 /// A budget is consulted at every frame, and otherwise after this much gas.
 pub(crate) const POLL_GAS: u64 = 16_000;
@@ -37,19 +38,20 @@ impl Machine {
         Ok((!run.is_stopped).then_some(outcome))
     }
 
-    /// Whether the transaction's code would spend more than `gas` or the budget, which takes no longer than that to find out.
-    pub fn burns_over(
+    /// The gas that the transaction would use, or `None` if it was stopped. That happens once its code has spent more than
+    /// the end of `gas`, or both the start of `gas` and the budget.
+    pub fn gas_used_within(
         &mut self,
         env: &Env,
         state: &impl StateReader,
         transaction: &Transaction,
-        gas: u64,
+        gas: RangeInclusive<u64>,
         budget: Budget,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<u64>, Error> {
         let tx = Tx::signed(env, transaction);
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
-        (run.budget, run.gas_to_burn) = (budget, gas);
-        run.transact(&tx).map(|_| run.is_stopped)
+        (run.budget, (run.assured_gas, run.gas_to_burn)) = (budget, gas.into_inner());
+        run.transact(&tx).map(|outcome| (!run.is_stopped).then_some(outcome.executed.gas_used))
     }
 }
 
@@ -63,11 +65,12 @@ impl Run<'_> {
     pub(crate) fn burn(&mut self, gas: u64) {
         self.is_stopped |= gas > self.gas_to_burn;
         self.gas_to_burn = self.gas_to_burn.saturating_sub(gas);
+        self.assured_gas = self.assured_gas.saturating_sub(gas);
     }
 
     /// Once this is true, every frame ends as if out of gas, and the result is thrown away.
     pub(crate) fn must_stop(&mut self) -> bool {
-        self.is_stopped = self.is_stopped || (self.budget.is_spent)();
+        self.is_stopped = self.is_stopped || ((self.budget.is_spent)() && self.assured_gas == 0);
         self.is_stopped
     }
 }

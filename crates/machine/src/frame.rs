@@ -42,6 +42,8 @@ pub(crate) struct Run<'a> {
     pub is_stopped: bool,
     /// The run stops once its instructions and precompiles have spent this much more.
     pub gas_to_burn: u64,
+    /// They may spend this much more whatever the budget says.
+    pub assured_gas: u64,
     /// Present when one chain is replayed alone.
     pub script: Option<Script<'a>>,
     pub tracer: Option<Tracer>,

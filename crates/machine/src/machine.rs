@@ -170,6 +170,7 @@ impl Machine {
             programs: &mut self.programs,
             budget: Budget::UNLIMITED,
             gas_to_burn: u64::MAX,
+            assured_gas: 0,
             is_stopped: false,
             script: None,
             tracer: None,

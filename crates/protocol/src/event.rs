@@ -104,7 +104,7 @@ pub struct Redo {
 pub enum RedoSource {
     /// A signed transaction.
     Competing(Bytes),
-    /// `count` transactions of an abandoned frame, after its first `skip`.
+    /// `count` transactions of an abandoned frame, after its first `skip`. With none, only its keys matter.
     Abandoned { frame: FrameHash, skip: u64, count: u64 },
     /// So many places that a release before 0.4.0 dealt with ahead of the cursor.
     Done(u64),
@@ -131,7 +131,7 @@ impl RedoSource {
         }
     }
 
-    /// Some of its places, counted from its first. There must be at least one.
+    /// Some of its places, counted from its first. Only an abandoned frame can be left with none.
     fn slice(&self, Range { start, end }: Range<u64>) -> Self {
         match *self {
             Self::Abandoned { frame, skip, .. } => {
@@ -175,6 +175,25 @@ impl Redo {
                 _ => (first < end).then(|| (first, source.slice(first - start..end - start))),
             }
         })
+    }
+
+    /// What a further reorg inherits at `cursor`, from rules 5. A slot lists each read once, so the redone frames of the
+    /// cursor's slot stay too, with no places.
+    pub fn inherited(&self, cursor: u64) -> Vec<RedoSource> {
+        let mut sources = Vec::<RedoSource>::new();
+        for (Range { start, end }, source) in self.placed() {
+            if source.timestamp().is_some() && start <= cursor {
+                sources.retain(|earlier| earlier.timestamp().is_some());
+            }
+            match source {
+                RedoSource::Abandoned { .. } => {
+                    sources.push(source.slice(cursor.clamp(start, end) - start..end - start))
+                }
+                RedoSource::Done(_) => {}
+                _ => sources.extend((start >= cursor).then(|| source.clone())),
+            }
+        }
+        sources
     }
 
     /// Notes places as dealt with. Every place keeps its number, whatever `places` holds.

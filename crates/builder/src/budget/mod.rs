@@ -110,12 +110,17 @@ impl Budget {
             code_bytes: FRAME_CODE_BYTES.min(each).min(code),
         };
         (load.weight > 0 && load.code_bytes > 0).then(|| Limits {
-            gas: params.settings(self.settings).slot_gas_limit.saturating_sub(self.gas).min(MAX_FRAME_GAS),
+            gas: self.gas_left(params).min(MAX_FRAME_GAS),
             transaction_gas: if fits_any { u64::MAX } else { LIGHT_GAS },
             load,
             time: Duration::MAX,
             order: Order::Free,
         })
+    }
+
+    /// In the whole slot, which may be more than one frame can use.
+    pub fn gas_left(&self, params: &Params) -> u64 {
+        params.settings(self.settings).slot_gas_limit.saturating_sub(self.gas)
     }
 
     fn footprint(&self) -> u64 {

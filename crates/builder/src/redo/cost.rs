@@ -4,6 +4,9 @@
 //! everyone's. So each has an allowance of gas, CPU time and reads, which follows from what it cost before. All excesses
 //! come from one budget, and once that is spent a transaction that exceeds its own allowance fails.
 //!
+//! Times and rounds are measurements, which other work can inflate. So they fail a transaction only once a dry run on the
+//! true state has shown that it diverges: it uses other gas than it did, or needs a key that the old branch did not have.
+//!
 //! No charge follows the wall clock, so a busy or paused machine and a slow shard cost nobody anything.
 
 use crate::pool::MAX_FETCH_ROUNDS;
@@ -33,7 +36,8 @@ const INTRINSIC_GAS: u64 = 21_000;
 /// It runs again after each of those rounds. This much of each run counts as part of the round.
 const FREE_RERUN: Duration = Duration::from_millis(5);
 /// A competing transaction's dry runs only show what leads to its keys.
-const COMPETITORS_DRY_RUN: DryRun = DryRun { gas: TX_GAS_CAP / 4, call_gas: TX_GAS_CAP / 4, time: SHORT_RUN };
+const COMPETITORS_DRY_RUN: DryRun =
+    DryRun { gas: TX_GAS_CAP / 4, assured_gas: 0, call_gas: TX_GAS_CAP / 4, time: SHORT_RUN };
 
 /// What one transaction has cost at its turn.
 #[derive(Debug, Default)]
@@ -50,16 +54,38 @@ pub struct Cost {
     /// Whether it has had a dry run since it last got keys.
     is_tried: bool,
     has_exceeded: bool,
+    /// Whether it is proven not to do what it did before.
+    has_diverged: bool,
 }
 
 /// Where a dry run stops.
 #[derive(Clone, Copy, Default)]
 pub struct DryRun {
     pub gas: u64,
+    /// Time does not stop it before it has spent this much.
+    pub assured_gas: u64,
     /// For one call to a precompile, which cannot be cut short.
     pub call_gas: u64,
     /// In CPU time.
     pub time: Duration,
+}
+
+/// How a dry run ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Finished {
+        gas_used: u64,
+    },
+    Stopped,
+    /// `is_new` is about the first key that it missed, since the others are guesses.
+    Missed {
+        is_new: bool,
+    },
+}
+
+/// More than a run with this gas can have spent. Refunds hide up to a fifth of that.
+fn most_spent(gas_used: u64) -> u64 {
+    gas_used.saturating_add(gas_used / 4 + SPARE_GAS)
 }
 
 fn allowed_gas(old_gas: u64) -> u64 {
@@ -80,8 +106,8 @@ impl Cost {
         (old_gas.saturating_sub(INTRINSIC_GAS) / COLD_READ_GAS + SPARE_ROUNDS).min(MAX_FETCH_ROUNDS.into())
     }
 
-    pub fn has_exceeded_allowance(&self) -> bool {
-        self.has_exceeded
+    pub fn is_too_costly(&self) -> bool {
+        self.has_exceeded && (self.has_diverged || self.old.is_none())
     }
 
     /// What the budget pays for a result with this gas.
@@ -114,12 +140,12 @@ impl Cost {
 
     /// A dry run, if one would now show something: that it exceeds its allowance, or what leads to its new keys.
     pub fn dry_run(&self, rules: Rules, is_budget_spent: bool) -> Option<DryRun> {
-        let is_useful = (self.rounds > 0 || is_budget_spent) && !self.is_tried && !self.has_exceeded;
+        let is_useful = (self.rounds > 0 || is_budget_spent) && !self.is_tried && !self.is_too_costly();
         is_useful.then(|| {
             self.old.map_or(COMPETITORS_DRY_RUN, |old @ (gas, _)| DryRun {
                 gas: allowed_gas(gas),
-                // Refunds hide up to a fifth of what it spent.
-                call_gas: gas.saturating_add(gas / 4 + SPARE_GAS),
+                assured_gas: if self.has_diverged { 0 } else { most_spent(gas) },
+                call_gas: most_spent(gas),
                 // The builders of earlier rules gave no times.
                 time: if rules < Rules::V4 {
                     Duration::MAX
@@ -130,10 +156,16 @@ impl Cost {
         })
     }
 
-    pub fn note_dry_run(&mut self, took: Duration, needs_more: bool) {
+    pub fn note_dry_run(&mut self, limits: DryRun, took: Duration, ending: Ending) {
         self.is_tried = true;
         self.reruns += took.saturating_sub(FREE_RERUN);
-        self.has_exceeded |= needs_more && self.old.is_some();
+        let Some((old_gas, _)) = self.old else { return };
+        self.has_exceeded |= ending == Ending::Stopped || took > limits.time;
+        self.has_diverged |= match ending {
+            Ending::Finished { gas_used } => gas_used != old_gas,
+            Ending::Stopped => true,
+            Ending::Missed { is_new } => is_new,
+        };
     }
 }
 

@@ -80,7 +80,8 @@ impl Loader {
     /// What the redone frames of the cursor's slot read. Later frames do not list those keys again, and a trial would take
     /// a round to find each.
     async fn earlier_reads(&self, start: &RedoStart) -> Vec<ChainKey> {
-        let redone = start.key_sources().take_while(|(place, _)| *place < start.cursor);
+        let redone =
+            start.key_sources().filter(|(place, source)| *place < start.cursor || source.transactions() == 0);
         let reads = |sources: Vec<Source>| {
             let parts = sources.iter().flat_map(|source| match &source.content {
                 Content::Abandoned(frame, _) => Digest::of(frame, None).changes,

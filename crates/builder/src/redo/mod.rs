@@ -60,6 +60,10 @@ impl RedoStart {
 
     /// The sources that list the keys of those. A slot lists each read once, perhaps in a frame that is already redone.
     pub fn key_sources(&self) -> impl Iterator<Item = (u64, RedoSource)> {
-        self.redo.remaining(Slots::of(&self.redo).around(self.cursor).start)
+        let first = Slots::of(&self.redo).around(self.cursor).start;
+        self.redo.placed().filter_map(move |(places, source)| {
+            let has_keys = matches!(source, RedoSource::Competing(_) | RedoSource::Abandoned { .. });
+            (has_keys && places.start >= first).then(|| (places.start, source.clone()))
+        })
     }
 }

@@ -97,8 +97,8 @@ impl Gathering {
                     Transaction::recover(raw.clone(), ids).map(|it| (it.home, it.signer, it.nonce())),
                 ),
                 Content::Abandoned(frame, _) => {
-                    self.gas.lock().push((until, frame.header.gas_used()));
-                    let used = self.slots.around(until - 1).end;
+                    self.gas.lock().extend((until > source.start).then(|| (until, frame.header.gas_used())));
+                    let used = self.slots.around(source.start).end;
                     for ListedPart { chain, changes, senders, .. } in digest::listed(frame) {
                         let signers = senders.iter().map(|(signer, ..)| *signer);
                         for (key, is_written) in self.owed_by(&changes, signers) {

@@ -12,7 +12,7 @@ use foldhash::HashSet;
 /// The state as new transactions may see it.
 #[derive(Clone, Copy)]
 pub struct Passing<'a> {
-    view: &'a View,
+    pub view: &'a View,
     /// With the first place that is owed. `None` if there is no redo.
     redo: Option<(&'a OwedKeys, u64)>,
     withheld: Withheld<'a>,

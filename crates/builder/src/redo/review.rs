@@ -1,12 +1,16 @@
 //! Deciding whether the transaction whose turn has come can run, and what becomes of it if not. No I/O.
 
-use super::{OwedKeys, chunk::Item, cost::DryRun};
+use super::{
+    OwedKeys,
+    chunk::Item,
+    cost::{DryRun, Ending},
+};
 use flotilla_engine::{Clock, Pulse};
 use flotilla_machine::{Budget, Env, Error, Machine, Outcome};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::ChainKey;
 use std::{
-    cell::RefCell,
+    cell::{OnceCell, RefCell},
     panic::{AssertUnwindSafe, catch_unwind},
     time::Duration,
 };
@@ -62,8 +66,8 @@ impl Reviewer {
         let Some(transaction) = item.runnable().cloned() else { return false };
         // With no gas, a dry run only checks that the transaction is valid.
         let dry_run = item.cost.dry_run(env.rules, is_budget_spent);
-        let DryRun { gas, call_gas, time } = dry_run.unwrap_or_default();
-        let state = Recorded { state, found: RefCell::default() };
+        let DryRun { gas, assured_gas, call_gas, time } = dry_run.unwrap_or_default();
+        let state = Recorded { state, found: RefCell::default(), first_missed: OnceCell::new() };
         let (began, started) = (self.clock.now(), self.clock.worked());
         let is_spent = || {
             self.pulse.beat();
@@ -71,23 +75,32 @@ impl Reviewer {
             self.clock.now() - began > time && self.clock.worked() - started > time
         };
         let budget = Budget { is_spent: &is_spent, precompile_gas: call_gas };
-        let run = AssertUnwindSafe(|| self.machine.burns_over(env, &state, &transaction, gas, budget));
-        let is_stopped = match catch_unwind(run) {
-            Ok(Ok(is_stopped)) => is_stopped,
-            Ok(Err(Error::Missing(_))) => false,
+        let run = AssertUnwindSafe(|| {
+            self.machine.gas_used_within(env, &state, &transaction, assured_gas..=gas, budget)
+        });
+        // The account that takes the fees need not be among the owed keys.
+        let is_new = |key: &ChainKey| {
+            key.1 != Key::Account(env.coinbase) && owed.as_ref().is_some_and(|owed| owed.until(key).used == 0)
+        };
+        let ending = match catch_unwind(run) {
+            Ok(Ok(Some(gas_used))) => Ending::Finished { gas_used },
+            Ok(Ok(None)) => Ending::Stopped,
+            Ok(Err(Error::Missing(_))) => {
+                Ending::Missed { is_new: state.first_missed.get().is_some_and(is_new) }
+            }
             Ok(Err(Error::Refused(_))) | Err(_) => return false,
         };
-        if dry_run.is_some() {
+        if let Some(limits) = dry_run {
             let took = self.clock.worked() - started;
             self.took += took;
-            item.cost.note_dry_run(took, is_stopped || took > time);
+            item.cost.note_dry_run(limits, took, ending);
             // New work could otherwise keep moving the keys that it waits for, at its cost.
             if let Some(owed) = owed {
                 state.found.take().iter().for_each(|key| owed.add_read(key, item.place + 1));
             }
         }
         // A competing transaction has no receipt to lose, and even new work waits for it.
-        if item.cost.has_exceeded_allowance() && (is_budget_spent || !item.keeps_nonce) {
+        if item.cost.is_too_costly() && (is_budget_spent || !item.keeps_nonce) {
             tracing::warn!(transaction = %transaction.hash, "a transaction is too costly to redo");
             metrics::counter!("flotilla_builder_too_costly_total").increment(1);
             item.is_barred = true;
@@ -96,14 +109,20 @@ impl Reviewer {
     }
 }
 
-/// Notes the keys that a run finds.
+/// Notes the keys that a run finds, and the first that it does not.
 struct Recorded<'a, S> {
     state: &'a S,
     found: RefCell<Vec<ChainKey>>,
+    first_missed: OnceCell<ChainKey>,
 }
 
 impl<S: StateReader> StateReader for Recorded<'_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.state.get(chain, key).inspect(|_| self.found.borrow_mut().push((chain, *key)))
+        let value = self.state.get(chain, key);
+        match value {
+            Some(_) => self.found.borrow_mut().push((chain, *key)),
+            None => _ = self.first_missed.set((chain, *key)),
+        }
+        value
     }
 }

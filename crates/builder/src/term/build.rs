@@ -281,7 +281,8 @@ impl Term {
             None => self.run.seal_at.saturating_duration_since(now),
         };
         let limits = self.run.budget.limits(&head.params, head.tip.record(), until_seal)?;
-        Some(Limits { time: FRAME_TIME, gas: limits.gas.saturating_sub(self.gas_for_redo()), ..limits })
+        let spare_gas = self.run.budget.gas_left(&head.params).saturating_sub(self.gas_for_redo());
+        Some(Limits { time: FRAME_TIME, gas: limits.gas.min(spare_gas), ..limits })
     }
 
     /// The view and the budget must have the batch.

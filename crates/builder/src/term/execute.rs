@@ -40,7 +40,7 @@ impl Term {
     ) -> (Outcome, Turn) {
         let offered = take(&mut offer.transactions);
         let run = |executor: &mut Executor, state: Passing| {
-            state.execute(|state| executor.execute(state, env, &offered, limits, false))
+            state.execute(|state| executor.execute((state, state.view), env, &offered, limits, false))
         };
         // In a redo the engine reads the pool's owed keys, so the two cannot overlap.
         let in_redo = self.run.redo.is_some().then(|| match self.is_recent(head, env, now) {

@@ -194,7 +194,7 @@ impl Term {
                         clock: executor.clock.clone(),
                     };
                     redo.queue.attempt(setting, |offer| {
-                        let mut outcome = executor.execute(view, env, offer, limits, is_checked);
+                        let mut outcome = executor.execute((view, view), env, offer, limits, is_checked);
                         FeeRecipient::mark_uses(&mut outcome, env);
                         (outcome, executor.long_runs())
                     })

@@ -115,7 +115,8 @@ fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<
             wave.iter().rev().for_each(|transaction| state.make_next(transaction));
         }
         let limits = Limits { time: ends.saturating_duration_since(Instant::now()), order, ..Limits::NONE };
-        let Outcome { batch, left_out, .. } = executor.execute(state, &round.env, &wave, limits, false);
+        let Outcome { batch, left_out, .. } =
+            executor.execute((&*state, &*state), &round.env, &wave, limits, false);
         for (chain, changes) in batch.changes {
             for (key, value) in changes.writes {
                 state.0.insert((chain, key), value.clone());

@@ -1,13 +1,13 @@
 //! Whether a redo had cause to drop or fail each transaction that it did. Promise 7.
 //!
-//! A generator's accounts can always pay. So a drop needs a lost nonce, and a failed entry needs a cost beyond
+//! A generator's accounts can always pay. So a drop needs a lost nonce, and a failed entry needs a changed cost beyond
 //! its allowance. Before rules 4 such a cost dropped a transaction, with its sender's later ones.
 
 use super::{Case, History, SECOND, index::Attempt};
 use crate::{evm::Cost, findings::report};
 use alloy_primitives::map::{HashMap, HashSet};
 use flotilla_load::history::{FaultNote, Micros, NEVER};
-use flotilla_protocol::Rules;
+use flotilla_protocol::{Rules, Slot};
 
 const BUDGET_NANOS: u64 = 2_000_000_000;
 /// Twice what the slowest instruction takes, and three times what the slowest precompile does.
@@ -23,13 +23,17 @@ pub fn check(case: Case<'_>) {
     check_drops(case);
     let Case { history, ledger, tally, .. } = case;
     let mut poisons = history.faults.iter().filter(|fault| fault.kind == "poison");
-    let (mut unsure, mut excesses, mut costly) = (0, 0, Vec::new());
+    let (mut unsure, mut costly) = (0, Vec::new());
+    // Each branch's redo has a budget of its own.
+    let branch_of = |slot: Slot| ledger.slots[slot as usize].branch;
+    let mut excesses = HashMap::<_, u64>::default();
     for (index, send) in history.sends.iter().enumerate() {
         let Some(fate) = case.fate(send).filter(|fate| fate.revisions > 0) else { continue };
         // With no earlier receipt, it gets the least that any transaction is allowed.
-        let old_gas = old_gas(history, index).filter(|gas| *gas > 0).min().unwrap_or(PAYMENT_GAS);
+        let known_gas = old_gas(history, index).filter(|gas| *gas > 0).min();
+        let old_gas = known_gas.unwrap_or(PAYMENT_GAS);
         let (hash, excess) = (send.hash, fate.cost.map(|cost| greatest_excess(cost, old_gas)));
-        excesses += excess.unwrap_or(0);
+        *excesses.entry(branch_of(fate.slot)).or_default() += excess.unwrap_or(0);
         if !fate.is_failed_entry() {
             continue;
         }
@@ -38,7 +42,14 @@ pub fn check(case: Case<'_>) {
         let reorg = history.faults.iter().filter(may_have_revoked).map(|fault| fault.start).min();
         let earliest = reorg.map_or(NEVER, |reorg| send.sent.max(reorg) + BUDGET_NANOS / 1_000);
         let is_early = send.receipted().unwrap_or(NEVER) <= earliest;
-        if is_early || was_payment(history, index) || (excess == Some(0) && poisons.next().is_none()) {
+        // A failed entry outlasts further reorgs, so its cause may lie on a branch that was abandoned.
+        let failed_here = fate.revisions == 1;
+        let is_unchanged =
+            failed_here && fate.cost.zip(known_gas).is_some_and(|(cost, gas)| is_as_before(cost, gas));
+        if is_early
+            || was_payment(history, index)
+            || ((excess == Some(0) || is_unchanged) && poisons.next().is_none())
+        {
             report!(
                 tally,
                 WrongDrop,
@@ -47,13 +58,16 @@ pub fn check(case: Case<'_>) {
             );
         } else {
             unsure += 1;
-            costly.extend((excess > Some(0)).then_some(hash));
+            costly.extend((failed_here && excess > Some(0)).then_some((hash, branch_of(fate.slot))));
         }
     }
-    // What spent the budget may be unseen: in another share or generator's history, or on a branch that was abandoned.
+    // What spent the budget may be unseen: in another share or generator's history.
     let is_replayed = ledger.fates.all.iter().all(|fate| fate.cost.is_some() || fate.is_failed_entry());
-    let sees_all = is_replayed && history.complete && ledger.fates.all.iter().all(|fate| fate.revisions <= 1);
-    for hash in costly.into_iter().filter(|_| sees_all && excesses < BUDGET_NANOS) {
+    let unseen = ledger.fates.all.iter().filter(|it| !is_replayed && it.revisions > 0 && it.cost.is_none());
+    excesses.extend(unseen.map(|fate| (branch_of(fate.slot), BUDGET_NANOS)));
+    for (hash, _) in
+        costly.into_iter().filter(|(_, branch)| history.complete && excesses[branch] < BUDGET_NANOS)
+    {
         report!(tally, WrongDrop, "{hash} has a failed entry, though the redo cannot have spent its budget");
     }
     if unsure > 0 {
@@ -68,13 +82,21 @@ fn greatest_excess(Cost { gas_used, keys, uses_precompile }: Cost, old_gas: u64)
     // Refunds hide up to a fifth.
     let spent = (u64::from(gas_used) * 5 / 4).saturating_sub(PAYMENT_GAS);
     let time = spent * SLOWEST_NANOS_PER_GAS[usize::from(uses_precompile)];
-    let (rounds, allowed_rounds) =
-        (u64::from(keys) + WASTED_ROUNDS, (old_gas.saturating_sub(PAYMENT_GAS) / 2_100 + 8).min(64));
+    let rounds = u64::from(keys) + WASTED_ROUNDS;
     // It runs again after each round, and 5 ms of each run is free.
     let time = time + rounds * time.saturating_sub(5_000_000);
     4 * spent.saturating_sub(2 * old_gas + 200_000)
         + time.saturating_sub((10 * old_gas).max(20_000_000))
-        + 10_000_000 * rounds.saturating_sub(allowed_rounds)
+        + 10_000_000 * rounds.saturating_sub(allowed_rounds(old_gas))
+}
+
+fn allowed_rounds(old_gas: u64) -> u64 {
+    (old_gas.saturating_sub(PAYMENT_GAS) / 2_100 + 8).min(64)
+}
+
+/// A receipt names no keys, so there must be too few to fail it even if all are new.
+fn is_as_before(cost: Cost, old_gas: u64) -> bool {
+    u64::from(cost.gas_used) == old_gas && u64::from(cost.keys) + WASTED_ROUNDS <= allowed_rounds(old_gas)
 }
 
 fn first_reorg(history: &History) -> Option<Micros> {

@@ -25,6 +25,12 @@ const SPIN: Fields = |blank| TxEip1559 {
     input: [JUMPDEST, PUSH1, 1, BALANCE, POP, PUSH0, JUMP].into(),
     ..DRAW(blank)
 };
+/// Spins only once the competitor has spent some coin.
+const TURN: Fields = |blank| {
+    let balance = |signer| [&[PUSH20], Signer(signer).address().as_slice(), &[BALANCE]].concat();
+    let spin = vec![SUB, PUSH1, 49, JUMPI, STOP, JUMPDEST, PUSH1, 1, BALANCE, POP, PUSH1, 49, JUMP];
+    TxEip1559 { input: [balance(3), balance(4), spin].concat().into(), ..SPIN(blank) }
+};
 const LOOK_BACK: Fields = |blank| TxEip1559 { to: TxKind::Create, input: [PUSH0, BLOCKHASH].into(), ..blank };
 
 /// Each of these has a signer of its own and a receipt, which a reorg revokes. `then` plays the redo.
@@ -130,9 +136,13 @@ fn a_result_changes_only_after_a_competitor_or_a_read_of_randomness() {
 
 #[test]
 fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
-    const DRAW_AND_SPIN: Fields = |blank| TxEip1559 {
-        input: [JUMPDEST, PUSH1, 1, BALANCE, DIFFICULTY, POP, POP, PUSH0, JUMP].into(),
-        ..SPIN(blank)
+    // The randomness says how much gas it leaves.
+    const DRAW_AND_SPIN: Fields = |blank| {
+        let (burn, repeat) = ([JUMPDEST, PUSH1, 1, BALANCE, POP], [GAS, GT, PUSH0, JUMPI]);
+        TxEip1559 {
+            input: [&burn[..], &[DIFFICULTY, PUSH1, 236, SHR], &repeat].concat().into(),
+            ..SPIN(blank)
+        }
     };
     let failed = |fields, has_competitor: bool| {
         judge(Rules::V4, [fields], |run, [revoked]| {
@@ -142,10 +152,11 @@ fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
             run.transact(0, Other);
         })
     };
-    assert_finds(&failed(SPIN, true), &[]);
+    assert_finds(&failed(TURN, true), &[]);
+    assert_finds(&failed(SPIN, true), &[WrongDrop]);
     assert_finds(&failed(DRAW_AND_SPIN, false), &[]);
-    assert_finds(&failed(SPIN, false), &[ReceiptChanged]);
-    assert_finds(&failed(|blank| TxEip1559 { gas_limit: 1_000_000, ..SPIN(blank) }, true), &[WrongDrop]);
+    assert_finds(&failed(SPIN, false), &[ReceiptChanged, WrongDrop]);
+    assert_finds(&failed(|blank| TxEip1559 { gas_limit: 1_000_000, ..TURN(blank) }, true), &[WrongDrop]);
     assert_finds(&failed(COUNT, true), &[WrongDrop]);
     assert_finds(&failed(DRAW, false), &[WrongDrop]);
     assert_finds(&failed(PAY, true), &[WrongDrop]);
@@ -171,7 +182,7 @@ fn a_failed_entry_needs_the_time_to_have_spent_the_budget_since_its_own_reorg() 
     let findings = judge(Rules::V4, [], |run, []| {
         run.seal(1);
         let (fork, spin) =
-            (run.network.clone(), Signer(0).sign(SPIN(run.network.blank(Signer(0), chain(1)))));
+            (run.network.clone(), Signer(0).sign(TURN(run.network.blank(Signer(0), chain(1)))));
         let (id, receipt) = (run.note_send(&spin, Other), run.execute(&spin));
         run.answer(id, receipt);
         run.now += 3 * SECOND;
@@ -198,6 +209,24 @@ fn a_stale_time_that_was_read_is_found_in_another_shares_slot() {
         let (network, history) = run.end();
         assert_finds(&crate::shares::in_shares(&network, history.path()), expected);
     }
+}
+
+#[test]
+fn an_earlier_redos_excesses_excuse_no_failed_entry() {
+    let findings = judge(Rules::V4, [SPIN], |run, [heavy]| {
+        redo(run, heavy);
+        run.seal(1);
+        let light = TxEip1559 { gas_limit: 1_000_000, ..TURN(run.network.blank(Signer(1), chain(1))) };
+        let (fork, light) = (run.network.clone(), Signer(1).sign(light));
+        let (id, receipt) = (run.note_send(&light, Other), run.execute(&light));
+        run.answer(id, receipt);
+        run.reorg(fork);
+        compete(run);
+        run.now += 3 * SECOND;
+        fail(run, &(id, light));
+        run.transact(0, Other);
+    });
+    assert_finds(&findings, &[WrongDrop]);
 }
 
 #[test]

@@ -165,7 +165,7 @@ impl Parallel {
     pub fn execute<S: StateReader + Sync>(
         &mut self,
         plain: Plain,
-        state: &S,
+        (state, whole): (&S, &impl StateReader),
         transactions: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
@@ -209,7 +209,7 @@ impl Parallel {
             state,
             library,
             futile,
-            aside: aside.start_call(plain, state, limits, long),
+            aside: aside.start_call(plain, whole, limits, long),
             long,
 
             steered: &self.steered,

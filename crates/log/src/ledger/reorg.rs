@@ -164,7 +164,11 @@ impl Ledger {
         let earlier = self.recovery.unfinished().unwrap_or_default();
         // What an earlier redo had not reached was to run no earlier than the open slot.
         sources.extend((time < latest && !earlier.sources.is_empty()).then_some(RedoSource::Time(latest)));
-        sources.extend(earlier.timed(self.recovery.cursor).map(|(_, source)| source));
+        if rules >= Rules::V5 {
+            sources.extend(earlier.inherited(self.recovery.cursor));
+        } else {
+            sources.extend(earlier.timed(self.recovery.cursor).map(|(_, source)| source));
+        }
         while sources.pop_if(|last| matches!(last, RedoSource::Slot { .. })).is_some() {}
         let redo =
             Arc::new(Redo { sources, after_invalid_record: nonce.is_none() || earlier.after_invalid_record });

@@ -88,15 +88,27 @@ impl Bench {
     }
 
     pub fn abandon_for(&mut self, competing: &[Arc<Transaction>], frames: &[Arc<Frame>]) {
+        self.revoke(competing, frames, Vec::new());
+    }
+
+    fn revoke(&mut self, competing: &[Arc<Transaction>], frames: &[Arc<Frame>], rest: Vec<RedoSource>) {
         let competing = competing.iter().map(|it| RedoSource::Competing(it.raw.clone()));
         let source = |it: &Arc<Frame>| RedoSource::Abandoned {
             frame: it.header.hash(),
             skip: 0,
             count: it.header.transactions().max(1),
         };
-        self.abandoned = frames.into();
-        self.reorg_with(competing.chain(frames.iter().map(source)).collect());
+        self.abandoned.extend_from_slice(frames);
+        self.reorg_with(competing.chain(frames.iter().map(source)).chain(rest).collect());
         self.read_owed_keys();
+    }
+
+    /// A further reorg, as the log makes it. It revokes the frames so far, and inherits the rest of the redo.
+    pub fn abandon_again_for(&mut self, competing: &[Arc<Transaction>]) {
+        let (redo, frames) = (self.start.take().unwrap().redo, std::mem::take(&mut self.frames));
+        let rest = if self.cursor < redo.transactions() { redo.inherited(self.cursor) } else { Vec::new() };
+        (self.executed, self.transactions, self.results, self.cursor) = Default::default();
+        self.revoke(competing, &frames, rest);
     }
 
     pub fn body(&self, hash: &B256) -> Arc<Frame> {

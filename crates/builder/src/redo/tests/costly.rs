@@ -6,6 +6,7 @@ mod passing;
 mod refusals;
 mod serial;
 mod slow_gas;
+mod twice;
 mod waiting;
 
 use super::*;

@@ -122,3 +122,36 @@ fn a_frame_starts_at_once_unless_the_log_has_yet_to_confirm_a_recent_one() {
         assert_eq!(executed, expected);
     }
 }
+
+/// The time that a redo's frames give for each of two long calls, if so many strangers' payments come meanwhile.
+fn times_in_redo(bench: Bench, payments: u64) -> Vec<Duration> {
+    let mut before = Bench { state: scanning::<30>, ..idle() };
+    [10, 12].into_iter().for_each(|user| _ = before.seconds_to_answer(&call(user, 0, SCANNER)));
+    // The slot went on to write all that they read, so new transactions may not see it.
+    let writes = (1..=30).map(|slot| (Key::Storage(SCANNER, U256::from(slot)), Value::Word(U256::ONE)));
+    let changes = flotilla_protocol::Changes { reads: Vec::new(), writes: writes.collect() };
+    before.frames.push(encode(Batch { changes: [(home(10), changes)].into(), ..Batch::default() }));
+
+    let mut bench = Bench { commits: true, state: before.state, ..bench };
+    bench.take_over();
+    bench.abandon(&before.frames);
+    bench.stream = (0..payments).map(|nonce| sign(0, nonce, address(2), 1)).collect();
+    bench.load_all();
+    bench.finish(&[]);
+    let entries = bench.frames.iter().flat_map(|it| crate::digest::signed(it)).flat_map(|it| it.transactions);
+    entries.filter(|entry| entry.revisions > 0).map(|entry| entry.took).collect()
+}
+
+#[test]
+fn strangers_do_not_make_a_revoked_long_call_run_again() {
+    let [alone, in_traffic] =
+        [0, 400].map(|payments| times_in_redo(Bench::with(Executor::stepping), payments));
+    assert!(alone.len() == 2 && !alone.contains(&Duration::ZERO), "{alone:?}");
+    assert_eq!(in_traffic, alone);
+}
+
+#[test]
+fn a_checked_redo_gives_the_time_of_every_long_call() {
+    let times = times_in_redo(Bench { after_invalid_record: true, ..Bench::with(Executor::checking) }, 0);
+    assert!(times.len() == 2 && !times.contains(&Duration::ZERO), "{times:?}");
+}

@@ -136,3 +136,33 @@ fn a_key_is_owed_on_every_chain_that_a_revoked_transaction_reached() {
     assert!(!passes(&run, sign(3, 0, address(5), 1)));
     assert!(passes(&run, sign(7, 0, address(5), 1)));
 }
+
+#[test]
+fn a_read_stays_owed_through_a_second_reorg_though_its_first_reader_was_replaced() {
+    let mut before = idle();
+    [0, 2].into_iter().for_each(|user| _ = before.seconds_to_answer(&sign(user, 0, ORACLE, 0)));
+    let mut bench = idle();
+    bench.abandon_for(&[sign(0, 0, address(12), 1)], &before.frames);
+    bench.load_sources(0..2);
+    assert_eq!(bench.cursor, 2);
+    bench.abandon_again_for(&[]);
+
+    let (write, stranger) = (sign_call(6, 0, ORACLE, bytes!("01")), sign(8, 0, address(10), 1));
+    bench.submit([&write, &stranger]);
+    assert_eq!(bench.executed, [stranger.hash]);
+    bench.load_all();
+    bench.seconds_to_answer(&write);
+    assert!(bench.results.contains(&before.results[1]) && bench.executed.contains(&write.hash));
+}
+
+#[test]
+fn a_stranger_passes_the_redo_of_a_busy_slot_unless_that_was_full() {
+    let full = Params::default().slot_gas_limit / 16_000_000;
+    for (calls, expected) in [(100, 1), (full, 0)] {
+        let owed = Vec::from_iter((0..calls).map(|nonce| (call(10, nonce, SPINNER), 16_000_000)));
+        let mut bench = idle();
+        bench.abandon(&Vec::from_iter(owed.chunks(50).map(frame_of)));
+        bench.submit([&sign(0, 0, address(2), 1)]);
+        assert_eq!(bench.executed.len(), expected);
+    }
+}

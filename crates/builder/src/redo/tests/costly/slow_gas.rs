@@ -53,3 +53,16 @@ fn pauses_cost_the_budget_nothing() {
     }
     assert_eq!(bench.finish(&owed), [0]);
 }
+
+#[test]
+fn a_call_that_does_what_it_did_before_does_not_fail_though_its_frame_gives_no_time() {
+    let (mut before, call) = (Bench { state: slow, ..idle() }, sign_with_gas(10, 0, TARGET, 0, GAS));
+    before.seconds_to_answer(&call);
+    let changes = before.frames[0].body.iter().map(|part| part.decode_changes().unwrap()).collect();
+    let transactions =
+        vec![Included { transaction: call, executed: before.results[0].clone(), revisions: 0 }];
+    let untimed = encode(Batch { transactions, changes, ..Batch::default() });
+    let mut bench = redo_frames(with_budget_spent(), &[untimed]);
+    bench.finish(&[]);
+    assert_eq!(bench.results, before.results);
+}
