@@ -95,6 +95,11 @@ pub enum Error {
          which keeps any log that is not behind. Move a voter's directory aside only if that cannot be run there"
     )]
     MixedRestores,
+    #[error(
+        "another process has started with this node's key, and has taken its place. Run only one. \
+         To use this one instead, stop the other and start this one again"
+    )]
+    Replaced,
     #[error(transparent)]
     Archive(#[from] ArchiveError),
     #[error("Raft stopped: {0}")]

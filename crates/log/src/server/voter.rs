@@ -105,12 +105,25 @@ impl Voter {
         let machine = Machine::new(wal.clone(), store, &genesis)?;
         machine.feed.read(|ledger| node.net.revoked.add(ledger.revocations()));
         let trust = Arc::<Trust>::default();
+        let incarnations = Arc::new(raft::Incarnations::new(node.spec.name.clone(), node.net.clock.now()));
         let voter = Arc::new(Self {
             name: node.spec.name.clone(),
-            links: raft::Voters::new(wal.clone(), log.clone(), hangs.clone(), trust.clone()),
+            links: raft::Voters::new(
+                wal.clone(),
+                log.clone(),
+                hangs.clone(),
+                trust.clone(),
+                incarnations.clone(),
+            ),
             feed: machine.feed.clone(),
             voters: machine.voters.subscribe(),
-            rejoin: Rejoin::new(node.spec.name.clone(), log.0.contacts.clone(), wal.clone(), trust.clone()),
+            rejoin: Rejoin::new(
+                node.spec.name.clone(),
+                log.0.contacts.clone(),
+                wal.clone(),
+                trust.clone(),
+                incarnations,
+            ),
             wal: wal.clone(),
             appends: Default::default(),
             items: Default::default(),
@@ -154,6 +167,7 @@ impl Voter {
         let hand_over = raft::hand_over_when_beaten(&self, raft).map(Ok);
         tokio::select! {
             biased;
+            () = self.rejoin.incarnations.replaced() => Err(Error::Replaced),
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_raft(raft)) => ended.map(drop),
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
             never = time::keep(&self) => never,

@@ -35,6 +35,8 @@ pub struct Weather {
     pub slow: BTreeMap<(Name, Name), Duration>,
     /// Pairs of caller and callee. Calls the other way, and their answers, pass.
     pub undialled: BTreeSet<(Name, Name)>,
+    /// The host that a caller reaches at a node's address, if not that node's own.
+    pub rerouted: BTreeMap<(Name, Name), Name>,
     /// Messages to or from these wait.
     pub paused: BTreeSet<Name>,
     /// A node's calls of one method, which are all lost.
@@ -66,10 +68,15 @@ impl SimNet {
     }
 
     pub fn connect(self: &Arc<Self>, from: Caller) -> Network {
-        let life = self.life(&from.name);
+        self.connect_on(from.name.clone(), from)
+    }
+
+    /// Faults go by the name of a host, which is otherwise that of its node.
+    pub fn connect_on(self: &Arc<Self>, host: Name, from: Caller) -> Network {
+        let life = self.life(&host);
         Network::simulated(
             from.clone(),
-            Arc::new(Link { net: self.clone(), to: from.name.clone(), from, life }),
+            Arc::new(Link { net: self.clone(), to: from.name.clone(), from, host, life }),
         )
     }
 
@@ -120,6 +127,7 @@ impl SimNet {
 struct Link {
     net: Arc<SimNet>,
     from: Caller,
+    host: Name,
     life: u64,
     to: Name,
 }
@@ -131,9 +139,14 @@ impl Transport for Link {
 }
 
 impl Link {
+    fn routed(&self) -> Self {
+        let to = self.net.weather.lock().rerouted.get(&(self.host.clone(), self.to.clone())).cloned();
+        Self { to: to.unwrap_or_else(|| self.to.clone()), ..self.clone() }
+    }
+
     /// `None` if a request is lost.
     async fn reach(&self, method: &'static str) -> Option<()> {
-        let (net, from, to) = (&self.net, &self.from.name, &self.to);
+        let (net, from, to) = (&self.net, &self.host, &self.to);
         let is_muted = net.weather.lock().muted == Some((from.clone(), method));
         let is_undialled = net.weather.lock().undialled.contains(&(from.clone(), to.clone()));
         (!is_muted && !is_undialled && net.cross(from, to).await).then_some(())
@@ -141,17 +154,17 @@ impl Link {
 
     /// Counts a request, or waits for ever if its sender has crashed.
     async fn begin(&self, method: &'static str, request: &Bytes) {
-        if self.net.life(&self.from.name) != self.life {
+        if self.net.life(&self.host) != self.life {
             return pending().await;
         }
         let hosts = &mut *self.net.hosts.lock();
-        (self.net.started.elapsed(), &self.from.name, &self.to, method).hash(&mut hosts.trace);
+        (self.net.started.elapsed(), &self.host, &self.to, method).hash(&mut hosts.trace);
         *hosts.calls.entry((self.to.clone(), method)).or_default() += 1;
-        *hosts.sent_bytes.entry(self.from.name.clone()).or_default() += request.len();
+        *hosts.sent_bytes.entry(self.host.clone()).or_default() += request.len();
     }
 
     async fn round_trip(&self, method: &'static str, request: Bytes) -> Option<Result<Bytes, CallError>> {
-        let (net, from, to) = (&self.net, &self.from.name, &self.to);
+        let (net, from, to) = (&self.net, &self.host, &self.to);
         self.reach(method).await?;
         let life = net.life(to);
         let router = net.hosts.lock().routers.get(to).cloned();
@@ -172,11 +185,11 @@ impl Channel for Link {
             let router = self.net.hosts.lock().routers.get(&self.to).cloned();
             let router = router.ok_or(CallError::NotSent("connection refused".into()))?;
             let pushes = router.open(&self.from, method.as_bytes(), &request)?;
-            let (Self { net, from, to, .. }, life) = (self.clone(), self.net.life(&self.to));
+            let (Self { net, host, to, .. }, life) = (self.clone(), self.net.life(&self.to));
             let (deliver, mut delivered) = mpsc::channel(1);
             tokio::spawn(async move {
                 let carry = |push| async {
-                    while net.life(&to) != life || !net.cross(&to, &from.name).await {
+                    while net.life(&to) != life || !net.cross(&to, &host).await {
                         sleep(Duration::from_millis(200)).await;
                     }
                     Ok::<Bytes, _>(push)
@@ -202,8 +215,9 @@ impl Channel for Link {
         Box::pin(async move {
             self.begin(method, &request).await;
             let (answers, mut answer) = mpsc::channel(2);
-            for _ in 0..=u8::from(self.net.dice.chance(self.net.weather.lock().repeat)) {
-                let (link, request, answers) = (self.clone(), request.clone(), answers.clone());
+            let is_repeated = self.net.dice.chance(self.net.weather.lock().repeat);
+            for _ in 0..=u8::from(is_repeated) {
+                let (link, request, answers) = (self.routed(), request.clone(), answers.clone());
                 tokio::spawn(async move {
                     link.round_trip(method, request).await.map(|answer| drop(answers.try_send(answer)))
                 });

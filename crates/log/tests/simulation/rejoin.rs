@@ -1,11 +1,14 @@
 //! Scripted races in which one of five voters rejoins without hearing from the leader.
 
 use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
-use flotilla_log::{LogClient, LogError};
+use flotilla_log::{LogClient, LogError, ledger::Change};
 use flotilla_net::Caller;
 use flotilla_protocol::{Lease, cluster::Role};
 use std::time::Duration;
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 /// Cuts every other link between log nodes.
 fn connect_only(world: &World, links: &[(&Name, &Name)]) {
@@ -240,6 +243,101 @@ fn an_old_disk_waits_for_the_voter_that_has_its_entries_though_it_once_stopped_i
         world.start(forgetful);
         assert_waits(&world, forgetful, &format!("waits for {ahead}")).await;
         world.settle().await;
+    });
+}
+
+async fn more_receipts(world: &World) {
+    let receipts = world.oracle.lock().receipts.len();
+    world.wait_for("new receipts", |_| world.oracle.lock().receipts.len() > receipts + 10).await;
+}
+
+#[test]
+fn a_voter_that_comes_back_takes_the_place_of_one_that_was_stopped_meanwhile() {
+    for_seeds(seeds(0..24), async |dice| {
+        let mut world = World::new(dice.clone(), 3, 1);
+        world.settle().await;
+        world.oracle.lock().careful = true;
+        let [first, second, back, added] = ["log-0", "log-1", "log-2", "log-3"].map(Name::from);
+        world.stop(&back).await;
+        let mut others = [second, first];
+        if dice.chance(0.5) {
+            for change in [Change::AddVoter(3), Change::RemoveVoter(0)] {
+                world.operator.change_nodes(change).await.unwrap();
+            }
+            others[1] = added;
+        }
+        more_receipts(&world).await;
+        world.stop(&others[dice.index(2)]).await;
+        sleep(dice.millis(3000)).await;
+        world.start(&back);
+        more_receipts(&world).await;
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_farewell_does_not_answer_for_a_voter_that_has_run_since() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (mut world, logs) = leave_behind(dice, 3).await;
+        let [forgetful, ahead, behind] = &logs[..] else { unreachable!() };
+        world.settle().await;
+        connect_only(&world, &[(ahead, behind), (forgetful, behind)]);
+        world.stop(ahead).await;
+        world.settle().await;
+
+        world.oracle.lock().careful = true;
+        connect_only(&world, &[(ahead, forgetful)]);
+        more_receipts(&world).await;
+        world.cut_power(ahead);
+        world.calm();
+        empty(&mut world, &logs[..1]);
+        assert_waits(&world, forgetful, &format!("waits for {ahead}")).await;
+        world.settle().await;
+    });
+}
+
+/// Whether a builder that reaches only these hosts can commit an entry.
+async fn commits(world: &World, builder: &str, side: &[Name], epoch: u64) -> bool {
+    let others = world.disks.keys().filter(|name| !side.contains(name));
+    world.net.weather.lock().cuts.extend(others.map(|name| (builder.into(), name.clone())));
+    let net = world.net.connect(Caller { name: builder.into(), role: Some(Role::Builder) });
+    let log = LogClient::new(&net, world.cluster.clone());
+    let take = async { while log.take_epoch(epoch).await == Err(LogError::Unavailable) {} };
+    timeout(Duration::from_secs(20), take).await.is_ok()
+}
+
+#[test]
+fn a_voters_old_process_makes_no_quorum_once_another_has_rejoined_with_its_key() {
+    for_seeds(seeds(0..48), async |dice| {
+        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        world.oracle.lock().careful = true;
+        world.wait_for("a final slot", |status| status.finalized > 0).await;
+        ["builder-0", "builder-1"].map(Name::from).iter().for_each(|name| world.cut_power(name));
+        sleep(Duration::from_secs(1)).await;
+        let epoch = world.wait_for("a leader", |_| true).await.lease.epoch;
+
+        let mut others = Vec::from_iter(world.disks.keys().cloned());
+        others.sort_by_cached_key(|_| dice.below(1000));
+        let old = others.remove(0);
+        if dice.chance(0.5) {
+            let links = others.iter().flat_map(|it| [(it.clone(), old.clone()), (old.clone(), it.clone())]);
+            world.net.weather.lock().cuts.extend(links);
+        }
+        let new = world.start_twin(&old);
+        let (with_old, with_new) = others.split_at(others.len() / 2);
+        // One of five never hears of the new process from that itself.
+        world.net.weather.lock().cuts.extend(with_old.get(1).map(|unwarned| (new.clone(), unwarned.clone())));
+        sleep(Duration::from_secs(2)).await;
+
+        let sides = [(with_old, &old), (with_new, &new)]
+            .map(|(side, own)| [side, std::slice::from_ref(own)].concat());
+        let links = sides.iter().flat_map(|side| side.iter().flat_map(|a| side.iter().map(move |b| (a, b))));
+        connect_only(&world, &Vec::from_iter(links));
+        for caller in sides[1].iter().cloned().chain(["builder-9".into()]) {
+            world.net.weather.lock().rerouted.insert((caller, old.clone()), new.clone());
+        }
+        assert!(commits(&world, "builder-9", &sides[1], epoch).await, "the new process does not count");
+        assert!(!commits(&world, "builder-8", &sides[0], epoch).await, "both sides commit");
     });
 }
 

@@ -9,7 +9,7 @@ use crate::{
 };
 use flotilla_log::{
     LogClient, Select, Status, Vouch,
-    server::{Archive, Host, Tuning, run_on},
+    server::{Archive, Error, Host, Tuning, run_on},
 };
 use flotilla_net::{
     Caller, Node, Ready,
@@ -33,6 +33,8 @@ use tokio::{
 
 pub const CHAINS: u8 = 4;
 pub const ALL: ChainSet = ChainSet::first(CHAINS);
+/// Ends the name of a second host for a node.
+const TWIN: char = '\'';
 /// How long a healed cluster may take to do anything that is asked of it.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -48,6 +50,7 @@ pub struct World {
     pub ready: BTreeMap<Name, Ready>,
     /// Those that never start again.
     pub gone: BTreeSet<Name>,
+    replaced: Arc<Mutex<BTreeSet<Name>>>,
     tuning: Tuning,
     running: BTreeMap<Name, JoinHandle<()>>,
 }
@@ -81,6 +84,7 @@ impl World {
             running: BTreeMap::new(),
             ready: BTreeMap::new(),
             gone: BTreeSet::new(),
+            replaced: Arc::default(),
             archive,
             cluster,
             net,
@@ -102,8 +106,8 @@ impl World {
         if self.running.contains_key(name) || self.gone.contains(name) {
             return;
         }
-        let spec = self.cluster.node(name).expect("a node").clone();
-        let net = self.net.connect(Caller::node(&spec));
+        let spec = self.cluster.node(name.trim_end_matches(TWIN)).expect("a node").clone();
+        let net = self.net.connect_on(name.clone(), Caller::node(&spec));
         let log = LogClient::new(&net, self.cluster.clone());
         let actor = Actor { name: name.clone(), log, oracle: self.oracle.clone(), dice: self.dice.clone() };
         let host = self.disks.get(name).map(|platter| Host {
@@ -116,14 +120,17 @@ impl World {
         let node =
             Node { spec, cluster: self.cluster.clone(), data_dir: "".into(), net, ready: Default::default() };
         self.ready.insert(name.clone(), node.ready.clone());
-        let net = self.net.clone();
+        let (net, address, replaced) = (self.net.clone(), name.clone(), self.replaced.clone());
         let run = async move {
             let serve = |router| {
-                net.listen(&node.spec.name, router);
+                net.listen(&address, router);
                 pending()
             };
             match node.spec.role {
-                Role::Log => run_on(&node, host.expect("a disk"), serve).await.expect("a log node halted"),
+                Role::Log => match run_on(&node, host.expect("a disk"), serve).await {
+                    Err(Error::Replaced) if replaced.lock().contains(&address) => net.crash(&address),
+                    ended => ended.expect("a log node halted"),
+                },
                 Role::Builder => {
                     net.listen(&node.spec.name, actor.log.serve_bodies(Default::default()));
                     actor.stand_by_and_build().await;
@@ -134,6 +141,15 @@ impl World {
             }
         };
         self.running.insert(name.clone(), tokio::spawn(run));
+    }
+
+    /// Starts a second process with a log node's key, on an empty disk. Gives its host.
+    pub fn start_twin(&mut self, name: &Name) -> Name {
+        let twin = Name::from(format!("{name}{TWIN}"));
+        self.replaced.lock().insert(name.clone());
+        self.disks.insert(twin.clone(), Arc::default());
+        self.start(&twin);
+        twin
     }
 
     /// As at SIGTERM.

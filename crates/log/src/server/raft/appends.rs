@@ -4,6 +4,7 @@
 
 use super::{
     LogId, Raft, Types,
+    incarnation::Incarnation,
     network::{Link, TIMEOUT},
 };
 use crate::{
@@ -41,6 +42,9 @@ pub(super) struct Append {
     request: Request,
     /// The append before it had no answer yet.
     is_behind_another: bool,
+    /// No earlier process of the voter may answer.
+    #[serde(default)]
+    to: Option<Incarnation>,
 }
 request!(Append, "raft.append", Option<Answer>);
 
@@ -64,8 +68,11 @@ impl Appends {
 }
 
 pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Option<Answer> {
-    let (Append { request, is_behind_another }, Appends { given, current_at }) = (append, &voter.appends);
+    let (Append { request, is_behind_another, to }, Appends { given, current_at }) = (append, &voter.appends);
     let (term, last, committed) = (request.vote.leader_id.term, last_of(&request), request.leader_commit);
+    if !voter.rejoin.incarnations.answers_for(to) {
+        return None;
+    }
     if is_behind_another && !given.reaches((term, request.prev_log_id), TIMEOUT).await {
         return None;
     }
@@ -84,7 +91,7 @@ pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Op
 
 /// Each of the appends `ahead` of it may take a sync of its own.
 pub(super) async fn send(link: &Link, request: Request, ahead: u32) -> Outcome {
-    let append = Append { request, is_behind_another: ahead > 0 };
+    let append = Append { request, is_behind_another: ahead > 0, to: link.newest() };
     let (result, unsettled) = link.call(append, TIMEOUT * (1 + ahead)).await?;
     link.trust().clear(&unsettled);
     Ok(result.map_err(Into::into))

@@ -7,6 +7,7 @@
 use super::{
     Vote,
     addresses::Address,
+    incarnation::{Incarnations, Known},
     rejoin::ASK_TIMEOUT,
     standing::{Boot, GetStanding},
 };
@@ -16,8 +17,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::watch;
 
 /// One voter's campaigns, of which only the newest is kept.
-#[derive(Default)]
 pub(super) struct Ballots {
+    incarnations: Arc<Incarnations>,
     newest: Mutex<Option<Arc<Ballot>>>,
 }
 
@@ -28,6 +29,10 @@ struct Ballot {
 }
 
 impl Ballots {
+    pub fn new(incarnations: Arc<Incarnations>) -> Self {
+        Self { incarnations, newest: Mutex::default() }
+    }
+
     /// Notes that another voter granted `vote`, as `needed` must. Returns once it may be counted, which may be never.
     pub async fn confirm(&self, vote: Vote, needed: usize, giver: Arc<Address>, boot: Boot) {
         let ballot = self.ballot(vote);
@@ -39,7 +44,15 @@ impl Ballots {
         let count = async {
             if givers.len() >= needed {
                 let asking: FuturesUnordered<_> = givers.into_values().map(is_still_in).collect();
-                if asking.filter(|same| ready(*same)).take(needed).count().await == needed {
+                let mut heard = vec![];
+                // Any answer may show that an earlier one's giver, or the candidate, has been replaced.
+                let completes = |(name, known): (String, Known)| {
+                    self.incarnations.learn(&known);
+                    heard.push((name, known.own));
+                    let counted = heard.iter().filter(|(name, own)| self.incarnations.counts(name, *own));
+                    ready(counted.count() >= needed && self.incarnations.is_current())
+                };
+                if asking.filter_map(ready).any(completes).await {
                     ballot.confirmed.send_replace(true);
                 }
             }
@@ -63,6 +76,7 @@ impl Ballots {
     }
 }
 
-async fn is_still_in((voter, boot): (Arc<Address>, Boot)) -> bool {
-    voter.call(&GetStanding, ASK_TIMEOUT).await.is_ok_and(|standing| standing.boot == boot)
+async fn is_still_in((voter, boot): (Arc<Address>, Boot)) -> Option<(String, Known)> {
+    let standing = voter.call(&GetStanding, ASK_TIMEOUT).await.ok()?;
+    (standing.boot == boot).then(|| (voter.name().into(), standing.incarnations))
 }

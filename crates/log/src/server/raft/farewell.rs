@@ -4,9 +4,16 @@
 //! every one of the peers still has them, it counts as sure itself. It cannot have run in between: any other start
 //! [warns](super::standing::Warn) a majority that leaves the voter out, and so one of these peers, which then forgets.
 //!
+//! Until it comes back, its farewell also answers for it when another voter starts. That one's own farewell may have
+//! been kept by the voter that has stopped, or be from before a change of voters.
+//!
 //! After a crash there is no such proof. An old copy of the disk would look the same to every voter that is up.
 
-use super::{LogId, Vote, standing::Boot};
+use super::{
+    LogId, Vote,
+    incarnation::Known,
+    standing::{Boot, LeaderId},
+};
 use crate::ledger::Clearings;
 use flotilla_protocol::request;
 use parking_lot::Mutex;
@@ -29,8 +36,18 @@ pub(super) struct Farewell {
 pub(super) struct Leave {
     pub farewell: Farewell,
     pub ticket: u64,
+    /// 0.4.0 leaves none, so its farewell answers for it to nobody else.
+    #[serde(default)]
+    pub warnings: Option<Warnings>,
 }
 request!(Leave, "raft.leave", bool);
+
+/// What starting voters have told the one that leaves. Its keepers remember that in its place.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Warnings {
+    pub barred: Option<LeaderId>,
+    pub incarnations: Known,
+}
 
 /// What one voter has for another.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -40,6 +57,8 @@ pub(super) struct Kept {
     pub farewell: Option<Farewell>,
     /// The first start since then.
     claimed_by: Option<Boot>,
+    #[serde(skip)]
+    has_warnings: bool,
 }
 
 /// By name.
@@ -59,10 +78,18 @@ impl Farewells {
         self.with(name, |kept| kept.clone())
     }
 
-    pub fn keep(&self, name: &str, Leave { farewell, ticket }: Leave) -> bool {
+    /// Those that answer for their voters.
+    pub fn stopped(&self) -> BTreeMap<String, Farewell> {
+        let all = self.0.lock();
+        let unclaimed = all.iter().filter(|(_, kept)| kept.has_warnings && kept.claimed_by.is_none());
+        unclaimed.filter_map(|(name, kept)| Some((name.clone(), kept.farewell.clone()?))).collect()
+    }
+
+    pub fn keep(&self, name: &str, Leave { farewell, ticket, warnings }: Leave) -> bool {
         self.with(name, |kept| {
             if kept.ticket == ticket {
-                (kept.farewell, kept.claimed_by) = (Some(farewell), None);
+                (kept.farewell, kept.claimed_by, kept.has_warnings) =
+                    (Some(farewell), None, warnings.is_some());
             }
             kept.ticket == ticket
         })
@@ -93,11 +120,13 @@ mod tests {
             keepers: vec![],
         };
         let ticket = farewells.of("a").ticket;
-        let leave = || farewells.keep("a", Leave { farewell: farewell.clone(), ticket });
-        assert!(leave());
+        let warnings = || Some(Warnings { barred: None, incarnations: Known::default() });
+        let leave =
+            || farewells.keep("a", Leave { farewell: farewell.clone(), ticket, warnings: warnings() });
+        assert!(leave() && farewells.stopped().contains_key("a"));
         for (boot, is_kept) in [(2, true), (2, true), (3, false), (2, false)] {
             farewells.note_start("a", boot);
-            assert!(!leave());
+            assert!(!leave() && farewells.stopped().is_empty());
             assert_eq!(farewells.of("a").farewell.is_some(), is_kept);
         }
     }

@@ -8,6 +8,7 @@ use super::{
     ballot::Ballots,
     farewell::Leave,
     handover::{GetFitness, fitness},
+    incarnation::{Incarnation, Incarnations},
     standing::{Boot, GetEntries, GetStanding, Warn},
 };
 use crate::{
@@ -85,7 +86,8 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = router.route_if(is_peer(voter), move |_, GetLag| std::future::ready(wal.lag()));
     let keeper = voter.clone();
     let router = router.route_if(is_peer(voter), move |caller, request: Leave| {
-        std::future::ready(keeper.rejoin.farewells.keep(&caller.name, request))
+        let keeper = keeper.clone();
+        async move { keeper.rejoin.see_off(&caller.name, request).await }
     });
     let (voter, asked) = (voter.clone(), voter.clone());
     let router = router.route_role(Role::Log, move |caller, GetStanding| {
@@ -124,13 +126,21 @@ pub(in crate::server) struct Voters {
     /// By id.
     addresses: Arc<Mutex<BTreeMap<u64, Arc<Address>>>>,
     ballots: Arc<Ballots>,
+    incarnations: Arc<Incarnations>,
     hangs: Hangs,
     trust: Arc<Trust>,
 }
 
 impl Voters {
-    pub fn new(wal: Wal, log: LogClient, hangs: Hangs, trust: Arc<Trust>) -> Self {
-        Self { wal, log, addresses: Arc::default(), ballots: Arc::default(), hangs, trust }
+    pub fn new(
+        wal: Wal,
+        log: LogClient,
+        hangs: Hangs,
+        trust: Arc<Trust>,
+        incarnations: Arc<Incarnations>,
+    ) -> Self {
+        let ballots = Ballots::new(incarnations.clone()).into();
+        Self { wal, log, addresses: Arc::default(), ballots, incarnations, hangs, trust }
     }
 
     /// A node joins the log before any entry makes it a member.
@@ -160,6 +170,10 @@ pub(in crate::server) struct Link {
 impl Link {
     pub(super) fn trust(&self) -> &Trust {
         &self.voters.trust
+    }
+
+    pub(super) fn newest(&self) -> Option<Incarnation> {
+        self.voters.incarnations.newest(self.target.name())
     }
 
     pub(super) async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>

@@ -11,14 +11,16 @@
 //!
 //! "Enough" may leave out the leader, which could still be counting a forgotten acknowledgement towards a quorum. So
 //! the peers that did answer are first made to *bar* any leader that did not. It may also leave out a candidate that
-//! holds a forgotten vote, which [`super::ballot`] deals with.
+//! holds a forgotten vote, which [`super::ballot`] deals with. The voter's own earlier process may still be running, so
+//! that is barred too, and [shut out](super::incarnation).
 //!
 //! Nor can a node tell from its disk or its config who votes, so the same [survey](super::survey) finds that out. One
 //! that is no member waits until a member calls on it.
 
 use super::{
     Configuration, LogId, MAX_ENTRIES_SENT, Raft, Vote, Wal,
-    farewell::{Farewell, Farewells, Leave},
+    farewell::{Farewell, Farewells, Leave, Warnings},
+    incarnation::Incarnations,
     standing::{Boot, GetEntries, GetStanding, LeaderId, Standing, Warn},
     survey::{Answers, Survey},
     wal::is_empty,
@@ -43,7 +45,10 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{
+            AtomicBool,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::Duration,
 };
@@ -69,7 +74,10 @@ pub(in crate::server) struct Rejoin {
     /// False while it waits to be called on.
     takes_part: AtomicBool,
     called: Notify,
-    pub(super) farewells: Farewells,
+    farewells: Farewells,
+    pub incarnations: Arc<Incarnations>,
+    /// It has passed on its warnings, so it could not pass on a later one.
+    has_left: AtomicBool,
     wal: Wal,
     trust: Arc<Trust>,
     floor: Mutex<Option<LogId>>,
@@ -78,7 +86,13 @@ pub(in crate::server) struct Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(name: String, contacts: Arc<Contacts>, wal: Wal, trust: Arc<Trust>) -> Self {
+    pub fn new(
+        name: String,
+        contacts: Arc<Contacts>,
+        wal: Wal,
+        trust: Arc<Trust>,
+        incarnations: Arc<Incarnations>,
+    ) -> Self {
         Self {
             takes_part: wal.configuration().member(&name).is_some().into(),
             name,
@@ -87,6 +101,8 @@ impl Rejoin {
             heard: Mutex::default(),
             called: Notify::new(),
             farewells: Farewells::default(),
+            incarnations,
+            has_left: false.into(),
             wal,
             trust,
             floor: Mutex::default(),
@@ -129,18 +145,35 @@ impl Rejoin {
         self.called.notify_one();
     }
 
-    pub(super) async fn heed(&self, caller: &str, Warn { boot, bar, doubt }: Warn) -> Standing {
+    pub(super) async fn heed(&self, caller: &str, Warn { boot, bar, doubt, incarnations }: Warn) -> Standing {
+        self.incarnations.learn(&incarnations);
         self.wake();
         doubt.into_iter().for_each(|doubt| self.trust.raise(doubt));
         self.farewells.note_start(caller, boot);
         self.standing(caller, bar).await
     }
 
+    fn warning(&self, bar: Option<LeaderId>, doubt: Option<Doubt>) -> Warn {
+        Warn { boot: self.boot, bar, doubt, incarnations: self.incarnations.known() }
+    }
+
+    /// Says whether it keeps the caller's farewell.
+    pub(super) async fn see_off(&self, caller: &str, leave: Leave) -> bool {
+        if let Some(Warnings { barred, incarnations }) = &leave.warnings {
+            self.incarnations.learn(incarnations);
+            self.raise_bar(*barred).await;
+            if !self.incarnations.counts(caller, incarnations.own) {
+                return false;
+            }
+        }
+        self.farewells.keep(caller, leave)
+    }
+
     pub(super) async fn standing(&self, caller: &str, bar: Option<LeaderId>) -> Standing {
         let barred = self.raise_bar(bar).await;
         let (configuration, vote) = (self.wal.configuration(), self.wal.standing().0);
         let (floor, belief) = (*self.floor.lock(), self.trust.get());
-        let (is_sure, cleared) = (belief.is_sure(), belief.cleared.clone());
+        let (is_sure, cleared) = (belief.is_sure() && !self.has_left.load(SeqCst), belief.cleared.clone());
         Standing {
             boot: self.boot,
             vote,
@@ -150,6 +183,8 @@ impl Rejoin {
             is_sure,
             cleared,
             kept: self.farewells.of(caller),
+            stopped: self.farewells.stopped(),
+            incarnations: self.incarnations.known(),
         }
     }
 
@@ -206,13 +241,12 @@ impl Rejoin {
 
     /// Gives this node's id, once it is a member and Raft may start.
     pub async fn prepare(&self) -> Result<u64, Error> {
-        let (id, survey) = self.survey().await?;
-        survey.answers.values().for_each(|peer| self.trust.clear(&peer.cleared));
-        survey.farewell.iter().for_each(|own| self.trust.clear(&own.cleared));
+        let (id, survey) = self.survey(|| self.incarnations.claim(self.boot)).await?;
+        survey.cleared().for_each(|cleared| self.trust.clear(cleared));
         self.doubt_unless_sure(&survey).await;
         *self.floor.lock() = survey.floor();
         let own = self.wal.standing().0;
-        let leader_id = survey.answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
+        let leader_id = survey.highest_vote().into_iter().fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
         if leader_id > own.leader_id || leader_id.node_id == id {
             self.wal.clone().save_vote(&Vote { leader_id, committed: false }).await?;
@@ -229,6 +263,9 @@ impl Rejoin {
         let (standing, members) = (self.wal.standing(), self.wal.configuration());
         // This syncs every earlier write too.
         self.wal.clone().save_vote(&standing.0).await.ok()?;
+        self.has_left.store(true, SeqCst);
+        let warnings =
+            &Warnings { barred: self.raise_bar(None).await, incarnations: self.incarnations.known() };
         let ask = |(_, voter)| {
             let peer = self.contacts.peer(voter);
             async move {
@@ -246,7 +283,8 @@ impl Rejoin {
         let farewell =
             &Farewell { boot: self.boot, standing, members: members.since, cleared: belief.cleared, keepers };
         let tell = |(peer, ticket): (Peer, u64)| async move {
-            peer.call(&Leave { farewell: farewell.clone(), ticket }, ASK_TIMEOUT).await == Ok(true)
+            let leave = Leave { farewell: farewell.clone(), ticket, warnings: Some(warnings.clone()) };
+            peer.call(&leave, ASK_TIMEOUT).await == Ok(true)
         };
         (!join_all(peers.into_iter().map(tell)).await.contains(&false)).then_some(())
     }
@@ -283,7 +321,7 @@ impl Rejoin {
         let lower_floor = async {
             loop {
                 sleep(10 * RETRY_PAUSE).await;
-                let (_, survey) = self.survey().await?;
+                let (_, survey) = self.survey(|| ()).await?;
                 let fresh = survey.floor();
                 if fresh < *self.floor.lock() {
                     self.doubt_unless_sure(&survey).await;
@@ -312,7 +350,7 @@ impl Rejoin {
         let logs = survey.answers.values().map(Standing::last).chain([self.wal.standing().1]);
         let doubt = Doubt::new(logs.filter(|last| is_empty(*last)).count() >= survey.configuration.quorum());
         self.trust.raise(doubt);
-        let request = &Warn { boot: self.boot, bar: None, doubt: Some(doubt) };
+        let request = &self.warning(None, Some(doubt));
         let tell = |peer: Peer| async move {
             while peer.call(request, ASK_TIMEOUT).await.is_err() && !self.trust.get().vouched {
                 self.trust.wait_for(peer.name());
@@ -324,7 +362,7 @@ impl Rejoin {
     }
 
     /// Waits until this node is a member and has enough answers. Gives its id too.
-    async fn survey(&self) -> Result<(u64, Survey), Error> {
+    async fn survey(&self, before_warning: impl Fn()) -> Result<(u64, Survey), Error> {
         loop {
             if !self.takes_part() {
                 sleep(10 * RETRY_PAUSE).await;
@@ -343,7 +381,7 @@ impl Rejoin {
                 if !silent.is_empty() {
                     self.trust.wait_for(&silent.join(", "));
                 }
-            } else if let Some(survey) = self.bar_silent(first).await.filter(is_enough)
+            } else if let Some(survey) = self.bar_silent(first, &before_warning).await.filter(is_enough)
                 && let Some(id) = survey.configuration.member(&self.name)
             {
                 // Bars are kept in memory only, so a voter that restarts takes them back from its peers.
@@ -375,32 +413,43 @@ impl Rejoin {
         if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
             return Err(Error::MixedRestores);
         }
-        Ok(Survey::new(&self.name, self.wal.standing(), newest, answers))
+        Ok(self.survey_of(newest, answers))
+    }
+
+    /// Leaves out the answers of processes that have been replaced.
+    fn survey_of(&self, configuration: Configuration, mut answers: Answers) -> Survey {
+        answers.values().for_each(|peer| self.incarnations.learn(&peer.incarnations));
+        answers.retain(|name, peer| self.incarnations.counts(name, peer.incarnations.own));
+        Survey::new(&self.name, self.wal.standing(), configuration, answers)
     }
 
     /// Has the same peers bar each silent voter from any term in which it may have been elected, and gives their
     /// answers as of then. A quorum held the vote for such a term, so the highest vote among them is no lower.
-    async fn bar_silent(&self, survey: Survey) -> Option<Survey> {
-        let highest = survey.answers.values().map(|peer| peer.vote.leader_id).max();
-        let bar = highest.and_then(|highest| {
-            let holder = survey.configuration.nodes.get(highest.node_id as usize);
-            let is_heard =
-                holder.is_some_and(|it| it.name == self.name || survey.answers.contains_key(&it.name));
-            if is_heard { just_below(highest) } else { Some(highest) }
-        });
-        let ask_again = |peer: Peer| async move {
-            peer.call(&Warn { boot: self.boot, bar, doubt: None }, ASK_TIMEOUT)
-                .await
-                .map(|answer| (peer.name().into(), answer))
-        };
-        let (peers, _): (Vec<_>, Vec<_>) = self.peers_of(&survey).into_iter().unzip();
-        let answers = try_join_all(peers.into_iter().map(ask_again)).await.ok()?;
-        Some(Survey::new(
-            &self.name,
-            self.wal.standing(),
-            survey.configuration,
-            answers.into_iter().collect(),
-        ))
+    async fn bar_silent(&self, mut survey: Survey, before_warning: impl Fn()) -> Option<Survey> {
+        loop {
+            before_warning();
+            let warning = &self.warning(bar_for(&survey), None);
+            let ask_again = |peer: Peer| async move {
+                peer.call(warning, ASK_TIMEOUT).await.map(|answer| (peer.name().into(), answer))
+            };
+            let (peers, _): (Vec<_>, Vec<_>) = self.peers_of(&survey).into_iter().unzip();
+            let answers = try_join_all(peers.into_iter().map(ask_again)).await.ok()?;
+            survey = self.survey_of(survey.configuration, answers.into_iter().collect());
+            // A silent voter that was elected meanwhile has not heard of this start.
+            if bar_for(&survey) <= warning.bar {
+                return self.incarnations.is_current().then_some(survey);
+            }
+        }
+    }
+}
+
+fn bar_for(survey: &Survey) -> Option<LeaderId> {
+    let highest = survey.highest_vote()?;
+    let holder = survey.configuration.nodes.get(highest.node_id as usize);
+    if holder.is_some_and(|it| survey.answers.contains_key(&it.name)) {
+        just_below(highest)
+    } else {
+        Some(highest)
     }
 }
 

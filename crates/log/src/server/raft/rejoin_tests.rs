@@ -1,4 +1,6 @@
-use super::{Vote, addresses::Address, ballot::Ballots, rejoin::just_below, standing::Standing};
+use super::{
+    Incarnations, Vote, addresses::Address, ballot::Ballots, rejoin::just_below, standing::Standing,
+};
 use bytes::Bytes;
 use flotilla_net::{CallError, Caller, Channel, Network, Transport, testing::specs};
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -25,6 +27,8 @@ impl Channel for Running {
             barred: None,
             is_sure: true,
             kept: Default::default(),
+            stopped: [].into(),
+            incarnations: Default::default(),
             cleared: [].into(),
         };
         Box::pin(async move { Ok(flotilla_net::tagged::encode(&standing)) })
@@ -39,7 +43,10 @@ async fn counted(confirming: impl Future) -> bool {
 async fn a_vote_from_before_its_givers_restart_elects_nobody() {
     let network = Network::simulated(Caller::operator(), Arc::new(Running));
     let cluster = flotilla_net::testing::cluster(Default::default(), specs(Role::Log, 5));
-    let (log, ballots) = (crate::LogClient::new(&network, cluster.clone().into()), Ballots::default());
+    let (log, ballots) = (
+        crate::LogClient::new(&network, cluster.clone().into()),
+        Ballots::new(Incarnations::new("log-0".into(), Duration::ZERO).into()),
+    );
     let address = |giver: usize| Address::new(&From::from(&cluster.nodes[giver]), log.clone()).into();
     let grant = |term, giver, boot| ballots.confirm(Vote::new(term, 0), 2, address(giver), boot);
 

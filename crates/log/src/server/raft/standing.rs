@@ -1,10 +1,15 @@
 //! What a [starting](super::rejoin) member asks of its peers.
 
-use super::{Configuration, Entry, LogId, Types, Vote, farewell::Kept};
+use super::{
+    Configuration, Entry, LogId, Types, Vote,
+    farewell::{Farewell, Kept},
+    incarnation::Known,
+};
 use crate::{ledger::Clearings, server::trust::Doubt};
 use flotilla_protocol::request;
 use openraft::type_config::alias::LeaderIdOf;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A term and who leads it, or hopes to. These are totally ordered.
 pub(super) type LeaderId = LeaderIdOf<Types>;
@@ -21,6 +26,8 @@ pub(super) struct Warn {
     /// Before answering, stop taking messages from this leader and all earlier ones.
     pub bar: Option<LeaderId>,
     pub doubt: Option<Doubt>,
+    #[serde(default)]
+    pub incarnations: Known,
 }
 request!(Warn, "raft.warn", Standing);
 
@@ -35,6 +42,11 @@ pub(super) struct Standing {
     pub cleared: Clearings,
     /// For the caller.
     pub kept: Kept,
+    /// The farewells of voters that it has not heard start since, by name.
+    #[serde(default)]
+    pub stopped: BTreeMap<String, Farewell>,
+    #[serde(default)]
+    pub incarnations: Known,
 }
 
 impl Standing {

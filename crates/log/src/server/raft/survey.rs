@@ -4,7 +4,12 @@
 //! an entry or elected a leader since. So a majority of them, without the member itself, meets every quorum that counted
 //! on what the member may have forgotten.
 
-use super::{Configuration, LogId, Vote, farewell::Farewell, standing::Standing};
+use super::{
+    Configuration, LogId, Vote,
+    farewell::Farewell,
+    standing::{LeaderId, Standing},
+};
+use crate::ledger::Clearings;
 use std::collections::BTreeMap;
 
 /// By name.
@@ -16,6 +21,8 @@ pub(super) struct Survey {
     pub answers: Answers,
     /// The member's own, if it shows that its disk is the newest.
     pub farewell: Option<Farewell>,
+    /// Those of other voters, which answer for them.
+    stopped: Vec<Farewell>,
     votes: bool,
 }
 
@@ -35,7 +42,37 @@ impl Survey {
                 && farewell.keepers.iter().all(|keeper| kept_by(keeper) == Some(farewell))
         };
         let farewell = answers.keys().filter_map(kept_by).find(holds).cloned();
-        Self { votes: configuration.votes(name), configuration, answers, farewell }
+        let mut survey =
+            Self { votes: configuration.votes(name), configuration, answers, farewell, stopped: vec![] };
+        if !survey.is_sure() {
+            let others = survey.configuration.addresses().filter(|(_, voter)| voter.name != name);
+            // An entry that no running voter has would be a floor that none can reach.
+            let newest = standing.1.max(survey.configuration.last);
+            let stopped = others.filter_map(|(_, voter)| survey.farewell_of(&voter.name));
+            survey.stopped = stopped.filter(|it| it.standing.1 <= newest).cloned().collect();
+        }
+        survey
+    }
+
+    /// That of a voter which gave no sure answer, if all of its keepers say that it has not started since.
+    fn farewell_of(&self, voter: &str) -> Option<&Farewell> {
+        let sure = |peer: &str| self.answers.get(peer).filter(|it| it.is_sure);
+        let kept_by = |peer: &String| sure(peer)?.stopped.get(voter);
+        let holds = |farewell: &&Farewell| {
+            farewell.members == self.configuration.since
+                && farewell.keepers.iter().all(|keeper| kept_by(keeper) == Some(farewell))
+        };
+        self.answers.keys().filter_map(kept_by).find(holds).filter(|_| sure(voter).is_none())
+    }
+
+    pub fn highest_vote(&self) -> Option<LeaderId> {
+        let stopped = self.stopped.iter().map(|farewell| farewell.standing.0);
+        self.answers.values().map(|peer| peer.vote).chain(stopped).map(|vote| vote.leader_id).max()
+    }
+
+    pub fn cleared(&self) -> impl Iterator<Item = &Clearings> {
+        let farewells = self.farewell.iter().chain(&self.stopped).map(|farewell| &farewell.cleared);
+        self.answers.values().map(|peer| &peer.cleared).chain(farewells)
     }
 
     fn is_complete(&self) -> bool {
@@ -44,7 +81,9 @@ impl Survey {
 
     /// Whether every quorum has a member that is known to have forgotten nothing.
     pub fn is_sure(&self) -> bool {
-        self.answers.values().filter(|peer| peer.is_sure).count() + usize::from(self.farewell.is_some())
+        self.answers.values().filter(|peer| peer.is_sure).count()
+            + usize::from(self.farewell.is_some())
+            + self.stopped.len()
             >= self.configuration.quorum()
     }
 
@@ -57,6 +96,7 @@ impl Survey {
     /// A peer that is itself catching up stands in with its floor for peers that did not answer.
     pub fn floor(&self) -> Option<LogId> {
         let floor_of = |peer: &Standing| peer.last().max(peer.floor.filter(|_| !self.is_complete()));
-        self.answers.values().map(floor_of).max().flatten()
+        let stopped = self.stopped.iter().map(|farewell| farewell.standing.1);
+        self.answers.values().map(floor_of).chain(stopped).max().flatten()
     }
 }
