@@ -195,7 +195,7 @@ impl Blueprint<'_> {
                 .with_context(|| format!("--keyless {}", path.display()))?;
         }
         for argument in &origin.alloc {
-            alloc::add(&mut genesis, argument, cluster.params.chains)?;
+            alloc::add(&mut genesis, argument, &cluster.params, self.is_test_network())?;
         }
         if origin.bridge {
             bridged::add_to(&mut genesis, dir, &cluster.params, self.is_test_network())

@@ -4,8 +4,10 @@ use crate::files;
 use alloy_consensus::proofs::storage_root_unhashed;
 use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use flotilla_load::dev_accounts;
+use flotilla_machine::{COIN_LOG_ADDRESS, proxy};
 use flotilla_protocol::{
-    Chain, SYSTEM_ADDRESS,
+    Chain, ChainIds, Params, SYSTEM_ADDRESS,
     genesis::{Alloc, Genesis, GenesisAccount},
 };
 use serde::{Deserialize, de::IgnoredAny};
@@ -81,7 +83,29 @@ impl TryFrom<String> for Holder {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        text.parse().map(Self).map_err(|_| format!("{text:?} is not an address"))
+        let address: Address = text.parse().map_err(|_| format!("{text:?} is not an address"))?;
+        let digits = &text[text.len() - 40..];
+        let has_checksum = digits.contains(char::is_uppercase) && digits.contains(char::is_lowercase);
+        if has_checksum && !address.to_string().ends_with(digits) {
+            return Err(format!("{text} has a wrong checksum, so it may be mistyped"));
+        }
+        Ok(Self(address))
+    }
+}
+
+/// An account's storage, as it is written.
+#[derive(Deserialize)]
+struct Spelt {
+    storage: Option<BTreeMap<String, String>>,
+}
+
+impl Spelt {
+    /// A word that would be another number in decimal. One of 64 digits is plainly hex.
+    fn ambiguous(&self) -> Option<&String> {
+        let mut words = self.storage.iter().flatten().flat_map(|(slot, word)| [slot, word]);
+        words.find(|word| {
+            word.len() != 64 && U256::from_str_radix(word, 10).is_ok_and(|it| it >= U256::from(10))
+        })
     }
 }
 
@@ -106,7 +130,8 @@ impl Listed {
 }
 
 /// Adds the accounts of one `[CHAIN=]FILE`.
-pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
+pub fn add(genesis: &mut Genesis, argument: &str, params: &Params, is_test_network: bool) -> Result<()> {
+    let chains = params.chains;
     let (accounts, path) = match argument.split_once('=') {
         Some((number, path)) if number.bytes().all(|byte| byte.is_ascii_digit()) => {
             let chain = number.parse().ok().filter(|chain: &Chain| chain.number() <= chains);
@@ -115,10 +140,40 @@ pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
         }
         _ => (&mut genesis.alloc, argument),
     };
-    accounts.extend(
-        parse(&files::read_json::<Box<RawValue>>(Path::new(path))?).with_context(|| path.to_owned())?,
-    );
+    let listed =
+        parse(&files::read_json::<Box<RawValue>>(Path::new(path))?).with_context(|| path.to_owned())?;
+    check_code(&listed, params.chain_ids).with_context(|| path.to_owned())?;
+    if !is_test_network {
+        check_keys(&listed).with_context(|| path.to_owned())?;
+    }
+    accounts.extend(listed);
     genesis.validate().with_context(|| path.to_owned())
+}
+
+/// Refuses code that would pass for the machine's own work. No transaction can deploy such code.
+fn check_code(accounts: &Alloc, ids: ChainIds) -> Result<()> {
+    for (&address, GenesisAccount { code, .. }) in accounts {
+        ensure!(address != COIN_LOG_ADDRESS || code.is_empty(), "code at {address} could forge coin logs");
+        let own_address = proxy::parse(code, ids).map(|(chain, target)| proxy::proxy_of(chain, target, ids));
+        ensure!(
+            !code.starts_with(&proxy::CODE_PREFIX) || own_address == Some(address),
+            "{address} has a proxy's code, but is not that proxy's address on this network"
+        );
+    }
+    Ok(())
+}
+
+fn check_keys(accounts: &Alloc) -> Result<()> {
+    let public = dev_accounts().into_iter().map(|wallet| wallet.address);
+    let funded = public.filter(|address| accounts.get(address).is_some_and(|it| !it.balance.is_zero()));
+    let funded = Vec::from_iter(funded.map(|address| address.to_string()));
+    ensure!(
+        funded.is_empty(),
+        "anyone can spend the coin of {}, whose keys come from the public \"test test … junk\" mnemonic. \
+         Remove those accounts, or add --dev-accounts to make a test network",
+        funded.join(", ")
+    );
+    Ok(())
 }
 
 /// A second list is refused, since one of the two would be lost.
@@ -157,6 +212,10 @@ fn parse(file: &RawValue) -> Result<Alloc> {
         ensure!(address != SYSTEM_ADDRESS, "{SYSTEM_ADDRESS} is the system contract's address");
         let listed: Listed =
             serde_path_to_error::deserialize(fields).map_err(|error| anyhow!("{address}.{error}"))?;
+        // A dump's `root` shows that its words were read rightly.
+        if let Some(word) = Spelt::deserialize(fields)?.ambiguous().filter(|_| listed.root.is_none()) {
+            bail!("{address}.storage: {word:?} could be decimal or hex. Write it as hex, with 0x");
+        }
         Ok((address, listed.into_account().map_err(|error| anyhow!("{address}: {error}"))?))
     };
     serde_json::from_str::<BTreeMap<_, _>>(accounts)?.into_iter().map(account).collect()

@@ -17,11 +17,60 @@ fn account(fields: serde_json::Value) -> Result<GenesisAccount> {
 
 #[test]
 fn without_a_prefix_storage_is_hex_and_a_balance_is_decimal() {
-    let storage = json!({"10": format!("{:064x}", 0x20), "0x01": "ff"});
+    let storage = json!({format!("{:064x}", 0x10): format!("{:064x}", 0x20), "0x01": "ff"});
     let read = account(json!({"balance": "10", "nonce": 1, "storage": storage})).unwrap();
     assert_eq!(read.balance, U256::from(10));
     let expected = [(0x10, 0x20), (1, 0xff)].map(|(slot, word)| (U256::from(slot), U256::from(word)));
     assert_eq!(read.storage, expected.into());
+}
+
+#[test]
+fn storage_that_could_be_decimal_is_refused_unless_a_root_confirms_it() {
+    for storage in [json!({"10": "0x1"}), json!({"0x1": "1000000"})] {
+        let error = account(json!({"nonce": 1, "storage": storage})).unwrap_err().to_string();
+        assert!(error.contains(&format!("{HOLDER}.storage")) && error.contains("decimal or hex"), "{error}");
+    }
+    let root = storage_root_unhashed([(B256::with_last_byte(1), U256::from(0x64))]);
+    let dumped = account(json!({"nonce": 1, "root": root, "storage": {"0x01": "64"}})).unwrap();
+    assert_eq!(dumped.storage[&U256::ONE], U256::from(0x64));
+}
+
+#[test]
+fn an_address_in_mixed_case_needs_its_checksum() {
+    let right = Address::repeat_byte(0xab).to_string();
+    for text in [&right, &right[2..], &right.to_lowercase(), &right[2..].to_uppercase()] {
+        assert!(parse(&json!({text: {}})).is_ok(), "{text}");
+    }
+    let typed = format!("{}1", &right[..41]);
+    for text in [&typed, &typed[2..]] {
+        let error = parse(&json!({text: {}})).unwrap_err().to_string();
+        assert!(error.contains(&format!("{text} has a wrong checksum")), "{error}");
+    }
+}
+
+/// Whether a new network takes the account. A refusal must name it.
+fn takes(address: Address, fields: Value, is_test_network: bool) -> bool {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    serde_json::to_writer(&file, &json!({address.to_string(): fields})).unwrap();
+    let added =
+        add(&mut Genesis::default(), file.path().to_str().unwrap(), &Params::default(), is_test_network);
+    added.inspect_err(|error| assert!(format!("{error:#}").contains(&address.to_string()))).is_ok()
+}
+
+#[test]
+fn only_a_test_network_funds_public_keys() {
+    let (public, funds) = (dev_accounts()[9].address, || json!({"balance": "1"}));
+    assert!(takes(public, funds(), true) && takes(HOLDER, funds(), false));
+    assert!(!takes(public, funds(), false));
+}
+
+#[test]
+fn no_code_passes_for_the_coin_logger_or_for_another_addresss_proxy() {
+    let (ids, chain) = (Params::default().chain_ids, "2".parse().unwrap());
+    let proxy = || json!({"nonce": 1, "code": proxy::code(chain, HOLDER, ids)});
+    assert!(takes(proxy::proxy_of(chain, HOLDER, ids), proxy(), true));
+    assert!(!takes(HOLDER, proxy(), true));
+    assert!(!takes(COIN_LOG_ADDRESS, json!({"code": "0x00"}), true));
 }
 
 #[test]
@@ -114,7 +163,7 @@ fn the_last_listing_wins_however_it_is_spelt() {
         format!(r#"{{"{holder}": {{"nonce": 1}}, "{holder:#x}": {{"nonce": 2}}, "{holder}": {last}}}"#);
     std::fs::write(&path, text).unwrap();
     let mut genesis = Genesis::default();
-    add(&mut genesis, path.to_str().unwrap(), 1).unwrap();
+    add(&mut genesis, path.to_str().unwrap(), &Params::default(), false).unwrap();
     let GenesisAccount { nonce, storage, .. } = &genesis.alloc[&holder];
     assert_eq!((nonce.to(), storage[&U256::ONE].to()), (3u8, 3u8));
 }

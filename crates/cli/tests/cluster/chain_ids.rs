@@ -6,7 +6,11 @@ use crate::{
     load::{EVERY_KIND, assert_accounted},
 };
 use alloy_primitives::{Address, U256};
-use flotilla_load::{dev_accounts, keys::Signer, run::Http, traffic::Unsigned};
+use flotilla_load::{
+    keys::{Secret, Signer, Wallet},
+    run::Http,
+    traffic::Unsigned,
+};
 use flotilla_protocol::Chain;
 use serde_json::{Value, json};
 use std::{fs, process::Stdio, time::Duration};
@@ -21,11 +25,15 @@ struct Planned {
     url: String,
 }
 
+fn payer() -> Wallet {
+    Secret::derive("payer", 0).wallet()
+}
+
 impl Planned {
     /// It is no test network, since only its `--alloc` funds anyone.
     fn start() -> Self {
         let (plan, ports) = (Plan::new(), ports());
-        let alloc = json!({dev_accounts()[0].address.to_string(): {"balance": "0xffffffffffffffff"}});
+        let alloc = json!({payer().address.to_string(): {"balance": "0xffffffffffffffff"}});
         fs::write(plan.path("alloc.json"), alloc.to_string()).unwrap();
         let port = ports.first.to_string();
         let printed = exits(0, &mut plan.first(&["--chains", "1", "--alloc", "alloc.json", "--port", &port]));
@@ -46,7 +54,7 @@ fn two_planned_networks_refuse_each_others_transactions() {
     for (own, other) in [(&one, &two), (&two, &one)] {
         let ids = own.plan.config().params.chain_ids;
         assert!(i32::try_from(ids.base + 64).is_ok());
-        let payment = Unsigned::transfer(HOME, PAYEE, 1).sign(dev_accounts()[0], 0, &mut Signer::new(0), ids);
+        let payment = Unsigned::transfer(HOME, PAYEE, 1).sign(payer(), 0, &mut Signer::new(0), ids);
         for url in [Some(HOME), None] {
             let http = Http::new(&other.url, Duration::from_secs(60));
             let refusal =
