@@ -1,7 +1,7 @@
 //! One portal and its network: deploying it, and reading both sides.
 
 use crate::{
-    BRIDGE, Error, HOME, Key, Node, Result,
+    BRIDGE, Config, Error, HOME, Key, Node, Result,
     abi::{Bridge, Checkpoint, Message, Portal, declaration},
     rpc::{Receipt, calling},
 };
@@ -10,24 +10,13 @@ use alloy_eips::BlockNumberOrTag::{self, Finalized, Latest};
 use alloy_primitives::{Address, B256, Bytes, Log, TxKind, U64, U256};
 use alloy_sol_types::{SolCall, SolConstructor, SolEvent};
 use flotilla_protocol::{Chain, Params, RecordHash, Slot};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
 use std::{collections::BTreeMap, ops::Range, path::PathBuf};
 
 /// One request for logs stays within what hosted nodes allow.
 const BLOCKS_AT_ONCE: u64 = 500;
 const MESSAGES_AT_ONCE: u64 = 500;
-
-/// Where a bridge is.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Config {
-    pub portal: Address,
-    pub ethereum: String,
-    /// A gateway or a follower.
-    pub gateway: String,
-    pub attesters: Vec<String>,
-}
 
 /// What a portal is deployed with.
 pub struct Terms {

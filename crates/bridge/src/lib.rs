@@ -2,6 +2,7 @@
 
 mod abi;
 mod attester;
+mod config;
 mod credits;
 mod deployment;
 mod escape;
@@ -16,7 +17,8 @@ mod user;
 
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
 pub use attester::Attester;
-pub use deployment::{Config, Deployment, Terms, deploy};
+pub use config::{Config, Version};
+pub use deployment::{Deployment, Terms, deploy};
 pub use key::Key;
 pub use relayer::relay;
 pub use rpc::Node;
@@ -32,6 +34,8 @@ pub enum Error {
     /// It names no URL, which may hold a password.
     #[error("{node}, {request}: {cause}")]
     Request { node: &'static str, request: String, cause: String },
+    #[error("the bridge has version {0}, and this release knows only 1 to {newest}", newest = Version::NEWEST as u64)]
+    UnknownVersion(u64),
     #[error("transaction {0} reverted")]
     Reverted(TxHash),
     #[error("transaction {0} may still take effect: {1}")]

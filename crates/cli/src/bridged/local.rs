@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_primitives::{B256, U64, U256};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_bridge::{Config, Deployment, Key, Node, Terms};
+use flotilla_bridge::{Config, Deployment, Key, Node, Terms, Version};
 use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
 use serde_json::json;
 use std::{
@@ -60,9 +60,16 @@ impl LocalBridge {
         it.until(|| anvil.request::<U64>("eth_chainId", json!([])).is_ok()).await?;
 
         let attesters = ATTESTER_PORTS.map(|offset| it.url(offset)).into();
-        let place = |portal| Config { portal, ethereum: it.ethereum(), gateway: it.url(0), attesters };
+        let place = |portal| Config {
+            version: Version::NEWEST,
+            portal,
+            ethereum: it.ethereum(),
+            gateway: it.url(0),
+            attesters,
+        };
         if has_portal {
-            let config = place(super::config(dir)?.portal);
+            let Config { version, portal, .. } = super::config(dir)?;
+            let config = Config { version, ..place(portal) };
             files::write_json(&super::config_file(dir), &config)?;
             Deployment::new(config).id().context("the anvil has lost its state; use another directory")?;
         } else {

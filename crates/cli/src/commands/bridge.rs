@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_primitives::{Address, TxHash, U256};
 use anyhow::{Context, Result, ensure};
-use flotilla_bridge::{Attester, COIN, Config, Deployment, Key, Node, Terms};
+use flotilla_bridge::{Attester, COIN, Config, Deployment, Key, Node, Terms, Version};
 use flotilla_follower::{Follower, Scope, Store};
 use flotilla_protocol::{Chain, MAX_CHAINS};
 use std::{
@@ -246,7 +246,7 @@ fn deploy(
     let attesters = addresses.as_slice().try_into().ok().context("give --attester five times")?;
     let terms = Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin };
     let node = Node::new("Ethereum", ethereum.clone()).with_outbox(Some(bridged::outbox(&signer.dir)));
-    let place = |portal| Config { portal, ethereum, gateway, attesters: urls };
+    let place = |portal| Config { version: Version::NEWEST, portal, ethereum, gateway, attesters: urls };
     println!("{}", bridged::deploy(&signer.dir, &node, &read_hex(&signer.key)?, terms, place)?);
     eprintln!(
         "That is the portal. It freezes for good unless it gets its first checkpoint within seven days."
