@@ -36,6 +36,20 @@ test("an early send that proves unaffordable gets that error and no hash, and le
   }
 });
 
+test("a transaction that is already known can be looked up at once", { skip }, async () => {
+  for (const gateway of [0, 2]) {
+    const { address, sign } = await newUser(1);
+    for (let nonce = 0; nonce < 20; nonce++) {
+      const raw = await sign(nonce);
+      const calls = [...Array(2).fill(["eth_sendRawTransaction", raw]), ["eth_getTransactionByHash", keccak256(raw)]];
+      const body = JSON.stringify(calls.map(([method, param], id) => ({ jsonrpc: "2.0", id, method, params: [param] })));
+      const [, copy, found] = await (await fetch(urlAt(gateway, 1), { method: "POST", body })).json();
+      assert.deepEqual([copy.error?.message, found.result?.from], ["already known", address.toLowerCase()]);
+      await receiptOf(gateway, raw);
+    }
+  }
+});
+
 test("with no builder, a dropped transaction is not already known, and an old resend is not refused", { skip }, async () => {
   const [alice, bob, prober] = [await newUser(1), await newUser(1), await newUser(1)];
   const old = await bob.sign(0);

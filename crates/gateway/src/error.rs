@@ -126,6 +126,10 @@ impl RpcError {
         matches!(self, Self::Refused(Refusal::Overloaded { .. }))
     }
 
+    pub fn is_over_quota(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::Overloaded { reason: Overload::Quota, .. }))
+    }
+
     pub fn code(&self) -> i32 {
         match self {
             Self::Reverted(_) => 3,

@@ -56,11 +56,12 @@ impl Extract {
         extracts
     }
 
-    /// Whether it has just the transactions that these origins give the session.
+    /// Whether it has just the transactions that these origins give the session, and every hash. A node of 0.4.0
+    /// pushes a redo's extracts with no hashes.
     pub fn is_whole(&self, origins: &Origins, session: Session) -> bool {
         let mut ranks = Vec::from_iter(self.entries.iter().map(|home| home.entry.rank));
         ranks.sort_unstable();
-        origins.ranks_of(session).eq(ranks)
+        origins.ranks_of(session).eq(ranks) && self.executed.len() as u64 == self.header.transactions()
     }
 
     pub fn encode(&self) -> bytes::Bytes {

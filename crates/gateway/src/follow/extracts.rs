@@ -1,9 +1,14 @@
 //! How a gateway that only sends follows the log. An event takes it so little work that one task does all.
 
-use super::Events;
-use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
-use flotilla_protocol::{Event, Origins};
-use futures::StreamExt;
+use super::{ABANDONED_FRAMES_AHEAD, Events, abandoned_frame, frames_owed};
+use crate::{
+    Error,
+    ledger::{Inherited, competing},
+    mirror::Mirror,
+    send::Sender,
+};
+use flotilla_protocol::{Event, Extract, Origins, Redo};
+use futures::{StreamExt, stream};
 use std::sync::Arc;
 
 pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
@@ -13,7 +18,7 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
         match event {
             Event::Origins(origins) => of_next = Some(origins),
             Event::Extract(extract) => {
-                sender.note_passed(&extract.executed);
+                sender.note_passed(extract.executed.iter().copied());
                 let slot = extract.header.position.slot;
                 let receipts = mirror
                     .pass(Arc::unwrap_or_clone(extract))
@@ -22,8 +27,14 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
             }
             event => {
                 event.check_rules()?;
-                if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
-                    mirror.inherit(Inherited::default(), redo.clone(), *redo_cursor);
+                match &event {
+                    Event::Reorg(reorg) => note_competing(&reorg.redo, &sender),
+                    Event::CaughtUp { redo: Some(redo), redo_cursor, .. } => {
+                        note_competing(redo, &sender);
+                        note_revoked(redo, *redo_cursor, &mirror, &sender).await;
+                        mirror.inherit(Inherited::default(), redo.clone(), *redo_cursor);
+                    }
+                    _ => {}
                 }
                 mirror.observe(&event);
                 sender.observe(&event);
@@ -32,4 +43,20 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
         mirror.reached(index);
     }
     Ok(())
+}
+
+fn note_competing(redo: &Redo, sender: &Sender) {
+    sender.note_passed(competing(redo).filter_map(|(hash, _)| hash.first_chunk().copied()));
+}
+
+/// For a redo that began before the gateway followed the log.
+async fn note_revoked(redo: &Redo, cursor: u64, mirror: &Mirror, sender: &Sender) {
+    let note = |hash| async move {
+        if let Some(frame) = abandoned_frame(mirror.log(), hash).await {
+            sender.note_passed(
+                Extract::cut(&frame, &Origins::default(), &[sender.session()]).remove(0).executed,
+            );
+        }
+    };
+    stream::iter(frames_owed(redo, cursor)).for_each_concurrent(ABANDONED_FRAMES_AHEAD, note).await;
 }

@@ -106,10 +106,7 @@ async fn revoked_by(
     log: &LogClient,
     outliners: &Outliners,
 ) -> Result<Inherited, Error> {
-    let frames = B256Set::from_iter(redo.remaining(cursor).filter_map(|(_, source)| match source {
-        RedoSource::Abandoned { frame, .. } => Some(frame),
-        _ => None,
-    }));
+    let frames = frames_owed(redo, cursor);
     let read = async |hash| {
         let frame = abandoned_frame(log, hash).await?;
         Some((hash, outliners.outline(frame.clone()).await, frame))
@@ -124,6 +121,13 @@ async fn revoked_by(
             .extend(frame.header.parts.iter().map(|info| info.chain).zip(frame.body.iter().cloned()));
     }
     Ok(inherited)
+}
+
+fn frames_owed(redo: &Redo, cursor: u64) -> B256Set {
+    B256Set::from_iter(redo.remaining(cursor).filter_map(|(_, source)| match source {
+        RedoSource::Abandoned { frame, .. } => Some(frame),
+        _ => None,
+    }))
 }
 
 /// `None` once the redo is final, when each of the frame's transactions has a new outcome.

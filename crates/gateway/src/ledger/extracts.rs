@@ -47,6 +47,7 @@ mod tests {
                 Extract::cut(&frame, &origins, &[7, 8, 9]).into_iter().zip([&[0, 2, 4][..], &[2, 3], &[]]);
             for ((session, ledger), (extract, ranks)) in senders.iter_mut().zip(extracts) {
                 assert!(extract.is_whole(&origins, *session) && !extract.is_whole(&origins, 1));
+                assert!(!Extract::empty(&frame.header).is_whole(&origins, *session));
                 assert!(
                     extract
                         .executed

@@ -16,7 +16,7 @@ mod tests;
 pub use cursor::{BlockPart, Cursor, Next, Offset, Reach, Step};
 pub use index::Place;
 pub use nonces::OwedNonces;
-pub use owed::Inherited;
+pub use owed::{Inherited, competing};
 pub use revising::Revising;
 pub use slot::HeldSlot;
 

@@ -3,8 +3,8 @@
 //! Each revoked receipt is counted in exactly one place: in the `revisions` of an entry, by one listing among
 //! a part's `dropped`, or here, until a new frame deals with its place and takes the count over.
 
-use super::OwedNonces;
-use alloy_primitives::{TxHash, map::B256Map};
+use super::{Ledger, OwedNonces};
+use alloy_primitives::{TxHash, keccak256, map::B256Map};
 use flotilla_protocol::{
     Chain, ChainIds, ChainSet, EncodedPart, FrameHash, Outline, Places, Redo, RedoSource,
 };
@@ -34,6 +34,8 @@ pub struct Inherited {
 pub(super) struct Owed {
     /// By an abandoned frame and a place in it: the places in the redo of the run that starts there.
     runs: BTreeMap<(FrameHash, u64), Range<u64>>,
+    /// The last place of each competing transaction.
+    competing: B256Map<u64>,
     total: u64,
     cursor: u64,
     /// The start and the end of each run of places that was dealt with ahead of the cursor.
@@ -46,6 +48,22 @@ pub(super) struct Owed {
 impl Mention {
     pub(super) fn dropped(frame: FrameHash, home: Chain) -> Self {
         Self { frame, place: 0, home, chains: ChainSet::EMPTY, receipts: 1 }
+    }
+}
+
+/// The transactions that a redo runs though they have had no receipt, with their places.
+pub fn competing(redo: &Redo) -> impl Iterator<Item = (TxHash, u64)> {
+    redo.placed().filter_map(|(places, source)| match source {
+        RedoSource::Competing(raw) => Some((keccak256(raw), places.start)),
+        _ => None,
+    })
+}
+
+impl Ledger {
+    /// Whether an unfinished redo may yet execute the transaction.
+    pub fn may_redo(&self, hash: &TxHash) -> bool {
+        let competes = |owed: &Owed| owed.competing.get(hash) >= Some(&owed.cursor);
+        self.owed.as_ref().is_some_and(competes) || self.awaits_redo(hash)
     }
 }
 
@@ -84,6 +102,7 @@ impl Owed {
         let (runs, total) = (redo.placed().filter_map(run).collect(), redo.transactions());
         Self {
             runs,
+            competing: competing(redo).collect(),
             total,
             cursor,
             ahead: BTreeMap::new(),

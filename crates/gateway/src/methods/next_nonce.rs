@@ -58,7 +58,7 @@ impl Client {
     /// Waits while the transaction is pending, unless there is a gap in its sender's nonces before it.
     async fn await_carrier(&self, sender: &Sender, hash: TxHash, polling: Polling) -> Result<(), RpcError> {
         loop {
-            let Some((_, Nonce { home, signer, nonce })) = sender.get(&hash) else { return Ok(()) };
+            let Some(Nonce { home, signer, nonce }) = sender.nonce_of(&hash) else { return Ok(()) };
             let params = format!(r#"["{signer}","pending"]"#);
             if quantity_in(&self.read(Some(home), METHOD, Some(&params), polling).await?)? <= nonce {
                 return Ok(());

@@ -5,15 +5,15 @@ use crate::{
     message::Params,
     render::{self, Json},
 };
-use alloy_primitives::{Address, Bytes, TxHash, U64};
+use alloy_primitives::{Bytes, TxHash, U64};
 use flotilla_protocol::{Chain, ChainIds, Transaction};
 use serde_json::{Value, json};
 
 pub(super) enum Amendment {
     /// The nonces of one sender's pending transactions, in order. They count as far as they run unbroken.
     Nonces(Vec<u64>),
-    /// A pending transaction's shared bytes and its signer. It is rendered last, since its calls may wait in thousands.
-    Transaction(Bytes, Address),
+    /// A pending transaction's shared bytes. It is rendered last, since its calls may wait in thousands.
+    Transaction(Bytes),
     Raw(Bytes),
     Pending(Chain),
 }
@@ -29,15 +29,13 @@ impl Api {
         let sender = self.sender.as_ref()?;
         let params = || Params::parse(params).ok();
         let hash = || params()?.required::<TxHash>(0).ok();
-        let pending = || sender.get(&hash()?).filter(|(_, nonce)| Some(nonce.home) == chain);
+        let pending = || sender.raw(chain?, &hash()?);
         match method {
             "eth_getTransactionCount" => {
                 Some(Amendment::Nonces(sender.pending_nonces(chain?, next_nonce_of(&params()?)?)))
             }
-            "eth_getTransactionByHash" => {
-                pending().map(|(raw, nonce)| Amendment::Transaction(raw, nonce.signer))
-            }
-            "eth_getRawTransactionByHash" | "debug_getRawTransaction" => Some(Amendment::Raw(pending()?.0)),
+            "eth_getTransactionByHash" => pending().map(Amendment::Transaction),
+            "eth_getRawTransactionByHash" | "debug_getRawTransaction" => pending().map(Amendment::Raw),
             "flotilla_getTransactionStatus" => sender.home_of(&hash()?).map(Amendment::Pending),
             _ => None,
         }
@@ -75,8 +73,9 @@ impl Amendment {
                 Json::quantity(nonces.into_iter().fold(used.to(), next))
             }),
             Self::Transaction(..) | Self::Raw(_) if !result.is_null() => result,
-            Self::Transaction(raw, signer) => Transaction::with_signer(raw, signer, ids)
-                .map_or(result, |pending| render::signed_transaction(pending.envelope, signer)),
+            // It is pending, and so `already known`, before its signer is.
+            Self::Transaction(raw) => Transaction::recover(raw, ids)
+                .map_or(result, |pending| render::signed_transaction(pending.envelope, pending.signer)),
             Self::Raw(raw) => Json::of(&raw),
             Self::Pending(home) => {
                 let mut status = value(&result);

@@ -63,20 +63,46 @@ impl Api {
             }
         };
         let transaction = self.decode(url, raw)?;
-        let (hash, terms) =
-            (transaction.hash, Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) });
+        let (home, hash) = (transaction.home, transaction.hash);
+        let terms = Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) };
         let fail = move |failure| self.fail(Method::Sync, hash, failure);
         let entry = match self.sender().has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
-            false => self.send_for_entry(connection, transaction, terms).map_err(fail)?.right_future(),
+            false => ready(self.send_for_entry(connection, transaction, terms)).try_flatten().right_future(),
         };
-        Ok(timeout(wait, entry).then(move |entry| match entry.unwrap_or_else(|_| Err(timed_out(wait))) {
-            Ok(entry) => self
-                .render_receipt(connection, entry.clone())
-                .map_err(move |error| fail(not_found_out(error)))
-                .left_future(),
-            Err(failure) => ready(Err(fail(failure))).right_future(),
+        let entry = entry.or_else(move |failure| self.judge(connection, Method::Sync, home, hash, failure));
+        Ok(timeout(wait, entry).unwrap_or_else(move |_| Err(fail(timed_out(wait)))).and_then(move |entry| {
+            self.render_receipt(connection, entry).map_err(move |error| fail(not_found_out(error)))
         }))
+    }
+
+    /// Every refusal passes here. Gives the entry if the refused bytes turn out to have executed.
+    fn judge<'a>(
+        &'a self,
+        connection: &'a Connection,
+        method: Method,
+        home: Chain,
+        hash: TxHash,
+        failure: Failure,
+    ) -> impl Future<Output = Result<Placed, RpcError>> + use<'a> {
+        let known = self.known(&hash);
+        let needs_search = failure.needs_search(known, || self.sender().reaches_history());
+        let may_be_origin = method == Method::Plain && matches!(failure, Failure::RefusedAfterGap(_));
+        let refusal = match failure {
+            Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) if needs_search => refusal,
+            _ => return ready(Err(verdict(method, hash, failure, known))).left_future(),
+        };
+        let search = async move {
+            let search = self.sender().clone().find_refused(home, hash, refusal.is_over_quota());
+            let failure = match look_up(connection, search, bytes_of).await {
+                Ok(Some(_)) if may_be_origin => Failure::OriginUnknown,
+                Ok(Some(entry)) => return Ok(entry),
+                Ok(None) => Failure::Absent(refusal),
+                Err(error) => Failure::Unknown(format!("the history is {error}")),
+            };
+            Err(self.fail(method, hash, failure))
+        };
+        Box::pin(search).right_future()
     }
 
     async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {
@@ -143,12 +169,13 @@ impl Api {
     ) -> Reply {
         params.at_most(1)?;
         let transaction = self.decode(url, params.required(0)?)?;
-        let (hash, wait) = (transaction.hash, limits::SEND_TIMEOUT);
-        let is_new = timeout(wait, self.commit_if_new(connection, transaction, refusal)).await;
-        match is_new.unwrap_or_else(|_| Err(timed_out(wait))) {
-            Ok(true) => Ok(Json::of(&hash)),
-            Ok(false) => Err(RpcError::AlreadyKnown),
-            Err(failure) => Err(self.fail(Method::Plain, hash, failure)),
+        let (home, hash, wait) = (transaction.home, transaction.hash, limits::SEND_TIMEOUT);
+        let is_new = self
+            .commit_if_new(connection, transaction, refusal)
+            .or_else(|failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|_| false));
+        match timeout(wait, is_new).await.map_err(|_| self.fail(Method::Plain, hash, timed_out(wait)))?? {
+            true => Ok(Json::of(&hash)),
+            false => Err(RpcError::AlreadyKnown),
         }
     }
 
@@ -188,14 +215,18 @@ impl Api {
     }
 
     fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {
+        verdict(method, hash, failure, self.known(&hash))
+    }
+
+    fn known(&self, hash: &TxHash) -> Known {
         let in_ledger = self.mirror.ledger().ok().and_then(|ledger| {
-            let revoked = || ledger.awaits_redo(&hash).then_some(Known::Unsettled);
+            let owed = || ledger.may_redo(hash).then_some(Known::Unsettled);
             // A gateway that is behind may hold a receipt that is long revoked.
             let executed = if self.sender().is_current() { Known::Executed } else { Known::Unsettled };
-            ledger.executed(&hash).map(|_| executed).or_else(revoked)
+            ledger.executed(hash).map(|_| executed).or_else(owed)
         });
-        let earlier = || if self.sender().may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
-        verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier))
+        let earlier = || if self.sender().may_have_executed(hash) { Known::Earlier } else { Known::Nothing };
+        in_ledger.unwrap_or_else(earlier)
     }
 
     fn decode(&self, url: Option<Chain>, raw: Bytes) -> Result<Transaction, RpcError> {

@@ -1,8 +1,10 @@
 //! The answer to a send that gets no receipt. Every one is chosen here, from what the gateway knows. No I/O.
+//!
+//! Whoever refuses a send looks only at that copy, and an earlier one may have executed.
 
 use crate::{error::RpcError, send::Outcome};
 use alloy_primitives::TxHash;
-use flotilla_protocol::Refusal;
+use flotilla_protocol::{Overload, Refusal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -12,14 +14,13 @@ pub enum Method {
     Sync,
 }
 
-/// What the gateway knows of a transaction, apart from this send of it.
+/// What the gateway has in memory of a transaction, apart from this send of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Known {
     Nothing,
-    /// It had a receipt here, or was left with a builder. It may have been dropped since, or never have run.
+    /// It was in a frame, or was left with a builder. It may have been dropped since, or never have run.
     Earlier,
-    /// It had a receipt that a reorg has revoked, or may have. The builder then redoes or drops it by itself, whatever
-    /// happens to a resend.
+    /// It is part of a redo, or may be. The builder then executes or drops it by itself, whatever happens to a resend.
     Unsettled,
     Executed,
 }
@@ -28,47 +29,98 @@ pub enum Known {
 #[derive(Debug)]
 pub enum Failure {
     Refused(RpcError),
-    /// It joined an earlier send that was still pending, and that was refused.
-    JoinedRefused(Refusal),
+    /// Refused, but this very send may have executed in frames that the gateway skipped.
+    RefusedAfterGap(RpcError),
+    /// Refused, and then not found in the whole history.
+    Absent(RpcError),
     Unknown(String),
     /// It has executed, but the hash might be a second one, and `already known` might make its only sender pay again.
     OriginUnknown,
 }
 
+/// When the history is searched for a transaction before a refusal of it stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Search {
+    /// It has no signer, or the builder found its nonce unused.
+    Needless,
+    Always,
+    /// The refusal tells of a fault, and promise 8 wants it even if that fault has taken the history down.
+    IfInReach,
+    /// The refusal sheds load, to which a search would add.
+    Never,
+}
+
+impl Search {
+    fn before(refusal: &RpcError) -> Self {
+        use Overload::*;
+        match refusal {
+            RpcError::Refused(
+                Refusal::InvalidSender | Refusal::NonceTooHigh { .. } | Refusal::InsufficientFunds { .. },
+            ) => Self::Needless,
+            RpcError::Refused(Refusal::Overloaded { reason, .. }) => match reason {
+                Paused | Quota => Self::Always,
+                NoBuilder | Halted | LogFull | ShardUnavailable => Self::IfInReach,
+                Connections | Reads | SlowConnection | GatewayBehind | GatewayFull | Signatures
+                | Forwarding | Execution | Verification | PoolFull | SenderLimit | EarlierNonceRefused
+                | EarlyNonces | ColdReads | RedoStalled => Self::Never,
+            },
+            RpcError::NotReady(_) => Self::IfInReach,
+            _ => Self::Always,
+        }
+    }
+}
+
 impl Failure {
     /// `None` if it has executed.
     pub fn of(outcome: Outcome, is_repeat: bool) -> Option<Self> {
-        match outcome {
-            Outcome::Executed(..) | Outcome::ExecutedEarlier(..) => None,
-            Outcome::Refused(cause @ Refusal::AwaitsRedo) => Some(Self::Unknown(cause.to_string())),
-            Outcome::Refused(refusal) if is_repeat => Some(Self::JoinedRefused(refusal)),
-            Outcome::Refused(refusal) => Some(Self::Refused(refusal.into())),
-            Outcome::Unknown(cause) => Some(Self::Unknown(cause)),
+        let (refusal, refused): (_, fn(_) -> _) = match outcome {
+            Outcome::Executed(..) | Outcome::ExecutedEarlier(..) => return None,
+            Outcome::Unknown(cause) => return Some(Self::Unknown(cause)),
+            Outcome::Refused(refusal) => (refusal, Self::Refused),
+            Outcome::RefusedAfterGap(refusal) => (refusal, Self::RefusedAfterGap),
+        };
+        Some(match refusal {
+            Refusal::AwaitsRedo => Self::Unknown(refusal.to_string()),
+            // The gateway held it when this copy came, so only the first is told that a wait ran out.
+            Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. } | Refusal::Expired if is_repeat => {
+                Self::Unknown(format!("it was already pending, and that send was refused: {refusal}"))
+            }
+            _ => refused(refusal.into()),
+        })
+    }
+
+    /// Whether the history must be searched before the [`verdict`].
+    pub fn needs_search(&self, known: Known, is_in_reach: impl FnOnce() -> bool) -> bool {
+        match self {
+            _ if known == Known::Unsettled => false,
+            Self::RefusedAfterGap(_) => true,
+            Self::Refused(refusal) => match Search::before(refusal) {
+                Search::Always => true,
+                // Amid a fault, one that is in doubt already is answered at once.
+                Search::IfInReach => known == Known::Nothing && is_in_reach(),
+                Search::Needless | Search::Never => false,
+            },
+            Self::Absent(_) | Self::Unknown(_) | Self::OriginUnknown => false,
         }
     }
 }
 
 pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> RpcError {
     let unknown = |cause: &str| RpcError::OutcomeUnknown { hash, cause: cause.into() };
-    let refusal = match failure {
+    assert!(!failure.needs_search(known, || false), "a refusal has skipped its search");
+    let (has_not_executed, refusal) = match failure {
         Failure::OriginUnknown => return unknown("it has executed, perhaps through another gateway"),
         _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown,
         Failure::Unknown(cause) => return unknown(&cause),
-        // The gateway held it when this copy came, so only the first is told that a wait ran out.
-        Failure::JoinedRefused(
-            refusal @ (Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. } | Refusal::Expired),
-        ) => {
-            return unknown(&format!("it was already pending, and that send was refused: {refusal}"));
+        Failure::Absent(refusal) => (true, refusal),
+        Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) => {
+            (Search::before(&refusal) == Search::Needless, refusal)
         }
-        Failure::JoinedRefused(refusal) => refusal.into(),
-        Failure::Refused(refusal) => refusal,
     };
-    // Any other refusal says that the transaction was looked at.
-    let is_blind = refusal.is_overload() || matches!(refusal, RpcError::NotReady(_));
     match (known, refusal) {
         (Known::Executed, _) => unknown("it has just executed"),
-        (Known::Unsettled, _) => unknown("it has had a receipt, and may be being redone"),
-        (Known::Earlier, _) if is_blind => {
+        (Known::Unsettled, _) => unknown("a redo may execute it, or may have"),
+        (Known::Earlier, _) if !has_not_executed => {
             unknown("it was sent before, and the gateway cannot look it up now")
         }
         (_, RpcError::Refused(Refusal::NonceTooHigh { expected, got })) => {
@@ -81,29 +133,30 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use flotilla_protocol::Overload;
     use std::time::Duration;
+
+    const ALL_KNOWN: [Known; 4] = [Known::Nothing, Known::Earlier, Known::Unsettled, Known::Executed];
+    const GAP: Refusal = Refusal::NonceTooHigh { expected: 0, got: 1 };
+    const LOAD: Refusal = Overload::Execution.retry_in(Duration::ZERO);
 
     #[test]
     fn only_what_has_executed_is_already_known_and_nothing_that_may_is_refused() {
         const KNOWN: i32 = 0;
-        let (load, gap) =
-            (Overload::NoBuilder.retry_in(Duration::ZERO), Refusal::NonceTooHigh { expected: 0, got: 1 });
-        let refused = |refusal: &Refusal| Failure::Refused(refusal.clone().into());
+        let joined = |refusal| Failure::of(Outcome::Refused(refusal), true).unwrap();
         // For a gateway that knows nothing, an earlier send, a revoked receipt and a standing one.
         let table: [(&dyn Fn() -> Failure, _, _); 9] = [
             (&|| Failure::OriginUnknown, [4; 4], [4; 4]),
-            (&|| refused(&load), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
+            (&|| Failure::Refused(LOAD.into()), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
             (&|| Failure::Refused(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
-            (&|| refused(&Refusal::NonceTaken), [-32000, -32000, 4, KNOWN], [-32000, -32000, 4, 4]),
-            (&|| refused(&gap), [6, 6, 4, KNOWN], [6, 6, 4, 4]),
-            (&|| Failure::JoinedRefused(load.clone()), [4, 4, 4, KNOWN], [4; 4]),
-            (&|| Failure::JoinedRefused(gap.clone()), [4, 4, 4, KNOWN], [4; 4]),
+            (&|| Failure::Refused(GAP.into()), [6, 6, 4, KNOWN], [6, 6, 4, 4]),
+            (&|| Failure::Absent(LOAD.into()), [-32005, -32005, 4, KNOWN], [-32005, -32005, 4, 4]),
             (
-                &|| Failure::JoinedRefused(Refusal::NonceTaken),
+                &|| Failure::Absent(Refusal::NonceTaken.into()),
                 [-32000, -32000, 4, KNOWN],
                 [-32000, -32000, 4, 4],
             ),
+            (&|| joined(LOAD), [4, 4, 4, KNOWN], [4; 4]),
+            (&|| joined(GAP), [4, 4, 4, KNOWN], [4; 4]),
             (&|| Failure::Unknown("no full gateway answers".into()), [4, 4, 4, KNOWN], [4; 4]),
         ];
         for (failure, plain, sync) in table {
@@ -112,9 +165,39 @@ mod tests {
                     RpcError::AlreadyKnown => KNOWN,
                     error => error.code(),
                 };
-                let codes = [Known::Nothing, Known::Earlier, Known::Unsettled, Known::Executed].map(code);
-                assert_eq!(codes, expected, "{method:?}, {:?}", failure());
+                assert_eq!(ALL_KNOWN.map(code), expected, "{method:?}, {:?}", failure());
             }
         }
+    }
+
+    #[test]
+    fn a_refusal_that_says_nothing_of_the_nonce_waits_for_the_history() {
+        let closed = [Overload::Paused, Overload::Quota].map(|reason| reason.retry_in(Duration::ZERO));
+        let invalid = [
+            Refusal::FeeCapTooLow,
+            Refusal::GasCap,
+            Refusal::Poisonous,
+            Refusal::Expired,
+            Refusal::NonceTaken,
+            Refusal::NonceTooLow { expected: 1, got: 0 },
+            Refusal::Invalid("exceeds block gas limit".into()),
+        ];
+        let outcomes = invalid.into_iter().chain(closed).map(Outcome::Refused);
+        for outcome in outcomes.chain([Outcome::RefusedAfterGap(LOAD)]) {
+            let failure = Failure::of(outcome, false).unwrap();
+            let needs = ALL_KNOWN.map(|known| failure.needs_search(known, || false));
+            assert_eq!(needs, [true, true, false, true], "{failure:?}");
+        }
+    }
+
+    #[test]
+    fn a_fault_is_told_without_the_history_if_that_is_down_and_overload_always() {
+        let needs = |refusal: RpcError| {
+            [true, false]
+                .map(|reach| Failure::Refused(refusal.clone()).needs_search(Known::Nothing, || reach))
+        };
+        assert_eq!(needs(RpcError::NotReady(TxHash::ZERO)), [true, false]);
+        assert_eq!(needs(RpcError::overloaded(Overload::Halted)), [true, false]);
+        assert_eq!(needs(LOAD.into()), [false; 2]);
     }
 }

@@ -7,13 +7,13 @@ use super::{Outcome, Sender};
 use alloy_primitives::TxHash;
 use flotilla_net::Peer;
 use flotilla_protocol::{
-    Chain, Epoch, Lease, Refusal,
+    Chain, Epoch, Lease,
     rpc::{
         Request,
         builder::{AwaitPressure, Greet, NotBuilding, Refusals, Submit},
     },
 };
-use futures::{FutureExt, StreamExt, stream, stream::FuturesUnordered};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use std::{
     convert::Infallible,
     future::pending,
@@ -114,38 +114,16 @@ impl Sender {
     }
 
     async fn collect_refusals(&self, peer: &Peer, mut request: Refusals) -> Infallible {
-        let (lookups, mut to_look_up) = tokio::sync::mpsc::channel(crate::limits::PENDING_TRANSACTIONS);
-        let epoch = request.epoch;
-        let collect = async {
-            loop {
-                let refused = insist(peer, &request).await;
-                request.seen += refused.refusals.len() as u64;
-                metrics::counter!("flotilla_gateway_builder_refusals_total")
-                    .increment(refused.refusals.len() as u64);
-                // If another copy of one of these executed, its frame resolves it first.
-                self.mirror.reach(refused.through).await;
-                for (hash, refusal) in refused.refusals {
-                    let used = self.pending().refused(epoch, hash, refusal.clone());
-                    if let Some(nonce) = used {
-                        _ = lookups.send((nonce.home, hash, refusal)).await;
-                    }
-                }
+        loop {
+            let refused = insist(peer, &request).await;
+            request.seen += refused.refusals.len() as u64;
+            metrics::counter!("flotilla_gateway_builder_refusals_total")
+                .increment(refused.refusals.len() as u64);
+            // If another copy of one of these executed, its frame resolves it first.
+            self.mirror.reach(refused.through).await;
+            for (hash, refusal) in refused.refusals {
+                self.pending().refused(request.epoch, hash, refusal);
             }
-        };
-        let look_up = async {
-            let mut running = FuturesUnordered::new();
-            loop {
-                tokio::select! {
-                    Some((home, hash, refusal)) = to_look_up.recv(), if running.len() < LOOKUPS_AT_ONCE => {
-                        running.push(self.confirm_refusal(home, hash, refusal).map(move |outcome| (hash, outcome)));
-                    }
-                    Some((hash, outcome)) = running.next() => self.pending().settle(epoch, hash, outcome),
-                }
-            }
-        };
-        tokio::select! {
-            never = collect => never,
-            never = look_up => never,
         }
     }
 
@@ -160,11 +138,6 @@ impl Sender {
             };
             stream::iter(forwarded).for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await;
         }
-    }
-
-    /// The refused transaction may itself have executed, at any time in the past.
-    async fn confirm_refusal(&self, home: Chain, hash: TxHash, refusal: Refusal) -> Outcome {
-        self.look_up(home, hash).await.unwrap_or(Outcome::Refused(refusal))
     }
 
     /// `None` if the transaction has not executed.

@@ -4,23 +4,35 @@ use super::Sender;
 use crate::{block::Placed, error::RpcError};
 use alloy_primitives::TxHash;
 use flotilla_protocol::Chain;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
 
-/// How many of the network's transactions a gateway that only sends remembers at least: 36 MiB.
+/// How many of the network's transactions a gateway remembers at least: 36 MiB.
 pub(super) const PASSED_TRANSACTIONS: usize = 1_800_000;
+const SEARCHES: usize = 1_024;
+const SEARCHES_OVER_QUOTA: usize = 64;
+
+/// Turns for the searches that refusals wait for. Clients that are over their quota delay only each other.
+pub(super) struct Searches {
+    usual: Semaphore,
+    over_quota: Semaphore,
+}
+
+impl Default for Searches {
+    fn default() -> Self {
+        Self { usual: Semaphore::new(SEARCHES), over_quota: Semaphore::new(SEARCHES_OVER_QUOTA) }
+    }
+}
 
 impl Sender {
-    /// Takes the start of each hash in a frame.
-    pub fn note_passed(&self, executed: &[[u8; 8]]) {
-        if let Some(mut passed) = self.passed.as_ref().map(|passed| passed.lock()) {
-            executed.iter().for_each(|start| passed.insert(*start, ()));
-        }
+    /// Takes the starts of the hashes of transactions that have executed, or that a redo may execute.
+    pub fn note_passed(&self, starts: impl IntoIterator<Item = [u8; 8]>) {
+        let mut passed = self.passed.lock();
+        starts.into_iter().for_each(|start| passed.insert(start, ()));
     }
 
     pub(super) fn has_passed(&self, hash: &TxHash) -> bool {
-        self.passed
-            .as_ref()
-            .zip(hash.first_chunk())
-            .is_some_and(|(passed, start)| passed.lock().get(start).is_some())
+        hash.first_chunk().is_some_and(|start| self.passed.lock().get(start).is_some())
     }
 
     /// Whether a send is worth looking up first. It is cheap enough to ask of every one.
@@ -44,6 +56,18 @@ impl Sender {
         Ok(self.find(home, hash).await?.inspect(|_| self.note_shown(&hash)))
     }
 
+    /// The same, in its turn among refusals.
+    pub async fn find_refused(
+        self: Arc<Self>,
+        home: Chain,
+        hash: TxHash,
+        is_over_quota: bool,
+    ) -> Result<Option<Placed>, RpcError> {
+        let turns = if is_over_quota { &self.searches.over_quota } else { &self.searches.usual };
+        let _turn = turns.acquire().await;
+        self.find_current(home, hash).await
+    }
+
     /// The same, without fetching a large entry.
     pub async fn has_executed(&self, home: Chain, hash: TxHash) -> Result<bool, RpcError> {
         match &self.upstream {
@@ -55,6 +79,18 @@ impl Sender {
     /// Whether the gateway is known to be at most a moment behind the log.
     pub fn is_current(&self) -> bool {
         self.lag.is_short()
+    }
+
+    /// Whether all that a search needs has just answered.
+    pub fn reaches_history(&self) -> bool {
+        match &self.upstream {
+            Some(upstream) => self.is_current() && upstream.is_well(),
+            None => {
+                self.is_current()
+                    && self.mirror.ledger().is_ok()
+                    && self.mirror.shards().is_ok_and(|shards| shards.were_all_reached())
+            }
+        }
     }
 
     /// Replaces an entry at home by the transaction's newest, if it has one.

@@ -65,8 +65,9 @@ pub struct Sender {
     mirror: Arc<Mirror>,
     /// Only a gateway that only sends has this.
     pub upstream: Option<Arc<Upstream>>,
-    /// And this, in place of a ledger's index.
-    passed: Option<Mutex<Recent<[u8; 8], ()>>>,
+    /// The network's last transactions. It reaches back further than a ledger's index.
+    passed: Mutex<Recent<[u8; 8], ()>>,
+    searches: history::Searches,
     /// The client that its events come from.
     pub followed: LogClient,
     unconfirmed: Unconfirmed,
@@ -114,7 +115,8 @@ impl Sender {
         Self {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
             upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
-            passed: node.spec.sends_only.then(|| Recent::new(history::PASSED_TRANSACTIONS).into()),
+            passed: Recent::new(history::PASSED_TRANSACTIONS).into(),
+            searches: Default::default(),
             directory,
             followed: LogClient::new(&node.net, node.cluster.clone()),
             unconfirmed: Unconfirmed::default(),
@@ -182,13 +184,14 @@ impl Sender {
 
     /// Gives receipts for a committed frame.
     pub fn executed(&self, parts: &[PlacedPart], origins: &Origins) {
+        let entries = parts.iter().flat_map(|part| &part.outline.entries);
+        let hashes = entries.filter(|entry| entry.totals.home > 0).map(|entry| entry.context.hash);
         let awaited: B256Set = {
             let pending = self.pending();
-            let at_home =
-                parts.iter().flat_map(|part| &part.outline.entries).filter(|entry| entry.totals.home > 0);
-            at_home.map(|entry| entry.context.hash).filter(|hash| pending.home_of(hash).is_some()).collect()
+            hashes.clone().filter(|hash| pending.home_of(hash).is_some()).collect()
         };
         self.give(PlacedPart::receipts(parts, |hash| awaited.contains(hash)), origins);
+        self.note_passed(hashes.filter_map(|hash| hash.first_chunk().copied()));
     }
 
     /// The same, given the entries that this gateway may be waiting for.
@@ -308,12 +311,18 @@ impl Sender {
         self.pending().home_of(hash)
     }
 
-    /// A pending transaction's bytes and nonce, once its signer is known.
-    pub fn get(&self, hash: &TxHash) -> Option<(Bytes, Nonce)> {
-        self.pending().get(hash)
+    /// A pending transaction's bytes, if it is signed for this chain.
+    pub fn raw(&self, home: Chain, hash: &TxHash) -> Option<Bytes> {
+        let pending = self.pending();
+        pending.raw(hash).filter(|_| pending.home_of(hash) == Some(home)).cloned()
     }
 
-    /// Whether this gateway lately saw the transaction in an extract, gave or showed a receipt for it, or gave up waiting for one.
+    /// A pending transaction's nonce, once its signer is known.
+    pub fn nonce_of(&self, hash: &TxHash) -> Option<Nonce> {
+        self.pending().nonce_of(hash)
+    }
+
+    /// Whether this gateway lately saw the transaction in a frame, gave or showed a receipt for it, or gave up waiting for one.
     pub fn may_have_executed(&self, hash: &TxHash) -> bool {
         self.has_passed(hash) || self.pending().may_have_executed(hash)
     }

@@ -10,8 +10,10 @@ pub enum Outcome {
     Executed(Box<Placed>, Origin),
     /// It is in a committed frame, which a reorg may have revoked.
     ExecutedEarlier(Box<Placed>, Origin),
-    /// It will not execute unless it is sent again.
+    /// This send has had no effect, and will have none. Another copy may have.
     Refused(Refusal),
+    /// It was refused, but may have executed before that, in frames that the follower skipped.
+    RefusedAfterGap(Refusal),
     /// The gateway stopped trying, for this reason. It may have executed, or yet do so.
     Unknown(String),
 }

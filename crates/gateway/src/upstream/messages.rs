@@ -68,10 +68,10 @@ async fn find(mirror: &Mirror, home: Chain, hash: TxHash) -> Result<Option<Place
         return Ok(Some(entry));
     }
     // Asked on both sides of the search, so that neither the redo nor another reorg can pass unseen.
-    let awaits_redo = || mirror.ledger().map(|ledger| ledger.awaits_redo(&hash));
+    let awaits_redo = || mirror.ledger().map(|ledger| ledger.may_redo(&hash));
     let (awaited, found) = (awaits_redo()?, mirror.transaction(home, hash).await?);
     if found.is_none() && (awaited || awaits_redo()?) {
-        return Err(RpcError::unavailable("a reorg revoked it, and it is being redone"));
+        return Err(RpcError::unavailable("a reorg's redo has yet to reach it"));
     }
     Ok(found)
 }

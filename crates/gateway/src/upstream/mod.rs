@@ -17,7 +17,11 @@ use flotilla_net::{Directory, Network, Node, Peer};
 use flotilla_protocol::{Chain, cluster::Role, rpc::Request};
 use futures::future::{OptionFuture, join_all};
 use messages::{Find, Found, Health, Probe};
-use std::{convert::Infallible, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     sync::{Semaphore, watch},
     time::{Instant, sleep, timeout},
@@ -40,6 +44,7 @@ pub struct Upstream {
     place: usize,
     /// `None` once none has answered for a while.
     chosen: watch::Sender<Option<Peer>>,
+    is_well: AtomicBool,
     tunnels: tunnels::Tunnels,
     lookups: Semaphore,
     large_entries: Semaphore,
@@ -56,6 +61,7 @@ impl Upstream {
             directory,
             place,
             chosen,
+            is_well: false.into(),
             tunnels: Default::default(),
             lookups,
             large_entries,
@@ -78,6 +84,7 @@ impl Upstream {
         loop {
             let chosen = self.chosen.borrow().clone();
             let health = OptionFuture::from(chosen.as_ref().map(health)).await;
+            self.is_well.store(health == Some(Health::Well), Relaxed);
             // A shard that is down is so for every gateway, and each finds out in its own time.
             let is_outdone = health == Some(Health::LacksShards)
                 && self.survey().await.iter().any(|(_, health)| *health == Health::Well);
@@ -93,6 +100,11 @@ impl Upstream {
             answered = if works { Instant::now() } else { answered };
             sleep(if works { PROBE_INTERVAL } else { RETRY_PAUSE }).await;
         }
+    }
+
+    /// Whether the chosen gateway reached the log and every shard when it was last asked.
+    pub fn is_well(&self) -> bool {
+        self.is_well.load(Relaxed)
     }
 
     async fn survey(&self) -> Vec<(Peer, Health)> {

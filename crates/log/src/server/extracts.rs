@@ -34,12 +34,7 @@ impl Extracts {
         {
             let (frame, origins) = (frame.clone(), origins.clone());
             spawn_blocking(move || {
-                // Gateways have seen a redo's transactions before.
-                let extracts = match origins.is_empty() {
-                    true => vec![Extract::empty(&frame.header); sessions.len()],
-                    false => Extract::cut(&frame, &origins, &sessions),
-                };
-                for (extract, follower) in extracts.iter().zip(followers) {
+                for (extract, follower) in Extract::cut(&frame, &origins, &sessions).iter().zip(followers) {
                     _ = follower.try_send(extract.encode());
                 }
                 drop(turn);

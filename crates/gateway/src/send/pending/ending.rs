@@ -1,9 +1,9 @@
 //! How transactions leave the pending set, and what is remembered of them.
 //!
-//! The current builder's refusal is definite. The gateway has read every frame of the earlier ones, or else searches the
-//! history first, so it knows that none of them executed the transaction.
+//! The current builder's refusal ends a send. Unless the follower has skipped frames, the gateway knows that no earlier
+//! builder executed it.
 
-use super::{Nonce, Origin, Outcome, Pending, Stage, Waiters, Waiting};
+use super::{Origin, Outcome, Pending, Stage, Waiters, Waiting};
 use crate::limits;
 use alloy_primitives::{B64, TxHash};
 use flotilla_protocol::{Epoch, Overload, Refusal, Session};
@@ -38,30 +38,14 @@ impl Pending {
         self.waiting.entry(*hash).and_modify(|waiting| waiting.expires_at_ms = Some(at_ms));
     }
 
-    /// Takes a builder's refusal. Returns the nonce if this very transaction may have used it: the caller must
-    /// then search the history, and call [`Self::settle`].
-    pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal) -> Option<Nonce> {
-        let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
-        // The builder does not look at the nonce of one that has expired.
-        let may_be_used =
-            matches!(refusal, Refusal::NonceTooLow { .. } | Refusal::NonceTaken | Refusal::Expired);
-        if waiting.may_be_in_history || may_be_used {
-            waiting.stage = Stage::Suspended;
-            return Some(waiting.nonce);
+    /// Takes the refusal of the builder of `epoch`.
+    pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal) {
+        if let Some(waiting) = self.waiting.get(&hash)
+            && (epoch, waiting.stage) == (self.epoch, Stage::Forwarded)
+        {
+            let outcome = if waiting.may_be_in_history { Outcome::RefusedAfterGap } else { Outcome::Refused };
+            self.conclude(&hash, outcome(refusal));
         }
-        self.conclude(&hash, Outcome::Refused(refusal));
-        None
-    }
-
-    /// Ends the suspension that [`Self::refused`] began, unless a receipt or a new route already has.
-    pub fn settle(&mut self, epoch: Epoch, hash: TxHash, outcome: Outcome) {
-        if self.at_stage(epoch, &hash, Stage::Suspended).is_some() {
-            self.conclude(&hash, outcome);
-        }
-    }
-
-    fn at_stage(&mut self, epoch: Epoch, hash: &TxHash, stage: Stage) -> Option<&mut Waiting> {
-        self.waiting.get_mut(hash).filter(|waiting| epoch == self.epoch && waiting.stage == stage)
     }
 
     pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {

@@ -1,11 +1,11 @@
 //! The transactions that a gateway has taken in and has no outcome for. No I/O.
 //!
 //! ```text
-//! admit ─► Recovering ─► Queued ─► Forwarded ─► (Suspended) ─► executed, refused or unknown
-//!                          ▲────────────┴────────────┘ a new route
+//! admit ─► Recovering ─► Queued ─► Forwarded ─► executed, refused or unknown
+//!                          ▲────────────┘ a new route
 //! ```
 //!
-//! [`ending`] says which refusals are definite, and [`flow`] what is admitted.
+//! [`ending`] says how they leave, and [`flow`] what is admitted.
 
 mod ending;
 mod flow;
@@ -107,8 +107,6 @@ enum Stage {
     Recovering,
     Queued,
     Forwarded,
-    /// A builder has refused it, and the history is being searched for it.
-    Suspended,
 }
 
 #[cfg(test)]
@@ -317,10 +315,9 @@ impl Pending {
         Some(self.waiting.get(hash)?.nonce.home)
     }
 
-    /// A transaction's bytes and nonce, once its signer is known.
-    pub fn get(&self, hash: &TxHash) -> Option<(Bytes, Nonce)> {
-        let waiting = self.waiting.get(hash).filter(|waiting| waiting.stage != Stage::Recovering)?;
-        Some((waiting.raw.clone(), waiting.nonce))
+    /// `None` until its signer is known.
+    pub fn nonce_of(&self, hash: &TxHash) -> Option<Nonce> {
+        Some(self.waiting.get(hash).filter(|waiting| waiting.stage != Stage::Recovering)?.nonce)
     }
 
     /// The nonces of one sender's transactions, in order, each with those of its own authorizations.

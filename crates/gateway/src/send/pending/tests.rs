@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot::{Receiver, error::TryRecvError};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1, reason: Overload::PoolFull };
-const USED: Refusal = Refusal::NonceTooLow { expected: 1, got: 0 };
 
 pub fn hash(nonce: u64) -> TxHash {
     transaction(nonce).hash
@@ -65,10 +64,8 @@ fn after_skipped_frames_no_refusal_is_definite_until_the_history_has_been_search
     pending.reroute(2);
     pending.sweep(Instant::now() + 2 * limits::ORPHAN_LIFETIME);
     assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
-    assert!(pending.refused(2, hash(0), OVERLOADED).is_some());
-    assert!(outcome.try_recv().is_err());
-    pending.settle(2, hash(0), Outcome::Refused(OVERLOADED));
-    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(OVERLOADED))));
+    pending.refused(2, hash(0), OVERLOADED);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::RefusedAfterGap(OVERLOADED))));
 }
 
 #[test]
@@ -147,24 +144,6 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     let resent =
         pending.take_batch(2, usize::MAX, Instant::now()).into_iter().map(|submission| submission.raw);
     assert!(resent.eq((1..20).map(|nonce| transaction(nonce).raw)));
-}
-
-#[test]
-fn a_used_nonce_is_no_refusal_until_the_history_has_been_searched() {
-    let (mut pending, mut outcome) = forwarded(1);
-    assert_eq!(pending.refused(1, hash(0), USED).unwrap().home, HOME);
-    assert!(outcome.try_recv().is_err());
-    pending.settle(1, hash(0), Outcome::Refused(USED));
-    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(USED))));
-}
-
-#[test]
-fn a_search_that_a_takeover_overtook_settles_nothing() {
-    let (mut pending, mut outcome) = forwarded(1);
-    pending.refused(1, hash(0), USED);
-    pending.reroute(2);
-    pending.settle(1, hash(0), Outcome::Refused(USED));
-    assert!(outcome.try_recv().is_err());
 }
 
 #[test]
@@ -288,8 +267,7 @@ fn a_refused_rival_leaves_the_nonce_listed() {
     pending.recovered(rival.hash, Some(SIGNER));
     assert_eq!(pending.nonces(HOME, SIGNER), [0, 0]);
     pending.take_batch(1, 1, Instant::now());
-    pending.refused(1, rival.hash, Refusal::NonceTaken).unwrap();
-    pending.settle(1, rival.hash, Outcome::Refused(Refusal::NonceTaken));
+    pending.refused(1, rival.hash, Refusal::NonceTaken);
     assert_eq!((pending.len(), pending.nonces(HOME, SIGNER)), (1, vec![0]));
 }
 
