@@ -9,10 +9,10 @@ import {MerkleLog} from "./MerkleLog.sol";
 import {Attested, COIN, EXIT, Message, Withdrawal, extend, leafOf} from "./Protocol.sol";
 import {CREATE2_FACTORY, Wrapped, wrappedAddress} from "./Wrapped.sol";
 
-/// Shows the bridge whether an account on another chain has code, without running it.
+/// Shows the bridge whether a payment to an account on another chain would run code.
 contract CodeProbe {
     function hasCode(address account) external view returns (bool) {
-        return account.code.length > 0;
+        return Chains.hasCode(account);
     }
 }
 
@@ -134,7 +134,7 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     }
 
     function _hasCode(uint256 chainId, address account) private returns (bool) {
-        if (chainId == block.chainid) return account.code.length > 0;
+        if (chainId == block.chainid) return Chains.hasCode(account);
         address probe = Create2.computeAddress(0, keccak256(type(CodeProbe).creationCode), CREATE2_FACTORY);
         bytes memory question = abi.encodeCall(CodeProbe.hasCode, (account));
         try Chains.SYSTEM.readOn(chainId, probe, question) returns (bytes memory answer) {

@@ -109,6 +109,14 @@ contract Rules is Fixture {
         assert(address(refuser).balance == 6 && to == address(this) && amount == 5);
     }
 
+    function test_aDelegateWithNoCodeMakesNoCredit() external {
+        vm.etch(user, abi.encodePacked(hex"ef0100", PAYEE));
+        deposit(COIN, 5, 1, user);
+        deposit(COIN, 6, 7, user);
+        succeeds(BRIDGE, delivery(2));
+        assert(user.balance == 11);
+    }
+
     function test_aCheckpointMustFollowTheLastAndMatchTheQueue() external {
         bridgeAndWithdraw(COIN);
         wait(DELAY);
