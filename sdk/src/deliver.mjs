@@ -3,7 +3,7 @@
 import { formatTransactionReceipt, keccak256, parseTransaction, recoverTransactionAddress } from "viem";
 import { DroppedError, RefusedError, UnknownOutcomeError } from "./errors.mjs";
 import { waitForFinality } from "./finality.mjs";
-import { findReceipt, gatewayOf, membersOf, read, replyOf } from "./gateway.mjs";
+import { findReceipt, nodesOf, read, replyOf } from "./gateway.mjs";
 import { abortError, defaultSignal, jittered, ownReply, sleep } from "./waits.mjs";
 
 /** @import { Client, Hex, TransactionSerialized } from "viem" */
@@ -46,13 +46,14 @@ export async function settle(client, { receipt, raw }, { abi, throwOnRevert = tr
  */
 export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isInDoubt }) {
   const hash = keccak256(raw);
-  const gateways = membersOf(gatewayOf(client));
+  const nodes = nodesOf(client);
   /** @type {any} */
   const request = { method: "eth_sendRawTransactionSync", params: expiresAtMs === undefined ? [raw] : [raw, null, { expiresAtMs }] };
   if (signal.aborted && !isInDoubt) throw abortError(signal);
   let cause = signal.reason;
   for (let attempt = 0; !signal.aborted; attempt++) {
-    const sent = gateways[attempt % gateways.length](request, { retryCount: 0 }).then((/** @type {any} */ receipt) => {
+    const node = nodes[attempt % nodes.length];
+    const sent = node.request(request, { retryCount: 0 }).then((/** @type {any} */ receipt) => {
       if (receipt?.transactionHash !== hash) throw new Error("the reply is not this transaction's receipt");
       return formatTransactionReceipt(receipt);
     });
@@ -64,7 +65,7 @@ export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal
       isInDoubt = true;
     } else if (code !== NOT_READY && data?.retryAfterMs === undefined) {
       if (!isInDoubt) break;
-      const fate = await finalFate(client, raw, signal).catch(() => undefined);
+      const fate = await finalFate(node, raw, signal).catch(() => undefined);
       if (fate === "dropped") throw new DroppedError({ hash });
       if (fate) return fate;
     }

@@ -28,6 +28,15 @@ export function membersOf({ request, transport }) {
   return members?.flatMap((member) => membersOf({ request: member.request, transport: member.value })) ?? [request];
 }
 
+/**
+ * A client for each member. Reads that prove something only together must go to one, since a follower is behind the rest.
+ * @param {Client} client @returns {Client[]}
+ */
+export function nodesOf(client) {
+  const gateway = gatewayOf(client);
+  return membersOf(gateway).map((request) => ({ ...gateway, request }));
+}
+
 /** An error, its cause, and so on. @param {unknown} error @returns {any[]} */
 export function causesOf(error) {
   const causes = new Set();

@@ -1,7 +1,7 @@
 // Follows a transaction by its hash. No failed read says anything of its outcome.
 
 import { DroppedError, UnknownOutcomeError } from "./errors.mjs";
-import { findReceipt, getStatus } from "./gateway.mjs";
+import { findReceipt, getStatus, nodesOf } from "./gateway.mjs";
 import { getTransactionStatus } from "./lookups.mjs";
 import { defaultSignal, sleep } from "./waits.mjs";
 
@@ -16,20 +16,26 @@ export async function pollReceipt(client, { hash, signal = defaultSignal() }, st
   /** The slot by which another transaction took its nonce. A reorg can undo that until the slot is final. */
   let droppedBy = Infinity;
   let cause;
+  const nodes = nodesOf(client);
+  let turn = 0;
   do {
+    const node = nodes[turn % nodes.length];
     let finalSlot = -1;
     try {
-      if (droppedBy < Infinity) ({ finalSlot } = await getStatus(client, signal));
-      const { state } = await getTransactionStatus(client, { hash, signal });
-      const receipt = states.includes(state) && (await findReceipt(client, hash, signal));
+      if (droppedBy < Infinity) ({ finalSlot } = await getStatus(node, signal));
+      const { state } = await getTransactionStatus(node, { hash, signal });
+      const receipt = states.includes(state) && (await findReceipt(node, hash, signal));
       if (receipt) return receipt;
       cause = new Error(`its state is "${state}"${receipt === false ? "" : ", but it has no receipt on this chain"}`);
+      // A follower that has lost its gateway would say so for ever.
+      if (state === "unknown") turn++;
       if (state !== "dropped") droppedBy = Infinity;
-      else if (droppedBy === Infinity) droppedBy = (await getStatus(client, signal)).openSlot;
+      else if (droppedBy === Infinity) droppedBy = (await getStatus(node, signal)).openSlot;
       else if (droppedBy <= finalSlot) throw new DroppedError({ hash });
     } catch (error) {
       if (error instanceof DroppedError) throw error;
       cause = error;
+      turn++;
     }
   } while (await sleep(client.pollingInterval, signal));
   throw new UnknownOutcomeError({ hash, cause });

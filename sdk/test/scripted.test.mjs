@@ -134,6 +134,13 @@ test("of a fallback's wallets, only the first that answers is asked to sign", as
   assert.deepEqual(wallets.map(({ asked }) => asked("eth_sendTransaction").length), [0, 1, 0]);
 });
 
+test("a fallback's gateway and follower do not add up to a drop", async () => {
+  const raw = await connect(http(url)).account.signTransaction({ to: payment.to, chainId: chain.id, nonce: 7, maxFeePerGas: 1n });
+  const ahead = gateway({ [SEND]: [tooLow], eth_getTransactionCount: [result("0x8")], eth_getTransactionReceipt: [lost, () => executed([raw])] });
+  const behind = gateway({ [SEND]: [error(-32601, "")], eth_getTransactionReceipt: [result(null)] });
+  assert.equal((await resend(connect(fallback([ahead.transport, behind.transport])), { raw })).status, "success");
+});
+
 test("stored bytes are dropped only once their nonce is final and they have no receipt", async () => {
   const raw = await connect(http(url)).account.signTransaction({ to: payment.to, chainId: chain.id, nonce: 7, maxFeePerGas: 1n });
   const script = { [SEND]: [tooLow], eth_getTransactionCount: [result("0x7"), result("0x8")] };

@@ -8,7 +8,7 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { pad, toHex } from "viem";
+import { keccak256, pad, toEventSelector, toHex } from "viem";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
@@ -129,6 +129,8 @@ test("a follower", { skip }, async (t) => {
     await follower.kill();
     const younger = await changing((reply) => JSON.stringify({ result: { ...JSON.parse(reply).result, slot: "0x1" } }));
     assert.match((await follow(t, "all", younger)).output, /another network or history/);
+    const refusing = await changing((reply) => JSON.stringify({ result: { ...JSON.parse(reply).result, slot: "0xffffff", hash: pad("0x1") } }));
+    assert.match((await follow(t, "all", refusing)).output, /another network or history/);
   });
 
   await t.test("refuses a copy with one database that is older than its state, and catches up a state that is older", async () => {
@@ -142,6 +144,69 @@ test("a follower", { skip }, async (t) => {
       await kill();
       rmSync(join(scratch, "mixed"), { recursive: true });
     }
+  });
+});
+
+test("a follower says only what it knows", { skip }, async (t) => {
+  let isCut = false;
+  const { base } = await follow(t, "truthful", await changing((reply) => (isCut ? "" : reply)), "--chains", "1");
+  const own = (/** @type {string} */ method, /** @type {unknown[]} */ ...params) => ask(`${base}/chain/1`, method, ...params);
+  const holds = (/** @type {bigint} */ block) => eventually(async () => (await own("flotilla_getStatus")).result.finalSlot >= block);
+
+  await t.test("its tags name a block that it has", async () => {
+    for (const tag of ["latest", "pending"]) {
+      // The code returns NUMBER.
+      const numbers = [(await own("eth_call", { data: "0x435f5260205ff3" }, tag)).result, (await own("eth_getBlockByNumber", tag, false)).result.number];
+      const { finalSlot } = (await own("flotilla_getStatus")).result;
+      assert.ok(numbers.every((number) => Number(number) <= finalSlot), `${tag}: ${numbers} at ${finalSlot}`);
+    }
+  });
+
+  await t.test("it lists coin from a contract, an ERC-1155 transfer and a leg at home", async () => {
+    const [paid, given, called] = /** @type {`0x${string}`[]} */ (["a1", "a2", "a3"].map((byte) => `0x${byte.repeat(20)}`));
+    const { client } = await newUser(1);
+    const event = toEventSelector("TransferSingle(address,address,address,uint256,uint256)");
+    for (const [party, request] of /** @type {[string, any][]} */ ([
+      [paid, { data: `0x5f5f5f5f3473${paid.slice(2)}5af100`, value: 1n, gas: 200_000n }],
+      [given, { data: `0x73${given.slice(2)}5f5f7f${event.slice(2)}60405fa400` }],
+      [called, call(system, "run", [leg(1, { to: called })])],
+    ])) {
+      const { transactionHash, blockNumber } = await client.sendTransactionSync(request);
+      await holds(blockNumber);
+      assert.equal((await ask(`${base}/any`, "flotilla_getTransactionsByAddress", party)).result.transactions[0]?.hash, transactionHash, party);
+    }
+  });
+
+  await t.test("it traces a payment whose frame later crosses to a chain that it lacks", async () => {
+    const { client } = await newUser(1);
+    const sign = async (/** @type {any} */ request, nonce = 0) => client.signTransaction(/** @type {any} */ ({ ...(await client.prepareTransactionRequest(request)), nonce }));
+    const [payment, later] = [await sign({ to: PAYEE, value: 1n }), await sign(call(system, "run", [leg(2, { to: PAYEE })]), 1)];
+    const waiting = rpc(1, "eth_sendRawTransactionSync", later);
+    await eventually(() => rpc(1, "eth_getTransactionByHash", keccak256(later)));
+    const [{ transactionHash, blockNumber }] = await Promise.all([rpc(1, "eth_sendRawTransactionSync", payment), waiting.catch(() => {})]);
+    await holds(BigInt(blockNumber));
+    const { result, error } = await own("debug_traceTransaction", transactionHash, TRACER);
+    assert.equal(error ?? result.value, "0x1");
+  });
+
+  await t.test("its feeds give checkpoints, and stay open", async (inner) => {
+    const socket = await openSocket(`${base.replace("http", "ws")}/any`);
+    inner.after(socket.close);
+    await socket.subscribe("flotilla_revisions");
+    const logs = await socket.subscribe("flotilla_executedLogs", {}, { checkpoints: true });
+    await eventually(() => logs.filter((item) => item.resumeFrom).length >= 2);
+  });
+
+  await t.test("without its gateway it has no latest block, and says how old its newest is", async () => {
+    isCut = true;
+    await eventually(async () => (await own("eth_syncing")).error);
+    for (const { error } of [await own("eth_blockNumber"), await own("eth_getBalance", PAYEE)]) assert.equal(error?.code, -32002);
+    const { timestamp } = (await own("eth_getBlockByNumber", "finalized", false)).result;
+    const age = Date.now() - Number(timestamp) * 1000;
+    const { sealedAgoMs, stall, follows } = (await own("flotilla_getStatus")).result;
+    assert.deepEqual([sealedAgoMs >= age, stall.cause, follows], [true, "this follower has not caught up with its gateway", [chainId(1)]]);
+    isCut = false;
+    await eventually(async () => (await own("eth_blockNumber")).result);
   });
 });
 

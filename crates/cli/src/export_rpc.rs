@@ -92,6 +92,10 @@ impl Upstream for FinalRecords {
         Ok((slot.to(), hash))
     }
 
+    fn final_hash(&self, slot: Slot) -> Result<RecordHash, Unavailable> {
+        Ok(self.gateway.header(slot)?.hash)
+    }
+
     fn fetch(&self, slot: Slot, chains: ChainSet) -> Result<(Record, Vec<RootPair>), Unavailable> {
         let (header, roots) = self.gateway.verified(slot)?;
         Ok((self.gateway.record(slot, &header, chains, self.ids)?, roots))

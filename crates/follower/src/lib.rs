@@ -23,7 +23,7 @@ use std::{
     convert::Infallible,
     sync::{Arc, mpsc},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,6 +35,7 @@ pub type Unavailable = Box<dyn std::error::Error + Send + Sync>;
 /// Where final records come from.
 pub trait Upstream: Send + 'static {
     fn newest_final(&self) -> Result<(Slot, RecordHash), Unavailable>;
+    fn final_hash(&self, slot: Slot) -> Result<RecordHash, Unavailable>;
     /// The record with these chains' blocks, and every chain's published roots.
     fn fetch(&self, slot: Slot, chains: ChainSet) -> Result<(Record, Vec<RootPair>), Unavailable>;
 }
@@ -76,8 +77,10 @@ pub struct Follower {
 
 enum Fetched {
     Next(Record, Vec<RootPair>),
-    /// There is no more for now, and this is the newest final record.
-    Nothing(Slot, RecordHash),
+    /// The gateway's hash of a record that has been fetched. With a time, it was the newest final one then.
+    Known(Slot, RecordHash, Option<Instant>),
+    /// There is no more for now.
+    Nothing,
 }
 
 /// What a follower follows. It is fixed at the first start.
@@ -130,38 +133,52 @@ impl Follower {
         loop {
             let has_caught_up = match slots.recv().expect("fetching does not panic") {
                 Fetched::Next(record, roots) => self.add(&record, &roots).map(|()| false)?,
-                Fetched::Nothing(slot, hash) if self.store.hash_of(slot)? == Some(hash) => slot > 0,
-                Fetched::Nothing(slot, _) => return Err(Error::OtherHistory(slot)),
+                Fetched::Known(slot, hash, newest_at) if self.store.hash_of(slot)? == Some(hash) => {
+                    let mut current_at = self.store.current_at.lock();
+                    *current_at = newest_at.or(*current_at);
+                    false
+                }
+                Fetched::Known(slot, ..) => return Err(Error::OtherHistory(slot)),
+                Fetched::Nothing => self.newest.slot() > 0,
             };
             reached(&self.newest, has_caught_up);
         }
     }
 }
 
-/// Sends each final slot in order.
+/// Sends each final slot in order, until nobody listens.
 fn fetch_all(
     upstream: &impl Upstream,
     mut next: Slot,
     chains: ChainSet,
     fetched: &mpsc::SyncSender<Fetched>,
-) {
-    loop {
-        let fetch = || match upstream.newest_final()? {
-            (newest, hash) if newest < next => Ok(Fetched::Nothing(newest, hash)),
-            _ => upstream.fetch(next, chains).map(|(record, roots)| Fetched::Next(record, roots)),
-        };
-        let pause = match fetch() {
-            Ok(news) => {
-                let is_new = matches!(news, Fetched::Next(..));
-                let Ok(()) = fetched.send(news) else { return };
-                next += u64::from(is_new);
-                if is_new { Duration::ZERO } else { POLL_INTERVAL }
+) -> Option<Infallible> {
+    let pause_after = |slot, error: Unavailable| {
+        tracing::warn!(slot, %error, "cannot fetch a final record");
+        thread::sleep(RETRY_PAUSE);
+    };
+    'asking: loop {
+        let asked_at = Instant::now();
+        let Ok((newest, hash)) = upstream.newest_final().map_err(|error| pause_after(next, error)) else { continue };
+        let has_caught_up = newest < next;
+        while next <= newest {
+            match upstream.fetch(next, chains) {
+                Ok((record, roots)) => fetched.send(Fetched::Next(record, roots)).ok()?,
+                Err(error) => {
+                    // Another network's gateway may refuse these chains' ids for ever.
+                    if let Ok(hash) = upstream.final_hash(next - 1) {
+                        fetched.send(Fetched::Known(next - 1, hash, None)).ok()?;
+                    }
+                    pause_after(next, error);
+                    continue 'asking;
+                }
             }
-            Err(error) => {
-                tracing::warn!(slot = next, %error, "cannot fetch a final record");
-                RETRY_PAUSE
-            }
-        };
-        thread::sleep(pause);
+            next += 1;
+        }
+        fetched.send(Fetched::Known(newest, hash, Some(asked_at))).ok()?;
+        if has_caught_up {
+            fetched.send(Fetched::Nothing).ok()?;
+            thread::sleep(POLL_INTERVAL);
+        }
     }
 }

@@ -3,21 +3,46 @@
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
 use alloy_primitives::Address;
-use flotilla_machine::COIN_LOG_TOPIC;
-use flotilla_protocol::{Chain, Entry, EntryKind};
+use alloy_sol_types::{SolCall, SolEvent, sol};
+use flotilla_machine::{Access, COIN_LOG_TOPIC, IChains};
+use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Key, Log, SYSTEM_ADDRESS};
 use std::collections::BTreeSet;
 
-/// At home its signer and its target, and anywhere the targets of calls that arrive and the parties to transfers.
-pub fn parties(chain: Chain, entry: &Entry) -> BTreeSet<Address> {
-    // Coin logs, ERC-20 and ERC-721 share one event.
-    let transfers = entry.logs.iter().filter(|log| log.topics.first() == Some(&COIN_LOG_TOPIC));
-    let paid = transfers.flat_map(|log| log.topics.iter().skip(1).take(2).copied().map(Address::from_word));
-    let called = entry.calls.iter().filter(|call| call.to_chain == chain).map(|call| call.request.to);
-    let mut parties = BTreeSet::from_iter(paid.chain(called));
+sol! {
+    event TransferSingle(address indexed operator, address indexed from, address indexed to, uint256 id, uint256 value);
+    event TransferBatch(address indexed operator, address indexed from, address indexed to, uint256[] ids, uint256[] values);
+}
+
+/// At home its signer and the targets of it and its legs. Anywhere, the targets of calls that arrive, the parties to
+/// transfers, and the accounts whose coin it changed.
+pub fn parties(chain: Chain, ids: ChainIds, entry: &Entry, access: &Access) -> BTreeSet<Address> {
+    let paid = access.touches.iter().filter_map(|touch| match (touch.key, touch.after.as_ref()?) {
+        (Key::Account(holder), after) if after.as_account().balance != touch.before.as_account().balance => Some(holder),
+        _ => None,
+    });
+    let mut parties = BTreeSet::from_iter(named(chain, entry).chain(paid).chain(entry.logs.iter().flat_map(transferring)));
     if let EntryKind::Home { raw, .. } = &entry.kind {
-        let (signer, signed) =
-            (entry.context.signer, TxEnvelope::decode_2718_exact(raw).expect("it was replayed"));
-        parties.extend([signer, signed.to().unwrap_or_else(|| signer.create(signed.nonce()))]);
+        let signed = TxEnvelope::decode_2718_exact(raw).expect("it was replayed");
+        parties.insert(signed.to().unwrap_or_else(|| entry.context.signer.create(signed.nonce())));
+        if signed.to() == Some(SYSTEM_ADDRESS) && let Ok(run) = IChains::runCall::abi_decode(signed.input()) {
+            parties.extend(run.legs.iter().filter(|leg| leg.chainId == chain.id(ids)).map(|leg| leg.to));
+        }
     }
     parties
+}
+
+/// Those that take no replay to find, and that 0.4.0 listed too.
+pub fn named(chain: Chain, entry: &Entry) -> impl Iterator<Item = Address> {
+    let called = entry.calls.iter().filter(move |call| call.to_chain == chain).map(|call| call.request.to);
+    called.chain((entry.context.home == chain).then_some(entry.context.signer))
+}
+
+fn transferring(log: &Log) -> impl Iterator<Item = Address> {
+    let skipped = match log.topics.first() {
+        // Coin logs, ERC-20 and ERC-721 share one event.
+        Some(&COIN_LOG_TOPIC) => 1,
+        Some(&TransferSingle::SIGNATURE_HASH | &TransferBatch::SIGNATURE_HASH) => 2,
+        _ => usize::MAX,
+    };
+    log.topics.iter().skip(skipped).take(2).copied().map(Address::from_word)
 }

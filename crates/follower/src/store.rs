@@ -23,7 +23,6 @@ pub(crate) use tables::Row;
 
 use crate::{
     Error, Scope,
-    parties::parties,
     proof::{SUBTREE_BITS, prove},
 };
 use alloy_primitives::{Address, B256};
@@ -35,9 +34,10 @@ use flotilla_protocol::{
     rpc::shard::{Location, Sighting, Sought, StoredPart},
 };
 use flotilla_verifier::Block;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
-use std::{ops::RangeInclusive, path::Path};
+use std::{ops::RangeInclusive, path::Path, time::Instant};
 use tables::{Databases, Group, Table};
 
 const VERSION: u32 = 1;
@@ -49,6 +49,7 @@ const MOST_PASSED: usize = 64;
 pub struct Store {
     pub scope: Scope,
     pub(crate) databases: Databases,
+    pub(crate) current_at: Mutex<Option<Instant>>,
     notes: Table,
     headers: Table,
     parts: Table,
@@ -131,6 +132,7 @@ impl Store {
             addresses: databases.table(Group::Addresses, "addresses")?,
             notes,
             databases,
+            current_at: Mutex::default(),
         })
     }
 
@@ -225,7 +227,11 @@ impl Store {
         ]
     }
 
-    /// All that a verified block adds.
+    pub(crate) fn listing_row(&self, party: Address, listing: &Listing) -> Row<'_> {
+        Row(&self.addresses, listing_key(party, listing).into(), Some(codec::encode(listing).into()))
+    }
+
+    /// All that a verified block adds, but for what only its replay shows.
     pub(crate) fn rows(&self, slot: Slot, block: &Block) -> Result<Vec<Row<'_>>, Error> {
         let (chain, mut before) = (block.chain, Totals::default());
         let writes =
@@ -237,11 +243,7 @@ impl Store {
             let (part, frame) = (packed.encoded.decode()?, packed.frame);
             let (place, location) = (part_key(chain, slot, frame), codec::encode(&Location { slot, frame }));
             for entry in &part.entries {
-                let listing = Listing { hash: entry.context.hash, chain, slot, frame, rank: entry.rank };
-                add(&self.hashes, key(chain, &[&listing.hash[..]]), location.clone());
-                for party in entry.is_listed().then(|| parties(chain, entry)).into_iter().flatten() {
-                    add(&self.addresses, listing_key(party, &listing).into(), codec::encode(&listing));
-                }
+                add(&self.hashes, key(chain, &[&entry.context.hash[..]]), location.clone());
             }
             for (number, hash) in (0u32..).zip(&part.dropped) {
                 add(
@@ -280,6 +282,10 @@ impl Store {
 impl History for Store {
     fn chains(&self) -> ChainSet {
         self.scope.chains
+    }
+
+    fn current_at(&self) -> Option<Instant> {
+        *self.current_at.lock()
     }
 
     fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError> {

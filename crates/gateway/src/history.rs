@@ -9,7 +9,7 @@ use flotilla_protocol::{
     rpc::shard::{Sighting, Sought, StoredPart},
 };
 use serde::{Deserialize, Serialize};
-use std::{convert::Infallible, ops::RangeInclusive, sync::Arc};
+use std::{convert::Infallible, ops::RangeInclusive, sync::Arc, time::Instant};
 use tokio::{net::TcpListener, sync::watch};
 
 pub type HistoryError = Box<dyn std::error::Error + Send + Sync>;
@@ -34,6 +34,8 @@ pub struct Listing {
 /// Its methods may block. They are asked only about its chains, and about slots that it has announced.
 pub trait History: Send + Sync + 'static {
     fn chains(&self) -> ChainSet;
+    /// The last moment of which it is known to have every final slot. This one must not block.
+    fn current_at(&self) -> Option<Instant>;
     fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError>;
     fn parts(
         &self,

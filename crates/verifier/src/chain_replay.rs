@@ -6,9 +6,9 @@ use crate::{
     signers::transactions,
     versions::Versions,
 };
-use flotilla_machine::{Env, Machine, Overlay};
+use flotilla_machine::{Access, Env, Machine, Overlay};
 use flotilla_protocol::{
-    Chain, Key, Links, Params, Part, RecordHeader, StateReader, Transaction, Value, weight,
+    Chain, Entry, Key, Links, Params, Part, RecordHeader, StateReader, Transaction, Value, weight,
 };
 use rayon::prelude::*;
 use std::{cell::RefCell, ops::Range};
@@ -32,8 +32,21 @@ pub fn replay_chain(
     witnessed: &Witnessed,
     recovery: Recovery,
 ) -> Result<Links, Invalid> {
+    replay_chain_observed(params, header, witnessed, recovery, None)
+}
+
+/// Hears what each entry did, with its frame, in any order.
+pub type Observer<'a> = &'a (dyn Fn(u32, &Entry, &Access) + Sync);
+
+pub fn replay_chain_observed(
+    params: &Params,
+    header: &RecordHeader,
+    witnessed: &Witnessed,
+    recovery: Recovery,
+    observer: Option<Observer>,
+) -> Result<Links, Invalid> {
     let block = &witnessed.block;
-    block.conclude(witnessed.frames().replay(
+    block.conclude(Frames { observer, ..witnessed.frames() }.replay(
         &Env::new(params, &header.env),
         0..block.parts.len(),
         recovery,
@@ -46,6 +59,7 @@ pub(crate) struct Frames<'a> {
     pub chain: Chain,
     pub parts: &'a [Packed],
     pub versions: &'a Versions,
+    pub observer: Option<Observer<'a>>,
 }
 
 impl<'a> Frames<'a> {
@@ -112,6 +126,7 @@ impl<'a> Frames<'a> {
             let access = machine
                 .replay(env, &state, part.chain, entry, transaction)
                 .map_err(|error| Fault::Diverged(entry.context.hash, error.to_string()))?;
+            self.observer.inspect(|observe| observe(part.frame, entry, &access));
             state.commit(&access);
         }
         let changes = state.into_changes().remove(&part.chain).unwrap_or_default();

@@ -27,7 +27,7 @@ mod versions;
 mod witnessed;
 
 pub use block::{Block, Packed};
-pub use chain_replay::replay_chain;
+pub use chain_replay::{replay_chain, replay_chain_observed};
 pub use export::{Export, ExportError, RootPair, Trusted};
 pub use fetch::{FetchError, Sources};
 pub use invalid::{Fault, Invalid};

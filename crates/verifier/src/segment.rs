@@ -70,7 +70,7 @@ impl Segment {
             return false;
         };
         let versions = Versions::new(&parts, self.start.len(), self.start.into_iter());
-        let frames = Frames { chain: self.chain, parts: &parts, versions: &versions };
+        let frames = Frames { chain: self.chain, parts: &parts, versions: &versions, observer: None };
         frames.replay(&Env::new(params, &self.env), 0..parts.len(), Recovery::Lanes).is_ok()
     }
 }

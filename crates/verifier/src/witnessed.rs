@@ -24,6 +24,6 @@ impl Witnessed {
     }
 
     pub(crate) fn frames(&self) -> Frames<'_> {
-        Frames { chain: self.block.chain, parts: &self.block.parts, versions: &self.versions }
+        Frames { chain: self.block.chain, parts: &self.block.parts, versions: &self.versions, observer: None }
     }
 }

@@ -5,9 +5,10 @@
 //! table. A slot that lacks one is audited, since 0.4.0 wrote none. The newest state needs none, as it has roots.
 
 use super::{Row, Store, get, part_key, subtree_key, tables::Table, value};
-use crate::{Error, proof::SUBTREE_BITS, state::tree_of};
+use crate::{Error, parties::named, proof::SUBTREE_BITS, state::tree_of};
 use alloy_primitives::B256;
 use fjall::Slice;
+use flotilla_gateway::Listing;
 use flotilla_protocol::{Chain, Record, RecordHash, RecordHeader, Slot, codec, rpc::shard::StoredPart};
 use flotilla_trie::prefix;
 use flotilla_verifier::Block;
@@ -54,6 +55,10 @@ impl Store {
 
     /// Fails unless every table has the slots up to `newest`.
     pub(crate) fn check_whole(&self, newest: Slot, genesis_roots: &[(Chain, B256)]) -> Result<(), Error> {
+        // A header is its own mark.
+        for (slot, row) in (0..=newest).zip(self.headers.iter()) {
+            (*row.key()? == slot.to_be_bytes()).then_some(()).ok_or(Error::Incomplete(slot))?;
+        }
         let tables = self.marked_tables().into_par_iter();
         let doubted: Vec<_> = tables.map(|table| unmarked(table, newest)).collect::<Result<_, _>>()?;
         let doubted = Vec::from_iter(BTreeSet::from_iter(doubted.into_iter().flatten()));
@@ -91,6 +96,14 @@ impl Store {
                 subtree_key(chain, prefix(&written.path, SUBTREE_BITS), slot),
                 None,
             ));
+        }
+        for packed in &block.parts {
+            let part = packed.encoded.decode()?;
+            if let Some(entry) = part.entries.iter().find(|entry| entry.is_listed()) {
+                let listing = Listing { hash: entry.context.hash, chain, slot, frame: part.frame, rank: entry.rank };
+                rows.extend(named(chain, entry).map(|party| self.listing_row(party, &listing)));
+                break;
+            }
         }
         for table in self.marked_tables() {
             if let Some(Row(_, key, _)) = rows.iter().find(|row| ptr::eq(row.0, table))

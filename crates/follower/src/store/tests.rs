@@ -100,6 +100,15 @@ fn a_store_with_no_marks_is_audited_and_then_marked() {
 }
 
 #[test]
+fn a_store_that_has_lost_older_headers_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path()).unwrap();
+    let roots = fill(&store, 3);
+    store.headers.remove(Slot::to_be_bytes(2)).unwrap();
+    assert!(matches!(store.check_whole(3, &roots), Err(Error::Incomplete(2))));
+}
+
+#[test]
 fn rows_that_are_ahead_of_a_lost_state_admit_no_other_history() {
     let dir = tempfile::tempdir().unwrap();
     fill(&open(dir.path()).unwrap(), 3);

@@ -115,7 +115,9 @@ pub fn walk(
         let before = |entry| logs.partition_point(|it| Some(it.entry()) < entry);
         let whole = if step.removed { logs.len() } else { 0 };
         let mut passed = if group.index == from.group {
-            before(from.entry).saturating_add(from.logs).min(logs.len())
+            // The entry may be on a chain that this step leaves out, if another's filter ended the last page.
+            let end = logs.partition_point(|it| from.entry.is_none_or(|entry| it.entry() <= entry));
+            before(from.entry).saturating_add(from.logs).min(end)
         } else {
             whole
         };

@@ -1,7 +1,8 @@
 //! The `flotilla_` methods, which speak of the whole network.
 
 use super::{Api, Reply};
-use crate::{
+use alloy_eips::BlockNumberOrTag;
+use crate::{mirror::{Mirror, Source},
     block::{Placed, Stage},
     clients::{Connection, hold},
     error::RpcError,
@@ -12,7 +13,7 @@ use crate::{
 use alloy_primitives::{B256, U64};
 use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainIds, ChainSet, StorageAccess, codec};
 use serde_json::{Value, json};
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// How many times its entries' size a journal takes while it is made.
 const JOURNAL_BYTES: usize = 4;
@@ -31,9 +32,14 @@ impl Api {
                 "revoked": reorg.revoked,
             })
         });
+        let Mirror { source, params, .. } = &*self.mirror;
+        let newest = match source {
+            Source::Local(_) => Some(self.mirror.env(self.mirror.slot_of(BlockNumberOrTag::Finalized)?).await?),
+            Source::Cluster(..) => None,
+        };
         let ledger = self.mirror.ledger()?;
         let (heights, open) = (ledger.heights(), ledger.open_env());
-        Ok(Json::of(&json!({
+        let mut status = json!({
             "openSlot": open.slot,
             "sealedSlot": heights.sealed,
             "verifiedSlot": heights.verified,
@@ -49,9 +55,16 @@ impl Api {
             "sealedAgoMs": (now - progress.sealed_at).as_millis(),
             "redoing": ledger.is_redoing(),
             "paused": open.settings.is_some_and(|settings| settings.paused),
-            "stall": progress.stall(&self.mirror.params, heights, now),
+            "stall": progress.stall(params, heights, now),
             "reorgs": Vec::from_iter(reorgs),
-        })))
+        });
+        if let Some(newest) = newest {
+            let age = (UNIX_EPOCH + Duration::from_secs(newest.timestamp)).elapsed().unwrap_or_default();
+            status["sealedAgoMs"] = json!(age.as_millis());
+            status["stall"] = json!(progress.follower_stall(params, source.check_current().is_ok(), age, now));
+            status["follows"] = source.chains(params.all_chains()).iter().map(|chain| chain.id(params.chain_ids)).collect();
+        }
+        Ok(Json::of(&status))
     }
 
     pub(super) async fn slot(&self, params: &Params<'_>) -> Reply {

@@ -79,7 +79,7 @@ impl Api {
         }
         let mut state = self.mirror.state(chain, base).await?;
         // The newest state lies within the open block, so the first made-up block takes that one's place.
-        let is_open = base.is_latest() || base.is_pending();
+        let is_open = state.is_open;
         let parent = self.mirror.env(state.slot - u64::from(is_open)).await?;
         let mut env = self.env_on(state.slot).await?;
         let real_hash = env.ancestor_hash.clone();

@@ -208,7 +208,8 @@ impl Api {
             "flotilla_revisions" => {
                 let mut filter: RevisionFilter = params.or_default(1)?;
                 filter.url = url;
-                (Some(Watch::Revisions(filter.into(), 0)), 2, Latest)
+                // A follower has neither revisions nor reorgs.
+                (self.mirror.source.view().map(|_| Watch::Revisions(filter.into(), 0)), 2, Latest)
             }
             // Go's `ethclient` sends a `fromBlock` of zero when its caller gives none.
             "logs" => (Some(Watch::new_logs(params.or_default(1)?)?), 2, Latest),
@@ -261,10 +262,7 @@ impl Subscriber {
                         self.notify(Arc::unwrap_or_clone(log)).await;
                     }
                 }
-                Some(Message::Checkpoint(slot)) if Some(slot) < query.filter.get_from_block() => {}
-                Some(Message::Checkpoint(slot)) => {
-                    self.notify(Json::of(&json!({ "resumeFrom": U64::from(slot) }))).await;
-                }
+                Some(Message::Checkpoint(slot)) => self.check_in(&feed.watch, slot).await,
                 Some(Message::Left(cursor)) => break feed.cursor = *cursor,
                 // The gateway is stopping.
                 None => std::future::pending().await,
@@ -278,6 +276,7 @@ impl Subscriber {
         let is_live =
             feed.cursor.slot == api.mirror.ledger()?.open_env().slot && feed.watch.reach() == Reach::Executed;
         let _turn = if is_live { None } else { Some(self.turn.lock().await) };
+        let stored_through = api.mirror.ledger()?.stored_through();
         let steps = feed.steps(api, Slot::MAX).await?;
         for step in &steps.list {
             while let Some(items) = feed.page(api, step).await? {
@@ -285,8 +284,20 @@ impl Subscriber {
                     self.notify(item).await;
                 }
             }
+            // A feed that reads stored slots, as on a follower, is in no cohort to get its checkpoints from.
+            let is_stored = !step.removed && step.from.slot <= stored_through;
+            if is_stored && step.to.slot.is_multiple_of(limits::CHECKPOINT_SLOTS) {
+                self.check_in(&feed.watch, step.to.slot).await;
+            }
         }
         Ok(!steps.list.is_empty())
+    }
+
+    /// It has sent every log before this slot, and those are final.
+    async fn check_in(&self, watch: &Watch, slot: Slot) {
+        if self.wants_checkpoints && matches!(watch, Watch::Logs(query, _) if Some(slot) >= query.filter.get_from_block()) {
+            self.notify(Json::of(&json!({ "resumeFrom": U64::from(slot) }))).await;
+        }
     }
 
     async fn follow_reorgs(self, mut reorgs: broadcast::Receiver<Upheaval>) -> Result<Infallible, Ended> {

@@ -49,6 +49,7 @@ impl Mirror {
     /// The slot that a number or tag names. `latest` is the newest sealed slot and `pending` the open one.
     /// A number is passed through, whether or not the slot exists.
     pub async fn resolve(&self, tag: BlockNumberOrTag) -> Result<Slot, RpcError> {
+        let tag = self.source.meant_by(tag)?;
         match tag {
             BlockNumberOrTag::Number(slot) if slot <= self.ledger()?.heights().finalized => {}
             _ => self.catch_up().await?,

@@ -1,5 +1,6 @@
 //! What the log's events say of the network's health. Ages are by this gateway's monotonic clock.
 
+use super::source::STALE;
 use crate::ledger::Heights;
 use flotilla_protocol::{Event, FINALITY_DEPTH, Params, Slot, cluster::Role};
 use serde::Serialize;
@@ -81,6 +82,17 @@ impl Progress {
         overdue(self.builder_heard, GRACE, Role::Builder, "no builder is active".into())
             .or_else(unverified)
             .or_else(|| overdue(self.sealed_at, a_slot, Role::Builder, unsealed))
+    }
+
+    /// A follower sees only final slots, so it cannot tell which role they wait for. Its newest is this old.
+    pub fn follower_stall(&self, params: &Params, is_current: bool, age: Duration, now: Instant) -> Option<Stall> {
+        let waited = now.duration_since(self.sealed_at);
+        let stall = |cause: &str, time: Duration| Stall { role: Role::Gateway, cause: cause.into(), seconds: time.as_secs() };
+        if !is_current {
+            return Some(stall(STALE, age));
+        }
+        let allowed = Duration::from_millis(params.slot_ms * FINALITY_DEPTH) + GRACE;
+        (waited > allowed).then(|| stall("this follower's gateway has no new final slot", waited))
     }
 
     pub fn hears_builder(&self, now: Instant) -> bool {

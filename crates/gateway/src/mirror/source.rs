@@ -4,7 +4,9 @@ use crate::{
     clients::hold,
     error::RpcError,
     history::{FinalHeader, History, HistoryError},
+    limits,
 };
+use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::Bytes;
 use flotilla_log::LogClient;
 use flotilla_protocol::{
@@ -14,6 +16,8 @@ use flotilla_protocol::{
 use flotilla_view::{ChainKey, SharedView};
 use futures::future::try_join_all;
 use std::sync::Arc;
+
+pub(super) const STALE: &str = "this follower has not caught up with its gateway";
 
 #[derive(Clone)]
 pub enum Source {
@@ -43,6 +47,25 @@ impl Source {
     /// A local history has no state but that of its final slots.
     pub fn view(&self) -> Option<&SharedView> {
         if let Self::Cluster(_, view) = self { Some(view) } else { None }
+    }
+
+    /// Fails for a local history that is stale. A cluster's reads [catch up](super::Mirror::catch_up) instead.
+    pub fn check_current(&self) -> Result<(), RpcError> {
+        match self {
+            Self::Local(local) if local.0.current_at().is_none_or(|at| at.elapsed() > limits::FOLLOWER_LAG) => {
+                Err(RpcError::unavailable(format!("{STALE}: ask for `finalized`, or a block's number")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// On a local history, every tag of the head means its newest final block.
+    pub fn meant_by(&self, tag: BlockNumberOrTag) -> Result<BlockNumberOrTag, RpcError> {
+        use BlockNumberOrTag::{Finalized, Latest, Pending, Safe};
+        match (self, tag) {
+            (Self::Local(_), Latest | Pending | Safe) => self.check_current().map(|()| Finalized),
+            _ => Ok(tag),
+        }
     }
 
     /// Those of `all` the network's chains that it has.

@@ -38,6 +38,7 @@ pub struct State {
 impl Mirror {
     /// `latest` and `pending` both mean the state after every committed frame.
     pub async fn state(&self, chain: Chain, id: BlockId) -> Result<State, RpcError> {
+        let id = if let BlockId::Number(tag) = id { self.source.meant_by(tag)?.into() } else { id };
         let id = if id.is_latest() { BlockId::pending() } else { id };
         let slot = self.resolve_id(id).await?;
         let state = match id {

@@ -64,6 +64,18 @@ fn tiny_pages_from_nodes_that_fetch_different_chains_add_up_to_one_scan() {
         }
         assert_eq!(paged, scan, "seed {seed}");
 
+        // A cohort's page can end at any log, and a member then goes on alone.
+        let (mut room, mut shared) = (dice.random_range(1..20), Vec::new());
+        let visit = |RankedLog { place, log, .. }: &RankedLog| {
+            shared.extend((log.address == TARGET).then_some((place.transaction.block.chain, place.index)));
+            room -= 1;
+            Ok(room > 0)
+        };
+        if let Some(rest) = walk(&sized_cache(1 << 20), &nodes[0], Offset::START, visit).unwrap() {
+            page(&nodes[2], rest, usize::MAX, &mut shared);
+        }
+        assert_eq!(shared, scan, "seed {seed}");
+
         story.reorg(0);
         for (stop, given) in stops {
             let back = story.ledger.back(start.with(stop), chains).unwrap();

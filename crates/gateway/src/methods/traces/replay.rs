@@ -5,7 +5,7 @@ use crate::{error::RpcError, mirror::State};
 use alloy_primitives::TxHash;
 use flotilla_machine::Access;
 use flotilla_protocol::{
-    Chain, ChainIds, ChainSet, EntryKind, Key, Part, Record, StateReader, Transaction, Value,
+    Chain, ChainIds, ChainSet, Entry, EntryKind, Key, Part, Record, StateReader, Transaction, Value,
 };
 use flotilla_view::ChainKey;
 use std::collections::BTreeMap;
@@ -77,19 +77,21 @@ impl Replay {
     ) -> Result<Plan, RpcError> {
         let (mut parts, mut reached) = (Vec::new(), ChainSet::EMPTY);
         let mut connected = ChainSet::only(chain);
-        while let Some(next) = connected.difference(reached).iter().next() {
+        // A follower may lack some chains, which matters only if a transaction that must run again touches one.
+        let held = ChainSet::from_iter(self.record.blocks.keys().copied()).union(connected);
+        while let Some(next) = connected.intersection(held).difference(reached).iter().next() {
             reached.insert(next);
             let part = self.advance(state, next, frame)?;
-            let calls = part.entries.iter().flat_map(|entry| &entry.calls);
-            connected = connected.union(calls.flat_map(|call| [call.from_chain, call.to_chain]).collect());
+            connected = part.entries.iter().map(crossed).fold(connected, ChainSet::union);
             parts.push(part);
         }
 
-        let mut order = BTreeMap::<_, (BTreeMap<_, _>, bool, Option<_>)>::new();
+        let mut order = BTreeMap::<_, (BTreeMap<_, _>, ChainSet, bool, Option<_>)>::new();
         for part in &parts {
             let mut logs = self.applied[&part.chain].logs;
             for entry in &part.entries {
-                let (earlier_logs, is_traced, home) = order.entry(entry.order()).or_default();
+                let (earlier_logs, touched, is_traced, home) = order.entry(entry.order()).or_default();
+*touched = touched.union(crossed(entry)).union(ChainSet::only(part.chain));
                 earlier_logs.insert(part.chain, logs);
                 logs += entry.totals().logs;
                 *is_traced |= match only {
@@ -103,9 +105,11 @@ impl Replay {
         }
         // Walks back, taking each transaction that is traced or shares a chain with those taken so far.
         let (mut stack, mut chains) = (Vec::new(), ChainSet::EMPTY);
-        for (earlier_logs, is_traced, home) in order.into_values().rev() {
-            let touched: ChainSet = earlier_logs.keys().copied().collect();
+        for (earlier_logs, touched, is_traced, home) in order.into_values().rev() {
             if is_traced || !touched.intersection(chains).is_empty() {
+                if let Some(lacking) = touched.difference(held).iter().next() {
+                    return Err(RpcError::NotFollowed(lacking));
+                }
                 chains = chains.union(touched);
                 let (raw, signer, is_failed_entry) = home.ok_or_else(|| incomplete(frame))?;
                 stack.push(Rerun {
@@ -140,6 +144,10 @@ impl Replay {
         }
         Err(incomplete(frame))
     }
+}
+
+fn crossed(entry: &Entry) -> ChainSet {
+    entry.calls.iter().flat_map(|call| [call.from_chain, call.to_chain]).collect()
 }
 
 fn incomplete(frame: u32) -> RpcError {
