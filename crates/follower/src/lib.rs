@@ -159,7 +159,9 @@ fn fetch_all(
     };
     'asking: loop {
         let asked_at = Instant::now();
-        let Ok((newest, hash)) = upstream.newest_final().map_err(|error| pause_after(next, error)) else { continue };
+        let Ok((newest, hash)) = upstream.newest_final().map_err(|error| pause_after(next, error)) else {
+            continue;
+        };
         let has_caught_up = newest < next;
         while next <= newest {
             match upstream.fetch(next, chains) {

@@ -3,9 +3,9 @@
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
 use alloy_primitives::Address;
-use alloy_sol_types::{SolCall, SolEvent, sol};
-use flotilla_machine::{Access, COIN_LOG_TOPIC, IChains};
-use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Key, Log, SYSTEM_ADDRESS};
+use alloy_sol_types::{SolEvent, sol};
+use flotilla_machine::{Access, COIN_LOG_TOPIC, abi::Function};
+use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Key, Log, Rules, SYSTEM_ADDRESS};
 use std::collections::BTreeSet;
 
 sol! {
@@ -15,17 +15,29 @@ sol! {
 
 /// At home its signer and the targets of it and its legs. Anywhere, the targets of calls that arrive, the parties to
 /// transfers, and the accounts whose coin it changed.
-pub fn parties(chain: Chain, ids: ChainIds, entry: &Entry, access: &Access) -> BTreeSet<Address> {
+pub fn parties(
+    chain: Chain,
+    ids: ChainIds,
+    rules: Rules,
+    entry: &Entry,
+    access: &Access,
+) -> BTreeSet<Address> {
     let paid = access.touches.iter().filter_map(|touch| match (touch.key, touch.after.as_ref()?) {
-        (Key::Account(holder), after) if after.as_account().balance != touch.before.as_account().balance => Some(holder),
+        (Key::Account(holder), after) if after.as_account().balance != touch.before.as_account().balance => {
+            Some(holder)
+        }
         _ => None,
     });
-    let mut parties = BTreeSet::from_iter(named(chain, entry).chain(paid).chain(entry.logs.iter().flat_map(transferring)));
+    let mut parties =
+        BTreeSet::from_iter(named(chain, entry).chain(paid).chain(entry.logs.iter().flat_map(transferring)));
     if let EntryKind::Home { raw, .. } = &entry.kind {
         let signed = TxEnvelope::decode_2718_exact(raw).expect("it was replayed");
         parties.insert(signed.to().unwrap_or_else(|| entry.context.signer.create(signed.nonce())));
-        if signed.to() == Some(SYSTEM_ADDRESS) && let Ok(run) = IChains::runCall::abi_decode(signed.input()) {
-            parties.extend(run.legs.iter().filter(|leg| leg.chainId == chain.id(ids)).map(|leg| leg.to));
+        if signed.to() == Some(SYSTEM_ADDRESS)
+            && let Some(Function::Run(legs)) = Function::decode(rules, signed.input())
+        {
+            parties
+                .extend(legs.iter().filter(|(leg, _)| leg.chain_id == chain.id(ids)).map(|(leg, _)| leg.to));
         }
     }
     parties

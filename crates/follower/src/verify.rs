@@ -40,11 +40,14 @@ impl Follower {
             let list = |frame, entry: &Entry, access: &Access| {
                 if entry.is_listed() {
                     let listing = Listing { hash: entry.context.hash, chain, slot, frame, rank: entry.rank };
-                    let parties = parties(chain, params.chain_ids, entry, access);
-                    listings.lock().extend(parties.into_iter().map(|party| store.listing_row(party, &listing)));
+                    let parties = parties(chain, params.chain_ids, header.env.rules, entry, access);
+                    listings
+                        .lock()
+                        .extend(parties.into_iter().map(|party| store.listing_row(party, &listing)));
                 }
             };
-            let links = replay_chain_observed(params, header, &witnessed, Recovery::Lanes, Some(&list)).map_err(invalid)?;
+            let links = replay_chain_observed(params, header, &witnessed, Recovery::Lanes, Some(&list))
+                .map_err(invalid)?;
             let RootPair { before, after } = published[state.chain.index()];
             if (before, after) != (witnessed.roots.before, witnessed.roots.after) {
                 return Err(wrong(Wrong::Roots(state.chain)));

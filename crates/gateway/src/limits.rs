@@ -41,7 +41,7 @@ pub const SUBSCRIPTIONS: usize = 1 << 18;
 /// Logs that wait for one subscription to send them. Past this it reads on by itself, at its socket's pace.
 pub const QUEUED_LOG_BYTES: usize = 4 << 20;
 /// A follower that may be further behind its gateway has no `latest` block.
-pub const FOLLOWER_LAG: Duration = Duration::from_secs(10);
+pub const HISTORY_LAG: Duration = Duration::from_secs(10);
 /// How often a subscription gets a checkpoint. Other gateways must still hold the slot that its last one names.
 pub const CHECKPOINT_SLOTS: u64 = 8;
 /// A subscription that cannot get its next event for this long, or cannot tell that there is none, ends.

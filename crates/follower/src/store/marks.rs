@@ -100,7 +100,8 @@ impl Store {
         for packed in &block.parts {
             let part = packed.encoded.decode()?;
             if let Some(entry) = part.entries.iter().find(|entry| entry.is_listed()) {
-                let listing = Listing { hash: entry.context.hash, chain, slot, frame: part.frame, rank: entry.rank };
+                let listing =
+                    Listing { hash: entry.context.hash, chain, slot, frame: part.frame, rank: entry.rank };
                 rows.extend(named(chain, entry).map(|party| self.listing_row(party, &listing)));
                 break;
             }

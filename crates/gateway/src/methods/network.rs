@@ -1,15 +1,16 @@
 //! The `flotilla_` methods, which speak of the whole network.
 
 use super::{Api, Reply};
-use alloy_eips::BlockNumberOrTag;
-use crate::{mirror::{Mirror, Source},
+use crate::{
     block::{Placed, Stage},
     clients::{Connection, hold},
     error::RpcError,
     message::Params,
     mirror::Fate,
+    mirror::{Mirror, Source},
     render::Json,
 };
+use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, U64};
 use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainIds, ChainSet, StorageAccess, codec};
 use serde_json::{Value, json};
@@ -34,7 +35,9 @@ impl Api {
         });
         let Mirror { source, params, .. } = &*self.mirror;
         let newest = match source {
-            Source::Local(_) => Some(self.mirror.env(self.mirror.slot_of(BlockNumberOrTag::Finalized)?).await?),
+            Source::Local(_) => {
+                Some(self.mirror.env(self.mirror.slot_of(BlockNumberOrTag::Finalized)?).await?)
+            }
             Source::Cluster(..) => None,
         };
         let ledger = self.mirror.ledger()?;
@@ -61,8 +64,10 @@ impl Api {
         if let Some(newest) = newest {
             let age = (UNIX_EPOCH + Duration::from_secs(newest.timestamp)).elapsed().unwrap_or_default();
             status["sealedAgoMs"] = json!(age.as_millis());
-            status["stall"] = json!(progress.follower_stall(params, source.check_current().is_ok(), age, now));
-            status["follows"] = source.chains(params.all_chains()).iter().map(|chain| chain.id(params.chain_ids)).collect();
+            status["stall"] =
+                json!(progress.follower_stall(params, source.check_current().is_ok(), age, now));
+            status["follows"] =
+                source.chains(params.all_chains()).iter().map(|chain| chain.id(params.chain_ids)).collect();
         }
         Ok(Json::of(&status))
     }

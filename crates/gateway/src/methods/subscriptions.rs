@@ -295,7 +295,9 @@ impl Subscriber {
 
     /// It has sent every log before this slot, and those are final.
     async fn check_in(&self, watch: &Watch, slot: Slot) {
-        if self.wants_checkpoints && matches!(watch, Watch::Logs(query, _) if Some(slot) >= query.filter.get_from_block()) {
+        if self.wants_checkpoints
+            && matches!(watch, Watch::Logs(query, _) if Some(slot) >= query.filter.get_from_block())
+        {
             self.notify(Json::of(&json!({ "resumeFrom": U64::from(slot) }))).await;
         }
     }

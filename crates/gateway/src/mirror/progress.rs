@@ -85,9 +85,19 @@ impl Progress {
     }
 
     /// A follower sees only final slots, so it cannot tell which role they wait for. Its newest is this old.
-    pub fn follower_stall(&self, params: &Params, is_current: bool, age: Duration, now: Instant) -> Option<Stall> {
+    pub fn follower_stall(
+        &self,
+        params: &Params,
+        is_current: bool,
+        age: Duration,
+        now: Instant,
+    ) -> Option<Stall> {
         let waited = now.duration_since(self.sealed_at);
-        let stall = |cause: &str, time: Duration| Stall { role: Role::Gateway, cause: cause.into(), seconds: time.as_secs() };
+        let stall = |cause: &str, time: Duration| Stall {
+            role: Role::Gateway,
+            cause: cause.into(),
+            seconds: time.as_secs(),
+        };
         if !is_current {
             return Some(stall(STALE, age));
         }

@@ -52,7 +52,9 @@ impl Source {
     /// Fails for a local history that is stale. A cluster's reads [catch up](super::Mirror::catch_up) instead.
     pub fn check_current(&self) -> Result<(), RpcError> {
         match self {
-            Self::Local(local) if local.0.current_at().is_none_or(|at| at.elapsed() > limits::FOLLOWER_LAG) => {
+            Self::Local(local)
+                if local.0.current_at().is_none_or(|at| at.elapsed() > limits::HISTORY_LAG) =>
+            {
                 Err(RpcError::unavailable(format!("{STALE}: ask for `finalized`, or a block's number")))
             }
             _ => Ok(()),

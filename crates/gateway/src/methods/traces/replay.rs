@@ -91,7 +91,7 @@ impl Replay {
             let mut logs = self.applied[&part.chain].logs;
             for entry in &part.entries {
                 let (earlier_logs, touched, is_traced, home) = order.entry(entry.order()).or_default();
-*touched = touched.union(crossed(entry)).union(ChainSet::only(part.chain));
+                *touched = touched.union(crossed(entry)).union(ChainSet::only(part.chain));
                 earlier_logs.insert(part.chain, logs);
                 logs += entry.totals().logs;
                 *is_traced |= match only {
