@@ -21,7 +21,7 @@ A log node also deletes no segment unless some log node has just seen every id. 
 - Each call to a directory opens and reads one more small file. Each S3 write has one more `GET`. Neither was timed.
 - Replacing an archive takes a restart of the log's nodes in turn.
 - If the mount is missing at `init`, records go under the mount point until it comes. They are not lost, but must be copied over.
-- Tokens refused a directory that was copied, id and all, to each machine's own disk. A record now counts once two machines have each written it.
+- Tokens refused a directory that was copied, id and all, to each machine's own disk. Dropping them was a mistake, and [they are back](bugs/U8-copies-pass-as-shared.md).
 - The table of mounts showed within a second that a hung mount had been replaced. Now a node allows more threads while all are stuck, ever more slowly. After an hour's hang the next comes within about three minutes. After six hours it takes a restart.
 
 **Size.** With [two archives](two-archives.md) and [the S3 faults](s3-faults.md), source files gained 2,519 lines and lost 1,482, moved code included. Of those, `mount.rs` and `volume.rs` had 462.

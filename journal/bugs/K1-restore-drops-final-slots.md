@@ -36,3 +36,9 @@ archive, chain nodes keep only `blocks_mib` of blocks, so older records are gone
 
 **Cost.** A chain node writes one more file of 9 to 20 KB for each slot, with two syncs, in up to half of `blocks_mib` again. On many machines
 `restore` takes two rounds.
+
+**Defaults.** `plan` makes no real network without an archive unless it is given `--no-archive`.
+
+**Telling clients.** A restored log is on a new branch, so a cursor already gives the lost logs as removed, as `a_cursor_removes_the_logs_of_receipts_that_were_lost_with_their_disks` shows. A notice on `flotilla_reorgs` would reach nobody: every gateway stops for a restore, and that feed does not replay.
+
+**Voters from backups that lack only the open slot** still go unnoticed. Having another node store its newest position was not built. To cover every receipt it needs a sync before each, and a lazy write would cover only some.

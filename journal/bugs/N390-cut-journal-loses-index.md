@@ -18,3 +18,5 @@ fjall records that list's checksum, and never checks it. A node now does, before
 **Left.** Slots that an earlier release stored have no count. A node that is killed between fjall's cut of an older journal and the write of that file does not notice. Lost writes that leave a tablet's root as it was go unnoticed if the head and the index are both whole.
 
 **Tests.** `an_index_that_is_behind_the_head_fails_the_start`, `a_cut_in_an_older_journal_fails_every_start`, `a_store_that_never_counted_its_heads_opens_whole`. It costs two small rows for each slot, and no sync.
+
+**The kill just after a cut** is closed too. Before the database opens, each older journal gets a hard link whose name has its length. A link that is shorter than its name fails every start, whenever the node died. Parsing the journals first would have tied the node to fjall's private format. The test is `a_cut_is_noticed_though_the_node_dies_as_the_database_opens`.

@@ -1,7 +1,8 @@
-# N610: a stop can leave a gap in the archive (open)
+# N610: a stop could leave a gap in the archive
 
-**Found by** a model that reviewed loosened tests. The test of revoked keys had first gained `--force`, and then a wait until all was archived.
-
-**Cause.** Log nodes archive different slots side by side. A stop can come after slot n + 1 is written and before n is. While the log's disks last, nothing is lost. Without them, `restore` must give up n + 1, and rightly asks first.
-
-**Not fixed.** Publishing records in order would end it, but would bound archiving by the store's round trip. The test has its plain stop again, and passes `--force` only if the archive's listing has a gap. It has no expected failure, since no stop is known to leave the gap every time.
+- **Found by:** a model that reviewed loosened tests.
+- **Showed:** after a plain stop and the loss of the log's disks, `restore` now and then needed `--force`.
+- **Cause:** log nodes archived different slots side by side.
+- **Fix:** one node has all the waiting slots, for eight final slots in turn, and writes them in order. Up to four are read back meanwhile.
+- **Test:** `no_record_is_written_before_its_parent`. The test of revoked keys has no `--force` again.
+- **Cost and limits:** one node must read and write a record within a slot, where several shared a backlog. That was not timed at full size. Keeping the interleaved turns, with each node waiting for its parent, was rejected: one machine without its mount would hold up every third slot for eight, and the archive would fall ever further behind.

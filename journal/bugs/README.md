@@ -281,7 +281,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N321: a handover to a distant voter never succeeded](N321-distant-heir.md)
 - [N321, N322: what testers of the log's leader left open](N317-costs-of-the-deadline.md)
 - [N323 to N327 and N336: small faults in what clients are told](N323-small-faults-for-clients.md)
-- [N328: `restore` could not make an old slot's header after four reorgs there (fixed in part)](N328-header-search-ends-early.md)
+- [N328: `restore` could not make an old slot's header after four reorgs there](N328-header-search-ends-early.md)
 - [N329: replacing every log machine while finality waited stopped the network for good](N329-archived-slots-said-to-be-on-the-log.md)
 - [N330: a reorg just after the clocks were set back stopped the network](N330-redo-after-clocks-go-back.md)
 - [N331: in a redo, a delegated account's `CREATE` took the nonce of its own revoked payment](N331-cheap-send-loses-its-nonce.md)
@@ -326,6 +326,15 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [A restore refused chain nodes that had stopped at different slots](K4-chain-nodes-at-different-slots.md)
 - [N507: an outage made `restore` set old records aside](N507-unreadable-records-strand-older-ones.md)
 - [N508: the manual's clean-up broke later restores](N508-tidying-breaks-restore.md)
+- [N509: an unfilled archive looked complete](N509-unfilled-archive-looks-complete.md)
+- [N510: a replaced lone archive never got a snapshot](N510-replaced-archive-gets-no-snapshot.md)
+- [N511: a restore's gap used up nonces](N511-restore-burns-nonces.md)
+- [N512: a second restore ignored a disk that came back](N512-second-restore-ignores-a-disk.md)
+- [N513: `restore` kept a seal that was never committed](N513-restore-keeps-uncommitted-seal.md)
+- [N514: a forced restore undid a pause and a change of fees](N514-forced-restore-undoes-pause.md)
+- [N515: a record on a bad sector was never mended](N515-bad-sector-never-mended.md)
+- [N516: one damaged record kept the network down](N516-damaged-record-blocks-restart.md)
+- [N517: formats and damage were taken for each other](N517-formats-and-damage-confused.md)
 - [N520: one large block stopped every follower and attester](N520-large-block-stops-followers.md)
 - [N521: one deposit stopped the queue](N521-one-deposit-stops-all.md)
 - [N522: one failed poll stranded the genesis ETH](N522-deploy-strands-genesis-coin.md)
@@ -337,9 +346,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N547: `UnknownOutcomeError` could lack `raw`](N547-unknown-outcome-without-raw.md)
 - [N548: a damaged or copied follower was ready with wrong answers](N548-follower-store-has-holes.md)
 - [N549: a follower removed logs with no reorg](N549-follower-removes-standing-logs.md)
+- [N561: the upgrade's gauge reached 0 too early](N561-gauge-misses-recent-index.md)
 - [N590: looking for sums took gigabytes](N590-sums-without-a-budget.md)
 - [N600: a follower that was killed at its first start never started again](N600-follower-killed-at-first-start.md)
-- [N610: a stop can leave a gap in the archive (open)](N610-stop-leaves-a-gap.md)
+- [N610: a stop could leave a gap in the archive](N610-stop-leaves-a-gap.md)
 - [N611: a wallet's sweep reverts or runs code (open)](N611-wallet-sweep.md)
 - [N612: `eth_simulateV1` overfills a block (open)](N612-simulation-overfills-a-block.md)
 - [N613: two processes with one voter's key fork final history (open)](N613-two-processes-one-voter.md)
+- [U8: copies of one directory passed as shared](U8-copies-pass-as-shared.md)

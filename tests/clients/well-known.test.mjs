@@ -69,7 +69,7 @@ test("`--keyless` runs a creation with no chain id on every chain of a new genes
   const machines = [1, 2, 3].map((n) => `[[machine]]\nhost = "127.0.0.${n}"\ncores = 4\nmemory_gib = 16\n`);
   await writeFile(`${dir}/machines.toml`, machines.join(""));
   const flags = ["--dir", `${dir}/cluster`, `${dir}/machines.toml`, "--chains", "2", "--chain-id-base", "4200", "--keyless", `${dir}/creation`];
-  await promisify(execFile)(binary, ["plan", ...flags]);
+  await promisify(execFile)(binary, ["plan", "--no-archive", ...flags]);
 
   const address = getContractAddress({ from: await recoverTransactionAddress({ serializedTransaction }), nonce: 0n });
   const genesis = JSON.parse(await readFile(`${dir}/cluster/genesis.json`, "utf8"));

@@ -35,6 +35,14 @@ pub enum ArchiveError {
     NotStored(String),
     #[error("the archived record of slot {slot} is damaged: {cause}")]
     Damaged { slot: Slot, cause: DecodeError },
+    #[error("the archive's disk cannot read {0}")]
+    BadSector(String),
+    #[error(
+        "{object} is whole, but in a format that this release cannot read; run the one that wrote it: {cause}"
+    )]
+    OtherFormat { object: String, cause: DecodeError },
+    #[error("{0} is not the same directory on both machines; mount one directory on every log machine")]
+    NotShared(String),
     #[error("no hashes lead from the log to the archived record of slot {0}; put back the records after it")]
     Unlinked(Slot),
     #[error(
@@ -65,6 +73,8 @@ pub enum ArchiveError {
 pub enum Finding {
     /// Nothing. It may be whole, and of any history.
     Unknown,
+    /// Its archive answers, but its disk fails to give it. Another copy may take its place, if it is kept.
+    BadSector,
     Damaged,
     Absent,
 }
@@ -74,6 +84,7 @@ impl ArchiveError {
         match self {
             Self::NotFound(_) => Finding::Absent,
             Self::Damaged { .. } | Self::DamagedSalvage(_) => Finding::Damaged,
+            Self::BadSector(_) => Finding::BadSector,
             _ => Finding::Unknown,
         }
     }
@@ -84,6 +95,11 @@ impl ArchiveError {
 
     /// The archive answered with its id, and has no whole object.
     pub fn is_loss(&self) -> bool {
+        self.finding() >= Finding::Damaged
+    }
+
+    /// Waiting will not help, and writing the object again would.
+    pub fn needs_mending(&self) -> bool {
         self.finding() != Finding::Unknown
     }
 }

@@ -7,9 +7,10 @@
 //! | `<genesis hash>/<slot>.stranded-<hash>` | what was set aside or mended |
 //! | `<genesis hash>/shards/` | chain nodes' objects |
 //! | `<genesis hash>/salvage/` | what runs of `flotilla restore` leave for each other |
+//! | `<genesis hash>/tokens/` | each log node's last [`Token`], in a directory |
 //!
 //! A write succeeds once every archive has it, and a read needs any one. No bytes are removed or replaced until their
-//! copy has been read back.
+//! copy has been read back. Those that cannot be read get another name.
 
 mod error;
 mod init;
@@ -19,11 +20,13 @@ mod record;
 mod salvage;
 mod store;
 mod survey;
+mod token;
 
 pub use error::{ArchiveError, Finding};
 pub use init::{init, init_directory};
 pub use location::{Location, S3Keys, check_distinct};
 pub use objects::{ObjectScrub, ObjectState, object_names};
+pub use token::Token;
 
 use flotilla_protocol::{Params, RecordHeader, cluster::Cluster};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};

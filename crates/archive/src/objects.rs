@@ -51,11 +51,12 @@ impl Archive {
     pub async fn check_object(&self, name: &str, hash: &str) -> Result<ObjectState, ArchiveError> {
         let path = &self.object(name);
         let states = self.on_each(|store| async move {
-            Ok(match optional(store.read_whole(path).await)? {
-                Some(bytes) if hash_name(&bytes).await? == hash => ObjectState::Whole,
-                Some(_) => ObjectState::Damaged,
-                None => ObjectState::Absent,
-            })
+            match store.read_whole(path).await {
+                Ok(bytes) if hash_name(&bytes).await? == hash => Ok(ObjectState::Whole),
+                Ok(_) | Err(ArchiveError::BadSector(_)) => Ok(ObjectState::Damaged),
+                Err(ArchiveError::NotFound(_)) => Ok(ObjectState::Absent),
+                Err(error) => Err(error),
+            }
         });
         Ok(states.await?.into_iter().fold(ObjectState::Whole, Ord::max))
     }
@@ -114,10 +115,21 @@ impl Archive {
 
     /// Gives every archive each version of an object that may be the whole one. Says its size, and how often it wrote.
     async fn scrub_object(&self, path: &Path) -> Result<(u64, u64), ArchiveError> {
-        let held = self.on_each(|store| async move { optional(store.read_whole(path).await) }).await?;
+        let reads = self.on_each(|store| async move { Ok(store.read_whole(path).await) }).await?;
+        let (readable, mut held, mut writes) = (reads.iter().flatten().next().cloned(), Vec::new(), 0);
+        for (store, read) in self.stores.iter().zip(reads) {
+            held.push(match (read, &readable) {
+                (Err(ArchiveError::BadSector(_)), Some(other)) => {
+                    store.write(path, other.clone().into(), Existing::Displace).await?;
+                    writes += 1;
+                    readable.clone()
+                }
+                (read, _) => optional(read)?,
+            });
+        }
         let size = held.iter().flatten().map(Bytes::len).max().unwrap_or(0) as u64;
         if held.iter().all(|bytes| *bytes == held[0]) {
-            return Ok((size, 0));
+            return Ok((size, writes));
         }
         // Most names end with the hash of all their bytes. Only chain nodes can judge the rest.
         let mut whole = None;
@@ -126,7 +138,6 @@ impl Archive {
                 whole = Some(bytes);
             }
         }
-        let mut writes = 0;
         for (store, own) in self.stores.iter().zip(&held) {
             let other = held.iter().flatten().find(|other| Some(*other) != own.as_ref());
             let Some(other) = other.filter(|other| whole.is_none_or(|whole| whole == *other)) else {

@@ -155,6 +155,7 @@ impl Stored<'_> {
             Ok(_) => Ok(None),
             Err(ArchiveError::NotFound(_)) => Ok(Some(Existing::Keep)),
             Err(ArchiveError::Damaged { .. }) => Ok(Some(Existing::Replace)),
+            Err(ArchiveError::BadSector(_)) => Ok(Some(Existing::Displace)),
             Err(error) => Err(error),
         }
     }
@@ -257,11 +258,11 @@ impl Stored<'_> {
         let mut prefix = self.read(0..8).await?;
         let mut end = 8 + u64::from(prefix.get_u32_le());
         let index = self.read(8..end).await?;
-        if prefix.get_u32_le() != crc32fast::hash(&index) {
+        // Zeros would pass for an empty index and its checksum.
+        if index.is_empty() || prefix.get_u32_le() != crc32fast::hash(&index) {
             return Err(self.damaged("its index fails its checksum"));
         }
-        let Index { info, lengths } =
-            codec::decode(&index).map_err(|cause| ArchiveError::Damaged { slot: self.slot, cause })?;
+        let Index { info, lengths } = self.store.decode_whole(&self.path(), &index)?;
         if info.header.slot() != self.slot || lengths.len() != info.header.blocks.len() {
             return Err(self.damaged("its index is of another slot"));
         }

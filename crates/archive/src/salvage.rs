@@ -37,9 +37,10 @@ impl Archive {
         let path = &self.salvage(folder).join(name);
         self.on_any(|store| async move {
             let bytes = store.read_whole(path).await?;
-            let is_whole = name.ends_with(&hash_name(&bytes).await?);
-            let value = codec::decode(&bytes).ok().filter(|_| is_whole);
-            value.ok_or_else(|| ArchiveError::DamagedSalvage(path.to_string()))
+            if !name.ends_with(&hash_name(&bytes).await?) {
+                return Err(ArchiveError::DamagedSalvage(path.to_string()));
+            }
+            store.decode_whole(path, &bytes)
         })
         .await
     }

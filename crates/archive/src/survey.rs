@@ -20,7 +20,7 @@ impl Archive {
             match index.map(|(info, _)| info.header.hash()) {
                 Ok(found) if *hash.get_or_insert(found) != found => return Err(ArchiveError::Diverged(slot)),
                 Ok(_) | Err(ArchiveError::NotFound(_)) => {}
-                Err(error @ ArchiveError::Damaged { .. }) => damage = Some(error),
+                Err(error) if error.needs_mending() => damage = Some(error),
                 Err(error) => return Err(error),
             }
         }

@@ -3,6 +3,7 @@
 use crate::{
     READ_WINDOW,
     error::Failure,
+    history::History,
     in_thread,
     index::{Archiver, CHUNK_ROWS, Chunk, Manifest},
     keeper::Keeper,
@@ -25,8 +26,10 @@ pub struct Archivist<'a> {
     is_cache_due: bool,
     /// The shards whose manifests are unproved or name a lost chunk, each with as much of a new one as is made.
     rebuilding: BTreeMap<Shard, Manifest>,
-    /// Those of them that name a lost chunk. No run can be added to these.
+    /// Those of them that name a lost chunk. Their rebuild may never end, so they still get runs and snapshots.
     damaged: BTreeSet<Shard>,
+    /// Those that have a new run, and may be due a snapshot.
+    extended: BTreeSet<Shard>,
     /// Those that keep failing go last, so that they hold up no other.
     failures: BTreeMap<Shard, u64>,
     /// When each kind of work is next due, so that a failure of one does not hold up the others.
@@ -44,8 +47,8 @@ impl<'a> Archivist<'a> {
     pub fn new(keeper: &'a Keeper) -> Self {
         let due =
             [Work::RebuildRecent, Work::RebuildArchived, Work::Archive].map(|work| (work, Instant::now()));
-        let (rebuilding, damaged, failures) = Default::default();
-        Self { keeper, is_cache_due: true, rebuilding, damaged, failures, due }
+        let (rebuilding, damaged, extended, failures) = Default::default();
+        Self { keeper, is_cache_due: true, rebuilding, damaged, extended, failures, due }
     }
 
     /// Does a step of each kind of work that is due. Returns how long to wait before the next.
@@ -57,9 +60,13 @@ impl<'a> Archivist<'a> {
         let wholes = stored.shards.iter().filter(|shard| !is_part(shard));
         let shards = Vec::from_iter(wholes.flat_map(|&shard| history.archived_parts(shard)));
         drop(stored);
-        let archiver =
-            Archiver { log: &self.keeper.log, history: &history, dir: &dir, chunk_rows: CHUNK_ROWS };
+        let log = &self.keeper.log;
+        let sparing =
+            |damaged| Archiver { log, history: &history, dir: &dir, chunk_rows: CHUNK_ROWS, damaged };
+        // What is rebuilt must be whole.
+        let archiver = sparing(BTreeSet::new());
         let began = Instant::now();
+        self.report_rebuild(&history, &shards);
         for (place, (work, _)) in self.due.into_iter().enumerate().filter(|(_, (_, due))| *due <= began) {
             let (step, trouble) = match work {
                 Work::RebuildRecent => {
@@ -70,6 +77,7 @@ impl<'a> Archivist<'a> {
                     "cannot rebuild the archived index",
                 ),
                 Work::Archive => {
+                    let archiver = sparing(self.damaged.clone());
                     (self.archive(&archiver, placement, &shards, slot).await, "cannot use the archive")
                 }
             };
@@ -81,6 +89,18 @@ impl<'a> Archivist<'a> {
             self.due[place].1 = Instant::now() + pause;
         }
         Ok(self.due.iter().map(|(_, due)| *due - Instant::now()).fold(PAUSE, Duration::min))
+    }
+
+    fn report_rebuild(&self, history: &History, shards: &[Shard]) {
+        let left = |shard: &Shard| {
+            let Manifest { through, is_unproved, .. } = *history.manifest(*shard);
+            let done = self.rebuilding.get(shard).map_or(0, |draft| draft.through);
+            let is_due = is_unproved || self.damaged.contains(shard);
+            let archived = if is_due { through.saturating_sub(done).max(1) } else { 0 };
+            archived + history.index.slots_to_rebuild(*shard, through)
+        };
+        metrics::gauge!("flotilla_chain_index_slots_to_rebuild")
+            .set(shards.iter().map(left).max().unwrap_or(0) as f64);
     }
 
     /// Starts to rebuild what names the chunk, and says whether any shard was not at that already.
@@ -109,17 +129,25 @@ impl<'a> Archivist<'a> {
             keeper.unless_moved(placement, archiver.read(chunk)).await?;
         }
         if std::mem::take(&mut self.is_cache_due) {
-            keeper.unless_moved(placement, archiver.tend_cache(&whole, keeper.settings.block_bytes)).await?;
+            keeper.unless_moved(placement, archiver.tend_cache(shards, keeper.settings.block_bytes)).await?;
         }
-        let is_due =
-            |shard: &Shard| self.goal(placement, *shard, slot, Slot::MAX) > history.manifest(*shard).through;
+        let is_due = |shard: &Shard| {
+            self.extended.contains(shard)
+                || self.goal(placement, *shard, slot, Slot::MAX) > history.manifest(*shard).through
+        };
         let urgency = |shard: &Shard| (self.failures.get(shard).copied(), history.manifest(*shard).through);
         let is_sound = |shard: &Shard| !history.index.needs_rebuild(*shard, history.manifest(*shard).through);
-        let Some(shard) = whole.into_iter().filter(is_due).filter(is_sound).min_by_key(urgency) else {
+        let Some(shard) = shards.iter().copied().filter(is_due).filter(is_sound).min_by_key(urgency) else {
             return Ok(PAUSE);
         };
         *self.failures.entry(shard).or_default() += 1;
-        let pause = self.extend(archiver, placement, shard, slot).await?;
+        let mut pause = self.extend(archiver, placement, shard, slot).await?;
+        if self.extended.contains(&shard)
+            && keeper.unless_moved(placement, self.snapshot(archiver, placement, shard)).await?.is_some()
+        {
+            self.extended.remove(&shard);
+            pause = Duration::ZERO;
+        }
         self.failures.remove(&shard);
         Ok(pause)
     }
@@ -163,10 +191,23 @@ impl<'a> Archivist<'a> {
         })
         .await?;
         tracing::debug!(%shard, through, "archived the index");
-        let (epoch, patience) = (keeper.settings.index_slots, 1 + self.rank(placement, shard));
-        let snapshot = snapshot::take_if_due(&keeper.log, keeper.stored(), shard, epoch, patience);
-        keeper.unless_moved(placement, snapshot).await?;
+        self.extended.insert(shard);
         Ok(Duration::ZERO)
+    }
+
+    async fn snapshot(
+        &self,
+        archiver: &Archiver<'_>,
+        placement: &Placement,
+        shard: Shard,
+    ) -> Result<(), Failure> {
+        let Keeper { log, settings, .. } = self.keeper;
+        let patience = 1 + self.rank(placement, shard);
+        if snapshot::is_due(log, &self.keeper.stored(), shard, settings.index_slots, patience).await {
+            archiver.restock(shard).await?;
+            snapshot::take(log, self.keeper.stored(), shard).await?;
+        }
+        Ok(())
     }
 
     /// It writes to the database, so a new placement does not cut it short.
@@ -196,12 +237,6 @@ impl<'a> Archivist<'a> {
         for &shard in shards.iter().filter(|shard| old(shard).is_unproved || self.damaged.contains(shard)) {
             self.rebuilding.entry(shard).or_default();
         }
-        let left = self
-            .rebuilding
-            .iter()
-            .map(|(shard, draft)| old(shard).through.saturating_sub(draft.through))
-            .max();
-        metrics::gauge!("flotilla_chain_index_slots_to_rebuild").set(left.unwrap_or(0) as f64);
         let Some(after) = self.rebuilding.values().map(|draft| draft.through).min() else { return Ok(PAUSE) };
         // Those that are furthest behind go on until one is whole, or they meet another.
         let stops = self.rebuilding.iter().flat_map(|(shard, draft)| [old(shard).through, draft.through]);

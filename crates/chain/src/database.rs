@@ -22,25 +22,43 @@ use std::{
 use xxhash_rust::xxh3::xxh3_128;
 
 pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
-    let (dir, mut older) = (store.history(), Vec::new());
+    let dir = store.history();
     check_version_file(&dir)?;
     check_table_lists(&dir)?;
-    for path in journals(&dir)?.into_iter().rev().skip(1) {
-        // The database may remove it once it is open.
-        older.push((File::open(&path).at(&path)?, last_byte(&path)?, path));
-    }
-    let (opened, mark) = (open_despite_tear(&dir, open), store.journal_cut());
-    for (file, last, path) in older {
-        let length = file.metadata().at(&path)?.len();
-        if last.is_some_and(|(place, _)| length <= place) {
-            // The cut leaves no trace, and later starts must fail too.
-            File::create(&mark).at(&mark).and_then(|_| sync(store.path()))?;
-        }
-    }
-    if mark.try_exists().at(&mark)? || legacy::has_cut_journal(store) {
+    if legacy::has_cut_journal(store) {
         return Err(Error::corrupt(&dir));
     }
-    opened
+    check_uncut(store)?;
+    link_older_journals(store)?;
+    let opened = open_despite_tear(&dir, open);
+    check_uncut(store).and(opened)
+}
+
+/// A cut leaves no trace, and the database may then remove the journal. So each first gets a second name, which ends
+/// with the place of its last byte. That outlasts any crash.
+fn link_older_journals(store: &StoreDir) -> Result<()> {
+    let links = store.journal_links();
+    for (number, path) in journals(&store.history())?.into_iter().rev().skip(1).enumerate() {
+        if let Some((place, _)) = last_byte(&path)? {
+            fs::create_dir_all(&links).at(&links)?;
+            fs::hard_link(&path, links.join(format!("{number}.{place}"))).at(&path)?;
+            sync(&links).and_then(|()| sync(store.path()))?;
+        }
+    }
+    Ok(())
+}
+
+/// The link to a journal that was cut stays, so later starts fail too.
+fn check_uncut(store: &StoreDir) -> Result<()> {
+    for link in entries(&store.journal_links())? {
+        let path = link.path();
+        let place = path.extension().and_then(|place| place.to_str()?.parse::<u64>().ok());
+        if place >= Some(link.metadata().at(&path)?.len()) {
+            return Err(Error::corrupt(&store.history()));
+        }
+        fs::remove_file(&path).at(&path)?;
+    }
+    Ok(())
 }
 
 /// The database gives the same error for a damaged file as for a version that it does not know.
@@ -105,4 +123,22 @@ fn journals(dir: &Path) -> Result<Vec<PathBuf>> {
         Some((entry.file_name().to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok()?, entry.path()))
     };
     Ok(BTreeMap::from_iter(entries(dir)?.into_iter().filter_map(numbered)).into_values().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_is_noticed_though_the_node_dies_as_the_database_opens() {
+        let data = tempfile::tempdir().unwrap();
+        let store = StoreDir::incoming(data.path()).unwrap();
+        let open = || Database::builder(store.history()).open();
+        open().unwrap().keyspace("writes", Default::default).unwrap();
+        fs::write(store.history().join("0.jnl"), [0xff; 64]).unwrap();
+        fs::write(store.history().join("1.jnl"), "").unwrap();
+        let open_and_die = || open().map(|_| panic!("killed"));
+        assert!(std::panic::catch_unwind(|| recover(&store, open_and_die).is_ok()).is_err());
+        assert!(matches!(recover(&store, open), Err(Error::Corrupt(_))));
+    }
 }

@@ -22,6 +22,8 @@ pub enum Error {
     Corrupt(String),
     #[error("the data directory has format version {0}, which this release cannot read")]
     Version(u8),
+    #[error("{} has format version {version}, which this release cannot read", path.display())]
+    FileVersion { path: PathBuf, version: u8 },
     #[error(
         "the data directory holds shards that the config does not give this node; copy the newest config.toml here, or empty the directory"
     )]

@@ -80,8 +80,8 @@ impl StoreDir {
         self.0.join("tallies")
     }
 
-    pub fn journal_cut(&self) -> PathBuf {
-        self.0.join("journal-cut")
+    pub fn journal_links(&self) -> PathBuf {
+        self.0.join("journal-links")
     }
 
     pub fn leftovers(&self) -> Self {
@@ -199,16 +199,40 @@ pub fn read_footer_of<T: DeserializeOwned>(
     let mut trailer = [0; TRAILER_BYTES];
     file.read_exact_at(&mut trailer, end).at(path)?;
     let (&[offset, checksum], &[version]) = trailer.as_chunks::<8>() else { return Err(corrupt()) };
-    let seed = match (version, slot) {
-        (FOOTER_VERSION, _) => 0,
-        (SLOT_FOOTER_VERSION, Some(slot)) => slot,
-        _ => return Err(Error::Version(version)),
-    };
+    let seed = slot.filter(|_| version >= SLOT_FOOTER_VERSION).unwrap_or(0);
     let offset = u64::from_le_bytes(offset);
     let mut footer = vec![0; end.checked_sub(offset).ok_or_else(corrupt)? as usize];
     file.read_exact_at(&mut footer, offset).at(path)?;
     if xxh3_64_with_seed(&footer, seed).to_le_bytes() != checksum {
         return Err(corrupt());
     }
+    // Only the checksum shows that the last byte is a version at all.
+    if !matches!((version, slot), (FOOTER_VERSION, _) | (SLOT_FOOTER_VERSION, Some(_))) {
+        return Err(Error::FileVersion { path: path.into(), version });
+    }
     Ok((codec::decode(&footer).map_err(|_| corrupt())?, version == SLOT_FOOTER_VERSION))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_cut_short_is_corrupt_and_one_of_another_version_is_named() {
+        let (file, mut whole) = (tempfile::NamedTempFile::new().unwrap(), vec![0; 200]);
+        write_footer(&mut whole, 200, &7_u64).unwrap();
+        let failure = |bytes: &[u8]| {
+            fs::write(&file, bytes).unwrap();
+            read_footer::<u64>(file.as_file(), file.path()).unwrap_err()
+        };
+        for length in 0..whole.len() {
+            assert!(matches!(failure(&whole[..length]), Error::Corrupt(_)), "{length} bytes");
+        }
+        *whole.last_mut().unwrap() = 9;
+        assert!(
+            failure(&whole)
+                .to_string()
+                .starts_with(&format!("{} has format version 9", file.path().display()))
+        );
+    }
 }

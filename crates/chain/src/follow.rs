@@ -8,10 +8,7 @@ use flotilla_protocol::{ChainRoots, ChainSet, Event, MAX_CHAINS, RecordHash, Rec
 use flotilla_workers::Workers;
 use std::{
     convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -45,6 +42,7 @@ pub async fn follow<T>(
     ledger: Ledger,
     keeper: &Keeper,
     caught_up: watch::Sender<bool>,
+    applied: watch::Sender<Slot>,
     publisher: Publisher,
     pause: impl Future<Output = Result<T>>,
 ) -> Result<(Ledger, T)> {
@@ -52,7 +50,8 @@ pub async fn follow<T>(
         return pause.await.map(|reason| (ledger, reason));
     }
     let (steps, queue) = mpsc::channel(QUEUED_STEPS);
-    let (workers, applied) = (ledger.workers.clone(), Arc::new(AtomicU64::new(ledger.final_slot())));
+    let workers = ledger.workers.clone();
+    applied.send_replace(ledger.final_slot());
     let feed = Feed {
         log: &keeper.log,
         records: RecordReader::new(keeper.log.clone()),
@@ -76,7 +75,7 @@ pub async fn follow<T>(
 fn take_steps(
     mut ledger: Ledger,
     mut queue: mpsc::Receiver<Step>,
-    applied: &AtomicU64,
+    applied: &watch::Sender<Slot>,
     caught_up: &watch::Sender<bool>,
     publisher: &Publisher,
 ) -> Result<Ledger> {
@@ -94,7 +93,7 @@ fn take_steps(
             }
             Step::Apply(header, shares) => {
                 ledger.apply_shares(&header, shares)?;
-                applied.store(header.slot(), Relaxed);
+                applied.send_replace(header.slot());
                 publisher.send_modify(|_| {});
                 metrics::gauge!("flotilla_chain_sealed_slot").set(header.slot() as f64);
                 metrics::histogram!("flotilla_chain_apply_seconds").record(started.elapsed());
@@ -126,7 +125,7 @@ struct Feed<'a> {
     workers: Arc<Workers>,
     steps: mpsc::Sender<Step>,
     /// The last slot that the ledger applied.
-    applied: Arc<AtomicU64>,
+    applied: watch::Sender<Slot>,
     /// The ledger's, once it has taken the steps sent so far.
     final_slot: Slot,
     /// Whether events now come as they happen.
@@ -163,7 +162,7 @@ impl Feed<'_> {
         header: &RecordHeader,
         follower: &mut Follower,
     ) -> Result<Option<Event>, LogError> {
-        let is_late = !self.is_live || self.applied.load(Relaxed) + 1 < header.slot();
+        let is_late = !self.is_live || *self.applied.borrow() + 1 < header.slot();
         self.workers.begin(header.slot(), header.bytes(ChainSet::first(MAX_CHAINS)), is_late);
         let turn = self.intake.turn(header);
         if is_late || turn.is_zero() {

@@ -3,7 +3,7 @@
 //! The blocks give its summaries, the witnesses its roots, and the parent most of the rest. What is left has few likely
 //! values, and the record's hash, which is beside the witnesses, tells the right ones.
 //!
-//! It also reads the mark with which release 0.3.0 refused a store.
+//! It also reads the marks with which releases 0.3.0 and 0.4.0 refused a store.
 
 use crate::{
     files::{self, StoreDir},
@@ -17,9 +17,8 @@ use flotilla_trie::{combine, verify};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fs::File};
 
-/// The search covers a pause this long after the parent,
-const PAUSE_SECONDS: usize = 24 * 3600;
-/// this many reorgs at the slot, or more if the pause was short,
+const DAY_SECONDS: usize = 24 * 3600;
+/// The search covers this many reorgs at the slot, or more if the pause before it was short,
 const REORGS: u64 = 3;
 const REORGS_IN_SHORT_PAUSE: u64 = 64;
 const SHORT_PAUSE_SECONDS: usize = 600;
@@ -44,8 +43,9 @@ pub fn describe(chain: Chain, part: &EncodedPart) -> Option<(u32, PartInfo)> {
     Some((outline.frame, PartInfo { chain, hash: part.hash(), bytes: part.0.len() as u32, totals }))
 }
 
-/// From what several nodes have of one record. `None` unless it follows `parent`, has every block, and is found.
-pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[&Unheaded]) -> Option<SlotInfo> {
+/// From what several nodes have of one record. `None` unless it follows `parent`, has every block, and is found
+/// within so many `days` of it.
+pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[&Unheaded], days: u16) -> Option<SlotInfo> {
     let may_follow = pieces.iter().all(|piece| piece.parent.is_none_or(|known| known == parent.hash()));
     // Later rules have a salt, which cannot be guessed.
     let record = pieces.first().filter(|_| may_follow && parent.env.rules < Rules::V3)?.record;
@@ -64,7 +64,7 @@ pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[&Unheaded]) -> O
         }
         header.blocks.push(summary);
     }
-    let header = variants(params, &header).find(|header| header.hash() == record)?;
+    let header = variants(params, &header, days).find(|header| header.hash() == record)?;
     let roots = blocks.iter().map(|&(chain, parts)| roots_of(chain, header.slot(), parts, pieces));
     let roots: Option<_> = roots.collect();
     let is_final = roots.is_some() && pieces.iter().any(|piece| piece.is_final);
@@ -72,10 +72,15 @@ pub fn rehead(params: &Params, parent: &RecordHeader, pieces: &[&Unheaded]) -> O
 }
 
 /// The likeliest first.
-fn variants<'a>(params: &Params, least: &'a RecordHeader) -> impl Iterator<Item = RecordHeader> + 'a {
+fn variants<'a>(
+    params: &Params,
+    least: &'a RecordHeader,
+    days: u16,
+) -> impl Iterator<Item = RecordHeader> + 'a {
     let SlotEnv { timestamp, branch, rules, .. } = least.env;
     // A network's time starts at zero.
-    let times = std::iter::once(timestamp).chain((timestamp.max(params.timestamp)..).take(PAUSE_SECONDS));
+    let times = std::iter::once(timestamp)
+        .chain((timestamp.max(params.timestamp)..).take(usize::from(days) * DAY_SECONDS));
     let envs = times.enumerate().flat_map(move |(pause, timestamp)| {
         let reorgs = if pause <= SHORT_PAUSE_SECONDS { REORGS_IN_SHORT_PAUSE } else { REORGS };
         let on = move |branch| SlotEnv { timestamp, branch, ..least.env.clone() };
@@ -102,10 +107,11 @@ fn roots_of(chain: Chain, slot: Slot, parts: &[EncodedPart], pieces: &[&Unheaded
     Some(ChainRoots { before: combine(&before), after: combine(&shards), shards })
 }
 
-/// Whether release 0.3.0 saw the database cut an older journal.
+/// Whether release 0.3.0 or 0.4.0 saw the database cut an older journal.
 pub fn has_cut_journal(store: &StoreDir) -> bool {
     let path = store.path().join("prunings");
-    File::open(&path).is_ok_and(|file| matches!(files::read_footer(&file, &path), Ok(u64::MAX)))
+    store.path().join("journal-cut").exists()
+        || File::open(&path).is_ok_and(|file| matches!(files::read_footer(&file, &path), Ok(u64::MAX)))
 }
 
 #[cfg(test)]
@@ -123,20 +129,20 @@ mod tests {
         }
     }
 
-    fn is_searched(pause: u64, reorgs: u64) -> bool {
+    fn is_searched(pause: u64, reorgs: u64, days: u16) -> bool {
         let params = Params { rules: Rules::V2, timestamp: 0, chains: 1, ..Params::default() };
         let least = RecordHeader::genesis(&params);
-        variants(&params, &least).any(|header| (header.env.timestamp, header.env.branch) == (pause, reorgs))
+        variants(&params, &least, days)
+            .any(|header| (header.env.timestamp, header.env.branch) == (pause, reorgs))
     }
 
     #[test]
     fn a_header_is_found_after_many_reorgs_at_its_slot() {
-        assert!(is_searched(3, 4) && is_searched(300, 50));
+        assert!(is_searched(3, 4, 1) && is_searched(300, 50, 1));
     }
 
     #[test]
-    #[should_panic(expected = "N328:")]
-    fn known_n328_a_header_is_found_after_a_stop_of_two_days() {
-        assert!(is_searched(48 * 3600, 0), "N328: the search ends before that");
+    fn a_header_is_found_after_as_long_a_stop_as_the_operator_names() {
+        assert!(is_searched(48 * 3600, 0, 3));
     }
 }

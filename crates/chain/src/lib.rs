@@ -174,10 +174,10 @@ async fn work(keeper: Keeper, disk: Progress, publisher: follow::Publisher) -> R
     })
     .await?;
     keeper.learn_placement().await;
-    let (caught_up, progress) = watch::channel(false);
+    let ((caught_up, progress), (applied, sealed)) = (watch::channel(false), watch::channel(0));
     tokio::select! {
-        stopped = serve(ledger, &keeper, publisher, caught_up) => stopped,
-        never = readiness::report(&keeper.node, &keeper.log, keeper.placements.clone(), keeper.published.clone(), progress) => match never {},
+        stopped = serve(ledger, &keeper, publisher, caught_up, applied) => stopped,
+        never = readiness::report(&keeper.node, &keeper.log, keeper.placements.clone(), keeper.published.clone(), progress, sealed) => match never {},
     }
 }
 
@@ -187,6 +187,7 @@ async fn serve(
     keeper: &Keeper,
     publisher: follow::Publisher,
     caught_up: watch::Sender<bool>,
+    applied: watch::Sender<flotilla_protocol::Slot>,
 ) -> Result<()> {
     loop {
         tracing::info!(
@@ -198,7 +199,7 @@ async fn serve(
         follow::publish(&publisher, &ledger);
         let (caught_up, change) = (caught_up.clone(), keeper.next_change());
         let (mut paused, change) =
-            follow::follow(ledger, keeper, caught_up, publisher.clone(), change).await?;
+            follow::follow(ledger, keeper, caught_up, applied.clone(), publisher.clone(), change).await?;
         ledger = match change {
             Change::Hold(shards) => in_thread(move || paused.hold(shards).map(|()| paused)).await?,
             Change::Join(joiner) => {

@@ -7,7 +7,7 @@ use flotilla_net::{
     control::CallBack,
     health::{Condition, shared_interval},
 };
-use flotilla_protocol::{Placement, cluster::Role};
+use flotilla_protocol::{Placement, Slot, cluster::Role};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
@@ -29,12 +29,13 @@ pub async fn report(
     placements: watch::Receiver<Arc<Placement>>,
     published: Published,
     caught_up: watch::Receiver<bool>,
+    applied: watch::Receiver<Slot>,
 ) -> Infallible {
     _ = timeout(REBUILD_WAIT, index_is_proved(&published)).await;
     let [shards, lag, callable] = node.ready.require(["shards", "lag", "callable"]);
     tokio::select! {
         biased;
-        never = watch_lag(&lag, log, &published, caught_up.clone()) => never,
+        never = watch_lag(&lag, log, &published, caught_up.clone(), &applied) => never,
         never = watch_shards(&shards, node, placements, published.clone(), caught_up) => never,
         never = watch_callers(&callable, node, log) => never,
     }
@@ -46,9 +47,13 @@ async fn watch_lag(
     log: &LogClient,
     published: &Published,
     mut caught_up: watch::Receiver<bool>,
+    applied: &watch::Receiver<Slot>,
 ) -> Infallible {
-    let reach = |Status { finalized, .. }| {
-        let has_reached = move |it: &Arc<Stored>| it.shards.is_empty() || it.slot >= finalized;
+    let reach = |Status { finalized, sealed, .. }| {
+        // The newest may be waiting for its turn. Each that is applied wakes those who wait for the store.
+        let has_reached = move |it: &Arc<Stored>| {
+            it.shards.is_empty() || it.slot >= finalized && *applied.borrow() + 1 >= sealed
+        };
         let mut stores = published.clone();
         async move { drop(stores.wait_for(|it| it.as_ref().is_some_and(has_reached)).await) }
     };

@@ -130,29 +130,27 @@ impl Snapshot {
     }
 }
 
-/// Takes a snapshot if replaying from the last would cost more than reading the state `patience` times. So snapshots
-/// add about as much to the archive as the records do, and a restore's time depends on the state.
-pub async fn take_if_due(
-    log: &LogClient,
-    stored: Arc<Stored>,
-    shard: Shard,
-    index_slots: u64,
-    patience: u64,
-) -> Result<(), Failure> {
+/// Whether replaying from the last snapshot would cost more than reading the state `patience` times. So
+/// snapshots add about as much to the archive as the records do, and a restore's time depends on the state.
+pub async fn is_due(log: &LogClient, stored: &Stored, shard: Shard, index_slots: u64, patience: u64) -> bool {
     let (slot, index) = (stored.slot, stored.history.manifest(shard).within(shard));
     let (mut since, mut entries) = (0, 0);
     if let Ok(Some(name)) = newest(log, shard, &[]).await
         && let Ok(last) = Snapshot::read(log, shard, &name).await
+        // Nothing can start from a snapshot without the records that follow its index.
+        && log.is_moved_off(last.index.through.max(1)).await != Ok(true)
     {
         (since, entries) = (last.slot, last.index.entries());
     }
     let size = stored.size_of(shard);
     let cost = index.entries().saturating_sub(entries) * ENTRY_COST
         + slot.saturating_sub(since) * EMPTY_COST / index_slots;
-    if cost < size.bytes.max(EMPTY_COST) * patience {
-        return Ok(());
-    }
+    cost >= size.bytes.max(EMPTY_COST) * patience
+}
 
+pub async fn take(log: &LogClient, stored: Arc<Stored>, shard: Shard) -> Result<(), Failure> {
+    let (slot, size, index) =
+        (stored.slot, stored.size_of(shard), stored.history.manifest(shard).within(shard));
     let slices = Grid { shard, levels: (size.bytes / SLICE_BYTES).max(1).ilog2() as u8 };
     let write = |number| {
         let stored = stored.clone();

@@ -3,7 +3,7 @@
 use crate::{HISTORY_ADDRESS, Params, SlotEnv, TX_GAS_CAP};
 use alloy_primitives::{Address, B256, U256};
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
+use std::{fmt, ops::RangeInclusive};
 
 /// Any transaction fits in a slot.
 pub const SLOT_GAS_LIMITS: RangeInclusive<u64> = TX_GAS_CAP..=1 << 50;
@@ -62,6 +62,18 @@ impl Settings {
         let [version, base_fee, slot_gas_limit, flags] = U256::from_be_bytes(numbers.0).into_limbs();
         let fee_recipient = (flags & 2 != 0).then(|| Address::from_word(recipient));
         Self { version, base_fee, fee_recipient, slot_gas_limit, paused: flags & 1 != 0 }
+    }
+}
+
+impl fmt::Display for Settings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { base_fee, fee_recipient, slot_gas_limit, paused, .. } = self;
+        let fate = fee_recipient.map_or("burned".into(), |recipient| format!("paid to {recipient}"));
+        write!(f, "base fee    {base_fee} wei, {fate}\ngas limit   {slot_gas_limit} a slot")?;
+        if *paused {
+            f.write_str("\npaused      new transactions are refused until `flotilla resume`")?;
+        }
+        Ok(())
     }
 }
 

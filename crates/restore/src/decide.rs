@@ -20,6 +20,8 @@ pub struct Consent {
     pub replace_log: bool,
     /// The bridge may have paid for this record, so nothing allows giving it up.
     pub checkpoint: Option<Point>,
+    /// How far after its parent the time of a slot is sought, if release 0.2.0 or an earlier one stored it.
+    pub longest_stop_days: u16,
 }
 
 pub struct Snapshot {

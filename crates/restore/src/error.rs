@@ -25,6 +25,17 @@ pub enum Error {
         "cannot read the archived record of slot {0}, which may be needed. Run this again once it can be read: {1}"
     )]
     Unreadable(Slot, String),
+    #[error(
+        "the disks have different seals of slot {0}, and nothing shows which the log kept. Move aside the data of the \
+         nodes that were cut off"
+    )]
+    TwoSeals(Slot),
+    #[error(
+        "the data of {} has {gained} unfinal transactions that the last restore lacked, and lacks {lost} that it kept. \
+         To keep all, put back each log.before-restore-N that it set aside. To give up the {gained}, add --force",
+        .nodes.join(", ")
+    )]
+    FoundLate { nodes: Vec<String>, gained: usize, lost: usize },
     #[error("{0}, and no disk has all of it. Put back a copy, or move it away to make it a gap")]
     Damaged(ArchiveError),
     #[error(transparent)]

@@ -13,6 +13,7 @@ mod owed;
 mod plan;
 mod remains;
 mod round;
+mod sequel;
 mod survey;
 #[cfg(test)]
 mod tests;

@@ -4,12 +4,18 @@
 //! which may have had more in it.
 
 use crate::remains::Remains;
+use alloy_primitives::Bytes;
 use flotilla_log::{
     ledger::{FrameRef, Ledger},
     server::offline::holders,
 };
-use flotilla_protocol::{Branch, FrameHash, RecordHeader, RedoSource, Reorg, Slot, cluster::Cluster};
-use std::sync::Arc;
+use flotilla_protocol::{
+    Branch, EncodedPart, Frame, RecordHeader, RedoSource, Reorg, SignedEntry, Slot, cluster::Cluster,
+};
+use std::{fmt, sync::Arc};
+
+/// Competing transactions are part of the ledger, and so of each of its snapshots until the next reorg.
+const COMPETING_BYTES: usize = 8 << 20;
 
 /// A voter's ledger as it stopped.
 pub struct LastLedger {
@@ -33,7 +39,7 @@ impl LastLedger {
         let log = owing.iter().max_by_key(|(it, _)| (it.branch(), it.last))?.0.log;
         let (_, (reorg, frames)) =
             owing.into_iter().filter(|(it, _)| it.log == log).max_by_key(|(it, _)| it.last)?;
-        Some(Owed { reorg, frames })
+        Some(Owed { reorg, frames, gap: None })
     }
 }
 
@@ -41,6 +47,7 @@ impl LastLedger {
 pub struct Owed {
     pub reorg: Reorg,
     pub frames: Vec<FrameRef>,
+    pub gap: Option<Gap>,
 }
 
 impl Owed {
@@ -56,16 +63,46 @@ impl Owed {
         self.reorg.open.branch > last.env.branch + 1 && self.reorg.dropped.first() != Some(&next.hash())
     }
 
-    fn retain(&mut self, is_kept: impl Fn(&FrameHash) -> bool) {
-        self.frames.retain(|frame| is_kept(&frame.hash));
-        let is_lost =
-            |source: &RedoSource| matches!(source, RedoSource::Abandoned { frame, .. } if !is_kept(frame));
-        Arc::make_mut(&mut self.reorg.redo).sources.retain(|source| !is_lost(source));
+    /// The signed bytes of all that it redoes from these frames.
+    pub fn transactions(&self, remains: &Remains) -> impl Iterator<Item = Bytes> {
+        self.reorg.redo.sources.iter().flat_map(|source| match source {
+            RedoSource::Competing(raw) => vec![raw.clone()],
+            source => abandoned(source, remains).into_iter().map(|entry| entry.raw).collect(),
+        })
+    }
+
+    /// A revoked transaction that cannot run uses up its nonce and all before it. After a gap, the reason may be a lost
+    /// one that is yet to be sent again. So those that follow only compete: they run if they can, and else use nothing.
+    fn close_gaps(&mut self, remains: &Remains) {
+        let (sources, mut bytes) = (&mut Arc::make_mut(&mut self.reorg.redo).sources, 0);
+        for source in std::mem::take(sources) {
+            match (&source, &mut self.gap) {
+                (RedoSource::Abandoned { frame, count, .. }, gap) if !remains.frames.contains_key(frame) => {
+                    if *count > 0 {
+                        gap.get_or_insert_default().lost += count;
+                    }
+                }
+                (RedoSource::Abandoned { .. }, Some(gap)) => {
+                    for SignedEntry { raw, gas_used, .. } in abandoned(&source, remains) {
+                        bytes += raw.len();
+                        // A failed entry must never run.
+                        if gas_used == 0 || bytes > COMPETING_BYTES {
+                            gap.lost += 1;
+                        } else {
+                            gap.competing += 1;
+                            sources.push(RedoSource::Competing(raw));
+                        }
+                    }
+                }
+                _ => sources.push(source),
+            }
+        }
     }
 
     /// Drops what `remains` has no frame for, and gives the frames of the rest.
     pub fn limit_to(&mut self, cluster: &Cluster, mut remains: Remains) -> Remains {
-        self.retain(|hash| remains.frames.contains_key(hash));
+        self.close_gaps(&remains);
+        self.frames.retain(|frame| remains.frames.contains_key(&frame.hash));
         for (index, FrameRef { holders: ids, .. }) in self.frames.iter_mut().enumerate() {
             *ids = holders(cluster, index);
         }
@@ -73,4 +110,35 @@ impl Owed {
             self.frames.iter().filter_map(|frame| remains.frames.remove_entry(&frame.hash)).collect();
         Remains { frames, ..Remains::default() }
     }
+}
+
+/// What the loss of some frames does to a redo, in transactions.
+#[derive(Default)]
+pub struct Gap {
+    lost: u64,
+    competing: u64,
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { lost, competing } = self;
+        write!(
+            f,
+            "{lost} unfinal transactions cannot be redone. Of the {competing} that followed the first, those that \
+             cannot run without them are void too"
+        )
+    }
+}
+
+/// In the published order. What cannot be decoded cannot be redone either.
+pub fn signed_entries(frame: &Frame) -> Vec<SignedEntry> {
+    let parts = frame.body.iter().flat_map(EncodedPart::decode_signed);
+    let mut entries = Vec::from_iter(parts.flat_map(|part| part.transactions));
+    entries.sort_by_key(|entry| entry.rank);
+    entries
+}
+
+fn abandoned(source: &RedoSource, remains: &Remains) -> Vec<SignedEntry> {
+    let RedoSource::Abandoned { frame, skip, count } = source else { return Vec::new() };
+    signed_entries(&remains.frames[frame]).into_iter().skip(*skip as usize).take(*count as usize).collect()
 }

@@ -2,12 +2,12 @@
 
 use crate::{
     decide::{Choice, Consent, missing_before},
-    disk::{Disk, newest_final},
+    disk::Disk,
     error::{Cause, Error, Result},
     holdings::{Holdings, Mark},
-    owed::LastLedger,
     remains::{Framed, Remains},
-    round::{PIECES, Round},
+    round::{Inventory, PIECES, Round},
+    sequel::{Fork, Sequel, ledgers_of},
     survey::Survey,
     tree::{Path, Point},
 };
@@ -17,7 +17,7 @@ use flotilla_log::{
     ledger::{FinalBranches, History, HistoryId, Ledger},
     server::offline::{ARCHIVED_REVOCATIONS, NewVoter, restored_ledger},
 };
-use flotilla_protocol::{RecordHeader, Slot, SlotInfo, Split, cluster::Cluster, codec};
+use flotilla_protocol::{Settings, Slot, SlotInfo, Split, cluster::Cluster, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,7 +69,18 @@ impl Plan {
                 (marks.find_map(|mark| mark.history).unwrap_or_default(), None)
             }
             None => {
-                let (ledger, pieces, redone) = new_log(cluster, round, &survey, &choice).await?;
+                let newest = round.archive.info(end).await?;
+                assert_eq!(newest.header.hash(), choice.end.hash, "the archive has the kept history alone");
+                let fork = Fork { cluster, survey: &survey, choice: &choice, newest: &newest.header };
+                let sequel = fork.sequel(consent).await?;
+                report.extend(sequel.loss.iter().map(|loss| format!("LOST: {loss}\n")));
+                report
+                    .extend(sequel.owed.iter().filter_map(|owed| Some(format!("{}\n", owed.gap.as_ref()?))));
+                let (ledger, pieces, redone) = new_log(cluster, &survey, &choice, newest, sequel).await?;
+                report += &format!(
+                    "it starts with these settings:\n{}\n",
+                    cluster.params.settings(ledger.settings())
+                );
                 report += &summary(&path, choice.bases.needed_from, &ledger, redone);
                 (ledger.history(), Some(NewLog { ledger: ledger.encode(), pieces }))
             }
@@ -91,15 +102,25 @@ impl Plan {
 
     /// Whether these disks have nothing that the decision did not weigh, and the operator asks for no other.
     pub fn is_for(&self, disks: &[Disk], consent: Consent) -> bool {
-        let is_weighed = |disk: &Disk| {
-            self.gathered.get(&disk.node.name) == Some(&digest(&disk.holdings))
-                || disk.holdings.is_blank()
-                || self.is_applied(disk)
-        };
+        let is_weighed = |disk: &Disk| self.weighed(&disk.node.name, &disk.holdings) || self.is_applied(disk);
         let is_as_asked = self.log.is_some() || !consent.force && !consent.replace_log;
         is_as_asked
             && [None, self.named, self.mark.base].contains(&consent.to)
             && disks.iter().all(is_weighed)
+    }
+
+    fn weighed(&self, node: &str, holdings: &Holdings) -> bool {
+        self.gathered.get(node) == Some(&digest(holdings)) || holdings.is_blank()
+    }
+
+    /// Whether the node has something that the decision neither weighed nor wrote.
+    pub fn missed(&self, node: &str, inventory: &Inventory) -> bool {
+        !self.weighed(node, &inventory.holdings) && inventory.ledger.as_ref() != self.ledger()
+    }
+
+    /// The one that it writes, encoded.
+    pub fn ledger(&self) -> Option<&Vec<u8>> {
+        self.log.as_ref().map(|log| &log.ledger)
     }
 
     /// Whether its history has this record. The plan must stand, so that the archive holds that history alone.
@@ -155,41 +176,21 @@ impl Plan {
 /// The restored ledger, the names of its frames in the archive, and how many transactions it redoes.
 async fn new_log(
     cluster: &Cluster,
-    round: &Round<'_>,
     survey: &Survey<'_>,
     choice: &Choice,
+    newest: SlotInfo,
+    Sequel { parent, ledgers, sealed, owed, frames, .. }: Sequel,
 ) -> Result<(Ledger, Vec<(Slot, String)>, u64)> {
-    let (path, newest) = (survey.evidence.tree.path(choice.end), round.archive.info(choice.end.slot).await?);
-    assert_eq!(newest.header.hash(), choice.end.hash, "the archive has the kept history alone");
-    let marks = Vec::from_iter(survey.evidence.marks().filter(|mark| mark.fits(&path)));
-    let parent = marks
-        .iter()
-        .filter_map(|mark| mark.history)
-        .max_by_key(|it| (it.branch, it.fork))
-        .unwrap_or_default();
-    let ledgers = ledgers_of(round, &path, &parent)?;
-    // What follows a lost final record is given up with it.
-    let unfinal = match choice.end == choice.tip {
-        true => sealed_after(cluster, survey, &newest.header, &marks, &ledgers).await?,
-        false => Vec::new(),
-    };
-    let last = unfinal.last().map_or(&newest, |framed| &framed.listing.info).header.clone();
-
+    let (round, path) = (survey.round, survey.evidence.tree.path(choice.end));
+    let last = sealed.last().map_or(&newest, |framed| &framed.listing.info).header.clone();
     let (mut listings, mut pieces) = (Vec::new(), Vec::new());
-    for Framed { listing, remains } in unfinal {
+    for Framed { listing, remains } in sealed {
         let slot = listing.info.header.slot();
         pieces.push((slot, round.archive.leave(PIECES, slot, &remains).await?));
         listings.push(listing);
     }
-    let mut owed = LastLedger::owed_after(&ledgers, &last);
-    if let Some(owed) = &mut owed {
-        let mut remains = Remains::default();
-        for slot in BTreeSet::from_iter(owed.slots()) {
-            remains.merge(survey.remains(slot).await?);
-        }
-        for (slot, frames) in owed.limit_to(cluster, remains).into_slots() {
-            pieces.push((slot, round.archive.leave(PIECES, slot, &frames).await?));
-        }
+    for (slot, frames) in frames.into_slots() {
+        pieces.push((slot, round.archive.leave(PIECES, slot, &frames).await?));
     }
     let redone = owed.as_ref().map_or(0, |owed| owed.reorg.redo.transactions());
     let owed = owed.filter(|_| redone > 0).map(|owed| (owed.reorg, owed.frames));
@@ -204,8 +205,24 @@ async fn new_log(
     ledger.set_final_branches(branches_of(&path));
     let pauses = path.pauses(cluster.params.slot_ms, times.into_iter().chain([ledger.latest_timestamp()]));
     ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger), pauses.into_iter());
-    ledger.keep_settings_of(ledgers.iter().map(|last| &last.ledger));
+    ledger.keep_settings(newest_settings(survey, choice.tip).await?);
     Ok((ledger, pieces, redone))
+}
+
+/// The operator's last in the history of `tip`, though the slots that had them may be given up.
+async fn newest_settings(survey: &Survey<'_>, tip: Point) -> Result<Option<Settings>> {
+    let path = survey.evidence.tree.path(tip);
+    let mut known = Vec::from_iter(path.spans().map(|span| span.header.as_ref()?.settings));
+    known.extend(ledgers_of(survey, &path)?.iter().map(|last| last.ledger.settings()));
+    let (mut slot, mut parents) = (tip.slot, vec![tip.hash]);
+    while !parents.is_empty() {
+        slot += 1;
+        let mut sealed = survey.remains(slot).await?.headers;
+        sealed.retain(|info| parents.contains(&info.header.env.parent));
+        known.extend(sealed.iter().map(|info| info.header.env.settings));
+        parents = sealed.iter().map(|info| info.header.hash()).collect();
+    }
+    Ok(known.into_iter().flatten().max())
 }
 
 /// A key stays revoked whichever history is kept. A list that the log would have refused is left out.
@@ -213,7 +230,7 @@ async fn keep_revocations(round: &Round<'_>, ledger: &mut Ledger) -> Result<()> 
     for (_, name) in round.archive.left(ARCHIVED_REVOCATIONS).await? {
         _ = ledger.revoke(&round.archive.take(ARCHIVED_REVOCATIONS, &name).await?);
     }
-    let planned = round.last_plans.iter().filter_map(|plan| Some(&plan.log.as_ref()?.ledger));
+    let planned = round.last_plans.iter().filter_map(Plan::ledger);
     for earlier in round.inventories.values().filter_map(|it| it.ledger.as_ref()).chain(planned) {
         _ = ledger.revoke(Ledger::decode(earlier)?.revocations());
     }
@@ -227,54 +244,6 @@ fn branches_of(path: &Path) -> FinalBranches {
         branches.note(span.last.slot, header.branch);
     }
     branches
-}
-
-/// The voters' ledgers, and the one that the last restore wrote, that are of the path and not from before `history`.
-fn ledgers_of(round: &Round, path: &Path, history: &History) -> Result<Vec<LastLedger>> {
-    let of_voters =
-        round.inventories.values().filter_map(|it| Some((it.ledger.as_ref()?, it.holdings.log.as_ref()?)));
-    let of_voters = of_voters.map(|(ledger, log)| (ledger, log.id, log.last));
-    let planned = round.last_plans.iter().filter(|plan| plan.mark.base == Some(path.tip));
-    let planned = planned.filter_map(|plan| Some((&plan.log.as_ref()?.ledger, u64::MAX, (0, 0))));
-    let mut ledgers = Vec::new();
-    for (ledger, log, last) in of_voters.chain(planned) {
-        let it = LastLedger { ledger: Ledger::decode(ledger)?, log, last };
-        if it.branch() >= history.branch && Mark::of(it.ledger.history(), newest_final(&it.ledger)).fits(path)
-        {
-            ledgers.push(it);
-        }
-    }
-    Ok(ledgers)
-}
-
-/// The whole records that follow the newest final one, and that no reorg or restore dropped. Verifiers judge them again.
-async fn sealed_after(
-    cluster: &Cluster,
-    survey: &Survey<'_>,
-    newest: &RecordHeader,
-    marks: &[&Mark],
-    ledgers: &[LastLedger],
-) -> Result<Vec<Framed>> {
-    let (mut sealed, mut headers) = (Vec::new(), vec![newest.clone()]);
-    for slot in (newest.slot() + 1..).take(cluster.params.max_unfinal_slots as usize) {
-        let (remains, parent) = (survey.remains(slot).await?, headers[sealed.len()].hash());
-        let candidates = remains.headers.iter().map(|info| &info.header).filter(|header| {
-            header.env.parent == parent && marks.iter().all(|mark| mark.allows(slot, header.env.branch))
-        });
-        let framed = candidates.max_by_key(|header| header.env.branch).and_then(|header| {
-            let info = SlotInfo { header: header.clone(), roots: None, is_final: false };
-            Framed::new(cluster, info, remains.record(header)?)
-        });
-        let Some(framed) = framed else { break };
-        headers.push(RecordHeader::clone(&framed.listing.info.header));
-        sealed.push(framed);
-    }
-    let is_dropped = |pair: &[RecordHeader]| {
-        LastLedger::owed_after(ledgers, &pair[0])
-            .is_some_and(|owed| owed.gives_up(&pair[1], &headers[sealed.len()]))
-    };
-    sealed.truncate(headers.windows(2).position(is_dropped).unwrap_or(sealed.len()));
-    Ok(sealed)
 }
 
 /// When chains were split into the config's shards, oldest first.

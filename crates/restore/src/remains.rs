@@ -63,6 +63,7 @@ impl Remains {
         &self,
         params: &Params,
         parents: impl Iterator<Item = &'a Arc<RecordHeader>> + Clone,
+        longest_stop_days: u16,
     ) -> Vec<SlotInfo> {
         let mut by_record = BTreeMap::<_, Vec<_>>::new();
         self.unheaded.iter().for_each(|piece| by_record.entry(piece.record).or_default().push(piece));
@@ -70,7 +71,10 @@ impl Remains {
             let is_final = pieces.iter().any(|piece| piece.is_final);
             let is_known =
                 self.headers.iter().any(|it| it.header.hash() == record && it.is_final >= is_final);
-            parents.clone().filter(|_| !is_known).find_map(|parent| rehead(params, parent, &pieces))
+            parents
+                .clone()
+                .filter(|_| !is_known)
+                .find_map(|parent| rehead(params, parent, &pieces, longest_stop_days))
         };
         by_record.into_iter().filter_map(make).collect()
     }

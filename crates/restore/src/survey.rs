@@ -12,7 +12,7 @@ use flotilla_archive::{ArchiveError, Finding};
 use flotilla_chain::{
     check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
 };
-use flotilla_protocol::{Branch, RecordHeader, Shard, Slot, SlotInfo, cluster::Cluster};
+use flotilla_protocol::{Branch, RecordHash, RecordHeader, Shard, Slot, SlotInfo, cluster::Cluster};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use indicatif::ProgressBar;
 use std::{
@@ -23,7 +23,7 @@ use std::{
 const HEADERS_AT_ONCE: usize = 32;
 
 pub struct Survey<'a> {
-    round: &'a Round<'a>,
+    pub round: &'a Round<'a>,
     pub evidence: Evidence,
     /// The highest of any record, of any history.
     pub highest_branch: Branch,
@@ -68,7 +68,7 @@ impl<'a> Survey<'a> {
         let bar = ProgressBar::new(slots.len() as u64);
         while let Some((slot, headers)) = archived.next().await {
             let mut known = survey.add_archived(slot, headers);
-            known.extend(survey.add_gathered(cluster, slot, &parents).await?);
+            known.extend(survey.add_gathered(cluster, slot, &parents, consent.longest_stop_days).await?);
             for (shard, name, from) in snapshots.remove(&slot).unwrap_or_default() {
                 if let Some(info) =
                     known.iter().find(|it| it.is_final && snapshot_belongs_to(&name, &it.header))
@@ -102,7 +102,7 @@ impl<'a> Survey<'a> {
                 }
                 Err(error) => match error.finding() {
                     Finding::Absent | Finding::Damaged => {}
-                    Finding::Unknown => _ = self.unreadable.insert((slot, index), error),
+                    Finding::Unknown | Finding::BadSector => _ = self.unreadable.insert((slot, index), error),
                 },
             }
         }
@@ -115,9 +115,14 @@ impl<'a> Survey<'a> {
         cluster: &Cluster,
         slot: Slot,
         parents: &[Arc<RecordHeader>],
+        longest_stop_days: u16,
     ) -> Result<Vec<SlotInfo>> {
         let mut remains = self.remains(slot).await?;
-        let made = remains.rehead(&cluster.params, parents.iter().filter(|parent| parent.slot() + 1 == slot));
+        let made = remains.rehead(
+            &cluster.params,
+            parents.iter().filter(|parent| parent.slot() + 1 == slot),
+            longest_stop_days,
+        );
         if !made.is_empty() {
             remains.headers.extend(made.iter().cloned());
             self.reheaded.insert(slot, made);
@@ -154,6 +159,17 @@ impl<'a> Survey<'a> {
             }
         }
         Ok(remains)
+    }
+
+    /// The records of a slot that nodes other than voters have.
+    pub async fn announced(&self, slot: Slot) -> Result<BTreeSet<RecordHash>> {
+        let (others, mut records) =
+            (self.round.inventories.values().filter(|it| it.ledger.is_none()), BTreeSet::new());
+        for name in others.filter_map(|it| it.pieces.get(&slot)) {
+            let piece: Remains = self.round.archive.take(PIECES, name).await?;
+            records.extend(piece.headers.iter().map(|info| info.header.hash()));
+        }
+        Ok(records)
     }
 
     /// Decides, having read all of each snapshot and record that the choice depends on. It writes nothing.
@@ -208,7 +224,7 @@ impl<'a> Survey<'a> {
         let Some(error) = failures.into_iter().min_by_key(ArchiveError::finding) else { return Ok(()) };
         Err(match error.finding() {
             Finding::Absent | Finding::Damaged => Error::Damaged(error),
-            Finding::Unknown => Error::Unreadable(slot, error.to_string()),
+            Finding::Unknown | Finding::BadSector => Error::Unreadable(slot, error.to_string()),
         })
     }
 

@@ -11,7 +11,8 @@ use flotilla_protocol::{Branch, Chain, Params, RecordHeader, Shard, Slot, SlotIn
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-const PLAIN: Consent = Consent { to: None, force: false, replace_log: false, checkpoint: None };
+const PLAIN: Consent =
+    Consent { to: None, force: false, replace_log: false, checkpoint: None, longest_stop_days: 1 };
 const FORCE: Consent = Consent { force: true, ..PLAIN };
 const LAST: Slot = 700;
 

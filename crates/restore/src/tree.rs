@@ -5,7 +5,7 @@
 
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    BLOCK_HASH_WINDOW, Branch, Chain, Params, RecordHash, RecordHeader, Slot, SlotEnv, SlotInfo,
+    BLOCK_HASH_WINDOW, Branch, Chain, Params, RecordHash, RecordHeader, Settings, Slot, SlotEnv, SlotInfo,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -73,6 +73,7 @@ impl Sources {
 pub struct Outline {
     pub branch: Branch,
     pub timestamp: u64,
+    pub settings: Option<Settings>,
     /// For each chain, if the roots are known.
     pub shard_bits: Option<Vec<u8>>,
     block: B256,
@@ -145,7 +146,13 @@ impl Tree {
             roots.as_ref().map(|all| all.iter().map(|it| it.shards.len().max(1).ilog2() as u8).collect());
         span.began = env.timestamp;
         let block = header.evm_hash(FIRST_CHAIN);
-        span.header = Some(Outline { branch: env.branch, timestamp: env.timestamp, shard_bits, block });
+        span.header = Some(Outline {
+            branch: env.branch,
+            timestamp: env.timestamp,
+            settings: env.settings,
+            shard_bits,
+            block,
+        });
         let Some(slot) = env.slot.checked_sub(1) else { return };
         let parent = Point { slot, hash: env.parent };
         let is_loose = matches!(self.add_point(parent, false), Span { header: None, parent: None, .. });

@@ -161,7 +161,7 @@ test("outside test networks, a genesis may have only the coin that its portal ba
   /** @param {number} balance on each chain */
   function plan(balance, chains = 2) {
     writeFileSync(alloc, JSON.stringify({ [address]: { balance } }));
-    return flotilla("plan", machines, "--dir", dir, "--chains", chains, "--alloc", alloc, "--bridge");
+    return flotilla("plan", machines, "--dir", dir, "--chains", chains, "--alloc", alloc, "--bridge", "--no-archive");
   }
   await assert.rejects(plan(501), /add up to 1002 wei, but the portal backs only 1000/);
   await assert.rejects(plan(1, 3), /deployed for --chains 2/);

@@ -8,7 +8,7 @@ use crate::ArchiveError;
 use bytes::Bytes;
 use object_store::{PutPayload, path::Path};
 use rustix::{
-    fs::{AtFlags, Dir, FileType, Mode, OFlags, linkat, mkdirat, openat, renameat, statat, unlinkat},
+    fs::{AtFlags, Dir, FileType, Mode, OFlags, fsync, linkat, mkdirat, openat, renameat, statat, unlinkat},
     io::Errno,
 };
 use std::{
@@ -61,11 +61,26 @@ impl Directory {
         self.run(path, |root, path| Ok(open(root, path)?.metadata()?.len())).await
     }
 
+    /// A mount that is lost gives the same error as a bad sector, but then the second try fails to read the id.
     pub async fn read(&self, path: &Path, range: Range<u64>) -> Result<Bytes, ArchiveError> {
+        for _ in 0..2 {
+            if let Some(bytes) = self.try_read(path, range.clone()).await? {
+                return Ok(bytes);
+            }
+        }
+        Err(ArchiveError::BadSector(self.root.join(path.as_ref()).display().to_string()))
+    }
+
+    /// `None` if the disk, or the file system's checksum, fails.
+    async fn try_read(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, ArchiveError> {
         // The allocator keeps pages of each size for each thread, and there are dozens of blocking threads.
         let length = Some(range.end - range.start).filter(|length| *length <= MOST_RESERVED);
         let buffer = Vec::with_capacity(length.unwrap_or(0) as usize);
-        self.run(path, |root, path| read(root, path, range, buffer)).await
+        self.run(path, |root, path| match read(root, path, range, buffer) {
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG)) => Ok(None),
+            outcome => outcome.map(Some),
+        })
+        .await
     }
 
     pub async fn write(
@@ -170,6 +185,7 @@ fn write(folder: &File, path: &str, bytes: &PutPayload, existing: Existing) -> i
     let name = || match existing {
         Existing::Keep => linkat(folder, &staged, folder, path, AtFlags::empty()),
         Existing::Replace => renameat(folder, &staged, folder, path),
+        Existing::Displace => link_aside(folder, path).and_then(|()| renameat(folder, &staged, folder, path)),
     };
     let named = written.and_then(|()| match name() {
         Ok(()) => folder.sync_all(),
@@ -180,7 +196,15 @@ fn write(folder: &File, path: &str, bytes: &PutPayload, existing: Existing) -> i
     named
 }
 
-/// Gives each name in a folder, and whether that is a folder. Files that are being written are left out.
+fn link_aside(folder: &File, name: &str) -> Result<(), Errno> {
+    let aside = format!("{name}#unreadable-{}", statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)?.st_ino);
+    match linkat(folder, name, folder, aside, AtFlags::empty()) {
+        Ok(()) | Err(Errno::EXIST) => fsync(folder),
+        failure => failure,
+    }
+}
+
+/// Gives each name in a folder, and whether that is a folder. Files that are being written or displaced are left out.
 fn visit(root: &File, folder: &str, take: &mut dyn FnMut(&str, bool)) -> io::Result<()> {
     let Some(folder) = unless_absent(open(root, folder))? else { return Ok(()) };
     for entry in Dir::read_from(&folder)? {

@@ -8,7 +8,9 @@ use crate::{ArchiveError, BULK_TIMEOUT, Location, S3Keys, location::Place};
 use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
+use flotilla_protocol::codec;
 use object_store::{ObjectStore, PutPayload, path::Path};
+use serde::de::DeserializeOwned;
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 pub const ID_OBJECT: &str = "id";
@@ -50,6 +52,8 @@ fn id_in(object: &[u8]) -> String {
 pub enum Existing {
     Keep,
     Replace,
+    /// For one that cannot be read, and so cannot be copied first. It stays as `<name>#unreadable-<inode>`.
+    Displace,
 }
 
 /// The names directly in a folder.
@@ -93,6 +97,10 @@ impl Store {
         Self { name: store.to_string(), kind: Kind::Bucket(Bucket::in_process(store, root)) }
     }
 
+    pub fn is_directory(&self) -> bool {
+        matches!(self.kind, Kind::Directory(_))
+    }
+
     /// Stores this id unless there is one, and gives the one that is stored.
     pub async fn init(&self, id: String) -> Result<String, ArchiveError> {
         call!(self, CALL_TIMEOUT, init(id))
@@ -121,6 +129,12 @@ impl Store {
 
     pub async fn read_whole(&self, path: &Path) -> Result<Bytes, ArchiveError> {
         self.read(path, 0..self.size(path).await?).await
+    }
+
+    /// For bytes that have passed a checksum, so a failure is no damage.
+    pub fn decode_whole<T: DeserializeOwned>(&self, path: &Path, bytes: &[u8]) -> Result<T, ArchiveError> {
+        let object = || format!("{path} in {}", self.name);
+        codec::decode(bytes).map_err(|cause| ArchiveError::OtherFormat { object: object(), cause })
     }
 
     /// On success the object exists, durably. Readers see all of the old one or all of the new.

@@ -68,3 +68,19 @@ fn one_archive_does_not_pass_for_two() {
     let urls = [dir.path(), &link].map(|path| init_directory(path).unwrap());
     assert!(matches!(Archive::open(&urls, None, &params()), Err(ArchiveError::SameArchive(..))));
 }
+
+#[tokio::test]
+async fn a_record_in_a_later_format_is_named_and_never_overwritten() {
+    let ((both, [dir, _other]), (info, record)) = (pair(), record(vec![1]));
+    both.write(info.clone(), record.clone()).await.unwrap();
+    let path = dir.path().join(format!("{:x}/000000000001.record", info.header.env.parent));
+    let mut later = std::fs::read(&path).unwrap();
+    later[8] += 1;
+    let length = u32::from_le_bytes(*later.first_chunk().unwrap()) as usize;
+    let checksum = crc32fast::hash(&later[8..][..length]);
+    later[4..8].copy_from_slice(&checksum.to_le_bytes());
+    std::fs::write(&path, &later).unwrap();
+    let refusal = both.replace(info, record).await.unwrap_err().to_string();
+    assert!(refusal.contains("000000000001.record") && refusal.contains("format version 2"), "{refusal}");
+    assert_eq!(std::fs::read(path).unwrap(), later);
+}

@@ -14,7 +14,7 @@ use flotilla_protocol::{
     rpc::shard::{Location, ShardError, Sighting, Sought},
 };
 use flotilla_view::{SizedCache, sized_cache};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use std::{fs::File, ops::Range, os::unix::fs::FileExt, sync::Arc, time::Duration};
 use tokio::{
@@ -109,19 +109,24 @@ impl Finder {
             let bytes = self.read(&chunk, page.bytes.clone(), |bytes| page.is(bytes), latest_start).await?;
             Ok::<_, ShardError>((series, page.find(&bytes, key).ok_or_else(|| damaged(&chunk))?))
         };
-        for (series, locations) in try_join_all(elsewhere.into_iter().map(find)).await? {
-            found[series as usize].extend(locations);
+        let mut doubt = (!is_whole)
+            .then(|| ShardError::Failed("its transaction index is being rebuilt from the records".into()));
+        for outcome in join_all(elsewhere.into_iter().map(find)).await {
+            match outcome {
+                Ok((series, locations)) => found[series as usize].extend(locations),
+                Err(failure) => doubt = Some(failure),
+            }
         }
-        let [entries, drops] = found;
-        if !is_whole && (sought.drops_only || entries.is_empty()) {
-            return Err(ShardError::Failed("its transaction index is being rebuilt from the records".into()));
+        let ([entries, drops], is_unproved) = (found, doubt.is_some());
+        if let Some(doubt) = doubt.filter(|_| sought.drops_only || entries.is_empty()) {
+            return Err(doubt);
         }
         let first_drop = drops.iter().min_by_key(|drop| (drop.slot, drop.frame));
         let counted = drops.iter().filter(|drop| drop.slot <= sought.through).count();
         Ok(Sighting {
             location: entries.first().or(first_drop).copied(),
             drops: counted.try_into().unwrap_or(u16::MAX),
-            is_unproved: !is_whole,
+            is_unproved,
         })
     }
 

@@ -232,9 +232,16 @@ impl Recent {
 
     /// Whether some of a shard's slots after the `archived` ones must be stored again.
     pub fn needs_rebuild(&self, shard: Shard, archived: Slot) -> bool {
+        self.slots_to_rebuild(shard, archived) > 0
+    }
+
+    pub fn slots_to_rebuild(&self, shard: Shard, archived: Slot) -> u64 {
         let state = self.state.lock();
-        let mut tallies = buckets(shard).map(|bucket| state.tallies.get(bucket));
-        tallies.any(|tally| !tally.follows(archived) || tally.through < state.head)
+        let left = |tally: Tally| match tally.follows(archived) {
+            true => state.head.saturating_sub(tally.through),
+            false => state.head.saturating_sub(archived).max(1),
+        };
+        buckets(shard).map(|bucket| left(state.tallies.get(bucket))).max().unwrap_or(0)
     }
 
     /// Starts such a shard's useless tallies again. Gives the last slot that all have counted, and the head's.

@@ -46,7 +46,7 @@ async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
     let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
     let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), CHAIN);
-    let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 };
+    let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300, damaged: [].into() };
 
     let (mut model, mut hashes) = (BTreeMap::<B256, Sighting>::new(), Vec::new());
     for slot in 1..=20 {
@@ -98,7 +98,10 @@ async fn whichever_row_is_lost_no_answer_is_wrong_and_no_run_lacks_it() {
     let (open, finder) =
         (|| History::open(&dir, Budget::new(1, 1)).unwrap(), Finder::new(log.clone(), 1 << 20));
     let extend = async |history: &History, through| {
-        Archiver { log: &log, history, dir: &dir, chunk_rows: 300 }.extend(WHOLE, through).await.unwrap()
+        Archiver { log: &log, history, dir: &dir, chunk_rows: 300, damaged: [].into() }
+            .extend(WHOLE, through)
+            .await
+            .unwrap()
     };
     // Four share each bucket.
     let hashes = Vec::from_iter((0..16).map(|number| B256::right_padding_from(&[number / 4, number])));
@@ -243,8 +246,10 @@ async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
     let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
     let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), CHAIN);
-    let (archiver, shard) =
-        (Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 }, Shard::of_block(chain, 0, 0));
+    let (archiver, shard) = (
+        Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300, damaged: [].into() },
+        Shard::of_block(chain, 0, 0),
+    );
     for slot in 1..=4 {
         store(&history, slot, &[B256::repeat_byte(slot as u8)], &[]);
         history.set_manifest(shard, archiver.extend(shard, slot).await.unwrap().unwrap()).unwrap();

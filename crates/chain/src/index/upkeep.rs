@@ -16,7 +16,7 @@ use bytes::Bytes;
 use flotilla_log::{LogClient, LogError};
 use flotilla_protocol::{Shard, Slot};
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{BTreeSet, HashSet, VecDeque},
     fs,
 };
 
@@ -31,6 +31,8 @@ pub struct Archiver<'a> {
     pub dir: &'a StoreDir,
     /// Tests lower it from [`CHUNK_ROWS`](super::CHUNK_ROWS).
     pub chunk_rows: usize,
+    /// The shards that are known to have lost a chunk. Their newer runs are merged without the run that has it.
+    pub damaged: BTreeSet<Shard>,
 }
 
 /// A run that is being written.
@@ -94,12 +96,38 @@ impl Archiver<'_> {
             let series = draft.series;
             runs.push(self.finish(draft).await?);
             runs.retain(|run| run.rows() > 0);
-            if let Some(first) = first_to_merge(&Vec::from_iter(runs.iter().map(Run::rows))) {
-                let merged = self.merge(shard, series, runs.split_off(first)).await?;
-                runs.push(merged);
+            let mut settled = 0;
+            while let Some(skipped) = first_to_merge(&Vec::from_iter(runs[settled..].iter().map(Run::rows))) {
+                let first = settled + skipped;
+                match self.merge(shard, series, runs[first..].into()).await {
+                    Err(Failure::LostChunk(chunk)) if self.may_be_lost(shard, &chunk) => settled = first + 1,
+                    merged => {
+                        runs.splice(first.., [merged?]);
+                        break;
+                    }
+                }
             }
         }
         Ok(manifest)
+    }
+
+    fn may_be_lost(&self, shard: Shard, chunk: &Chunk) -> bool {
+        self.damaged.contains(&shard) && self.history.manifest(shard).has(chunk)
+    }
+
+    /// Gives the archive those of a shard's chunks that it lacks and this disk has, as after it was replaced.
+    pub async fn restock(&self, shard: Shard) -> Result<(), Failure> {
+        for &chunk in Vec::from_iter(self.history.manifest(shard).within(shard).chunks()) {
+            let (name, is_whole) = (chunk.object(), |bytes: &[u8]| chunk.has_directory(bytes));
+            match self.log.get_object(&name, Some(chunk.directory()), is_whole).await {
+                Err(LogError::ObjectLost(_)) => match self.read(chunk).await {
+                    Err(Failure::LostChunk(_)) if self.may_be_lost(shard, &chunk) => {}
+                    read => self.log.put_object(&name, read?.0).await?,
+                },
+                found => drop(found?),
+            }
+        }
+        Ok(())
     }
 
     /// Holds one chunk of each run at a time.
@@ -213,7 +241,9 @@ impl Archiver<'_> {
             Ok(Vec::from_iter(wanted.into_iter().filter(|chunk| !dir.chunk(chunk.id).exists())))
         });
         for chunk in absent.await? {
-            self.keep(chunk, self.read(chunk).await?.0).await?;
+            if !self.damaged.iter().any(|&shard| self.may_be_lost(shard, &chunk)) {
+                self.keep(chunk, self.read(chunk).await?.0).await?;
+            }
         }
         Ok(())
     }

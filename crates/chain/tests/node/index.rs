@@ -288,3 +288,29 @@ async fn a_file_of_another_slots_blocks_is_never_served() {
     assert!(!matches!(peer.call(&Parts::of(CHAINS[0].0, 1, Some(1)), PATIENCE).await, Ok(Ok(_))));
     assert!(matches!(rig.failure("whole").await, Error::Corrupt(_)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshots_and_lookups_of_new_transactions_go_on_though_the_old_index_is_lost_for_good() {
+    let mut rig = Rig::with(None, Some(4)).await;
+    rig.advance(6).await;
+    rig.restore_log().await;
+    rig.start("whole", GENESIS).await;
+    rig.stop_once_indexed().await;
+    move_off(&rig, 1);
+    for folder in [rig.archived().join("shards/index"), rig.store("whole").join("index")] {
+        fs::read_dir(folder).unwrap().for_each(|chunk| fs::remove_file(chunk.unwrap().path()).unwrap());
+    }
+    fs::remove_dir_all(rig.archived().join("shards/snapshots")).unwrap();
+    rig.start("whole", Filled(0)).await;
+    // By the fifth, the lost run is due to be merged.
+    let shard = all_shards()[0];
+    rig.advance_until("it has taken snapshots", async |rig| rig.snapshots(shard).len() > 4).await;
+
+    let last = rig.wait_for_final("whole").await;
+    let locate = async |slot| {
+        let part = &rig.model.at(slot).frames[0][0];
+        rig.ask("whole", Locate(vec![Sought::new(part.chain, part.entries[0].context.hash, last)])).await
+    };
+    assert!(locate(1).await.is_err(), "a lost transaction was called unknown");
+    assert_eq!(locate(last).await.unwrap()[0].location.unwrap().slot, last);
+}

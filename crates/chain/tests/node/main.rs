@@ -420,3 +420,23 @@ async fn a_store_of_another_history_answers_nothing_and_stops_the_node() {
         assert!(matches!(rig.failure("whole").await, Error::OtherHistory(found) if found == expected));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_applies_nothing_is_not_ready_though_finality_stands_still() {
+    let mut rig = Rig::started(&["whole"], 2).await;
+    rig.expect_witnesses("whole", 2).await;
+    // Opening a pipe waits for its other end, as a disk that hangs would.
+    let pipe = rig.store("whole").join("records/draft");
+    while !std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success() {}
+    for _ in 0..3 {
+        rig.seal_with(|part| part).await;
+    }
+    let doubts = async {
+        while !rig.running["whole"].1.reason().is_some_and(|reason| reason.contains("fallen behind")) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let outcome = tokio::time::timeout(PATIENCE / 2, doubts).await;
+    std::mem::forget(fs::File::options().read(true).write(true).open(pipe));
+    outcome.expect("it stayed ready");
+}

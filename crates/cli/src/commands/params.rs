@@ -3,7 +3,6 @@
 use crate::{cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result};
 use flotilla_log::Change;
-use flotilla_protocol::Settings;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -39,7 +38,7 @@ pub async fn set_paused(dir: ClusterDir, paused: bool) -> Result<()> {
 async fn change(dir: ClusterDir, changes: Vec<Change>) -> Result<()> {
     let log = Operator::open(&dir)?.log();
     let settings = log.change_settings(&changes).await.context("cannot change the settings")?;
-    print(&settings);
+    println!("{}", settings);
     match timeout(SEAL_WAIT, log.slot_with(settings)).await {
         Ok(Ok(slot)) => println!("this holds in slot {slot} and after"),
         _ => {
@@ -47,13 +46,4 @@ async fn change(dir: ClusterDir, changes: Vec<Change>) -> Result<()> {
         }
     }
     Ok(())
-}
-
-pub fn print(Settings { base_fee, fee_recipient, slot_gas_limit, paused, .. }: &Settings) {
-    let fate = fee_recipient.map_or("burned".into(), |recipient| format!("paid to {recipient}"));
-    println!("base fee    {base_fee} wei, {fate}");
-    println!("gas limit   {slot_gas_limit} a slot");
-    if *paused {
-        println!("paused      new transactions are refused until `flotilla resume`");
-    }
 }

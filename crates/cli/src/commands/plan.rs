@@ -23,6 +23,9 @@ pub struct Args {
     /// Where final records go: an s3:// or file:// URL that every log node can reach. Give two, and each is mended from the other. Outside test networks, a lone directory needs ?redundant=true
     #[arg(long, value_name = "URL")]
     archive: Vec<String>,
+    /// Make a real network with no archive. Its old records are then lost with the log's disks
+    #[arg(long, conflicts_with_all = ["archive", "add"])]
+    no_archive: bool,
     /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two
     #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding"])]
     add: bool,
@@ -36,7 +39,7 @@ pub struct Args {
 }
 
 pub async fn run(
-    Args { machines, dir, port, archive, add, full_gateways, sharding, origin }: Args,
+    Args { machines, dir, port, archive, no_archive, add, full_gateways, sharding, origin }: Args,
 ) -> Result<()> {
     let mut machines = machines.as_deref().map(layout::read_machines).transpose()?.unwrap_or_default();
     if add {
@@ -77,6 +80,10 @@ pub async fn run(
         layout::choose_sending_gateways(&mut nodes, 0, full_gateways.into());
         layout::check_voters_apart(&nodes)?;
         check_zones(&nodes)?;
+        ensure!(
+            !archive.is_empty() || no_archive || blueprint.is_test_network(),
+            "with no archive, old records are lost with the log's disks; give an --archive, or accept that with --no-archive"
+        );
         let mut urls = Vec::new();
         archives::add(&mut urls, &archive, blueprint.is_test_network())?;
         archives::identify_reachable(&mut urls).await?;

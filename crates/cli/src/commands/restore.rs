@@ -37,9 +37,14 @@ pub struct Args {
     /// The same, and give up final slots that cannot be brought back. It never chooses between histories
     #[arg(long)]
     force: bool,
+    /// Chain nodes of release 0.2.0 and before kept no slot's time, so it is searched for, this many days on from its parent's
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    longest_stop_days: u16,
 }
 
-pub async fn run(Args { step, dir, name, data_dir, without, to, replace_log, force }: Args) -> Result<()> {
+pub async fn run(
+    Args { step, dir, name, data_dir, without, to, replace_log, force, longest_stop_days }: Args,
+) -> Result<()> {
     let cluster = dir.cluster()?;
     let named = |name: &String| {
         let node = storing_nodes(&cluster).find(|node| node.name == *name);
@@ -81,7 +86,7 @@ pub async fn run(Args { step, dir, name, data_dir, without, to, replace_log, for
     }
     let checkpoint = bridged::last_checkpoint(&dir)
         .context("no node's data was changed: cannot read the bridge's last checkpoint")?;
-    let consent = Consent { to, force, replace_log, checkpoint };
+    let consent = Consent { to, force, replace_log, checkpoint, longest_stop_days };
     let report =
         flotilla_restore::restore(&cluster, &archive, disks, &without, consent).await.map_err(explain)?;
     if archiving != cluster {

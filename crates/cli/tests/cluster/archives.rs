@@ -18,15 +18,16 @@ fn id_in(path: impl AsRef<Path>) -> String {
 }
 
 #[test]
-fn a_real_network_is_not_planned_with_one_plain_directory() {
+fn a_real_network_is_not_planned_with_no_archive_or_one_plain_directory() {
     let plan = Plan::new();
     let [first, second, third, link] = ["first", "second", "third", "link"].map(|name| plan.path(name));
     [&first, &second, &third].iter().for_each(|path| fs::create_dir(path).unwrap());
     std::os::unix::fs::symlink(&first, &link).unwrap();
     let with = |code, paths: &[&Path]| {
         let flags = paths.iter().flat_map(|path| ["--archive".into(), url(path)]);
-        exits(code, plan.first(&["--chains", "1"]).args(flags))
+        exits(code, plan.first_with_only(&["--chains", "1"]).args(flags))
     };
+    assert!(with(1, &[]).contains("--no-archive") && !plan.path("net").exists());
     assert!(with(1, &[&first]).contains("?redundant=true"));
     assert!(with(1, &[&first, &first]).contains("are one archive"));
     assert!(with(1, &[&first, &link]).contains("are one archive"));
@@ -95,4 +96,31 @@ fn a_second_archive_is_added_later_and_then_refills_the_firsts_replacement() {
     until("the first is filled again", || has_first_record(&first).then_some(()));
     until("no fault is left", || (cluster.status()["archive_faults"] == json!({})).then_some(()));
     exits(0, &mut cluster.command(&["check", "--records-only"]));
+}
+
+#[test]
+fn no_scrub_pass_counts_while_an_archive_is_away_or_lacks_an_object() {
+    let mut cluster = Cluster::up(&SMALL);
+    trade_and_archive(&cluster, 0);
+    assert!(cluster.stop());
+    let [first, second, away] = ["archive", "second", "away"].map(|name| cluster.dir.path().join(name));
+    let network =
+        first.read_dir().unwrap().flatten().find(|entry| entry.path().is_dir()).unwrap().file_name();
+    let objects = |archive: &Path| archive.join(&network).join("shards/state");
+    fs::create_dir_all(objects(&first)).and_then(|()| fs::create_dir(&second)).unwrap();
+    // They take several times as long as the records.
+    (0..200).for_each(|name| fs::write(objects(&first).join(name.to_string()), "leaves").unwrap());
+    exits(0, &mut cluster.command(&["plan", "--add", "--archive", &url(&second)]));
+    cluster.resume(&[]);
+    let voter = cluster.node("log-0");
+    let count = |what| until("it answers", || voter.metric(&format!("flotilla_log_archive_{what}_total")));
+    until("a pass counts", || (count("scrub_passes") > 0.0).then_some(()));
+    assert!(objects(&second).read_dir().unwrap().count() >= 200);
+
+    let failures = count("failures");
+    fs::rename(&second, &away).unwrap();
+    until("it notices", || (count("failures") > failures + 1.0).then_some(()));
+    let passes = count("scrub_passes");
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    assert_eq!(count("scrub_passes"), passes);
 }

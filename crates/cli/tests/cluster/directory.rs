@@ -55,6 +55,12 @@ impl Plan {
     }
 
     pub fn first(&self, flags: &[&str]) -> Command {
+        let mut plan = self.first_with_only(flags);
+        plan.args((!flags.contains(&"--archive")).then_some("--no-archive"));
+        plan
+    }
+
+    pub fn first_with_only(&self, flags: &[&str]) -> Command {
         self.command(&[11, 12, 13], "'log', 'verifier', 'chain', 'builder', 'gateway'", flags)
     }
 

@@ -220,6 +220,11 @@ impl Node {
         Command::new(&self.command[0]).args(&self.command[1..]).stderr(Stdio::null()).spawn().unwrap()
     }
 
+    pub fn metric(&self, name: &str) -> Option<f64> {
+        let all = ureq::get(&self.metrics).call().ok()?.body_mut().read_to_string().ok()?;
+        all.lines().find_map(|line| line.strip_prefix(name)?.rsplit_once(' ')?.1.parse().ok())
+    }
+
     pub fn is_running(&self) -> bool {
         rustix::process::test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok()
     }

@@ -120,7 +120,10 @@ fn plan_says_whether_the_cluster_survives_the_loss_of_a_zone() {
         };
         let machines = dir.path().join("machines.toml");
         fs::write(&machines, String::from_iter(zones.iter().enumerate().map(machine))).unwrap();
-        exits(code, flotilla(&["plan"]).arg(&machines).arg("--dir").arg(dir.path().join("net")))
+        exits(
+            code,
+            flotilla(&["plan", "--no-archive"]).arg(&machines).arg("--dir").arg(dir.path().join("net")),
+        )
     };
     assert!(plan(0, &["a", "a", "b", "b", "c", "c"]).contains("survives the loss of any one zone"));
     let printed = plan(0, &["a", "a", "a", "b", "b", "b"]);
@@ -208,20 +211,10 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
         let data = dir.join("data").join(node.name);
         fs::remove_dir_all(if node.role == "log" { data.join("log") } else { data }).unwrap();
     }
-    // Known issue N610: slots are archived side by side, so a stop can leave a gap among the last.
-    let force = has_gap(&dir.join("archive")).then_some("--force");
-    exits(0, cluster.command(&["restore"]).args(force));
+    exits(0, &mut cluster.command(&["restore"]));
     cluster.resume(&[]);
     stolen.iter().for_each(await_refusal);
     await_slots(&cluster, 1);
-}
-
-fn has_gap(archive: &std::path::Path) -> bool {
-    let folders = archive.read_dir().unwrap().filter_map(|entry| entry.unwrap().path().read_dir().ok());
-    let names = folders.flatten().map(|file| file.unwrap().file_name());
-    let slots: Vec<usize> =
-        names.filter_map(|name| name.to_str()?.strip_suffix(".record")?.parse().ok()).collect();
-    slots.len() < *slots.iter().max().expect("an archived record")
 }
 
 #[test]

@@ -37,9 +37,9 @@ impl Ledger {
             || self.recovery.settings().any(|redone| redone == settings)
     }
 
-    /// For a restored ledger: the newest settings that its slots or the `earlier` ledgers have.
-    pub fn keep_settings_of<'a>(&mut self, earlier: impl Iterator<Item = &'a Self>) {
-        let known = earlier.filter_map(Self::settings).chain(self.tip.env().settings);
+    /// For a restored ledger: the newest of these and its slots' own.
+    pub fn keep_settings(&mut self, earlier: Option<Settings>) {
+        let known = earlier.into_iter().chain(self.tip.env().settings);
         self.settings = known.chain(self.recovery.settings()).max().into_iter().collect();
     }
 }

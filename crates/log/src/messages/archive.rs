@@ -33,6 +33,11 @@ pub enum Source {
 pub struct CheckArchived(pub Slot, pub RecordHash);
 request!(CheckArchived, "log.check_archived", Result<(), StoreError>);
 
+/// Answered once the node has found it in every directory. From rules 5.
+#[derive(Serialize, Deserialize)]
+pub struct CheckToken(pub flotilla_archive::Token);
+request!(CheckToken, "log.check_token", Result<(), StoreError>);
+
 /// False only if every archive answers, and none has an object for this slot, whole or not.
 #[derive(Serialize, Deserialize)]
 pub struct HasRecord(pub Slot);

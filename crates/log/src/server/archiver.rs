@@ -1,7 +1,8 @@
-//! Takes one final record to the archive.
+//! Takes final records to the archive. Each is written only after the one before, so no stop leaves a gap.
 //!
 //! The writer's word is not enough: a store may lose a write, and a machine may have its own copy of a directory. So a
-//! record counts as archived only once another machine has read all of it back from every archive.
+//! record counts as archived only once another machine has read all of it back from every archive, and has found the
+//! writer's [`Token`] there.
 
 use super::{
     Archive, ArchiveError,
@@ -10,16 +11,20 @@ use super::{
 use crate::{
     LogClient, LogError,
     ledger::Command,
-    messages::{CheckArchived, Duties},
+    messages::{CheckArchived, CheckToken, Duties},
 };
-use flotilla_archive::BULK_TIMEOUT;
+use flotilla_archive::{BULK_TIMEOUT, Token};
 use flotilla_net::Node;
-use flotilla_protocol::{RecordHeader, Slot};
-use std::time::Duration;
+use flotilla_protocol::{RecordHeader, Rules, Slot};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 /// A write or a check may take this long, a second more for each [`CHECK_RATE`] bytes, and as long as the record has waited.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_RATE: u64 = 5 << 20;
+/// Records are read back while the next are written.
+const CHECKS_AT_ONCE: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
@@ -42,23 +47,52 @@ pub(super) struct Archiver<'a> {
 }
 
 impl Archiver<'_> {
-    pub async fn archive(&self, slot: Slot, duties: &Duties) -> Result<(), Failure> {
+    /// `slots` are the oldest that are not archived. Adds to `done` those that now are, up to the first that fails.
+    pub async fn archive(
+        &self,
+        slots: Vec<Slot>,
+        duties: &Duties,
+        done: &mut Vec<Slot>,
+    ) -> Result<(), (Slot, Failure)> {
+        let token = &Token::new(&self.node.spec.name);
+        stream::iter(slots)
+            .then(|slot| self.write(slot, token, duties).map_err(move |failure| (slot, failure)))
+            .map_ok(|header| async move {
+                let slot = header.slot();
+                self.commit(&header, token, duties).await.map(|()| slot).map_err(|failure| (slot, failure))
+            })
+            .try_buffered(CHECKS_AT_ONCE)
+            .map_ok(|slot| done.push(slot))
+            .boxed()
+            .try_collect()
+            .await
+    }
+
+    async fn write(&self, slot: Slot, token: &Token, duties: &Duties) -> Result<Arc<RecordHeader>, Failure> {
         let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
         let header = info.header.clone();
         let record = self.log.read_record(slot, header.hash(), self.node.cluster.params.all_chains()).await?;
-        let prove = || {
-            let all = std::slice::from_ref(self.archive);
-            let proof = ownership::prove(self.node, self.log, all, self.archive, duties.archived);
-            tokio::time::timeout(self.patience(&header, duties), proof)
+        self.prove(&header, duties).await?;
+        let write = async {
+            self.archive.write(info, record).await?;
+            self.archive.leave_token(token).await
         };
-        prove().await.or(Err(ArchiveError::Silent))??;
-        let write = tokio::time::timeout(self.patience(&header, duties), self.archive.write(info, record));
-        write.await.or(Err(ArchiveError::Silent))??;
-        self.confirm(&header, duties).await?;
+        timeout(self.patience(&header, duties), write).await.or(Err(ArchiveError::Silent))??;
+        Ok(header)
+    }
+
+    async fn commit(&self, header: &RecordHeader, token: &Token, duties: &Duties) -> Result<(), Failure> {
+        self.confirm(header, token, duties).await?;
         // If the mount was swapped meanwhile, this record must not make the other archive pass for the log's.
-        prove().await.or(Err(ArchiveError::Silent))??;
-        self.log.propose(Command::Archived(slot)).await?;
+        self.prove(header, duties).await?;
+        self.log.propose(Command::Archived(header.slot())).await?;
         Ok(())
+    }
+
+    async fn prove(&self, header: &RecordHeader, duties: &Duties) -> Result<(), Failure> {
+        let all = std::slice::from_ref(self.archive);
+        let proof = ownership::prove(self.node, self.log, all, self.archive, duties.archived);
+        Ok(timeout(self.patience(header, duties), proof).await.or(Err(ArchiveError::Silent))??)
     }
 
     /// Each try gets longer than the last, so a slow archive is not taken for a silent one for ever.
@@ -70,13 +104,17 @@ impl Archiver<'_> {
             + Duration::from_millis(waited).min(BULK_TIMEOUT)
     }
 
-    async fn confirm(&self, header: &RecordHeader, duties: &Duties) -> Result<(), Failure> {
+    async fn confirm(&self, header: &RecordHeader, token: &Token, duties: &Duties) -> Result<(), Failure> {
         let timeout = self.patience(header, duties);
         let stores = self.log.0.stores.all();
         let mut refusals = Vec::new();
         for store in readers(duties).filter_map(|id| stores.get(id)) {
-            let request = CheckArchived(header.slot(), header.hash());
-            let cause = match store.peer.call(&request, timeout).await {
+            let mut answer = store.peer.call(&CheckArchived(header.slot(), header.hash()), timeout).await;
+            // Earlier releases cannot look for one.
+            if matches!(answer, Ok(Ok(()))) && header.env.rules >= Rules::V5 {
+                answer = store.peer.call(&CheckToken(token.clone()), timeout).await;
+            }
+            let cause = match answer {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(error)) => error.to_string(),
                 Err(error) => error.to_string(),

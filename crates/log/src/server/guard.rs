@@ -386,13 +386,6 @@ impl<'a> Guard<'a> {
                 Err(error) => {
                     warn(&error);
                     tell(Err(error.to_string()));
-                    // A damaged record shows no history, and stays until the log writes it again.
-                    if error.is_loss()
-                        && reach.is_trusted
-                        && let Ok(ends) = ends_of(archive, reach.archived).await
-                    {
-                        self.accept_if_own(archive, ends).await?;
-                    }
                 }
             }
             sleep(SLOW_RETRY_PAUSE).await;
@@ -449,8 +442,11 @@ async fn probe(
         archive.check_unshared().await?;
     }
     for (&slot, &hash) in &reach.records {
-        if archive.hash_of(slot).await?.is_some_and(|archived| archived != hash) {
-            return Err(ArchiveError::OtherRecord(slot));
+        match archive.hash_of(slot).await {
+            Ok(Some(archived)) if archived != hash => return Err(ArchiveError::OtherRecord(slot)),
+            // Only a log that serves mends a record, so its neighbours must speak for it.
+            Err(error) if !error.needs_mending() => return Err(error),
+            _ => {}
         }
     }
     // An archive that another history has written may end before any of those slots.

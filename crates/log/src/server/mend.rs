@@ -65,8 +65,8 @@ impl Mender {
                     Ok(_) => lacking.push(copy),
                     Err(_) => failure = Some(Failure::OtherHistory),
                 },
-                Err(error) if error.is_loss() => lacking.push(copy),
-                Err(error) => return Err(error.into()),
+                Err(error) if error.needs_mending() => lacking.push(copy),
+                Err(error) => failure = Some(error.into()),
             }
         }
         if !lacking.is_empty() {

@@ -10,6 +10,7 @@ use super::{
     mend::header_on_chain_nodes,
 };
 use crate::{LogClient, LogError};
+use flotilla_archive::Finding;
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::{RecordHeader, Rules, Slot};
 use std::sync::Arc;
@@ -62,24 +63,23 @@ pub(super) async fn ends_of(archive: &Archive, archived: Slot) -> Result<Vec<Hea
     Ok(ends)
 }
 
-/// The newest record up to `archived` that an archive has undamaged.
+/// The newest record up to `archived` that an archive has undamaged. One whose disk gives none is not empty.
 async fn newest_in(archive: &Archive, archived: Slot) -> Result<Option<Header>, ArchiveError> {
-    let read = async |slot| match archive.info(slot).await {
-        Err(error) if error.is_loss() => Ok(None),
-        found => found.map(|info| Some(info.header)),
-    };
-    if archived == 0 {
-        return Ok(None);
-    }
-    if let Some(header) = read(archived).await? {
-        return Ok(Some(header));
-    }
-    for &slot in archive.slots().await?.range(..archived).rev() {
-        if let Some(header) = read(slot).await? {
-            return Ok(Some(header));
+    let (mut slots, mut unreadable) = (Vec::from_iter((archived > 0).then_some(archived)), None);
+    while let Some(slot) = slots.pop() {
+        match archive.info(slot).await {
+            Ok(info) => return Ok(Some(info.header)),
+            Err(error) => match error.finding() {
+                Finding::Unknown => return Err(error),
+                Finding::BadSector => unreadable = Some(error),
+                Finding::Damaged | Finding::Absent => {}
+            },
+        }
+        if slot == archived {
+            slots.extend(archive.slots().await?.range(..archived));
         }
     }
-    Ok(None)
+    unreadable.map_or(Ok(None), Err)
 }
 
 /// Where the headers between the log and an archive's end may be.

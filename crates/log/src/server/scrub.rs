@@ -10,6 +10,7 @@ use super::{
     mend::{Mender, Outcome},
     routes::Shelves,
 };
+use crate::Status;
 use flotilla_archive::ObjectScrub;
 use flotilla_protocol::{Slot, SlotInfo, codec};
 use futures::{
@@ -56,22 +57,26 @@ pub(super) async fn run(
         objects: ObjectScrub::default(),
         budgets: [Budget(next_round); 2],
         suspects: Suspects::default(),
+        coverage: Coverage::default(),
     };
     loop {
         sleep_until(next_round).await;
         next_round = Instant::now() + ROUND;
         if !shelves.votes.load(Relaxed) {
             // Only a voter's ledger can tell which records are the log's.
-            scrub.suspects = Suspects::default();
+            (scrub.suspects, scrub.objects, scrub.coverage) = Default::default();
         } else if shelves.may_write_archive.load(Relaxed)
             && let Ok(status) = scrub.mender.log.status().await
-            && !scrub.round(status.archived).await
+            && !scrub.round(&status).await
         {
             next_round = Instant::now() + FAILURE_PAUSE;
         }
         let unmended = scrub.suspects.slots.len();
         shelves.unmended.store(unmended as u64, Relaxed);
         metrics::gauge!("flotilla_log_archive_unmended_records").set(unmended as f64);
+        if unmended == 0 && scrub.coverage.take() {
+            metrics::counter!("flotilla_log_archive_scrub_passes_total").increment(1);
+        }
     }
 }
 
@@ -86,11 +91,34 @@ struct Scrub {
     /// For records, and for the other objects.
     budgets: [Budget; 2],
     suspects: Suspects,
+    coverage: Coverage,
+}
+
+/// Whether passes have compared everything in every archive. Operators take that as the sign that an archive is full.
+#[derive(Default)]
+struct Coverage {
+    /// For a pass over the records that has had every archive so far: the final slots that it began too early for.
+    unarchived: Option<Range<Slot>>,
+    /// In the present pass over the other objects.
+    has_missed_object: bool,
+    has_records: bool,
+    has_objects: bool,
+}
+
+impl Coverage {
+    /// True once for each pair of whole passes.
+    fn take(&mut self) -> bool {
+        let is_whole = self.has_records && self.has_objects;
+        if is_whole {
+            (self.has_records, self.has_objects) = (false, false);
+        }
+        is_whole
+    }
 }
 
 impl Scrub {
     /// False if anything failed.
-    async fn round(&mut self, archived: Slot) -> bool {
+    async fn round(&mut self, &Status { archived, finalized, .. }: &Status) -> bool {
         let (all, mut usable) = (self.archive.copies(), Vec::new());
         for copy in &all {
             match copy.check_id().await {
@@ -100,7 +128,7 @@ impl Scrub {
         }
         if !usable.is_empty() && archived > 0 {
             self.probe_young(&usable, archived).await;
-            self.read_records(&usable, archived).await;
+            self.read_records(&usable, archived, finalized).await;
             let (mender, usable) = (&self.mender, &usable);
             let mend = |slot| async move {
                 if is_moved_off(usable, slot, archived).await {
@@ -111,6 +139,11 @@ impl Scrub {
             self.suspects.mend(mend).await;
         }
         let is_compared = usable.len() < 2 || self.compare_objects().await.inspect_err(report).is_ok();
+        self.coverage.has_objects |= all.len() == 1;
+        self.coverage.has_missed_object |= !is_compared;
+        if usable.len() < all.len() {
+            (self.coverage.unarchived, self.coverage.has_records) = (None, false);
+        }
         is_compared && usable.len() == all.len() && self.suspects.slots.is_empty()
     }
 
@@ -124,14 +157,20 @@ impl Scrub {
         self.suspects.slots.extend(probes.filter_map(ready).collect::<Vec<_>>().await);
     }
 
-    async fn read_records(&mut self, copies: &[Archive], archived: Slot) {
+    async fn read_records(&mut self, copies: &[Archive], archived: Slot, finalized: Slot) {
         let end = Instant::now() + ROUND;
+        if let (None, Some(left)) = (self.pass.clone().next(), &mut self.coverage.unarchived) {
+            let next = left.start..left.end.min(archived + 1);
+            left.start = next.end;
+            self.pass = next.chain(0..0);
+        }
         if self.pass.clone().next().is_none() {
             self.ancestry.prepare().await;
             // Voters start at different places, and so does one that restarts before its passes end.
             let seed = codec::digest("scrub", &(&self.mender.node.spec.name, archived));
             let first = 1 + u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")) % archived;
             self.pass = (first..archived + 1).chain(1..first);
+            self.coverage.unarchived = Some(archived + 1..finalized + 1);
         }
         for _ in 0..PASS_OBJECTS {
             let Some(slot) = self.budgets[0].allows(end).then(|| self.pass.next()).flatten() else { break };
@@ -140,9 +179,10 @@ impl Scrub {
                 Some(info) => self.budgets[0].spend(info.header.blocks.iter().map(|block| block.bytes).sum()),
                 None => _ = self.suspects.slots.insert(slot),
             }
-            if self.pass.clone().next().is_none() {
-                metrics::counter!("flotilla_log_archive_scrub_passes_total").increment(1);
-            }
+        }
+        if self.pass.clone().next().is_none() {
+            self.coverage.has_records |=
+                self.coverage.unarchived.take_if(|left| left.start >= left.end).is_some();
         }
     }
 
@@ -157,7 +197,10 @@ impl Scrub {
                     budget.spend(bytes);
                     metrics::counter!("flotilla_log_archive_mended_total").increment(writes);
                 }
-                None => (self.objects, *budget) = (ObjectScrub::default(), Budget(end + LISTING_PAUSE)),
+                None => {
+                    self.coverage.has_objects |= !std::mem::take(&mut self.coverage.has_missed_object);
+                    (self.objects, *budget) = (ObjectScrub::default(), Budget(end + LISTING_PAUSE));
+                }
             }
         }
         Ok(())

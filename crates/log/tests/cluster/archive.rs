@@ -590,7 +590,7 @@ async fn nodes_under_bare_mount_points_write_nothing_and_do_not_confirm_one_anot
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn if_each_machine_has_a_copy_of_the_directory_a_record_counts_only_once_two_have_it() {
+async fn if_each_machine_has_a_copy_of_the_directory_no_record_counts_as_archived() {
     let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let mut log = stopped_with_archive(dirs[0].path(), config(3));
     for (voter, dir) in VOTERS.iter().zip(&dirs) {
@@ -598,13 +598,30 @@ async fn if_each_machine_has_a_copy_of_the_directory_a_record_counts_only_once_t
         log.start_node(voter);
     }
     let mut builder = Builder::take_over(log.client("builder-0")).await;
-    while builder.log.status().await.unwrap().archived == 0 {
-        assert!(builder.records.len() < 600, "no second node wrote it");
+    let first = format!("{:x}/000000000001.record", RecordHeader::genesis(&log.nodes.cluster.params).hash());
+    while !dirs.iter().all(|dir| dir.path().join(&first).exists()) {
+        assert!(builder.records.len() < 600, "some node never had its turn");
         builder.verified_slots(&log, 1).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(builder.log.status().await.unwrap().archived, 0);
     }
-    let first = format!("{:x}/000000000001.record", RecordHeader::genesis(&log.nodes.cluster.params).hash());
-    assert!(dirs.iter().filter(|dir| dir.path().join(&first).exists()).count() >= 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_record_is_written_before_its_parent() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let next = archive_slots(&log, &mut builder, 6).await + 1;
+    let genesis = RecordHeader::genesis(&log.nodes.cluster.params).hash();
+    let obstacle = dir.path().join(format!("{genesis:x}/{next:012}.record"));
+    std::fs::create_dir(&obstacle).unwrap();
+    builder.verified_slots(&log, 6).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(log.archive.as_ref().unwrap().later_than(next).await.unwrap(), None);
+    std::fs::remove_dir(obstacle).unwrap();
+    archive_slots(&log, &mut builder, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -332,3 +332,40 @@ async fn a_new_log_waits_for_its_mount_but_not_for_it_to_be_on_every_machine() {
     }
     assert_eq!(bare.path().read_dir().unwrap().count(), 0);
 }
+
+/// Reading the start of a process's memory gives EIO, as a bad sector does.
+fn put_on_a_bad_sector(path: &Path) {
+    let link = path.with_extension("link#");
+    std::os::unix::fs::symlink("/proc/self/mem", &link).and_then(|()| fs::rename(link, path)).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_on_a_bad_sector_is_kept_and_written_again() {
+    let (log, _builder, [dir]) = with_archived_slots(Tuning::default()).await;
+    let path = record(&log, &dir, 2);
+    let whole = fs::read(&path).unwrap();
+    put_on_a_bad_sector(&path);
+    expect_file(&path, &whole).await;
+    assert!(folder(&log, &dir).read_dir().unwrap().any(|kept| kept.unwrap().path().is_symlink()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_whose_newest_archived_record_is_damaged_starts_and_mends_it() {
+    let (mut log, mut builder, dirs) = with_archived_slots::<2>(Tuning::default()).await;
+    let zero: fn(&Path) = |path| fs::write(path, [0; 4096]).unwrap();
+    for (damage, archives) in [(zero, 2), (put_on_a_bad_sector, 1), (put_on_a_bad_sector, 2)] {
+        let newest = caught_up(&builder).await;
+        for voter in VOTERS {
+            log.stop_node(voter).await;
+        }
+        let paths = dirs.each_ref().map(|dir| record(&log, dir, newest));
+        let whole = fs::read(&paths[0]).unwrap();
+        paths[..archives].iter().for_each(|path| damage(path));
+        tokio::time::timeout(Duration::from_secs(60), log.start_all()).await.expect("the log does not serve");
+        builder.verified_slots(&log, 2).await;
+        assert_eq!(caught_up(&builder).await, newest + 2);
+        for path in &paths {
+            expect_file(path, &whole).await;
+        }
+    }
+}

@@ -14,7 +14,7 @@ pub async fn faults(operator: &Operator) -> BTreeMap<&str, String> {
         let request = CheckArchives { within: REPORT_TIMEOUT * 3 / 4 };
         let fault = match operator.net.peer(node).call(&request, REPORT_TIMEOUT).await.ok()? {
             Ok(0) => return None,
-            Ok(count) => format!("it cannot mend {count} of the records; its log names them"),
+            Ok(count) => format!("it cannot mend {count} of the archived records; its log names them"),
             Err(error) => error.to_string(),
         };
         Some((&*node.name, fault))

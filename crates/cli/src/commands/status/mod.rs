@@ -153,7 +153,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     }
     println!("history     {}", status.history);
     println!("branch      {}", status.branch);
-    super::params::print(&cluster.params.settings(status.settings));
+    println!("{}", cluster.params.settings(status.settings));
     releases::print(&releases);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));

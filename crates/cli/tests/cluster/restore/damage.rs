@@ -164,3 +164,47 @@ fn records_that_are_nowhere_are_given_up_only_on_the_operators_word() {
     network.lose_voters();
     network.restore_all(&[]);
 }
+
+#[test]
+fn the_gauge_counts_what_the_recent_index_has_yet_to_rebuild() {
+    let mut network = Network::brisk();
+    network.run_past(8);
+    network.lose_voters();
+    network.restore_all(&[]);
+    // No rebuild gets past the first record.
+    fs::write(network.record(1), "damaged").unwrap();
+    for node in network.cluster.nodes().iter().filter(|node| node.role == "chain") {
+        for file in ["tallies", "records/1"] {
+            _ = fs::remove_file(network.path(&format!("data/{}/store/{file}", node.name)));
+        }
+    }
+    let nodes = network.cluster.nodes();
+    let _started = Vec::from_iter(nodes.iter().map(crate::harness::Restarted::once_stopped));
+    let node = network.cluster.node("chain-0");
+    assert!(until("it is set", || node.metric("flotilla_chain_index_slots_to_rebuild")) >= 8.0);
+}
+
+#[test]
+fn a_restore_that_gives_up_final_slots_keeps_their_pause_and_fees() {
+    let mut network = Network::brisk();
+    network.await_final(3);
+    exits(0, &mut network.cluster.command(&["params", "set", "base_fee=3000000"]));
+    exits(0, &mut network.cluster.command(&["pause"]));
+    network.run_past(network.cluster.status()["sealed_slot"].as_u64().unwrap() + 2);
+    network.lose_voters();
+    network.restore_all(&[]);
+    fs::remove_file(network.record(3)).unwrap();
+    network.save("saved");
+    // First a voter's ledger has them, and then only the headers after the gap.
+    for kept in [&["log-0"][..], &[]] {
+        network.load("saved");
+        for node in network.cluster.nodes().iter().filter(|node| !kept.contains(&&*node.name)) {
+            _ = fs::remove_dir_all(network.path("data").join(&node.name));
+        }
+        let printed = network.restore(0, &["--force"]);
+        assert!(["LOST:", "3000000 wei", "paused"].iter().all(|it| printed.contains(it)), "{printed}");
+    }
+    network.cluster.resume(&[]);
+    let status = exits(0, &mut network.cluster.command(&["status"]));
+    assert!(status.contains("3000000 wei") && status.contains("paused"), "{status}");
+}

@@ -241,3 +241,89 @@ fn the_last_restores_pieces_may_be_removed_once_the_network_has_gone_on() {
     network.lose_voters();
     network.recover();
 }
+
+/// For a cluster with no verifier. All that is final is then archived.
+fn stop_once_finality_has(cluster: &mut Cluster) {
+    until("all that is verified is archived", || {
+        let status = cluster.status();
+        (status["archived_slot"] == status["verified_slot"]).then_some(())
+    });
+    assert!(cluster.stop());
+}
+
+#[test]
+fn a_lost_frame_costs_no_nonce_and_later_transactions_that_can_run_are_redone() {
+    let mut network =
+        Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };
+    network.await_final(1);
+    network.kill("verifier");
+    let gateway = network.cluster.gateway(0);
+    let payments = Vec::from_iter((0..30).map(|nonce| payment(0, nonce, 1, 1)));
+    let unrelated = Vec::from_iter((1..10).map(|from| payment(from, 0, 1, 1)));
+    payments.iter().chain(&unrelated).for_each(|signed| drop(gateway.send(signed)));
+    stop_once_finality_has(&mut network.cluster);
+    network.lose(&CHAIN_NODES);
+    network.save("saved");
+    // Each frame is on three voters of five, so most of them have some frames and lack others.
+    let (voters, mut redone) = (["log-0", "log-1", "log-2", "log-3", "log-4"], 0);
+    for kept in voters {
+        network.load("saved");
+        network.lose(&Vec::from_iter(voters.into_iter().filter(|voter| *voter != kept)));
+        if redone > 0 || !network.restore(0, &["--replace-log"]).contains("cannot be redone") {
+            continue;
+        }
+        network.cluster.resume(&[]);
+        network.await_final(network.cluster.status()["sealed_slot"].as_u64().unwrap() + 1);
+        let gateway = network.cluster.gateway(0);
+        redone =
+            unrelated.iter().filter(|signed| gateway.receipt(signed.home, signed)["status"] == "0x1").count();
+        for signed in payments.iter().chain(&unrelated) {
+            assert_eq!(gateway.send(signed)["status"], "0x1");
+        }
+        assert!(network.cluster.stop());
+    }
+    assert!(redone > 0, "nothing after a gap was redone");
+}
+
+#[test]
+fn a_restore_whose_log_never_served_makes_way_for_disks_that_turn_up() {
+    let flags = ["--chains", "7", "--slot-ms", "1000", "--builders", "1"];
+    let mut network = Network { cluster: Cluster::up(&flags), told: Vec::new() };
+    let (signed, _) = pause_with_a_receipt_in_the_open_slot(&network.cluster);
+    assert!(network.cluster.stop());
+    network.save("found");
+    network.lose_voters();
+    assert!(network.restore_all(&[]).contains(" 0 transactions to redo"));
+    for voter in &VOTERS[1..] {
+        network.lose(&[voter]);
+        copy(&network.path("found/data").join(voter), &network.path("data"));
+    }
+    let printed = network.restore_all(&[]);
+    assert!(!printed.contains(" 0 transactions to redo"), "{printed}");
+    network.cluster.resume(&[]);
+    network.cluster.gateway(0).reaches("final", &signed);
+}
+
+#[test]
+fn a_cursor_removes_the_logs_of_receipts_that_were_lost_with_their_disks() {
+    let mut network = Network::up(&[]);
+    network.await_final(1);
+    network.kill("verifier");
+    network.cluster.gateway(0).send(&trade(0, 0, 1));
+    let logs_after = |cluster: &Cluster, cursor: &Value| {
+        let ask = || {
+            cluster.gateway(0).call(SWAP_ON, "flotilla_getLogsAfter", json!([{"fromBlock": "0x0"}, cursor]))
+        };
+        until("there are logs", || Some(ask()).filter(|page| page["logs"] != json!([])))
+    };
+    let mut told = logs_after(&network.cluster, &Value::Null);
+    stop_once_finality_has(&mut network.cluster);
+    fs::remove_dir_all(network.path("data")).unwrap();
+    network.restore_all(&[]);
+    network.cluster.resume(&[]);
+    let removals = logs_after(&network.cluster, &told["cursor"]);
+    let logs = told["logs"].as_array_mut().unwrap();
+    logs.reverse();
+    logs.iter_mut().for_each(|log| log["removed"] = true.into());
+    assert_eq!(removals["logs"], told["logs"]);
+}

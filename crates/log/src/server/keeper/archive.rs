@@ -19,16 +19,13 @@ impl Keeper {
             done.retain(|slot| *slot > duties.archived);
             let pending: Vec<_> =
                 duties.to_archive.iter().copied().filter(|slot| !done.contains(slot)).collect();
-            for slot in pending {
-                match archiver.archive(slot, &duties).await {
-                    Ok(()) => done.push(slot),
-                    Err(Failure::Archive(error @ ArchiveError::OtherRecord(_))) => return Err(error.into()),
-                    Err(error) => {
-                        metrics::counter!("flotilla_log_archive_failures_total").increment(1);
-                        tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
-                        sleep(AUDIT_INTERVAL).await;
-                        break;
-                    }
+            match archiver.archive(pending, &duties, &mut done).await {
+                Ok(()) => {}
+                Err((_, Failure::Archive(error @ ArchiveError::OtherRecord(_)))) => return Err(error.into()),
+                Err((slot, error)) => {
+                    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+                    tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
+                    sleep(AUDIT_INTERVAL).await;
                 }
             }
         }

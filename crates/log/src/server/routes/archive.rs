@@ -59,6 +59,9 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
         .add(Some(Role::Log), |node, _, CheckArchived(slot, hash)| async move {
             Ok(node.archive()?.check(slot, hash).await?)
         })
+        .add(Some(Role::Log), |node, _, CheckToken(token)| async move {
+            Ok(node.archive()?.check_token(&token).await?)
+        })
         .add(Some(Role::Chain), |node, _, HasRecord(slot)| async move {
             match node.archive()?.info(slot).await {
                 Err(error) if error.is_loss() => Ok(!error.is_not_found()),

@@ -11,7 +11,7 @@ use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
 
-/// A final slot passes to the next node whenever it has waited this many more slots for the archive.
+/// The next node takes over the archiving whenever this many more slots are final.
 const ARCHIVE_TURN: u64 = 8;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
@@ -35,19 +35,18 @@ async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Dut
         voter.trust.accept_archive();
     }
     let may_write_archive = voter.trust.get().archive_matches;
-    // Live nodes take slots to the archive in turn.
+    // One node has all the slots, so that it can write them in order.
     let live: Vec<_> = (0..stores.len()).filter(|&id| stores[id].alive || id == you).collect();
     Ok(voter.feed.read(|ledger| {
         let status = ledger.status(String::new());
-        let turn = |slot: u64| slot + (status.finalized - slot) / ARCHIVE_TURN;
-        let is_yours =
-            |slot: &u64| may_write_archive && live[(turn(*slot) % live.len() as u64) as usize] == you;
+        let has_turn = live[(status.finalized / ARCHIVE_TURN % live.len() as u64) as usize] == you;
+        let slots = if may_write_archive && has_turn { ARCHIVE_AHEAD } else { 0 };
         Duties {
             you: you as u16,
             finalized: status.finalized,
             archived: status.archived,
             keep_from: ledger.keep_from(),
-            to_archive: ledger.unarchived().take(ARCHIVE_AHEAD).filter(is_yours).collect(),
+            to_archive: ledger.unarchived().take(slots).collect(),
             may_write_archive,
             stores,
         }

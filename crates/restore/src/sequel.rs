@@ -1,0 +1,209 @@
+//! What a restored log has after its newest final record: sealed slots, and then a redo.
+
+use crate::{
+    decide::{Choice, Consent},
+    disk::newest_final,
+    error::{Error, Result},
+    holdings::Mark,
+    owed::{LastLedger, Owed, signed_entries},
+    remains::{Framed, Remains},
+    survey::Survey,
+    tree::Path,
+};
+use alloy_primitives::{TxHash, keccak256};
+use flotilla_log::ledger::{History, Ledger};
+use flotilla_protocol::{Branch, RecordHash, RecordHeader, SlotInfo, cluster::Cluster};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+pub struct Sequel {
+    /// The history that it is taken from.
+    pub parent: History,
+    pub ledgers: Vec<LastLedger>,
+    pub sealed: Vec<Framed>,
+    pub owed: Option<Owed>,
+    /// The frames that are `owed`.
+    pub frames: Remains,
+    pub loss: Option<String>,
+}
+
+/// Where a sequel begins.
+pub struct Fork<'a> {
+    pub cluster: &'a Cluster,
+    pub survey: &'a Survey<'a>,
+    pub choice: &'a Choice,
+    pub newest: &'a RecordHeader,
+}
+
+impl Sequel {
+    fn transactions(&self) -> BTreeSet<TxHash> {
+        let frames = self.sealed.iter().flat_map(|framed| framed.remains.frames.values());
+        let sealed = frames.flat_map(|frame| signed_entries(frame)).map(|entry| entry.raw);
+        sealed
+            .chain(self.owed.iter().flat_map(|owed| owed.transactions(&self.frames)))
+            .map(keccak256)
+            .collect()
+    }
+}
+
+impl Fork<'_> {
+    /// A restore stands once its log has served. Until then, a disk that it lacked may bring back more.
+    pub async fn sequel(&self, consent: Consent) -> Result<Sequel> {
+        let (standing, round) = (self.up_to(Branch::MAX).await?, self.survey.round);
+        let found = round
+            .inventories
+            .iter()
+            .filter(|(node, it)| round.last_plans.iter().any(|plan| plan.missed(node, it)));
+        let (found, served) = (Vec::from_iter(found.map(|(node, _)| node.clone())), self.served_branch());
+        if found.is_empty() || standing.parent.branch <= served {
+            return Ok(standing);
+        }
+        let afresh = self.up_to(served).await?;
+        let (before, now) = (standing.transactions(), afresh.transactions());
+        let gained = now.difference(&before).count();
+        if gained == 0 {
+            Ok(standing)
+        } else if before.is_subset(&now) {
+            Ok(afresh)
+        } else if consent.force {
+            Ok(Sequel {
+                loss: Some(format!("{gained} unfinal transactions that the last restore lacked")),
+                ..standing
+            })
+        } else {
+            Err(Error::FoundLate { nodes: found, gained, lost: before.difference(&now).count() })
+        }
+    }
+
+    /// The highest on which any log is known to have served.
+    fn served_branch(&self) -> Branch {
+        let of_disks = self.survey.evidence.disks.values().map(|disk| match &disk.log {
+            Some(log) if log.has_served => log.sealed.0,
+            _ => disk.sealed.0,
+        });
+        of_disks.fold(self.survey.highest_branch, Ord::max)
+    }
+
+    /// As if no history had begun on a later branch than `last`.
+    async fn up_to(&self, last: Branch) -> Result<Sequel> {
+        let Self { cluster, survey, choice, newest } = *self;
+        let path = survey.evidence.tree.path(choice.end);
+        let marks =
+            Vec::from_iter(survey.evidence.marks().filter(|mark| mark.fits(&path) && mark.branch <= last));
+        let histories = marks.iter().filter_map(|mark| mark.history);
+        let parent = histories.max_by_key(|it| (it.branch, it.fork)).unwrap_or_default();
+        let mut ledgers = ledgers_of(survey, &path)?;
+        ledgers.retain(|it| (parent.branch..=last).contains(&it.branch()));
+        // What follows a lost final record is given up with it.
+        let sealed = match choice.end == choice.tip {
+            true => self.sealed(&marks, &ledgers).await?,
+            false => Vec::new(),
+        };
+        let last = sealed.last().map_or(newest, |framed| &framed.listing.info.header);
+        let (mut owed, mut frames) = (LastLedger::owed_after(&ledgers, last), Remains::default());
+        if let Some(owed) = &mut owed {
+            for slot in BTreeSet::from_iter(owed.slots()) {
+                frames.merge(survey.remains(slot).await?);
+            }
+            frames = owed.limit_to(cluster, frames);
+        }
+        Ok(Sequel { parent, ledgers, sealed, owed, frames, loss: None })
+    }
+
+    /// The whole records that follow the newest final one, and that no reorg or restore dropped. Verifiers judge them again.
+    async fn sealed(&self, marks: &[&Mark], ledgers: &[LastLedger]) -> Result<Vec<Framed>> {
+        let (mut sealed, mut headers) = (Vec::new(), vec![self.newest.clone()]);
+        for slot in (self.newest.slot() + 1..).take(self.cluster.params.max_unfinal_slots as usize) {
+            let (remains, parent) = (self.survey.remains(slot).await?, headers[sealed.len()].hash());
+            let seals = Vec::from_iter(remains.headers.iter().filter(|SlotInfo { header, .. }| {
+                header.env.parent == parent && marks.iter().all(|mark| mark.allows(slot, header.env.branch))
+            }));
+            let has_rivals = seals.iter().any(|seal| seal.header != seals[0].header);
+            let announced = if has_rivals { self.survey.announced(slot).await? } else { BTreeSet::new() };
+            let framed = committed(&seals, &announced, ledgers)?.and_then(|header| {
+                let record = remains.record(&header)?;
+                Framed::new(self.cluster, SlotInfo { header, roots: None, is_final: false }, record)
+            });
+            let Some(framed) = framed else { break };
+            headers.push(RecordHeader::clone(&framed.listing.info.header));
+            sealed.push(framed);
+        }
+        let is_dropped = |pair: &[RecordHeader]| {
+            LastLedger::owed_after(ledgers, &pair[0])
+                .is_some_and(|owed| owed.gives_up(&pair[1], &headers[sealed.len()]))
+        };
+        sealed.truncate(headers.windows(2).position(is_dropped).unwrap_or(sealed.len()));
+        Ok(sealed)
+    }
+}
+
+/// Which of one slot's seals the log ended with. A voter's disk may have one that was never committed. But only those
+/// that were are verified or `announced` to other nodes, and the newest log has all of them.
+fn committed(
+    seals: &[&SlotInfo],
+    announced: &BTreeSet<RecordHash>,
+    ledgers: &[LastLedger],
+) -> Result<Option<Arc<RecordHeader>>> {
+    let mut by_evidence = BTreeMap::<_, Vec<_>>::new();
+    for SlotInfo { header, roots, .. } in seals {
+        let has_it = |it: &&LastLedger| {
+            it.ledger.listing(header.slot()).is_some_and(|held| held.info.header == *header)
+        };
+        let newest_log = ledgers.iter().filter(has_it).map(|it| (it.branch(), it.last)).max();
+        let is_committed = roots.is_some() || announced.contains(&header.hash());
+        by_evidence.entry((header.env.branch, is_committed, newest_log)).or_default().push(header.clone());
+    }
+    let (_, mut best) = by_evidence.pop_last().unwrap_or_default();
+    best.dedup();
+    if best.len() > 1 { Err(Error::TwoSeals(best[0].slot())) } else { Ok(best.pop()) }
+}
+
+/// The voters' ledgers, and the one that the last restore wrote, that are of the path.
+pub fn ledgers_of(survey: &Survey, path: &Path) -> Result<Vec<LastLedger>> {
+    let round = survey.round;
+    let of_voters =
+        round.inventories.values().filter_map(|it| Some((it.ledger.as_ref()?, it.holdings.log.as_ref()?)));
+    let of_voters = of_voters.map(|(ledger, log)| (ledger, log.id, log.last));
+    let planned = round.last_plans.iter().filter(|plan| plan.mark.base == Some(path.tip));
+    let planned = planned.filter_map(|plan| Some((plan.ledger()?, u64::MAX, (0, 0))));
+    let mut ledgers = Vec::new();
+    for (ledger, log, last) in of_voters.chain(planned) {
+        let it = LastLedger { ledger: Ledger::decode(ledger)?, log, last };
+        if Mark::of(it.ledger.history(), newest_final(&it.ledger)).fits(path) {
+            ledgers.push(it);
+        }
+    }
+    Ok(ledgers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::Params;
+
+    #[test]
+    fn evidence_chooses_between_two_seals_whatever_their_order() {
+        let seal = |frames| SlotInfo {
+            header: RecordHeader { frames, ..RecordHeader::genesis(&Params::default()) }.into(),
+            roots: None,
+            is_final: false,
+        };
+        let (of_voter, other) = (seal(0), seal(1));
+        let verified = SlotInfo { roots: Some([].into()), ..other.clone() };
+        let voter =
+            [LastLedger { ledger: Ledger::genesis(Params::default(), Vec::new()), log: 0, last: (1, 1) }];
+        for is_reversed in [false, true] {
+            let choose = |rival, announced: Option<&SlotInfo>, ledgers| {
+                let seals = if is_reversed { [rival, &of_voter] } else { [&of_voter, rival] };
+                let announced = announced.iter().map(|it| it.header.hash()).collect();
+                committed(&seals, &announced, ledgers).ok().map(|chosen| chosen.unwrap().frames)
+            };
+            assert_eq!(choose(&other, Some(&other), &voter[..]), Some(1));
+            assert_eq!(choose(&verified, None, &voter), Some(1));
+            assert_eq!(choose(&other, None, &voter), Some(0));
+            assert_eq!(choose(&other, None, &[]), None);
+        }
+    }
+}
