@@ -268,7 +268,7 @@ impl Sequencer {
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),
                 (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
                 (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
-                (Some(term), RunNews::OwedKeys(owed)) => term.owed_keys_loaded(owed),
+                (Some(term), RunNews::OwedKeys(owed)) => term.owed_keys_loaded(head, owed),
                 (Some(_), RunNews::Failed) => self.step_down(),
             },
         }

@@ -479,6 +479,16 @@ fn the_rules_change_at_a_seal_and_never_go_back() {
 }
 
 #[test]
+#[should_panic(expected = "N627:")]
+fn known_n627_a_slot_is_redone_under_the_rules_that_it_had() {
+    let mut bench = Bench::under(Rules::V3);
+    bench.slots(1);
+    let upgrade = bench.seal_with(Seal { rules: Rules::NEWEST, ..bench.tip.plain_seal(0) });
+    bench.append(&[upgrade]);
+    assert_eq!(bench.reorg(2, "rival").open.rules, Rules::V3, "N627: its results may change");
+}
+
+#[test]
 fn a_placement_must_follow_the_last_and_leave_no_shard_unheld_and_outlives_a_snapshot() {
     use flotilla_protocol::{Holder, Placement, Shard, Split};
     let mut bench = Bench::new();

@@ -32,6 +32,8 @@ pub const MAX_TX_WEIGHT: u64 = 34 << 20;
 pub const MAX_TX_CHAIN_WEIGHT: u64 = 20 << 20;
 /// The code that it reads or writes.
 pub const MAX_TX_CODE_BYTES: u64 = 160 << 20;
+/// One contract that it deploys.
+pub const MAX_CODE_BYTES: u64 = 24 << 10;
 /// The keys that it reads or writes. An access that is paid for brings at most an account, a delegate and their code.
 pub const MAX_TX_KEYS: u64 = TX_GAS_CAP / LEAST_GAS_PER_KEY;
 /// The same for each unit of gas that its receipt shows, under the newest rules.
@@ -73,7 +75,6 @@ const _: () = {
     use weight::most_bytes;
     const CROSSING_GAS: u64 = 2_600;
     const COLD_ACCOUNT_GAS: u64 = 2_600;
-    const MAX_CODE_BYTES: u64 = 24 << 10;
     // The most that any release has let a crossing carry each way for no gas.
     const FREE_BYTES: usize = 1_024;
     // What a message adds to each part or frame that it carries.

@@ -14,11 +14,12 @@ use flotilla_protocol::{
 };
 use foldhash::HashSet;
 use seen::Seen;
-use std::time::Duration;
+use std::{ops::Add, time::Duration};
 
 /// Everyone waits while a budget is overdrawn. So when the heaviest transaction would overdraw one, those that ask
 /// for more gas than this wait instead.
 const LIGHT_GAS: u64 = 1_000_000;
+const USABLE_CODE_BYTES: u64 = MAX_SLOT_CODE_BYTES - MAX_TX_CODE_BYTES;
 /// The most in a frame.
 const PARTS: u64 = flotilla_protocol::MAX_CHAINS as u64;
 /// These take a fiftieth of a slot's footprint even if all count as distinct, so a quiet network does not tell them apart.
@@ -39,6 +40,31 @@ pub struct Budget {
     /// The slot's weight before each frame.
     weights: Vec<u64>,
     codes: HashSet<(Chain, Key)>,
+}
+
+/// What a redo's abandoned frames used, so the rest of it will need as much again.
+#[derive(Clone, Copy, Default)]
+pub struct Reserve {
+    pub gas: u64,
+    pub listings: u64,
+    pub code_bytes: u64,
+    /// No chain's block gets more.
+    pub block_bytes: u64,
+    pub slot_bytes: u64,
+}
+
+impl Add for Reserve {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            gas: self.gas.saturating_add(other.gas),
+            listings: self.listings + other.listings,
+            code_bytes: self.code_bytes + other.code_bytes,
+            block_bytes: self.block_bytes + other.block_bytes,
+            slot_bytes: self.slot_bytes + other.slot_bytes,
+        }
+    }
 }
 
 impl Budget {
@@ -83,20 +109,58 @@ impl Budget {
 
     /// The next frame's limits, or `None` if there is no room for one yet. `committed` is the log's open slot.
     pub fn limits(&self, params: &Params, committed: &RecordHeader, until_seal: Duration) -> Option<Limits> {
-        let left = until_seal.as_millis().min(params.slot_ms.into()) as u64;
+        let code = opened(USABLE_CODE_BYTES, params, until_seal).saturating_sub(self.load.code_bytes);
+        self.limits_with(params, committed, until_seal, Reserve::default(), code)
+    }
+
+    /// The same for new transactions in a redo, which must leave room for all that it `owes` this slot. None of that
+    /// `asks` for more gas.
+    pub fn limits_beside_redo(
+        &self,
+        params: &Params,
+        committed: &RecordHeader,
+        owes: Reserve,
+        asks: u64,
+    ) -> Option<Limits> {
+        // Half of any other budget holds two of the heaviest transactions, so new ones get only the first half.
+        let limits = self.limits_with(params, committed, Duration::MAX, owes, u64::MAX)?;
+        let needed = owes.code_bytes + if asks > LIGHT_GAS { MAX_TX_CODE_BYTES } else { 1 };
+        let spare = USABLE_CODE_BYTES.checked_sub(self.load.code_bytes + needed)?;
+        let code_bytes = limits.load.code_bytes.min(spare / 16);
+        let for_last = spare - code_bytes;
+        let most_gas =
+            if for_last >= MAX_TX_CODE_BYTES { u64::MAX } else { for_last / MAX_CODE_BYTES_PER_GAS };
+        (most_gas >= LIGHT_GAS).then(|| Limits {
+            gas: limits.gas.min(self.gas_left(params).saturating_sub(owes.gas.saturating_add(asks))),
+            transaction_gas: limits.transaction_gas.min(most_gas),
+            load: Load { code_bytes, ..limits.load },
+            ..limits
+        })
+    }
+
+    fn limits_with(
+        &self,
+        params: &Params,
+        committed: &RecordHeader,
+        until_seal: Duration,
+        owes: Reserve,
+        code: u64,
+    ) -> Option<Limits> {
         let open = |most: u64, last_transaction: u64, used: u64| {
-            let usable = most - last_transaction;
-            let held_back = u128::from(usable / 2) * u128::from(left) / u128::from(params.slot_ms.max(1));
-            (usable - held_back as u64).saturating_sub(used)
+            opened(most - last_transaction, params, until_seal).saturating_sub(used)
         };
         let last_weight = MAX_TX_WEIGHT + MAX_FRAME_OVERHEAD;
         let last_footprint = weight::footprint(PARTS, MAX_TX_KEYS, MAX_TX_KEYS, MAX_TX_CODE_BYTES);
-        let memory = open(MAX_SLOT_FOOTPRINT, last_footprint, self.footprint());
-        let code = open(MAX_SLOT_CODE_BYTES, MAX_TX_CODE_BYTES, self.load.code_bytes);
+        let memory = open(
+            MAX_SLOT_FOOTPRINT,
+            last_footprint,
+            self.footprint() + weight::footprint(0, owes.listings, owes.listings, owes.code_bytes),
+        );
         let (in_block, in_slot) = self.stored(committed);
         let last_in_block = weight::most_bytes(MAX_TX_CHAIN_WEIGHT + MAX_FRAME_OVERHEAD);
-        let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, in_block));
-        let slot = weight::within(open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot));
+        let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, in_block + owes.block_bytes));
+        let slot =
+            weight::within(open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot + owes.slot_bytes));
         let slot = slot.min(open(MAX_SLOT_WEIGHT, last_weight, self.load.weight));
 
         let fits_any = memory >= weight::footprint(0, MAX_TX_KEYS, MAX_TX_KEYS, 0)
@@ -119,7 +183,7 @@ impl Budget {
     }
 
     /// In the whole slot, which may be more than one frame can use.
-    pub fn gas_left(&self, params: &Params) -> u64 {
+    fn gas_left(&self, params: &Params) -> u64 {
         params.settings(self.settings).slot_gas_limit.saturating_sub(self.gas)
     }
 
@@ -168,6 +232,11 @@ impl Budget {
     pub fn gas(&self) -> u64 {
         self.gas
     }
+}
+
+fn opened(usable: u64, params: &Params, until_seal: Duration) -> u64 {
+    let left = until_seal.as_millis().min(params.slot_ms.into());
+    usable - (u128::from(usable / 2) * left / u128::from(params.slot_ms.max(1))) as u64
 }
 
 /// What a frame is the first of its slot to run.

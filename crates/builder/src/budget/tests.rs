@@ -159,3 +159,43 @@ fn a_successor_assumes_the_worst_of_its_predecessors_frames() {
     };
     assert_eq!([63_000, TX_GAS_CAP].map(is_ample), [true, false]);
 }
+
+#[test]
+fn new_transactions_leave_a_redo_the_code_that_it_owes_and_take_the_rest() {
+    for (owed_mib, asks) in [(0, TX_GAS_CAP), (29, 1_500_000), (150, TX_GAS_CAP), (191, 50_000)] {
+        let ((params, mut budget, committed), mut state) = (empty_slot(), MemoryState::default());
+        let (owes, mut read) = (Reserve { code_bytes: owed_mib << 20, ..Reserve::default() }, 0);
+        let mut spend = |budget: &mut Budget, mib| {
+            let batch = reading(read..read + mib, &mut state);
+            budget.spend(&batch, Load { weight: 0, code_bytes: mib << 20 }).charge(budget, &state);
+            read += mib;
+        };
+        let beside = |budget: &Budget| budget.limits_beside_redo(&params, &committed, owes, asks);
+        assert!(beside(&budget).unwrap().transaction_gas > 2 * LIGHT_GAS, "{owed_mib}");
+        while let Some(Limits { load, transaction_gas, .. }) = beside(&budget) {
+            let last = transaction_gas.saturating_mul(MAX_CODE_BYTES_PER_GAS).min(MAX_TX_CODE_BYTES);
+            spend(&mut budget, (load.code_bytes + last) >> 20);
+        }
+        spend(&mut budget, owed_mib);
+        assert!(
+            budget.limits(&params, &committed, Duration::ZERO).unwrap().transaction_gas >= asks,
+            "{owed_mib}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "N626:")]
+fn known_n626_takeovers_in_a_redo_keep_a_slot_within_its_code() {
+    let ((params, _, mut committed), mut state, mut read) = (empty_slot(), MemoryState::default(), 0);
+    for _ in 0..4 {
+        let mut budget = Budget::in_redo(&committed);
+        while budget.limits_beside_redo(&params, &committed, Reserve::default(), TX_GAS_CAP).is_some() {
+            let batch = reading(read..read + 1, &mut state);
+            budget.spend(&batch, Load { weight: 0, code_bytes: 1 << 20 }).charge(&mut budget, &state);
+            committed.blocks[0].totals.gas_used += (1 << 20) / MAX_CODE_BYTES_PER_GAS + 1;
+            read += 1;
+        }
+    }
+    assert!(read << 20 <= MAX_SLOT_CODE_BYTES, "N626: it read {read} MiB");
+}

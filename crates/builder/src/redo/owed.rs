@@ -4,9 +4,11 @@
 //! counts as one more key, which each of its transactions writes, because one private key spends on every chain.
 
 use super::{FeeRecipient, RedoStart, Slots, Source, chunk::Content};
-use crate::{digest, pending::Pending};
+use crate::{budget::Reserve, digest, pending::Pending};
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, ChainIds, Changes, Key, ListedPart, Transaction};
+use flotilla_protocol::{
+    Chain, ChainIds, Changes, Key, ListedPart, MAX_CODE_BYTES, StateReader, Transaction,
+};
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, quality::FixedState};
 use parking_lot::Mutex;
@@ -19,8 +21,7 @@ const STRIPES: usize = 32;
 #[derive(Default)]
 pub struct OwedKeys {
     stripes: Box<[Stripe; STRIPES]>,
-    /// The gas that each abandoned frame used, with the place after its last.
-    gas: Vec<(u64, u64)>,
+    frames: Vec<Abandoned>,
     /// Who is owed fees, and until when.
     fees: Option<(FeeRecipient, u64)>,
 }
@@ -28,9 +29,17 @@ pub struct OwedKeys {
 /// [`OwedKeys`], while many threads add to it in any order.
 pub struct Gathering {
     stripes: [Mutex<Stripe>; STRIPES],
-    gas: Mutex<Vec<(u64, u64)>>,
+    frames: Mutex<Vec<Abandoned>>,
     slots: Slots,
     fees: Option<(FeeRecipient, u64)>,
+}
+
+struct Abandoned {
+    /// The place after the frame's last.
+    end: u64,
+    used: Reserve,
+    /// The code that it lists, until that is measured.
+    codes: Vec<ChainKey>,
 }
 
 #[derive(Default)]
@@ -81,7 +90,7 @@ impl Gathering {
         };
         Self {
             stripes: std::array::from_fn(stripe),
-            gas: Mutex::default(),
+            frames: Mutex::default(),
             slots: Slots::of(redo),
             fees: fee_recipient.map(|it| (it, redo.transactions())),
         }
@@ -97,9 +106,20 @@ impl Gathering {
                     Transaction::recover(raw.clone(), ids).map(|it| (it.home, it.signer, it.nonce())),
                 ),
                 Content::Abandoned(frame, _) => {
-                    self.gas.lock().extend((until > source.start).then(|| (until, frame.header.gas_used())));
+                    let bytes = || frame.header.parts.iter().map(|part| u64::from(part.bytes));
+                    let (block_bytes, slot_bytes) = (bytes().max().unwrap_or(0), bytes().sum());
+                    let reserve = Reserve {
+                        gas: frame.header.gas_used(),
+                        block_bytes,
+                        slot_bytes,
+                        ..Reserve::default()
+                    };
+                    let mut abandoned = Abandoned { end: until, used: reserve, codes: Vec::new() };
                     let used = self.slots.around(source.start).end;
                     for ListedPart { chain, changes, senders, .. } in digest::listed(frame) {
+                        abandoned.used.listings += (changes.reads.len() + changes.writes.len()) as u64;
+                        let codes = changes.keys().filter(|key| matches!(key, Key::Code(_)));
+                        abandoned.codes.extend(codes.map(|key| (chain, *key)));
                         let signers = senders.iter().map(|(signer, ..)| *signer);
                         for (key, is_written) in self.owed_by(&changes, signers) {
                             let written = if is_written { used } else { 0 };
@@ -112,6 +132,7 @@ impl Gathering {
                                 .filter_map(|(signer, nonce, _)| Some((chain, signer, nonce?))),
                         );
                     }
+                    self.frames.lock().extend((until > source.start).then_some(abandoned));
                 }
             }
             for (home, signer, highest_nonce) in sends {
@@ -146,7 +167,7 @@ impl Gathering {
 
     pub fn finish(&self) -> OwedKeys {
         let stripes = self.stripes.each_ref().map(|stripe| take(&mut *stripe.lock()));
-        OwedKeys { stripes: stripes.into(), gas: take(&mut self.gas.lock()), fees: self.fees }
+        OwedKeys { stripes: stripes.into(), frames: take(&mut self.frames.lock()), fees: self.fees }
     }
 }
 
@@ -204,10 +225,24 @@ impl OwedKeys {
             .any(|it| it.home == home && pending.nonce <= it.highest_nonce && cursor < it.until)
     }
 
-    /// The gas that the frames with these places used.
-    pub fn gas(&self, places: Range<u64>) -> u64 {
-        let frames = self.gas.iter().filter(|(end, _)| places.contains(&(end - 1)));
-        frames.fold(0, |sum, (_, gas)| sum.saturating_add(*gas))
+    /// Frames list only the hash of code that they read. What the state lacks counts as the most that it can be.
+    pub fn measure_code(&mut self, state: &impl StateReader) {
+        let bytes = |(chain, key)| {
+            state
+                .get(chain, &key)
+                .map(|code| code.as_code().len() as u64)
+                .filter(|bytes| *bytes > 0)
+                .unwrap_or(MAX_CODE_BYTES)
+        };
+        for frame in &mut self.frames {
+            frame.used.code_bytes += take(&mut frame.codes).into_iter().map(bytes).sum::<u64>();
+        }
+    }
+
+    /// What the frames with these places used.
+    pub fn used_by(&self, places: Range<u64>) -> Reserve {
+        let frames = self.frames.iter().filter(|frame| places.contains(&(frame.end - 1)));
+        frames.fold(Reserve::default(), |sum, frame| sum + frame.used)
     }
 
     fn sends_of(&self, signer: Address) -> impl Iterator<Item = &Sends> {

@@ -49,6 +49,10 @@ fn source(owed: &Arc<Transaction>) -> Source {
 
 /// A frame in which each transaction used so much gas, and touched only its sender and anyone whom it pays.
 fn frame_of(owed: &[(Arc<Transaction>, u64)]) -> Arc<Frame> {
+    encode(batch_of(owed))
+}
+
+fn batch_of(owed: &[(Arc<Transaction>, u64)]) -> Batch {
     let mut batch = Batch::default();
     for (transaction, gas_used) in owed.iter().cloned() {
         let Transaction { hash, signer, home, ref envelope, .. } = *transaction;
@@ -63,7 +67,7 @@ fn frame_of(owed: &[(Arc<Transaction>, u64)]) -> Arc<Frame> {
             Executed { context, gas_used, output: Bytes::new(), logs: Vec::new(), journal: Vec::new() };
         batch.transactions.push(Included { transaction, executed, revisions: 0 });
     }
-    encode(batch)
+    batch
 }
 
 fn encode(batch: Batch) -> Arc<Frame> {

@@ -273,16 +273,14 @@ impl Term {
         dealt_with
     }
 
-    /// For a frame of new transactions, or `None` while the slot has no room for one. In a redo they get only the room
-    /// that a slot starts with.
+    /// For a frame of new transactions, or `None` while the slot has no room for one.
     fn limits(&self, head: &Head, now: Instant) -> Option<Limits> {
-        let until_seal = match self.run.redo {
-            Some(_) => Duration::MAX,
-            None => self.run.seal_at.saturating_duration_since(now),
+        let (budget, params, committed) = (&self.run.budget, &head.params, head.tip.record());
+        let limits = match self.reserve_for_redo() {
+            Some((owes, asks)) => budget.limits_beside_redo(params, committed, owes, asks),
+            None => budget.limits(params, committed, self.run.seal_at.saturating_duration_since(now)),
         };
-        let limits = self.run.budget.limits(&head.params, head.tip.record(), until_seal)?;
-        let spare_gas = self.run.budget.gas_left(&head.params).saturating_sub(self.gas_for_redo());
-        Some(Limits { time: FRAME_TIME, gas: limits.gas.min(spare_gas), ..limits })
+        Some(Limits { time: FRAME_TIME, ..limits? })
     }
 
     /// The view and the budget must have the batch.

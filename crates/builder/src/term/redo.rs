@@ -2,6 +2,7 @@
 
 use super::{Term, build::RETRY_GAP, execute::apply};
 use crate::{
+    budget::Reserve,
     effect::Effect,
     executor::Executor,
     head::Head,
@@ -104,8 +105,9 @@ impl Term {
         }
     }
 
-    pub fn owed_keys_loaded(&mut self, owed: OwedKeys) {
+    pub fn owed_keys_loaded(&mut self, head: &Head, mut owed: OwedKeys) {
         if let Some(redo) = &self.run.redo {
+            owed.measure_code(&head.view);
             self.pool.owe(owed, redo.queue.cursor());
         }
     }
@@ -137,12 +139,13 @@ impl Term {
         self.run.redo.as_ref().is_some_and(|redo| self.pool.owed().is_none() || redo.queue.is_leading())
     }
 
-    /// The gas that new transactions must leave in the open slot, for the redo's to fit there again.
-    pub(super) fn gas_for_redo(&self) -> u64 {
-        self.run.redo.as_ref().zip(self.pool.owed()).map_or(0, |(redo, owed)| {
+    /// What new transactions must leave in the open slot for the redo's to fit there again, and the most gas that one of
+    /// those asks for.
+    pub(super) fn reserve_for_redo(&self) -> Option<(Reserve, u64)> {
+        self.run.redo.as_ref().zip(self.pool.owed()).map(|(redo, owed)| {
             let end = redo.slot_end();
             let asked = redo.queue.highest_gas_limit(end).unwrap_or(TX_GAS_CAP).min(TX_GAS_CAP);
-            owed.gas(redo.queue.cursor()..end).saturating_add(asked)
+            (owed.used_by(redo.queue.cursor()..end), asked)
         })
     }
 

@@ -166,3 +166,17 @@ fn a_stranger_passes_the_redo_of_a_busy_slot_unless_that_was_full() {
         assert_eq!(bench.executed.len(), expected);
     }
 }
+
+#[test]
+fn a_stranger_waits_for_a_redo_that_needs_the_slots_whole_budget_of_code() {
+    for (contracts, expected) in [(1_000u64, 1), (8_000, 0)] {
+        let reads = Vec::from_iter((0..contracts).map(|nth| Key::Code(U256::from(nth).into())));
+        let owed = call(10, 0, SPINNER);
+        let mut batch = batch_of(&[(owed.clone(), 16_000_000)]);
+        batch.changes.get_mut(&owed.home).unwrap().reads = reads;
+        let mut bench = idle();
+        bench.abandon(&[encode(batch)]);
+        bench.submit([&sign(0, 0, address(2), 1)]);
+        assert_eq!(bench.executed.len(), expected);
+    }
+}

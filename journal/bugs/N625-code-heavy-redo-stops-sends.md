@@ -1,0 +1,7 @@
+# N625: no large send passed the redo of a slot that read much code
+
+**Found by** a model tester of N593's fix. Past 16 MiB of code, sends with a gas limit over a million were refused throughout.
+
+**Cause.** New sends had only half of the budget, less the redo's own use, and nearly all of that is the heaviest transaction's.
+
+**Fix.** They get all the code that [N624](N624-passing-sends-crowd-out-a-redo.md)'s reserve leaves, and may ask for as much gas as that covers. The first of its tests shows this.
