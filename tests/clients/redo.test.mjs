@@ -107,7 +107,7 @@ test("calls that burned their gas at once, and now spin, fail once others' gas h
   const multiply = "5b60015f5260026020525f196040526001606052" + "5b5f5f60805f60075afa50602756";
   // The second half stay within their gas, so only their time can fail them.
   const results = await redoTurned(multiply, [...Array(50).fill(16_000_000n), ...Array(50).fill(4_500_000n)]);
-  assert.ok(results[99].failed);
+  assert.ok(results[99].failed && results[99].after < 120_000, `the redo took ${results[99].after} ms`);
 });
 
 test("CPU time alone spends that budget too, and the rest of the redo is then cut short", { skip }, async () => {
