@@ -7,6 +7,7 @@
 //! | `population.json` | the generated users and cold state of slot 0, if there are any |
 //! | `keys/` | each node's identity, the operator's, and the authority that signed them |
 //! | `revoked.json` | the keys that `revoke` has shut out, if any |
+//! | `reissued.json` | those of the revocations after which a new key was asked for |
 //! | `data/<node>/` | what the node stores |
 //! | `archive/` | the archive of a cluster that `up` made, unless it was given another |
 //! | `history/` | what the newest `load` recorded |
@@ -16,7 +17,7 @@ use crate::{files, local::LOOPBACK};
 use alloy_primitives::B256;
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
-use flotilla_net::{Identity, Network, Revocations};
+use flotilla_net::{Authority, Caller, Identity, Network, OPERATOR, Revocations};
 use flotilla_protocol::{
     cluster::{CONFIG_VERSION, Cluster},
     codec,
@@ -88,8 +89,16 @@ impl ClusterDir {
         self.path.join("keys")
     }
 
+    fn key_file(&self, node: &str) -> PathBuf {
+        self.keys().join(format!("{node}.pem"))
+    }
+
     pub fn revocations_file(&self) -> PathBuf {
         self.path.join(REVOCATIONS_FILE)
+    }
+
+    fn reissues_file(&self) -> PathBuf {
+        self.path.join("reissued.json")
     }
 
     fn genesis_file(&self) -> PathBuf {
@@ -112,14 +121,39 @@ impl ClusterDir {
         self.keys().read_dir().is_ok_and(|mut files| files.next().is_some())
     }
 
-    /// Whether `revoke` has shut out the key that this directory holds for a node.
+    /// Whether `revoke` has shut out the key that this directory holds for a node, or else all that it has made.
     pub fn is_revoked(&self, node: &str) -> Result<bool> {
+        if !self.holds_key_of(node) && self.is_shut_out(node)? {
+            return Ok(true);
+        }
         Ok(Identity::load(&self.keys(), node)?.is_among(&read_revocations(&self.revocations_file())?))
+    }
+
+    fn revocations_of(&self, name: &str) -> Result<Revocations> {
+        Ok(read_revocations(&self.revocations_file())?.of(name))
+    }
+
+    /// Whether it was revoked, and nobody has asked for a new key since.
+    pub fn is_shut_out(&self, name: &str) -> Result<bool> {
+        Ok(!read_revocations(&self.reissues_file())?.covers(&self.revocations_of(name)?))
+    }
+
+    /// Notes that the operator wants it to have a key, whatever was revoked so far.
+    pub fn let_in(&self, name: &str) -> Result<()> {
+        let mut reissued = read_revocations(&self.reissues_file())?;
+        reissued.merge(&self.revocations_of(name)?);
+        files::write_json(&self.reissues_file(), &reissued)
     }
 
     /// A node's key stays here when the node is removed from the config.
     pub fn holds_key_of(&self, node: &str) -> bool {
-        self.keys().join(format!("{node}.pem")).exists()
+        self.key_file(node).exists()
+    }
+
+    /// Whether some node has had this name. `remove` revokes it, which outlasts the key's file and its authority.
+    pub fn used_names(&self) -> Result<impl Fn(&str) -> bool> {
+        let revoked = read_revocations(&self.revocations_file())?;
+        Ok(move |name: &str| self.holds_key_of(name) || !revoked.of(name).0.is_empty())
     }
 
     pub fn create(
@@ -152,17 +186,31 @@ impl ClusterDir {
         Ok(())
     }
 
-    /// Writes the config, and keys for the nodes that have none.
+    /// Writes the config, and keys for those that have none and are not [shut out](Self::is_shut_out).
     pub fn save(&self, cluster: &Cluster) -> Result<()> {
         cluster.validate()?;
-        if self.holds_cluster() {
-            flotilla_net::write_keys_after(
-                &self.keys(),
-                cluster,
-                &read_revocations(&self.revocations_file())?,
-            )?;
-        } else {
-            flotilla_net::write_keys(&self.keys(), cluster)?;
+        let mut holders = Vec::new();
+        for holder in cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]) {
+            if self.holds_key_of(&holder.name) || !self.is_shut_out(&holder.name)? {
+                holders.push(holder);
+            } else {
+                eprintln!("{0} is revoked, so it gets no key unless you add `--key {0}`.", holder.name);
+            }
+        }
+        flotilla_net::write_keys_after(&self.keys(), holders, &read_revocations(&self.revocations_file())?)?;
+        self.save_config(cluster)
+    }
+
+    /// Writes the config, and keys only for its nodes from `first` on. An older node's may be absent because it is revoked.
+    pub fn save_added(&self, cluster: &Cluster, first: usize) -> Result<()> {
+        cluster.validate()?;
+        let (old, added) = cluster.nodes.split_at(first);
+        if let Some(newcomer) = added.first() {
+            let holders = old.iter().map(|node| &*node.name).chain([OPERATOR]);
+            let authority = Authority::load(&self.keys(), holders, &newcomer.name)?;
+            for node in added {
+                files::write(&self.key_file(&node.name), authority.issue(&Caller::node(node))?)?;
+            }
         }
         self.save_config(cluster)
     }

@@ -3,7 +3,7 @@
 //! One authority signs a certificate for each node and one for the operator. Its first subject name is
 //! `<name>.<role>.flotilla`, so a node learns a caller's role even if its own config does not list the caller.
 //! A key that replaces a revoked one also has the name `<number>.generation.flotilla`, and a key from an
-//! authority that replaces another has `<tag>.authority.flotilla`.
+//! authority with a tag has `<tag>.authority.flotilla`.
 //! An identity file is PEM: the private key, its certificate, and then the authority's certificate.
 
 use crate::{
@@ -108,7 +108,7 @@ impl Caller {
 /// Signs a cluster's identities. No running node needs it.
 pub struct Authority {
     key: KeyPair,
-    /// A cluster's first has none.
+    /// A cluster's first has none if 0.4.0 or an earlier release made it.
     tag: Option<String>,
 }
 
@@ -117,8 +117,8 @@ impl Authority {
         Ok(Self { key: KeyPair::generate_for(&PKCS_ED25519).map_err(invalid)?, tag: None })
     }
 
-    /// One whose keys no revocation under an earlier authority reaches.
-    fn replacement() -> Result<Self, KeyError> {
+    /// One whose keys no revocation under another authority reaches, be that of this cluster or of another.
+    fn tagged() -> Result<Self, KeyError> {
         let Self { key, .. } = Self::generate()?;
         let tag = key.public_key_raw()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
         Ok(Self { key, tag: Some(tag) })
@@ -197,22 +197,23 @@ impl Authority {
 /// Makes sure that `dir` holds `operator.pem`, and `<name>.pem` for each node, readable only by their owner.
 /// Keys that exist are kept, and new ones are signed by the same `authority.pem`. That is made only if there are none.
 pub fn write_keys(dir: &Path, cluster: &Cluster) -> Result<(), KeyError> {
-    write_missing(dir, cluster, &Revocations::default(), Authority::generate)
+    let holders = cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]);
+    write_missing(dir, holders.collect(), &Revocations::default(), Authority::generate)
 }
 
-/// The same for a cluster that has had keys, with new ones that `revoked` does not touch.
-pub fn write_keys_after(dir: &Path, cluster: &Cluster, revoked: &Revocations) -> Result<(), KeyError> {
-    write_missing(dir, cluster, revoked, Authority::replacement)
+/// The same for these `holders`, with keys that `revoked` does not touch. A new authority has a tag.
+pub fn write_keys_after(dir: &Path, holders: Vec<Caller>, revoked: &Revocations) -> Result<(), KeyError> {
+    write_missing(dir, holders, revoked, Authority::tagged)
 }
 
 fn write_missing(
     dir: &Path,
-    cluster: &Cluster,
+    holders: Vec<Caller>,
     revoked: &Revocations,
     new_authority: fn() -> Result<Authority, KeyError>,
 ) -> Result<(), KeyError> {
-    let holders = cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]);
-    let (kept, missing): (Vec<_>, Vec<_>) = holders.partition(|holder| path_of(dir, &holder.name).exists());
+    let (kept, missing): (Vec<_>, Vec<_>) =
+        holders.into_iter().partition(|holder| path_of(dir, &holder.name).exists());
     let Some(newcomer) = missing.first() else { return Ok(()) };
     let authority_path = path_of(dir, AUTHORITY);
     if !authority_path.exists() && kept.is_empty() {

@@ -2,7 +2,7 @@
 //!
 //! Each key of a name has a generation, which starts at 0. Revoking raises the least generation that the name's keys
 //! must have, so it needs no copy of the key. That number never falls, so two lists merge in any order.
-//! An authority that replaces another counts its keys' generations apart, under `<name>@<its tag>`.
+//! An authority with a tag counts its keys' generations apart, under `<name>@<its tag>`.
 
 use crate::Caller;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,12 @@ pub struct Revocations(pub BTreeMap<String, Generation>);
 impl Revocations {
     pub fn least(&self, name: &str) -> Generation {
         self.0.get(name).copied().unwrap_or(0)
+    }
+
+    /// Those of one holder, under any authority.
+    pub fn of(&self, name: &str) -> Self {
+        let own = self.0.iter().filter(|(listed, _)| listed.split('@').next() == Some(name));
+        Self(own.map(|(listed, least)| (listed.clone(), *least)).collect())
     }
 
     /// Whether `other` revokes nothing more than this does.

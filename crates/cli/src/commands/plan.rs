@@ -7,6 +7,7 @@ use crate::{
     origin::Origin,
 };
 use anyhow::{Result, ensure};
+use flotilla_net::OPERATOR;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -26,9 +27,12 @@ pub struct Args {
     /// Make a real network with no archive. Its old records are then lost with the log's disks
     #[arg(long, conflicts_with_all = ["archive", "add"])]
     no_archive: bool,
-    /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two
+    /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two. With neither, make the keys that DIR lacks, except for revoked nodes
     #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding"])]
     add: bool,
+    /// With --add alone: make this node's missing key, or the operator's, even though it was revoked
+    #[arg(long, value_name = "NAME", requires = "add", conflicts_with_all = ["machines", "archive"])]
+    key: Vec<String>,
     /// This many gateways follow whole frames and serve reads. The rest only send, and pass reads on to them
     #[arg(long, value_name = "N", default_value_t = layout::FULL_GATEWAYS, value_parser = clap::value_parser!(u8).range(1..))]
     full_gateways: u8,
@@ -39,8 +43,9 @@ pub struct Args {
 }
 
 pub async fn run(
-    Args { machines, dir, port, archive, no_archive, add, full_gateways, sharding, origin }: Args,
+    Args { machines, dir, port, archive, no_archive, add, key, full_gateways, sharding, origin }: Args,
 ) -> Result<()> {
+    let only_makes_keys = machines.is_none() && archive.is_empty();
     let mut machines = machines.as_deref().map(layout::read_machines).transpose()?.unwrap_or_default();
     if add {
         let mut cluster = dir.cluster()?;
@@ -49,9 +54,10 @@ pub async fn run(
             "the cluster's keys/ is missing, and new nodes need keys from its authority.pem"
         );
         let first = cluster.nodes.len();
+        let was_used = dir.used_names()?;
         for machine in &machines {
             ensure!(!machine.roles.is_empty(), "give {} its `roles`", machine.host);
-            layout::add_nodes(&mut cluster.nodes, machine, |name| dir.holds_key_of(name));
+            layout::add_nodes(&mut cluster.nodes, machine, &was_used);
         }
         check_zones(&cluster.nodes)?;
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
@@ -65,7 +71,11 @@ pub async fn run(
             archives::identify_reachable(&mut cluster.archives[kept..]).await?;
             archives::check_pair(&cluster).await?;
         }
-        dir.save(&cluster)?;
+        if only_makes_keys {
+            make_missing_keys(&dir, &cluster, &key)?;
+        } else {
+            dir.save_added(&cluster, first)?;
+        }
         if adds_archive {
             eprintln!("Copy config.toml to every machine, and restart the log's nodes one at a time.");
         }
@@ -91,6 +101,15 @@ pub async fn run(
     }
     print_plan(&dir.cluster()?);
     Ok(())
+}
+
+fn make_missing_keys(dir: &ClusterDir, cluster: &Cluster, revoked: &[String]) -> Result<()> {
+    for name in revoked {
+        ensure!(name == OPERATOR || cluster.node(name).is_some(), "the config has no node named {name:?}");
+        ensure!(!dir.holds_key_of(name), "keys/{name}.pem exists; `flotilla revoke --reissue` replaces it");
+    }
+    revoked.iter().try_for_each(|name| dir.let_in(name))?;
+    dir.save(cluster)
 }
 
 fn check_zones(nodes: &[NodeSpec]) -> Result<()> {

@@ -50,20 +50,26 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue: bool) -> Result<()> {
             files::write_json(&dir.revocations_file(), &revocations)?;
         }
         // The log may be waiting for this very node.
-        Err(error) if reissue && dir.is_revoked(name).is_ok_and(|is_revoked| is_revoked) => {
+        Err(error)
+            if reissue
+                && dir.holds_key_of(name)
+                && dir.is_revoked(name).is_ok_and(|is_revoked| is_revoked) =>
+        {
             println!("the key of {name} was revoked before, and nothing more is now: {error}");
         }
         // With its file gone, nothing shows whether its newest key was revoked.
         Err(error) if reissue && !dir.holds_key_of(name) => {
-            return Err(error).context(
-                "nothing was revoked. To replace a key's missing file without revoking anything, run `flotilla plan --add`",
-            );
+            return Err(error).context(format!(
+                "nothing was revoked. To replace a key's missing file without revoking anything, run \
+                 `flotilla plan --add --key {name}`"
+            ));
         }
         Err(error) => return Err(error).context("nothing was revoked"),
     }
     if let Some(authority) = authority {
         let path = dir.keys().join(format!("{name}.pem"));
         files::write(&path, authority.reissue(&holder, revocations.least(&listed))?)?;
+        dir.let_in(name)?;
         println!("its new key is {}", path.display());
     }
     Ok(())

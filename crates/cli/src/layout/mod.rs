@@ -171,9 +171,12 @@ pub fn assign_ports(nodes: &mut [NodeSpec], first: usize, port: u16) -> Result<(
     Ok(())
 }
 
-/// The `port` that these nodes were numbered from.
+/// The `port` that these nodes were numbered from. Those that had the first ports may have been removed.
 pub fn first_port(nodes: &[NodeSpec]) -> Option<u16> {
-    nodes.first()?.port.checked_sub(FIRST_NODE_PORT)
+    let highest = nodes.iter().map(|node| node.port).min()?.checked_sub(FIRST_NODE_PORT)?;
+    // The operator may have given a gateway any other port.
+    let fits = |first: &u16| nodes.iter().all(|node| node.port.saturating_sub(*first) < FIRST_METRICS_PORT);
+    nodes.iter().filter_map(|node| node.rpc_port).filter(fits).chain([highest]).min()
 }
 
 #[cfg(test)]

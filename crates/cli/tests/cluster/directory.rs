@@ -269,3 +269,61 @@ fn the_manual_and_the_service_unit_start_a_node_alike() {
     let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/")).unwrap();
     assert_eq!(printed("flotilla node ").trim(), command.replace("%i", "chain-0"));
 }
+
+#[test]
+fn adding_gives_no_key_to_a_revoked_node_and_no_name_of_a_removed_one() {
+    let plan = Plan::new();
+    exits(0, &mut plan.first(&["--chains", "2"]));
+    exits(0, &mut plan.command(&[14], "'verifier', 'verifier'", &["--add"]));
+    let key = |name: &str| plan.path("net").join(format!("keys/{name}.pem"));
+    // Each node's key is kept only on its machine.
+    plan.config().nodes.iter().for_each(|node| fs::remove_file(key(&node.name)).unwrap());
+    plan.edit(|config| config.nodes.retain(|node| !["verifier-3", "verifier-4"].contains(&&*node.name)));
+    let revoked = r#"{"gateway-1": 1, "verifier-3": 1, "verifier-4@0123456789abcdef": 1}"#;
+    fs::write(plan.path("net").join("revoked.json"), revoked).unwrap();
+
+    exits(0, &mut plan.command(&[15], "'verifier'", &["--add"]));
+    let url = format!("file://{}?redundant=true", plan.path("elsewhere").display());
+    exits(0, flotilla(&["plan", "--add", "--archive", &url, "--dir"]).arg(plan.path("net")));
+    let names = plan.config().nodes.into_iter().map(|node| node.name);
+    assert_eq!(Vec::from_iter(names.filter(|name| key(name).exists())), ["verifier-5"]);
+}
+
+#[test]
+fn a_revoked_node_gets_a_key_only_by_name_even_from_a_new_authority() {
+    let plan = Plan::new();
+    exits(0, &mut plan.first(&["--chains", "2"]));
+    fs::write(plan.path("net").join("revoked.json"), r#"{"gateway-1": 1}"#).unwrap();
+    let renew = |flags: &[&str]| {
+        fs::remove_dir_all(plan.path("net").join("keys")).unwrap();
+        exits(0, flotilla(&["plan", "--add", "--dir"]).arg(plan.path("net")).args(flags));
+        ["gateway-0", "gateway-1"].map(|name| plan.path("net").join(format!("keys/{name}.pem")).exists())
+    };
+    assert_eq!(renew(&[]), [true, false]);
+    assert_eq!(renew(&["--key", "gateway-1"]), [true, true]);
+    assert_eq!(renew(&[]), [true, true]);
+}
+
+#[test]
+fn one_networks_revocations_touch_no_key_of_another() {
+    let [rehearsed, real] = [Plan::new(), Plan::new()].map(|plan| {
+        exits(0, &mut plan.first(&["--chains", "2"]));
+        flotilla_net::Identity::load(&plan.path("net").join("keys"), "builder-1").unwrap()
+    });
+    let revoked = flotilla_net::Revocations([(rehearsed.listed_as("builder-1"), 1)].into());
+    assert!(rehearsed.is_among(&revoked) && !real.is_among(&revoked));
+}
+
+#[test]
+fn an_added_gateway_has_the_first_port_after_the_first_node_is_removed() {
+    let plan = Plan::new();
+    exits(0, &mut plan.first(&["--chains", "2"]));
+    exits(0, &mut plan.command(&[14], "'log'", &["--add"]));
+    plan.edit(|config| {
+        config.nodes.last_mut().unwrap().voter = true;
+        config.nodes.remove(0);
+    });
+    exits(0, &mut plan.command(&[15], "'gateway'", &["--add"]));
+    let ports = Vec::from_iter(plan.config().nodes.iter().filter_map(|node| node.rpc_port));
+    assert_eq!(ports.first(), ports.last());
+}

@@ -4,6 +4,7 @@ use crate::{
     gateways::payment,
     harness::{Cluster, Restarted, exits, read_json, until, within},
 };
+use flotilla_net::Identity;
 use std::{fs, thread::sleep, time::Duration};
 
 const SMALL: [&str; 5] = ["--chains", "7", "--slot-ms", "500", "--chain-nodes=2"];
@@ -45,7 +46,8 @@ fn two_revocations_at_once_leave_a_quorum() {
     });
     silent.resume();
     assert_eq!(revoked.len(), 1);
-    assert_eq!(read_json(&cluster.dir.path().join("revoked.json")), serde_json::json!({revoked[0]: 1}));
+    let listed = Identity::load(&cluster.dir.path().join("keys"), "operator").unwrap().listed_as(revoked[0]);
+    assert_eq!(read_json(&cluster.dir.path().join("revoked.json")), serde_json::json!({listed: 1}));
     await_service(&cluster, 0);
 }
 
@@ -56,8 +58,8 @@ fn a_revoked_key_whose_file_was_deleted_is_replaced_while_the_log_is_down() {
     cluster.stop();
     fs::remove_file(cluster.dir.path().join("keys/gateway-1.pem")).unwrap();
     let refusal = exits(1, &mut cluster.command(&["revoke", "gateway-1", "--reissue"]));
-    assert!(refusal.contains("`flotilla plan --add`"), "{refusal}");
-    exits(0, &mut cluster.command(&["plan", "--add"]));
+    assert!(refusal.contains("`flotilla plan --add --key gateway-1`"), "{refusal}");
+    exits(0, &mut cluster.command(&["plan", "--add", "--key", "gateway-1"]));
     cluster.resume(&[]);
     await_service(&cluster, 1);
 }
