@@ -65,8 +65,12 @@ pub struct Archive {
 impl Archive {
     /// Those in the cluster's config, with the keys in the environment.
     pub fn of(cluster: &Cluster) -> Result<Option<Self>, ArchiveError> {
-        let open = || Self::open(&cluster.archives, S3Keys::from_env(), &cluster.params);
-        (!cluster.archives.is_empty()).then(open).transpose()
+        Self::listed(&cluster.archives, &cluster.params)
+    }
+
+    /// The same, from the config's URLs.
+    pub fn listed(urls: &[String], params: &Params) -> Result<Option<Self>, ArchiveError> {
+        (!urls.is_empty()).then(|| Self::open(urls, S3Keys::from_env(), params)).transpose()
     }
 
     /// Each URL must have an id. S3 is used with the given keys only. Nothing need be reachable yet.

@@ -210,7 +210,11 @@ mod tests {
         let [(follower, events), (gateway, submissions), (shards, answers)] = [ANSWERS; 3].map(mpsc::channel);
         let standing = watch::Sender::new(sequencer.standing(Instant::now()));
         let mut driver = Driver {
-            fetcher: Fetcher::new(Shards::new(&node.net, &node.cluster), shards.clone(), alarm.clone()),
+            fetcher: Fetcher::new(
+                Shards::new(&node.net, &nodes.nodes.cluster),
+                shards.clone(),
+                alarm.clone(),
+            ),
             runner: Runner {
                 runtime: Handle::current(),
                 alarm,

@@ -8,7 +8,7 @@ use crate::{
     sequencer::{Input, Standing},
 };
 use flotilla_log::{Follower, LogClient, LogError, Select, Status};
-use flotilla_net::{Directory, Ready, health::Condition};
+use flotilla_net::{Ready, Roster, health::Condition};
 use flotilla_protocol::{ChainIds, Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
 use futures::{
     FutureExt, StreamExt,
@@ -37,7 +37,7 @@ pub struct Following {
     pub log: LogClient,
     pub chain_ids: ChainIds,
     pub failover: Failover,
-    pub directory: Directory,
+    pub roster: Roster,
     pub sequencer: mpsc::Sender<Input>,
     pub standing: watch::Receiver<Standing>,
     pub rehearsed: Instant,
@@ -88,7 +88,7 @@ impl Following {
                     event.check_rules()?;
                     match (&event, &lease) {
                         (Event::Epoch(Lease { epoch, holder: None }), Some(previous)) => {
-                            let builders = self.directory.with_role(Role::Builder).into_iter();
+                            let builders = self.roster.with_role(Role::Builder).into_iter();
                             self.failover.set_builders(builders.map(|builder| builder.name).collect());
                             self.failover.fenced(previous, *epoch);
                             return Ok(());

@@ -6,8 +6,10 @@ use crate::{
     trial::{Docket, Notices},
 };
 use alloy_primitives::TxHash;
+use flotilla_net::Roster;
 use flotilla_protocol::{
     ChainIds, Epoch, LogIndex, Refusal, Transaction,
+    cluster::Role,
     rpc::builder::{AwaitPressure, Greet, NotBuilding, Pressure, Refusals, Refused, Submission, Submit},
 };
 use foldhash::{HashMap, HashSet};
@@ -50,8 +52,7 @@ pub struct Trials {
     pub docket: Arc<Mutex<Docket>>,
     pub summons: Arc<Notify>,
     pub notices: Notices,
-    /// How many the cluster has.
-    pub gateways: usize,
+    pub roster: Roster,
 }
 
 /// One epoch's sessions.
@@ -113,7 +114,7 @@ impl Intake {
         let Submit { epoch, session, sequence, transactions } = request;
         let desk = self.desk(epoch).await?;
         if let Some(trials) = &self.trials {
-            desk.await_greetings(trials.gateways).await;
+            desk.await_greetings(&trials.roster).await;
         }
         let line = desk.line(session);
         if *line.next_sequence.borrow() > sequence {
@@ -222,7 +223,11 @@ impl Intake {
 }
 
 impl Desk {
-    async fn await_greetings(&self, gateways: usize) {
+    async fn await_greetings(&self, roster: &Roster) {
+        if self.opened.elapsed() >= GREETING_WAIT {
+            return;
+        }
+        let gateways = roster.with_role(Role::Gateway).len();
         let mut greeted = self.greeted.subscribe();
         _ = timeout_at(self.opened + GREETING_WAIT, greeted.wait_for(|all| all.len() >= gateways)).await;
     }
@@ -271,6 +276,7 @@ fn decode(
 mod tests {
     use super::*;
     use crate::testing::sign;
+    use flotilla_net::testing;
 
     fn submission(it: &Arc<Transaction>) -> Submission {
         Submission {
@@ -318,8 +324,9 @@ mod tests {
             docket: docket.clone(),
             summons: Arc::default(),
             notices: Notices::default(),
-            gateways: 3,
+            roster: Default::default(),
         };
+        trials.roster.start_from(&testing::cluster(Default::default(), testing::specs(Role::Gateway, 3)));
         let intake = Intake::new(predictor, sequencer, Some(trials), ChainIds::TEST);
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));

@@ -67,7 +67,7 @@ use crate::{
 };
 use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;
-use flotilla_net::{Directory, Node, Router, ServeError};
+use flotilla_net::{Node, Router, ServeError, control::is_callable, health::Condition};
 use flotilla_protocol::{
     cluster::Role,
     rpc::builder::{AwaitPressure, Greet, Misbehave, Refusals, Submit},
@@ -114,7 +114,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
 /// Like [`run_with_trials`], with other values for flow control. Gateways must have the same.
 pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
-    let log = LogClient::new(net, cluster.clone());
+    let log = LogClient::of(&node);
     let placement = log.placements();
     let shards = Shards::following(net, placement.clone(), Vetter::new(log.clone()));
 
@@ -149,23 +149,22 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
             inquiries,
         }
     });
-    let directory = Directory::new(&node);
     let docket = court.as_ref().map(|court| court.docket.clone());
     let trials = court.clone().map(|court| {
         let (docket, summons) = (court.docket.clone(), court.summons.clone());
         tasks.spawn(alarm.guard(court.run(tuning.longest_wait, alarm.clone())));
         let notices = Notices::default();
-        tasks.spawn(alarm.guard(notices.clone().connect(node.clone(), directory.clone())));
-        Trials { docket, summons, notices, gateways: cluster.with_role(Role::Gateway).count() }
+        tasks.spawn(alarm.guard(notices.clone().connect(node.clone())));
+        Trials { docket, summons, notices, roster: net.roster.clone() }
     });
     let chain_ids = cluster.params.chain_ids;
     let loader = Loader { log: log.clone(), chain_ids, census: sequencer.census(), court };
     let intake =
         Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials, chain_ids));
-    let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
+    let builders = net.roster.with_role(Role::Builder).into_iter().map(|builder| builder.name).collect();
     let following = Following {
         chain_ids,
-        directory: directory.clone(),
+        roster: net.roster.clone(),
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),
         rehearsed: Instant::now(),
@@ -173,11 +172,10 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         standing: standing.clone(),
     };
     let followed = log.clone();
-    let router = directory.add_routes(router(&intake, &faults, cluster.fault_injection), &node);
+    let router = router(&intake, &faults, cluster.fault_injection);
     let router = Notices::serve(router, docket);
     let relief = Relief {
         node: node.clone(),
-        directory,
         log: log.clone(),
         shards: shards.clone(),
         placement,
@@ -201,14 +199,27 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         garbage: Vec::new(),
     })?;
 
+    let [callable] = node.ready.require(["callable"]);
     tokio::select! {
+        biased;
         served = node.serve(router) => Ok(served?),
         unknown = following.run(&node.ready) => Err(unknown.into()),
         other = followed.other_history() => Err(other.into()),
         never = relief.watch() => match never {},
+        never = watch_callers(&callable, &node) => match never {},
         () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
         _ = stopped => Err(Error::Panicked),
+    }
+}
+
+/// A standby that no gateway can call would take over in vain.
+async fn watch_callers(condition: &Condition, node: &Node) -> std::convert::Infallible {
+    loop {
+        let gateways =
+            Vec::from_iter(node.net.roster.with_role(Role::Gateway).iter().map(|it| node.net.peer(it)));
+        condition.check(is_callable(node, &gateways).await, "no gateway can call it");
+        tokio::time::sleep(std::time::Duration::from_secs(if condition.holds() { 4 } else { 1 })).await;
     }
 }
 

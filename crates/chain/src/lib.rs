@@ -96,7 +96,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let (publisher, published) = watch::channel(None);
     let newest: service::Published = published.clone();
     let (failures, mut failed) = mpsc::channel(1);
-    let log = LogClient::new(&node.net, node.cluster.clone());
+    let log = LogClient::of(&node);
     let budget = budget::Budget::new(node.spec.cache_mib, node.spec.shards.len());
     let recall = recall::Recall::new(log.clone(), budget.recalled_blocks());
     let finder = index::Finder::new(log.clone(), budget.recalled_blocks() / 4);

@@ -3,12 +3,11 @@
 use crate::{Stored, service::Published};
 use flotilla_log::{LogClient, Status};
 use flotilla_net::{
-    Introduce, Node,
-    control::CallBack,
+    Node,
+    control::is_callable,
     health::{Condition, shared_interval},
 };
 use flotilla_protocol::{Placement, Slot, cluster::Role};
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
@@ -19,7 +18,6 @@ use tokio::{
 const REBUILD_WAIT: Duration = Duration::from_secs(10);
 const REBUILD_POLL: Duration = Duration::from_millis(20);
 const CALL_BACK_INTERVAL: Duration = Duration::from_secs(4);
-const CALL_BACK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Keeps the conditions of a chain node up to date.
@@ -66,16 +64,10 @@ async fn watch_lag(
     }
 }
 
-/// Only voters that answer and cannot call back show that others cannot reach this node.
 async fn watch_callers(condition: &Condition, node: &Node, log: &LogClient) -> Infallible {
-    let request = CallBack { within: CALL_BACK_TIMEOUT, at: Introduce::of(&node.spec) };
-    let interval = shared_interval(CALL_BACK_INTERVAL, node.cluster.with_role(Role::Chain).count());
     loop {
-        let voters = log.voters();
-        let (calls, mut is_denied) =
-            (voters.iter().map(|voter| voter.call(&request, 2 * CALL_BACK_TIMEOUT)), false);
-        let answers = FuturesUnordered::from_iter(calls).inspect(|answer| is_denied |= *answer == Ok(false));
-        let is_callable = answers.any(|answer| ready(answer == Ok(true))).await || !is_denied;
+        let interval = shared_interval(CALL_BACK_INTERVAL, node.net.roster.with_role(Role::Chain).len());
+        let is_callable = is_callable(node, &log.voters()).await;
         condition.check(is_callable, "no voter can call it");
         sleep(if is_callable { interval } else { RETRY_PAUSE }).await;
     }

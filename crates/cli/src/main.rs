@@ -14,7 +14,6 @@ mod export_dir;
 mod export_rpc;
 mod files;
 mod gateway_url;
-mod later_voters;
 mod layout;
 mod local;
 mod memory;
@@ -23,6 +22,7 @@ mod node_lock;
 mod operator;
 mod origin;
 mod pauses;
+mod roster_file;
 mod startup;
 mod well_known;
 

@@ -99,7 +99,7 @@ async fn serve(
     let port = node.spec.rpc_port.ok_or_else(|| Error::NoPort(node.spec.name.clone()))?;
     let address = SocketAddr::new(listen_ip(&node.spec.host), port);
 
-    let log = LogClient::new(&node.net, node.cluster.clone());
+    let log = LogClient::of(&node);
     // Given events need not be the log's.
     let vetter = if events.is_some() { Vetter::default() } else { Vetter::new(log.clone()) };
     let shards = Shards::following(&node.net, log.placements(), vetter);
@@ -114,7 +114,7 @@ async fn serve(
     let followed = sender.followed.clone();
     let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
     let events = events.unwrap_or_else(|| follow_log(&followed, select));
-    let (clients, mut router) = (rpc::clients(), sender.directory.add_routes(Router::new(), &node));
+    let (clients, mut router) = (rpc::clients(), Router::new());
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(
             upstream::answer_senders(router, &mirror, node.ready.clone()),

@@ -15,6 +15,7 @@ mod cache;
 mod client;
 mod members;
 mod messages;
+mod roster;
 mod time;
 
 pub use body::MAX_FRAME_BYTES;
@@ -31,18 +32,13 @@ pub use messages::{
 pub use server::{CLOCK_TOLERANCE, Error, run};
 pub use time::{NetworkTime, date};
 
-use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use flotilla_protocol::{Params, cluster::NodeSpec};
 
 /// How many nodes keep each body.
 const COPIES: usize = 3;
 /// How many of them must have synced it before its frame is ordered.
 const SYNCED_COPIES: usize = 2;
 
-/// Those that a new or restored log begins with, in the order of their ids.
-fn voters(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
-    cluster.with_role(Role::Log).filter(|node| node.voter)
-}
-
-fn genesis(cluster: &Cluster) -> ledger::Ledger {
-    ledger::Ledger::genesis(cluster.params.clone(), voters(cluster).map(Into::into).collect())
+fn genesis<'a>(params: &Params, founders: impl IntoIterator<Item = &'a NodeSpec>) -> ledger::Ledger {
+    ledger::Ledger::genesis(params.clone(), founders.into_iter().map(Into::into).collect())
 }

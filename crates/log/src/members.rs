@@ -26,14 +26,27 @@ pub enum Dismissal {
     Outdated(Refusal),
 }
 
-/// Every node runs this beside its role. It tells the leader its release, and honours the log's revocations.
-/// Whenever those grow, it gives them all to `keep`.
+/// Every node runs this beside its role. It keeps the node on the roster, and its copy of that up to date. It also tells
+/// the leader its release, and honours the log's revocations. Whenever those grow, it gives them all to `keep`.
 pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revocations) -> F) -> Dismissal {
-    let log = LogClient::new(&node.net, node.cluster.clone());
-    let pause = attend_pause(&node.cluster, node.spec.role);
-    let mut request = Attend { release, revocations: None, pause };
+    let log = LogClient::of(node);
+    tokio::select! {
+        biased;
+        never = crate::roster::follow(node, &log) => match never {},
+        dismissal = report(node, &log, release, keep) => dismissal,
+    }
+}
+
+async fn report<F: Future>(
+    node: &Node,
+    log: &LogClient,
+    release: Release,
+    keep: impl Fn(Revocations) -> F,
+) -> Dismissal {
+    let mut request = Attend { release, revocations: None, pause: Duration::ZERO };
     let mut kept = node.net.revoked.get();
     loop {
+        request.pause = attend_pause(&node.net.roster, node.spec.role);
         let (network, revocations) = match log.0.leader.call(&request, ATTEND_POLL).await {
             Ok(answer) => answer,
             Err(LogError::Denied(Refusal::Revoked)) => return Dismissal::Revoked,
@@ -56,7 +69,7 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
             tracing::warn!(revocations = ?known, "keys have been revoked");
             keep(known).await;
         }
-        sleep(pause).await;
+        sleep(request.pause).await;
     }
 }
 

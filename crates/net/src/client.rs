@@ -7,8 +7,8 @@
 mod lookup;
 
 use crate::{
-    CallError, Caller, Channel, Identity, Mismatch, Revoked, Transport, Tunnel, connection::Connection,
-    handshake, isolation::Isolation, revocation::PeerKey, wire,
+    Address, CallError, Caller, Channel, Identity, Mismatch, Revoked, Roster, Transport, Tunnel,
+    connection::Connection, handshake, isolation::Isolation, revocation::PeerKey, wire,
 };
 use bytes::Bytes;
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -19,7 +19,10 @@ use std::{
     collections::{BTreeMap, HashMap},
     io,
     net::SocketAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
@@ -47,17 +50,25 @@ pub(crate) struct TlsTransport {
     role: Option<Role>,
     mismatched: Mismatched,
     revoked: Revoked,
+    roster: Roster,
     connector: TlsConnector,
     isolation: Isolation,
     pools: Mutex<HashMap<(String, String, u16), Arc<Pool>>>,
 }
 
 impl TlsTransport {
-    pub fn new(identity: &Identity, isolation: Isolation, mismatched: Mismatched, revoked: Revoked) -> Self {
+    pub fn new(
+        identity: &Identity,
+        isolation: Isolation,
+        mismatched: Mismatched,
+        revoked: Revoked,
+        roster: Roster,
+    ) -> Self {
         Self {
             role: identity.holder.role,
             mismatched,
             revoked,
+            roster,
             connector: identity.client.clone().into(),
             isolation,
             pools: Mutex::default(),
@@ -74,7 +85,9 @@ impl Transport for TlsTransport {
                     (Some(Role::Chain), Role::Log) => CHAIN_RECONNECT_PAUSE,
                     _ => RECONNECT_PAUSE,
                 },
-                lookup: Default::default(),
+                lookups: Mutex::default(),
+                tries_old_address: false.into(),
+                roster: self.roster.clone(),
                 mismatched: self.mismatched.clone(),
                 revoked: self.revoked.clone(),
                 connector: self.connector.clone(),
@@ -170,9 +183,12 @@ impl Pool {
 struct Dialer {
     to: NodeSpec,
     pause: Duration,
-    lookup: lookup::Lookup,
+    lookups: Mutex<BTreeMap<Address, Arc<lookup::Lookup>>>,
+    /// A node that has moved may have moved back, so attempts take turns until one succeeds.
+    tries_old_address: AtomicBool,
     mismatched: Mismatched,
     revoked: Revoked,
+    roster: Roster,
     connector: TlsConnector,
     isolation: Isolation,
 }
@@ -181,12 +197,11 @@ impl Dialer {
     fn attempt(self: Arc<Self>, deadline: Instant) -> Attempt {
         let (outcome, attempt) = watch::channel(None);
         tokio::spawn(timeout_at(deadline, async move {
-            let NodeSpec { name, host, port, .. } = &self.to;
             let start = |(stream, key)| Connection::start(stream, key, self.isolation.clone()).into();
             let result = self.connect().await.map(start);
-            let failed = |error| Outcome::Failed {
+            let failed = |error: io::Error| Outcome::Failed {
                 retry_at: Instant::now() + self.pause,
-                cause: format!("cannot reach {name} at {host}:{port}: {error}"),
+                cause: error.to_string(),
             };
             outcome.send_replace(Some(result.map_or_else(failed, Outcome::Open)));
         }));
@@ -194,8 +209,19 @@ impl Dialer {
     }
 
     async fn connect(&self) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
-        let addresses = self.lookup.addresses(&self.to.host, self.to.port).await?;
-        timeout(CONNECT_TIMEOUT, self.shake_hands(&addresses)).await?
+        let moved = self.roster.moved_to(&self.to);
+        let tries_old = moved.is_some() && self.tries_old_address.fetch_not(Relaxed);
+        let address = moved.filter(|_| !tries_old).unwrap_or_else(|| Address::of(&self.to));
+        let lookup = self.lookups.lock().entry(address.clone()).or_default().clone();
+        let (name, Address { host, port }) = (&self.to.name, &address);
+        let opening = async {
+            let addresses = lookup.addresses(host, *port).await?;
+            timeout(CONNECT_TIMEOUT, self.shake_hands(&addresses)).await?
+        };
+        let explain = |error: io::Error| {
+            io::Error::new(error.kind(), format!("cannot reach {name} at {host}:{port}: {error}"))
+        };
+        opening.await.inspect(|_| self.tries_old_address.store(tries_old, Relaxed)).map_err(explain)
     }
 
     /// Succeeds only if the other end has a key of the node that is dialled, which is not revoked.

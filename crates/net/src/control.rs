@@ -1,6 +1,6 @@
 //! What every node answers, whatever its role.
 
-use crate::{Caller, Introduce, Node, Peer, Revocations, Router};
+use crate::{Address, Caller, Hints, Member, Node, Peer, Revocations, Router, introduce};
 use flotilla_protocol::{cluster::Role, request};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -49,10 +49,32 @@ request!(ListRevoked, "node.revoked", Revocations);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallBack {
     pub within: Duration,
-    /// For a node whose config is older than the builder, and which may only just have started.
-    pub at: Introduce,
+    /// For a node that has yet to hear of the caller.
+    pub at: Address,
 }
 request!(CallBack, "node.call_back", bool);
+
+/// Only `callers` that answer and cannot call back show that the node is out of reach.
+pub async fn is_callable(node: &Node, callers: &[Peer]) -> bool {
+    const WITHIN: Duration = Duration::from_secs(3);
+    let (request, mut is_denied) = (CallBack { within: WITHIN, at: Address::of(&node.spec) }, false);
+    let calls = FuturesUnordered::from_iter(callers.iter().map(|caller| caller.call(&request, 2 * WITHIN)));
+    let answers = calls.inspect(|answer| is_denied |= *answer == Ok(false));
+    answers.any(|answer| ready(answer == Ok(true))).await || !is_denied
+}
+
+/// Two nodes tell each other whom they know of, since one of them may be unable to find the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwapHints {
+    pub own: Member,
+    pub hints: Hints,
+}
+request!(SwapHints, "node.swap_hints", Hints);
+
+/// Whether these would shut out the key that the node runs with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsAmong(pub Revocations);
+request!(IsAmong, "node.is_among", bool);
 
 /// Sets the node's wall clock wrong by this much. The answer is false in a cluster without `fault_injection`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,15 +87,17 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
     let allowed = node.cluster.fault_injection;
     let (clock, revoked) = (node.net.clock.clone(), node.net.revoked.clone());
-    let (cluster, net, own) = (node.cluster.clone(), node.net.clone(), node.spec.clone());
-    let call_back = move |caller: Caller, CallBack { within, at }| {
-        let role = caller.role.expect("the route is for two roles");
-        let (announced, listed) = (at.into_spec(&caller.name, role, &own), cluster.node(&caller.name));
-        // A chain node may have moved since this node read its config, which its other callers need not share.
-        let moved = Some(&announced).filter(|_| listed.is_none() || role == Role::Chain);
-        let ping = |peer: Peer| async move { peer.call(&Ping, within).await.is_ok() };
-        FuturesUnordered::from_iter(listed.into_iter().chain(moved).map(|spec| ping(net.peer(spec))))
-            .any(ready)
+    let net = node.net.clone();
+    let call_back = move |Caller { name, role }, CallBack { within, at }| {
+        let announced = || at.spec(&name, role.expect("the route is for two roles"));
+        let peer = net.peer(&net.roster.get(&name).unwrap_or_else(announced));
+        async move { peer.call(&Ping, within).await.is_ok() }
+    };
+    let (roster, identity) = (node.net.roster.clone(), node.net.identity.clone());
+    let swap_hints = move |Caller { name, role }, SwapHints { own, hints }| {
+        roster.merge(hints);
+        roster.hear(&name, Member { role: role.expect("the route is for nodes"), ..own });
+        ready(roster.hints())
     };
     let draining = node.ready.clone();
     let drain = move |Drain| {
@@ -81,8 +105,12 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         let ready = draining.clone();
         async move { ready.stop().await }
     };
-    router
+    introduce::add_route(router, node)
         .route_operator(drain)
+        .route_if(|caller| !caller.is_operator(), swap_hints)
+        .route_role(Role::Log, move |_, IsAmong(revocations)| {
+            ready(identity.as_ref().is_some_and(|own| own.is_among(&revocations)))
+        })
         .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
         .route_if(|_| true, |_, Ping| ready(()))
         .route_if(|caller| matches!(caller.role, Some(Role::Builder | Role::Chain)), call_back)

@@ -1,8 +1,8 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Alarm, Caller, ClusterVersion, Identity, MAX_MESSAGE_BYTES, Pushes, Refusal, Revoked, Subscription,
-    Tunnel, WallClock,
+    Alarm, Caller, ClusterVersion, Identity, MAX_MESSAGE_BYTES, Pushes, Refusal, Revoked, Roster,
+    Subscription, Tunnel, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
     tagged,
@@ -90,6 +90,7 @@ pub struct Network {
     pub(crate) isolation: Isolation,
     pub(crate) mismatched: Mismatched,
     pub revoked: Revoked,
+    pub roster: Roster,
     pub version: ClusterVersion,
     pub clock: WallClock,
     /// For every task that the node cannot do without, and that nothing awaits.
@@ -99,9 +100,14 @@ pub struct Network {
 impl Network {
     pub fn new(identity: Identity) -> Self {
         let (isolation, mismatched) = (Isolation::default(), Mismatched::default());
-        let revoked = Revoked::default();
-        let transport =
-            Arc::new(TlsTransport::new(&identity, isolation.clone(), mismatched.clone(), revoked.clone()));
+        let (revoked, roster) = (Revoked::default(), Roster::default());
+        let transport = Arc::new(TlsTransport::new(
+            &identity,
+            isolation.clone(),
+            mismatched.clone(),
+            revoked.clone(),
+            roster.clone(),
+        ));
         Self {
             holder: identity.holder.clone(),
             transport,
@@ -109,6 +115,7 @@ impl Network {
             isolation,
             mismatched,
             revoked,
+            roster,
             version: ClusterVersion::default(),
             clock: WallClock::default(),
             alarm: Alarm::default(),
@@ -124,6 +131,7 @@ impl Network {
             isolation: Isolation::default(),
             mismatched: Mismatched::default(),
             revoked: Revoked::default(),
+            roster: Roster::default(),
             version: ClusterVersion::default(),
             clock: WallClock::default(),
             alarm: Alarm::default(),

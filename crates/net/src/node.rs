@@ -1,19 +1,31 @@
 //! What every role is started with.
 
-use crate::{Mismatch, Network, Peer, Ready, Router, ServeError, control, directory, server};
-use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use crate::{Member, Mismatch, Network, Peer, Ready, Router, ServeError, control, introduce, server};
+use flotilla_protocol::cluster::{Cluster, ClusterSettings, NodeSpec};
 use std::{path::PathBuf, sync::Arc};
 
 #[derive(Clone)]
 pub struct Node {
     pub spec: NodeSpec,
-    pub cluster: Arc<Cluster>,
+    /// The other nodes are in [`Network::roster`].
+    pub cluster: Arc<ClusterSettings>,
     pub data_dir: PathBuf,
     pub net: Network,
     pub ready: Ready,
 }
 
 impl Node {
+    pub fn new(spec: NodeSpec, config: &Cluster, data_dir: PathBuf, net: Network) -> Self {
+        net.roster.start_from(config);
+        Self { spec, cluster: config.settings().into(), data_dir, net, ready: Ready::default() }
+    }
+
+    /// What it tells others of itself. That includes where it has been, which a restored log has forgotten.
+    pub fn entry(&self) -> Member {
+        let planned = Member::of(&self.spec);
+        self.net.roster.entry(&self.spec.name).map(|known| known.amended(&planned)).unwrap_or(planned)
+    }
+
     /// Answers `router`'s requests and the [`control`] ones. Every role calls this once, as early as it can.
     /// It returns only if it cannot listen, or its [`Alarm`](crate::Alarm) is raised.
     /// Dropping it closes its connections and stops their handlers.
@@ -22,7 +34,7 @@ impl Node {
             biased;
             result = server::serve(&self.spec, &self.net, control::add_routes(router, self)) => result,
             () = self.net.alarm.raised() => Err(ServeError::Panicked),
-            never = directory::keep_introducing(self) => match never {},
+            never = introduce::keep_introducing(self) => match never {},
         }
     }
 

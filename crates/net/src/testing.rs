@@ -1,7 +1,7 @@
 //! Clusters inside one process, on free loopback ports, for tests. Everything here panics on failure.
 
 use crate::{
-    Authority, CallError, Caller, Identity, Network, Node, Peer, Ready, VERSIONS, isolation::Isolation, wire,
+    Authority, CallError, Caller, Identity, Network, Node, Peer, VERSIONS, isolation::Isolation, wire,
 };
 use bytes::Bytes;
 use flotilla_protocol::{
@@ -79,11 +79,16 @@ impl TestCluster {
 
     /// A node as it is at the start of its process: no connections, and the data directory it had before.
     pub fn node(&self, name: &str) -> Node {
-        let spec = self.cluster.node(name).expect("a node of this cluster").clone();
+        self.node_with(name, &self.cluster)
+    }
+
+    /// The same, with a config of its own.
+    pub fn node_with(&self, name: &str, config: &Cluster) -> Node {
+        let spec = config.node(name).expect("a node of this cluster").clone();
         let data_dir = self.dir.path().join(name);
         std::fs::create_dir_all(&data_dir).expect("a data directory");
         let net = self.network(&Caller::node(&spec));
-        Node { spec, cluster: self.cluster.clone(), data_dir, net, ready: Ready::default() }
+        Node::new(spec, config, data_dir, net)
     }
 
     pub fn operator(&self) -> Network {

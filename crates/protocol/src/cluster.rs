@@ -26,6 +26,15 @@ pub struct Cluster {
     pub nodes: Vec<NodeSpec>,
 }
 
+/// A config without its list of nodes, which goes out of date while a node runs.
+#[derive(Clone, Debug)]
+pub struct ClusterSettings {
+    pub params: Params,
+    pub archives: Vec<String>,
+    pub fault_injection: bool,
+    pub quotas: crate::Quotas,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSpec {
@@ -65,6 +74,11 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
+    /// Whether it votes in a new or restored log.
+    pub fn is_founder(&self) -> bool {
+        self.role == Role::Log && self.voter
+    }
+
     /// A node of which only the address is known.
     pub fn at(name: String, role: Role, host: String, port: u16) -> Self {
         Self {
@@ -195,12 +209,22 @@ impl Cluster {
         unheld.into_iter().min().map_or(Ok(()), |shard| Err(ConfigError::Unheld(shard)))
     }
 
+    pub fn settings(&self) -> ClusterSettings {
+        let Self { params, archives, fault_injection, quotas, .. } = self.clone();
+        ClusterSettings { params, archives, fault_injection, quotas }
+    }
+
     pub fn node(&self, name: &str) -> Option<&NodeSpec> {
         self.nodes.iter().find(|node| node.name == name)
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &NodeSpec> {
         self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// The voters that a new or restored log begins with, in the order of their ids.
+    pub fn founders(&self) -> impl Iterator<Item = &NodeSpec> {
+        self.nodes.iter().filter(|node| node.is_founder())
     }
 
     /// Those that follow whole frames, and so can answer reads.

@@ -80,16 +80,6 @@ impl Placement {
         Self { version: 0, holders: cluster.with_role(Role::Chain).map(Holder::of).collect(), splits: vec![] }
     }
 
-    /// A config's addresses win over the log's, so that a node can move without the log's help.
-    pub fn addressed_by(mut self, cluster: &Cluster) -> Self {
-        for holder in &mut self.holders {
-            if let Some(spec) = cluster.node(&holder.name) {
-                (holder.host, holder.port) = (spec.host.clone(), spec.port);
-            }
-        }
-        self
-    }
-
     /// Gives the config's chain nodes their shards, and adds the nodes that it lacks.
     pub fn impose_on(&self, cluster: &mut Cluster) {
         for node in cluster.nodes.iter_mut().filter(|node| node.role == Role::Chain) {

@@ -102,7 +102,8 @@ impl World {
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
             let runtime = runtime.worker_threads(spec.threads.max(2)).enable_all().build()?;
             let _context = runtime.enter();
-            let node = Node { net: network(&cluster, &spec.name)?, spec, cluster, data_dir, ready };
+            let net = network(&cluster, &spec.name)?;
+            let node = Node { ready, ..Node::new(spec, &cluster, data_dir, net) };
             runtime.block_on(async {
                 let stopped = tokio::select! {
                     biased;

@@ -6,7 +6,7 @@ use flotilla_log::{LogClient, LogError};
 use flotilla_net::Network;
 use flotilla_protocol::{
     Chain, ChainRoots, RecordHash, Shard, Slot,
-    cluster::Cluster,
+    cluster::{Cluster, ClusterSettings},
     rpc::shard::{ShardError, Witness},
 };
 use flotilla_view::{Shards, Vetter};
@@ -22,7 +22,7 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub struct Sources {
     pub log: LogClient,
     pub shards: Shards,
-    pub cluster: Arc<Cluster>,
+    pub cluster: Arc<ClusterSettings>,
     pub(crate) workers: Arc<Workers>,
 }
 
@@ -64,11 +64,13 @@ pub(crate) struct Offer {
 }
 
 impl Sources {
-    pub fn new(net: &Network, cluster: Arc<Cluster>) -> Self {
-        // An operator, who is no node, gets one for each core.
-        let count = cluster.node(net.name()).map_or(0, |spec| spec.threads);
-        let workers = Workers::new("verify", count, Priority::Nice(10)).into();
-        let log = LogClient::new(net, cluster.clone());
+    /// For an operator, who gets a thread for each core.
+    pub fn new(net: &Network, config: Arc<Cluster>) -> Self {
+        Self::with(net, config.settings().into(), LogClient::new(net, config), 0)
+    }
+
+    pub(crate) fn with(net: &Network, cluster: Arc<ClusterSettings>, log: LogClient, threads: usize) -> Self {
+        let workers = Workers::new("verify", threads, Priority::Nice(10)).into();
         Self {
             shards: Shards::following(net, log.placements(), Vetter::new(log.clone())),
             log,

@@ -8,7 +8,7 @@ use crate::{
     task::{Helpers, Shared, Task, judge},
 };
 use flotilla_log::{Unverified, Work, Workload};
-use flotilla_net::{Node, Peer, Router, ServeError};
+use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{
     ChainSet, MAX_SLOT_BYTES, MAX_SLOT_FOOTPRINT, RecordHash, UnknownRules, cluster::Role,
 };
@@ -34,7 +34,8 @@ pub enum Error {
 
 pub async fn run(node: Node) -> Result<(), Error> {
     let (reporter, report) = watch::channel(None);
-    let sources = Sources::new(&node.net, node.cluster.clone());
+    let sources =
+        Sources::with(&node.net, node.cluster.clone(), flotilla_log::LogClient::of(&node), node.spec.threads);
     let shared =
         Arc::new(Shared { sources, stored: Room::new(MAX_SLOT_BYTES), room: Room::new(MAX_SLOT_FOOTPRINT) });
     let (helping, log) = (shared.clone(), shared.sources.log.clone());
@@ -76,8 +77,7 @@ async fn take_work(
     reporter: watch::Sender<Option<Report>>,
 ) -> UnknownRules {
     let slot = Duration::from_millis(node.cluster.params.slot_ms);
-    let verifiers = node.cluster.with_role(Role::Verifier).filter(|spec| spec.name != node.spec.name);
-    let peers: BTreeMap<&str, Peer> = verifiers.map(|spec| (&*spec.name, node.net.peer(spec))).collect();
+    let other = |name: &str| node.net.roster.get(name).filter(|_| name != node.spec.name);
     let mut jobs = BTreeMap::<RecordHash, Job>::new();
     let mut last: Option<Work> = None;
     let [has_log] = node.ready.require(["log"]);
@@ -110,7 +110,7 @@ async fn take_work(
         let others = work
             .verifiers
             .iter()
-            .filter_map(|(name, cores)| Some((peers.get(&**name)?.clone(), usize::from(*cores))));
+            .filter_map(|(name, cores)| Some((node.net.peer(&other(name)?), usize::from(*cores))));
         let others = Vec::from_iter(others.take(assignment::MOST_HELPERS));
         let all_cores = work.verifiers.iter().map(|(_, cores)| usize::from(*cores)).sum();
         for (record, leased) in records.iter().zip(&work.leased) {

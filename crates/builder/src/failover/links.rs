@@ -3,7 +3,7 @@
 //! It probes a fixed number in each round, however many there are. It asks more only about a need that is unmet.
 
 use flotilla_net::{
-    Introduce, Node,
+    Address, Node,
     control::{CallBack, Ping},
     health::{Delays, Need, RoundTrip, TOLERANCE},
 };
@@ -88,7 +88,7 @@ impl Links {
         // Gateways connect to builders.
         for gateway in gateways {
             let (peer, within) = (self.node.net.peer(gateway), RoundTrip::TIMEOUT);
-            let request = CallBack { within, at: Introduce::of(&self.node.spec) };
+            let request = CallBack { within, at: Address::of(&self.node.spec) };
             self.time(&gateway.name, async move { peer.call(&request, within).await == Ok(true) });
         }
     }

@@ -7,7 +7,7 @@ use super::{is_healthy, links::Links};
 use crate::{follow::take_over, sequencer::Standing};
 use flotilla_log::LogClient;
 use flotilla_net::{
-    Directory, Node,
+    Node,
     health::{Contest, Delays, Need, Stalls},
 };
 use flotilla_protocol::{Placement, cluster::Role};
@@ -26,7 +26,6 @@ const PATIENCE: Duration = Duration::from_millis(600);
 
 pub struct Relief {
     pub node: Node,
-    pub directory: Directory,
     pub log: LogClient,
     pub shards: Shards,
     pub placement: watch::Receiver<Arc<Placement>>,
@@ -49,7 +48,7 @@ impl Relief {
     }
 
     fn has_rival(&self) -> bool {
-        self.directory.with_role(Role::Builder).len() > 1
+        self.node.net.roster.with_role(Role::Builder).iter().any(|other| other.name != self.node.spec.name)
     }
 
     async fn compare(&self, stalls: &Stalls) -> Infallible {
@@ -62,7 +61,7 @@ impl Relief {
             let standing = self.standing.borrow().clone();
             let Some(lease) = standing.lease.as_ref().filter(|_| self.has_rival()) else { continue };
             let (gateways, placement) =
-                (self.directory.with_role(Role::Gateway), self.placement.borrow().clone());
+                (self.node.net.roster.with_role(Role::Gateway), self.placement.borrow().clone());
             // A link that this builder's own frames fill is as slow towards the log.
             let mut own = links.late(&gateways, &placement.holders, to_log);
             own.0.insert(Need::Processor, stalls.delay());

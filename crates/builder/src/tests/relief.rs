@@ -1,7 +1,7 @@
 //! A builder that reaches the log, and not some others.
 
 use super::*;
-use flotilla_net::{Introduce, Node, control::CallBack};
+use flotilla_net::{Address, Node, control::CallBack};
 use flotilla_protocol::cluster::Cluster;
 use tokio::{
     io::copy_bidirectional,
@@ -33,10 +33,7 @@ impl Links {
         }
         let links = Self { log: TestLog::start(params, nodes).await, cut: watch::Sender::default() };
         for name in NODES {
-            let mut node = links.behind_proxies(name).await;
-            if added != Some(name) {
-                Arc::make_mut(&mut node.cluster).nodes.retain(|spec| Some(&*spec.name) != added);
-            }
+            let node = links.behind_proxies(name, added.filter(|added| *added != name)).await;
             match node.spec.role {
                 Role::Builder => drop(tokio::spawn(super::run(node))),
                 _ => drop(tokio::spawn(async move { node.serve(Router::new()).await })),
@@ -45,7 +42,7 @@ impl Links {
         links
     }
 
-    async fn behind_proxies(&self, caller: &'static str) -> Node {
+    async fn behind_proxies(&self, caller: &'static str, unknown: Option<&str>) -> Node {
         let mut cluster = Cluster::clone(&self.log.nodes.cluster);
         for called in NODES.into_iter().filter(|name| *name != caller) {
             let spec = cluster.nodes.iter_mut().find(|spec| spec.name == called).unwrap();
@@ -69,7 +66,8 @@ impl Links {
                 }
             });
         }
-        Node { cluster: cluster.into(), ..self.log.nodes.node(caller) }
+        cluster.nodes.retain(|spec| Some(&*spec.name) != unknown);
+        self.log.nodes.node_with(caller, &cluster)
     }
 
     async fn lease(&self) -> Lease {
@@ -170,6 +168,6 @@ async fn a_builder_that_was_added_later_relieves_another_and_keeps_its_epoch() {
 
     // It would give way if the gateway could not call it back.
     let (builder, gateway) = (links.log.nodes.node(added), links.log.nodes.node("gateway-0").spec);
-    let call_back = CallBack { within: PATIENCE, at: Introduce::of(&builder.spec) };
+    let call_back = CallBack { within: PATIENCE, at: Address::of(&builder.spec) };
     assert!(builder.net.peer(&gateway).call(&call_back, PATIENCE).await.unwrap());
 }

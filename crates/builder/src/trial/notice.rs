@@ -8,7 +8,7 @@
 
 use super::Docket;
 use alloy_primitives::TxHash;
-use flotilla_net::{Directory, Node, Peer, Router, Tunnel};
+use flotilla_net::{Node, Peer, Router, Tunnel};
 use flotilla_protocol::{cluster::Role, rpc::builder::Submission};
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -87,15 +87,19 @@ impl Notices {
     }
 
     /// Keeps a tunnel open to each other builder, so that no notice waits for a handshake.
-    pub async fn connect(self, node: Node, directory: Directory) {
+    pub async fn connect(self, node: Node) {
         let (mut tunnels, mut names) = (JoinSet::new(), HashSet::from_iter([node.spec.name.clone()]));
         loop {
             while let Some(ended) = tunnels.try_join_next() {
                 let name: String = ended.expect("a tunnel's task has panicked");
                 names.remove(&name);
             }
-            for builder in
-                directory.with_role(Role::Builder).into_iter().filter(|it| names.insert(it.name.clone()))
+            for builder in node
+                .net
+                .roster
+                .with_role(Role::Builder)
+                .into_iter()
+                .filter(|it| names.insert(it.name.clone()))
             {
                 let (this, peer) = (self.clone(), node.net.peer(&builder));
                 tunnels.spawn(async move {

@@ -333,11 +333,8 @@ async fn a_verifier_rejects_a_part_whose_keys_decode_and_whose_end_does_not() {
     for name in ["first", "second"] {
         let spec = spec(name, Role::Verifier);
         let net = rig.log.nodes.network(&flotilla_net::Caller::node(&spec));
-        tokio::spawn(flotilla_verifier::run(flotilla_net::Node {
-            spec,
-            net,
-            ..rig.log.nodes.node("builder")
-        }));
+        let node = flotilla_net::Node::new(spec, &rig.log.nodes.cluster, Default::default(), net);
+        tokio::spawn(flotilla_verifier::run(node));
     }
     let dropped = async {
         while rig.builder.status().await.unwrap().branch == 0 {

@@ -2,7 +2,7 @@
 
 use crate::{
     cluster_dir::{ClusterDir, REVOCATIONS_FILE, read_revocations},
-    files, later_voters, local, monitor, node_lock,
+    files, local, monitor, node_lock, roster_file,
 };
 use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
@@ -40,14 +40,13 @@ pub struct Args {
 
 pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     local::end_with_parent()?;
-    let mut cluster = dir.cluster()?;
+    let cluster = dir.cluster()?;
     let spec = cluster.node(&name).with_context(|| format!("the config has no node named {name:?}"))?.clone();
     let release = Release { rules: rules.map_or(Rules::NEWEST, Rules::new), ..Release::this() };
     release.rules.check()?;
     let _lock = node_lock::acquire(&dir.lock(&name)).with_context(|| format!("cannot start {name}"))?;
     let data_dir = data_dir.unwrap_or_else(|| dir.data(&name));
     std::fs::create_dir_all(&data_dir).with_context(|| format!("cannot create {}", data_dir.display()))?;
-    later_voters::add_to(&mut cluster, &data_dir)?;
     start_logging();
     let recorder = monitor::install_recorder(&spec, &release)?;
     crate::pauses::watch(spec.role)?;
@@ -75,10 +74,11 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         net.revoked.add(&read_revocations(&revocations_file)?);
         // So that the node honours them from its next start on, before the log answers.
         let keep = |revocations: Revocations| files::keep_json(revocations_file.clone(), revocations);
-        let node = Node { spec, cluster: cluster.into(), data_dir, net, ready: Ready::default() };
+        let node = Node::new(spec, &cluster, data_dir, net);
+        roster_file::load(&node);
         let terminations = signal(SignalKind::terminate())?;
-        let log = LogClient::new(&node.net, node.cluster.clone());
-        tokio::spawn(later_voters::keep(node.clone(), log.clone()));
+        let log = LogClient::of(&node);
+        tokio::spawn(roster_file::keep(node.clone()));
         tokio::select! {
             () = stop_at(terminations, &node.ready) => Ok(()),
             stopped = monitor::serve(&node, recorder) => stopped,
@@ -133,7 +133,7 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
             let mark = dir.started(&node.spec.name);
             let host = Host { has_started: mark.try_exists()?, ..Host::of(&node).await? };
             if !host.has_started {
-                tokio::spawn(note_start(LogClient::new(&node.net, node.cluster.clone()), mark));
+                tokio::spawn(note_start(LogClient::of(&node), mark));
             }
             run_on(&node, host, |router| node.serve(router)).await?;
         }

@@ -9,12 +9,15 @@ use flotilla_protocol::cluster::{Cluster, NodeSpec};
 
 pub async fn run(Subject { node: name, dir }: Subject) -> Result<()> {
     let operator = Operator::open(&dir)?;
-    let node =
-        operator.cluster.node(&name).with_context(|| format!("the config has no node named {name:?}"))?;
-    let log = operator.log();
+    let (node, log) = (operator.cluster.node(&name), operator.log());
+    // The roster keeps a node that was only taken out of the config.
+    let is_missed = async || log.releases().await.is_ok_and(|releases| releases.absent.contains(&name));
+    ensure!(node.is_some() || is_missed().await, "the config has no node named {name:?}");
     let checks = async {
         config_without(&operator, &dir, &name).await?;
-        check_successor(&operator, node).await?;
+        if let Some(node) = node {
+            check_successor(&operator, node).await?;
+        }
         anyhow::Ok(log.log_nodes().await?.id_of(&name))
     };
     match checks.await.context("nothing was changed")? {
@@ -22,9 +25,11 @@ pub async fn run(Subject { node: name, dir }: Subject) -> Result<()> {
         None => log.retire(&name).await?,
     }
     // A node that does not answer has no work to hand over.
-    _ = operator.net.peer(node).call(&Drain, 2 * STOP_LIMIT).await;
+    if let Some(node) = node {
+        _ = operator.net.peer(node).call(&Drain, 2 * STOP_LIMIT).await;
+    }
     let finishing = async {
-        super::revoke::revoke(&dir, &name, false).await?;
+        super::revoke::revoke(&dir, &name, None).await?;
         let cluster = config_without(&operator, &dir, &name).await?;
         dir.save_config(&cluster).map(|()| cluster)
     };

@@ -17,14 +17,14 @@ pub struct Args {
 }
 
 pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
-    revoke(&dir, &name, reissue).await
-}
-
-pub async fn revoke(dir: &ClusterDir, name: &str, reissue: bool) -> Result<()> {
-    let cluster = dir.cluster()?;
-    let holder = cluster.node(name).map(Caller::node).or((name == OPERATOR).then(Caller::operator));
+    let holder = dir.cluster()?.node(&name).map(Caller::node).or((name == OPERATOR).then(Caller::operator));
     let holder =
         holder.with_context(|| format!("{name:?} is neither a node of the config nor {OPERATOR:?}"))?;
+    revoke(&dir, &name, reissue.then_some(holder)).await
+}
+
+pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) -> Result<()> {
+    let (cluster, reissue) = (dir.cluster()?, reissue_to.is_some());
     let holders = cluster.nodes.iter().map(|node| &*node.name).chain([OPERATOR]);
     let authority = reissue.then(|| Authority::load(&dir.keys(), holders, name)).transpose()?;
     let identity = match &authority {
@@ -66,7 +66,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue: bool) -> Result<()> {
         }
         Err(error) => return Err(error).context("nothing was revoked"),
     }
-    if let Some(authority) = authority {
+    if let Some((authority, holder)) = authority.zip(reissue_to) {
         let path = dir.keys().join(format!("{name}.pem"));
         files::write(&path, authority.reissue(&holder, revocations.least(&listed))?)?;
         dir.let_in(name)?;

@@ -26,6 +26,7 @@ mod recovery;
 mod replaced;
 mod resends;
 mod restore;
+mod roster;
 mod segments;
 mod sending;
 mod settings;

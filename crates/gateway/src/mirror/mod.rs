@@ -310,7 +310,7 @@ mod tests {
             vec![spec("gateway", Role::Gateway), spec("log", Role::Log), chain],
         );
         let node = cluster.node("gateway");
-        let log = LogClient::new(&node.net, node.cluster.clone());
+        let log = LogClient::of(&node);
         let view = SharedView::new(Shards::following(&node.net, log.placements(), Vetter::default()), 1);
         let base = Arc::new(RecordHeader::genesis(&params));
         let mut tip = Tip::open(base.child(0, 1), params.chains);

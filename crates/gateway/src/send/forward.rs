@@ -52,7 +52,7 @@ impl Sender {
 
     async fn converse(&self, lease: Lease) -> Infallible {
         let Some(holder) = &lease.holder else { return pending().await };
-        let builder = self.directory.find(holder).await;
+        let builder = self.node.net.roster.wait_for(|roster| roster.get(holder)).await;
         self.submit_to(&self.node.net.peer(&builder), lease.epoch, self.session()).await
     }
 

@@ -34,7 +34,7 @@ use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::{Recent, Tuning};
 use flotilla_log::LogClient;
-use flotilla_net::{Directory, Node, health::Condition};
+use flotilla_net::{Node, health::Condition};
 use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Refusal, Session, Transaction};
 use label::Marks;
 use lag::Lag;
@@ -61,7 +61,6 @@ const SIGNERS_CHECK: Duration = Duration::from_millis(2);
 pub struct Sender {
     node: Node,
     conditions: [Condition; 3],
-    pub directory: Directory,
     mirror: Arc<Mirror>,
     /// Only a gateway that only sends has this.
     pub upstream: Option<Arc<Upstream>>,
@@ -111,14 +110,12 @@ pub struct Sent {
 
 impl Sender {
     pub fn new(node: Node, mirror: Arc<Mirror>, tuning: Tuning) -> Self {
-        let directory = Directory::new(&node);
         Self {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
-            upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
+            upstream: node.spec.sends_only.then(|| Upstream::new(&node).into()),
             passed: Recent::new(history::PASSED_TRANSACTIONS).into(),
             searches: Default::default(),
-            directory,
-            followed: LogClient::new(&node.net, node.cluster.clone()),
+            followed: LogClient::of(&node),
             unconfirmed: Unconfirmed::default(),
             conditions: node.ready.require(["log", "lag", "builder"]),
             node,

@@ -13,8 +13,12 @@ pub use messages::answer_senders;
 
 use crate::{block::Placed, error::RpcError, limits};
 use alloy_primitives::TxHash;
-use flotilla_net::{Directory, Network, Node, Peer};
-use flotilla_protocol::{Chain, cluster::Role, rpc::Request};
+use flotilla_net::{Network, Node, Peer};
+use flotilla_protocol::{
+    Chain,
+    cluster::{NodeSpec, Role},
+    rpc::Request,
+};
 use futures::future::{OptionFuture, join_all};
 use messages::{Find, Found, Health, Probe};
 use std::{
@@ -39,7 +43,6 @@ const LARGE_ENTRIES_BYTES: usize = 32 << 20;
 
 pub struct Upstream {
     net: Network,
-    directory: Directory,
     /// This gateway's place among those that only send, which spreads them over the full ones.
     place: usize,
     /// `None` once none has answered for a while.
@@ -51,14 +54,13 @@ pub struct Upstream {
 }
 
 impl Upstream {
-    pub fn new(node: &Node, directory: Directory) -> Self {
-        let senders = node.cluster.with_role(Role::Gateway).filter(|spec| spec.sends_only);
+    pub fn new(node: &Node) -> Self {
+        let senders = node.net.roster.with_role(Role::Gateway).into_iter().filter(|spec| spec.sends_only);
         let place = senders.take_while(|spec| spec.name != node.spec.name).count();
         let (chosen, lookups) = (watch::Sender::new(None), Semaphore::new(LOOKUPS_AT_ONCE));
         let large_entries = Semaphore::new(LARGE_ENTRIES_BYTES);
         let upstream = Self {
             net: node.net.clone(),
-            directory,
             place,
             chosen,
             is_well: false.into(),
@@ -72,8 +74,16 @@ impl Upstream {
 
     /// The full gateways, in this one's order of preference.
     fn peers(&self) -> Vec<Peer> {
-        let mut peers = Vec::from_iter(self.directory.full_gateways().iter().map(|spec| self.net.peer(spec)));
-        let first = self.place % peers.len();
+        let full = |nodes: Vec<NodeSpec>| {
+            let full = nodes.iter().filter(|spec| spec.role == Role::Gateway && !spec.sends_only);
+            Vec::from_iter(full.map(|spec| self.net.peer(spec)))
+        };
+        let mut peers = full(self.net.roster.with_role(Role::Gateway));
+        if peers.is_empty() {
+            // Release 0.4.0 could give a new gateway a retired one's name.
+            peers = full(self.net.roster.everyone());
+        }
+        let first = self.place % peers.len().max(1);
         peers.rotate_left(first);
         peers
     }

@@ -95,8 +95,7 @@ async fn on_links(options: Options, nodes: Vec<NodeSpec>) {
     let (cluster, links) = (Arc::new(cluster(Params::default(), nodes)), Links::new(options));
     for spec in cluster.with_role(Role::Log).cloned() {
         let (net, links) = (links.connect(Caller::node(&spec)), links.clone());
-        let node =
-            Node { spec, cluster: cluster.clone(), data_dir: "".into(), net, ready: Default::default() };
+        let node = Node::new(spec, &cluster, "".into(), net);
         tokio::spawn(async move {
             let host = Host {
                 disk: Arc::new(SlowDisk),

@@ -94,7 +94,7 @@ mod tests {
 
     fn stores_of(test: &TestCluster, cluster: &Cluster) -> Stores {
         let stores = cluster.nodes.iter().map(Into::into).collect();
-        Stores::new(test.operator(), &LogNodes { stores, ..LogNodes::of(cluster) })
+        Stores::new(test.operator(), &LogNodes { stores, ..LogNodes::of(cluster.founders()) })
     }
 
     /// For five voters and one other node, with these zones and hosts.

@@ -1,60 +1,44 @@
-//! Where the voters are. The config only says whom to ask first: the leader knows who votes, and other log nodes say
-//! who may.
+//! The log's nodes, as this process's [roster](flotilla_net::Roster) has them.
 
 use crate::{ledger::StoreAddress, messages::LogNodes};
-use flotilla_net::{Network, Peer};
-use flotilla_protocol::cluster::{Cluster, Role};
-use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use flotilla_net::{Address, Hints, Network, Peer};
+use flotilla_protocol::cluster::Role;
+use std::sync::Arc;
 
-pub(crate) struct Contacts {
-    network: Network,
-    cluster: Arc<Cluster>,
-    /// As a leader last said. Never empty.
-    voters: Mutex<Arc<[Peer]>>,
-    /// By name: those, any that is becoming one, and any that has been named as one since.
-    candidates: Mutex<BTreeMap<String, StoreAddress>>,
-}
+pub(crate) struct Contacts(pub Network);
 
 impl Contacts {
-    pub fn new(network: Network, cluster: Arc<Cluster>) -> Self {
-        let first = LogNodes::of(&cluster);
-        let contacts = Self { network, cluster, voters: Mutex::new([].into()), candidates: Mutex::default() };
-        contacts.adopt(&first);
-        contacts
-    }
-
     pub fn adopt(&self, nodes: &LogNodes) {
         assert!(nodes.voters().next().is_some(), "a cluster needs a voting log node");
-        *self.voters.lock() = nodes.voters().map(|voter| self.peer(&voter.address)).collect();
-        let candidates = nodes.voters().chain(nodes.voters_after(nodes.change));
-        *self.candidates.lock() =
-            candidates.map(|it| (it.address.name.clone(), it.address.clone())).collect();
+        let after = |change| Vec::from_iter(nodes.voters_after(change).map(|voter| voter.address.spec()));
+        self.0.roster.adopt_voters(after(None), &after(nodes.change));
     }
 
     pub fn hear_of(&self, voters: Vec<StoreAddress>) {
-        self.candidates.lock().extend(voters.into_iter().map(|voter| (voter.name.clone(), voter)));
+        let voters =
+            voters.into_iter().map(|StoreAddress { name, host, port }| (name, Address { host, port }));
+        self.0.roster.merge(Hints { voters: voters.collect(), ..Hints::default() });
     }
 
-    /// The config decides for the nodes that it lists, since a machine may have its own way to reach them.
     pub fn peer(&self, address: &StoreAddress) -> Peer {
-        self.network.peer(self.cluster.node(&address.name).unwrap_or(&address.spec()))
+        self.0.peer(&self.0.roster.get(&address.name).unwrap_or_else(|| address.spec()))
     }
 
+    /// Never empty.
     pub fn voters(&self) -> Arc<[Peer]> {
-        self.voters.lock().clone()
+        self.0.roster.voters().iter().map(|voter| self.peer(&voter.into())).collect()
     }
 
     pub fn candidates(&self) -> Vec<StoreAddress> {
-        self.candidates.lock().values().cloned().collect()
+        self.0.roster.candidates().iter().map(Into::into).collect()
     }
 
     pub fn is_candidate(&self, name: &str) -> bool {
-        self.candidates.lock().contains_key(name)
+        self.0.roster.is_candidate(name)
     }
 
-    /// Every log node of the config.
+    /// Every log node that it has heard of.
     pub fn listed(&self) -> Vec<StoreAddress> {
-        self.cluster.with_role(Role::Log).map(Into::into).collect()
+        self.0.roster.everyone().iter().filter(|node| node.role == Role::Log).map(Into::into).collect()
     }
 }

@@ -44,10 +44,10 @@ use crate::{
     },
 };
 use alloy_primitives::Bytes;
-use flotilla_net::{Alarm, Network, OPERATOR, Refusal, Router};
+use flotilla_net::{Alarm, Network, Node, OPERATOR, Refusal, Roster, Router};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
-    cluster::{Cluster, Role},
+    cluster::{Cluster, ClusterSettings, Role},
 };
 use futures::future::{BoxFuture, FutureExt, Shared, join};
 use std::{sync::Arc, time::Duration};
@@ -89,7 +89,7 @@ pub(crate) struct Inner {
     pub leader: leader::Leader,
     pub stores: stores::Stores,
     pub contacts: Arc<Contacts>,
-    cluster: Arc<Cluster>,
+    cluster: Arc<ClusterSettings>,
     /// This node's, as its config gives them.
     cores: u16,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
@@ -115,16 +115,30 @@ pub(crate) struct Inner {
 type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
 
 impl LogClient {
-    /// Panics if the cluster has no voting log node.
-    pub fn new(network: &Network, cluster: Arc<Cluster>) -> Self {
-        let contacts = Arc::new(Contacts::new(network.clone(), cluster.clone()));
-        let stores = stores::Stores::new(network.clone(), &LogNodes::of(&cluster));
-        let own = cluster.node(network.name());
+    /// For a process that is no node. Panics if the cluster has no voting log node.
+    pub fn new(network: &Network, config: Arc<Cluster>) -> Self {
+        network.roster.start_from(&config);
+        Self::with(network, config.settings().into())
+    }
+
+    pub fn of(node: &Node) -> Self {
+        Self::with(&node.net, node.cluster.clone())
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.0.contacts.0.roster
+    }
+
+    fn with(network: &Network, cluster: Arc<ClusterSettings>) -> Self {
+        let contacts = Arc::new(Contacts(network.clone()));
+        let stores = stores::Stores::new(network.clone(), &LogNodes::of(&network.roster.founders()));
+        let own = network.roster.get(network.name());
+        let own = own.as_ref();
         let builder = own.filter(|node| node.role == Role::Builder);
         Self(Arc::new(Inner {
             unfinal: BodyCache::new(builder.map_or(0, |node| (node.cache_mib as usize) << 19)).into(),
             peers: (network.name() != OPERATOR)
-                .then(|| own.map_or(1, |node| cluster.with_role(node.role).count())),
+                .then(|| own.map_or(1, |node| network.roster.with_role(node.role).len())),
             reporting: std::sync::Once::new(),
             round_trips: Default::default(),
             leader: leader::Leader::new(contacts.clone()),
@@ -264,7 +278,7 @@ impl LogClient {
         self.0.leader.call(&ListStores, Duration::ZERO).await.inspect(|nodes| self.adopt(nodes))
     }
 
-    /// As this client last heard from a leader, or else as in its config.
+    /// As this process last heard from a leader, or else as in its config.
     pub fn voters(&self) -> Arc<[flotilla_net::Peer]> {
         self.0.contacts.voters()
     }

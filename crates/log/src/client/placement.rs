@@ -49,7 +49,9 @@ impl LogClient {
     }
 
     fn addressed(&self, placed: Option<Arc<Placement>>) -> Placement {
-        let cluster = &self.0.cluster;
-        placed.map_or_else(|| Placement::of(cluster), |it| Arc::unwrap_or_clone(it).addressed_by(cluster))
+        placed.map_or_else(
+            || self.roster().first_placement(),
+            |it| self.roster().addressed(Arc::unwrap_or_clone(it)),
+        )
     }
 }

@@ -99,7 +99,7 @@ mod tests {
     fn copies_on_any_quorum_are_enough_whichever_nodes_have_zones() {
         for (voters, is_retired) in [(3, false), (3, true), (4, false), (5, true)] {
             let test = TestCluster::new(Default::default(), specs(Role::Log, voters + 1));
-            let mut nodes = LogNodes::of(&test.cluster);
+            let mut nodes = LogNodes::of(test.cluster.founders());
             (nodes.stores[voters].votes, nodes.stores[voters].is_retired) = (false, is_retired);
             let all = Stores::new(test.operator(), &nodes).all();
             for mix in 0..4usize << (2 * voters) {

@@ -1,6 +1,7 @@
 //! What the ledger keeps of the cluster's nodes. Which of them vote is in Raft's own entries.
 
 use super::{Applied, Ledger, Outcome, Rejection, StoreAddress, StoreId};
+use flotilla_net::Entries;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +39,8 @@ pub enum MembersCommand {
     },
     Retire(String),
     Zone(String, Option<String>),
+    /// Adds these to the roster, in place of earlier revisions. It needs rules 5.
+    Enrol(Entries),
 }
 
 /// Adds a log node under the next id, or changes its address. False if there is no room.
@@ -53,6 +56,10 @@ pub(crate) fn join(stores: &mut Vec<StoreAddress>, address: StoreAddress) -> boo
 impl Ledger {
     pub fn members(&self) -> &Members {
         &self.members
+    }
+
+    pub fn roster(&self) -> Option<&Entries> {
+        self.roster.as_ref()
     }
 
     pub(super) fn join(&mut self, address: StoreAddress) -> Outcome {
@@ -75,6 +82,12 @@ impl Ledger {
             MembersCommand::Retire(name) => _ = members.retired.insert(name),
             MembersCommand::Zone(name, Some(zone)) => _ = members.zones.insert(name, zone),
             MembersCommand::Zone(name, None) => _ = members.zones.remove(&name),
+            MembersCommand::Enrol(mut entries) => {
+                let roster = self.roster.get_or_insert_default();
+                entries
+                    .retain(|name, entry| roster.get(name).is_none_or(|old| old.revision < entry.revision));
+                roster.extend(entries);
+            }
         }
         Ok(Applied::Done)
     }

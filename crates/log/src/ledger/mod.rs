@@ -170,6 +170,9 @@ pub struct Ledger {
     settings: VecDeque<Settings>,
     #[serde(default)]
     members: Members,
+    /// Recorded from rules 5 on. A restore leaves none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    roster: Option<flotilla_net::Entries>,
 }
 
 impl Ledger {
@@ -198,6 +201,7 @@ impl Ledger {
             final_branches: FinalBranches::default(),
             settings: VecDeque::new(),
             members: Members::default(),
+            roster: None,
         }
     }
 

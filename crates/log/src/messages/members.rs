@@ -1,18 +1,15 @@
-//! What every node asks of the leader: the placement, the rules and the revoked keys.
+//! What every node asks of the leader: the roster, the placement, the rules and the revoked keys.
 
 use super::NotLeader;
-use flotilla_net::{Revocations, health::shared_interval};
-use flotilla_protocol::{
-    Placement, Rules,
-    cluster::{Cluster, Role},
-    request,
-};
+use alloy_primitives::B256;
+use flotilla_net::{Member, Revocations, Roll, Roster, health::shared_interval};
+use flotilla_protocol::{Placement, Rules, cluster::Role, request};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The longest that the leader holds a [`GetPlacement`].
 pub const PLACEMENT_POLL: Duration = Duration::from_secs(2);
-/// The longest that the leader holds an [`Attend`].
+/// The longest that the leader holds an [`Attend`] or an [`Enrol`].
 pub const ATTEND_POLL: Duration = Duration::from_secs(2);
 
 /// Gives the log's placement, if it has one. With no `after` it is linearizable, and otherwise waits for a later version.
@@ -33,9 +30,18 @@ pub struct Attend {
 }
 request!(Attend, "log.attend", Result<(Rules, Option<Revocations>), NotLeader>);
 
+/// Puts the caller on the roster, and gives that with its digest, unless the caller has it. 0.4.0 refuses this.
+#[derive(Serialize, Deserialize)]
+pub struct Enrol {
+    pub own: Member,
+    /// The digest that the caller last got. The answer waits for another.
+    pub seen: Option<B256>,
+}
+request!(Enrol, "log.enrol", Result<Option<(B256, Roll)>, NotLeader>);
+
 /// Chain nodes share a fixed number of calls a second.
-pub fn attend_pause(cluster: &Cluster, role: Role) -> Duration {
-    let sharers = if role == Role::Chain { cluster.with_role(role).count() } else { 1 };
+pub fn attend_pause(roster: &Roster, role: Role) -> Duration {
+    let sharers = if role == Role::Chain { roster.with_role(role).len() } else { 1 };
     shared_interval(ATTEND_POLL / 8, sharers).saturating_sub(ATTEND_POLL)
 }
 

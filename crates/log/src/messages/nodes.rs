@@ -42,9 +42,9 @@ impl From<&NodeSpec> for StoreInfo {
 }
 
 impl LogNodes {
-    /// Those that a log with this config begins with.
-    pub(crate) fn of(cluster: &Cluster) -> Self {
-        Self { version: 0, change: None, stores: crate::voters(cluster).map(Into::into).collect() }
+    /// Those that a log with these founders begins with.
+    pub(crate) fn of<'a>(founders: impl IntoIterator<Item = &'a NodeSpec>) -> Self {
+        Self { version: 0, change: None, stores: founders.into_iter().map(Into::into).collect() }
     }
 
     pub fn id_of(&self, name: &str) -> Option<StoreId> {

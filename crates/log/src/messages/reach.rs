@@ -2,7 +2,7 @@
 
 use super::{Cursor, NotLeader};
 use crate::ledger::SlotInfo;
-use flotilla_protocol::{Placement, RecordHash, Slot, request};
+use flotilla_protocol::{Placement, RecordHash, Slot, cluster::Role, request};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -48,6 +48,9 @@ pub struct Reach {
     /// Whether a slot has been verified since genesis or the last restore, which takes every shard. 0.4.0 does not say.
     #[serde(default)]
     pub has_verified: Option<bool>,
+    /// The role of each node on the roster, once the log has recorded that.
+    #[serde(default)]
+    pub enrolled: Option<BTreeMap<String, Role>>,
 }
 
 /// How far a chain node's disk has come.

@@ -1,13 +1,8 @@
 //! Which release each node runs, as the leader has heard, and so which rules the network may move to.
 
-use super::roster::Roster;
 use crate::messages::{ATTEND_POLL, Release, Releases};
 use flotilla_protocol::{Rules, cluster::Role};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 /// A node that runs is heard within this time.
@@ -17,41 +12,37 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 pub(super) struct Attendance {
     /// When every node that runs has had time to call.
     complete_at: Instant,
-    /// The nodes that count even while they are down.
-    expected: Arc<[String]>,
     /// Until when each node counts.
     heard: BTreeMap<String, (Instant, Release)>,
 }
 
-/// Those that would stop at rules that they lack, or refuse them. Chain nodes execute nothing.
-pub(super) fn expected(roster: &Roster) -> Arc<[String]> {
-    let roles = [Role::Log, Role::Builder, Role::Verifier, Role::Gateway];
-    let judges = roles.into_iter().flat_map(|role| roster.known(role));
-    judges.map(|node| node.name.clone()).collect()
-}
+/// Their nodes would stop at rules that they lack, or refuse them. Chain nodes execute nothing.
+pub(super) const JUDGES: [Role; 4] = [Role::Log, Role::Builder, Role::Verifier, Role::Gateway];
 
 impl Attendance {
-    pub fn new(expected: Arc<[String]>, longest_pause: Duration) -> Self {
-        Self { complete_at: Instant::now() + ROUND + longest_pause, expected, heard: BTreeMap::new() }
+    pub fn new(longest_pause: Duration) -> Self {
+        Self { complete_at: Instant::now() + ROUND + longest_pause, heard: BTreeMap::new() }
     }
 
     pub fn hear(&mut self, name: &str, release: Release, pause: Duration) {
         self.heard.insert(name.into(), (Instant::now() + ROUND + pause.min(LONGEST_PAUSE), release));
     }
 
-    pub fn excuse(&mut self, retired: &BTreeSet<String>) {
-        self.expected = self.expected.iter().filter(|name| !retired.contains(*name)).cloned().collect();
+    /// Those that it has heard lately.
+    pub fn names(&self) -> Vec<String> {
+        self.present().map(|(name, _)| name.clone()).collect()
     }
 
-    /// A node counts while it is heard, even if the leader's config lacks it. A silent one may return as any release.
+    /// A node counts while it is heard, even if the roster lacks it. A silent one may return as any release.
     fn present(&self) -> impl Iterator<Item = (&String, &Release)> {
         let present = self.heard.iter().filter(|(_, (until, _))| Instant::now() < *until);
         present.map(|(name, (_, release))| (name, release))
     }
 
-    pub fn releases(&self, rules: Rules) -> Releases {
+    /// The `expected` nodes count even while they are down.
+    pub fn releases(&self, rules: Rules, expected: &[String]) -> Releases {
         let nodes = BTreeMap::from_iter(self.present().map(|(name, it)| (name.clone(), it.clone())));
-        let absent = Vec::from_iter(self.expected.iter().filter(|name| !nodes.contains_key(*name)).cloned());
+        let absent = Vec::from_iter(expected.iter().filter(|name| !nodes.contains_key(*name)).cloned());
         let is_complete = absent.is_empty() && Instant::now() >= self.complete_at;
         let agreed = nodes.values().map(|release| release.rules).min().filter(|_| is_complete);
         Releases { rules, agreed, nodes, absent }
@@ -64,13 +55,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn rules_are_agreed_only_when_every_expected_node_and_every_other_that_runs_knows_them() {
-        let mut attendance = Attendance::new(["builder".into(), "gateway".into()].into(), Duration::ZERO);
+        let mut attendance = Attendance::new(Duration::ZERO);
         let mut round = async |wait: Duration, heard: &[(&str, Rules)]| {
             tokio::time::advance(wait).await;
             for &(name, rules) in heard {
                 attendance.hear(name, Release { version: String::new(), rules }, Duration::ZERO);
             }
-            attendance.releases(Rules::V1).agreed
+            attendance.releases(Rules::V1, &["builder".into(), "gateway".into()]).agreed
         };
         let upgraded = [("builder", Rules::V2), ("gateway", Rules::V2)];
         assert_eq!(round(Duration::ZERO, &upgraded).await, None, "others may not have found this leader");

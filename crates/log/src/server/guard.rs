@@ -11,21 +11,21 @@ use super::{
     Archive, ArchiveError, Error,
     config_age::ConfigAge,
     ownership::{Witnesses, ends_of},
-    raft::LogId,
+    raft::{LogId, is_empty},
     reach::GetHeld,
-    roster::Roster,
     trust::Doubts,
     voter::Voter,
 };
 use crate::{
     ledger::Ledger,
     messages::{Cursor, GetProgress, GetReach, NotLeader, Progress, Reach},
+    roster::swap_hints,
 };
 use flotilla_net::{Node, Revocations, control::ListRevoked};
 use flotilla_protocol::{Holder, RecordHash, RecordHeader, Shard, Slot};
 use futures::{
     FutureExt,
-    future::{join, join_all, select_ok, try_join4},
+    future::{join, join_all, select_ok, try_join, try_join4},
 };
 use parking_lot::Mutex;
 use std::{
@@ -85,7 +85,7 @@ impl<'a> Guard<'a> {
             archive: host.archive.as_ref(),
             has_chain_nodes: host.has_chain_nodes,
             has_started: host.has_started,
-            config_age: ConfigAge::new(host.disk.clone(), &node.cluster),
+            config_age: ConfigAge::new(host.disk.clone(), &node.net.roster.first_placement()),
             lasts: Mutex::default(),
             has_passed_over: false.into(),
         }
@@ -93,6 +93,21 @@ impl<'a> Guard<'a> {
 
     /// Compares the log at the start and after each new doubt. Returns only with the reason to stop.
     pub async fn run(self) -> Result<(), Error> {
+        try_join(self.watch(), self.note_placements()).await.map(drop)
+    }
+
+    async fn note_placements(&self) -> Result<(), Error> {
+        let mut noted = 0;
+        loop {
+            self.voter.feed.wait_for_placement(noted, Duration::MAX).await;
+            if let Some(placement) = self.voter.feed.read(|ledger| ledger.placement().cloned()) {
+                self.config_age.note(&placement).await?;
+                noted = placement.version;
+            }
+        }
+    }
+
+    async fn watch(&self) -> Result<(), Error> {
         let mut belief = self.voter.trust.watch();
         let error = loop {
             let doubts = belief.borrow().open.clone();
@@ -127,7 +142,13 @@ impl<'a> Guard<'a> {
             });
         };
         let asking = join_all(holders.iter().map(ask));
-        let judging = self.judge(doubts, started, &holders, heard.subscribe());
+        let judging = async {
+            if self.has_chain_nodes && !doubts.is_empty() {
+                // Any node that runs may know of witnesses that the voters' disks do not.
+                swap_hints(self.node, self.node.net.roster.everyone()).await;
+            }
+            self.judge(doubts, started, &holders, heard.subscribe()).await
+        };
         try_join4(asking.map(Ok), self.check_archive(&heard), judging, self.date_config()).await.map(drop)
     }
 
@@ -153,11 +174,7 @@ impl<'a> Guard<'a> {
         if !self.has_chain_nodes {
             return Ok(Vec::new());
         }
-        Ok(self.roster(&reach).chain_nodes(self.config_age.get().await?))
-    }
-
-    fn roster<'r>(&'r self, reach: &'r Reach) -> Roster<'r> {
-        Roster::of_reach(&self.node.cluster, reach)
+        Ok(reach.chain_nodes(&self.node.net.roster, self.config_age.get().await?))
     }
 
     /// How far it has come, and what it has seen revoked.
@@ -254,12 +271,13 @@ impl<'a> Guard<'a> {
                 trust.lose(loss.clone());
             } else if is_in_doubt {
                 let mut missing = self.missing(holders, &heard, &reach).await;
-                unlisted.retain(|name, _| !self.roster(&reach).is_retired(name));
+                unlisted.retain(|name, _| !reach.retired.contains(name));
+                missing.extend(self.silent_newcomers(&reach, &heard, &unlisted).await);
                 for (name, progress) in &unlisted {
                     missing.extend(self.objection(name, progress, &reach).await);
                 }
                 let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
-                if is_emptied && reach.has_served() {
+                if is_emptied && reach.has_served() && !self.has_disks_back(doubts) {
                     missing.extend(self.unheard_builders(&request, &reach));
                 }
                 let is_vouched = trust.get().vouched && heard.archive.is_some();
@@ -313,6 +331,31 @@ impl<'a> Guard<'a> {
         missing
     }
 
+    /// The chain nodes that the log has no record of, and that are yet to be heard. Their answers count next time.
+    async fn silent_newcomers(
+        &self,
+        reach: &Reach,
+        heard: &Heard,
+        unlisted: &BTreeMap<String, Progress>,
+    ) -> Vec<String> {
+        let (net, mut names) = (&self.node.net, reach.later_chain_nodes(&self.node.net.roster));
+        names.retain(|name| !heard.chain_nodes.contains_key(name) && !unlisted.contains_key(name));
+        let peers = Vec::from_iter(names.iter().filter_map(|name| Some(net.peer(&net.roster.get(name)?))));
+        let answers = join_all(peers.iter().map(|peer| peer.call(&GetProgress, ASK_TIMEOUT))).await;
+        for (peer, answer) in peers.iter().zip(answers) {
+            answer.into_iter().for_each(|progress| self.voter.trust.hear_chain_node(peer.name(), progress));
+        }
+        names
+    }
+
+    /// Whether a voter has started and found too few disks empty, and that is still so. No log fills during a doubt.
+    fn has_disks_back(&self, doubts: &Doubts) -> bool {
+        let members = self.voter.rejoin.configuration();
+        let full = self.lasts.lock().values().filter(|last| !is_empty(**last)).count();
+        doubts.iter().any(|doubt| !doubt.emptied)
+            && members.voters.len().saturating_sub(full) < members.quorum()
+    }
+
     /// What the log lacks, by this chain node's disk.
     async fn objection(&self, name: &str, progress: &Progress, reach: &Reach) -> Option<String> {
         let (slot, hash) = progress.newest_final;
@@ -329,11 +372,9 @@ impl<'a> Guard<'a> {
 
     /// Only a builder that has kept running knows of every frame that it made.
     fn unheard_builders(&self, heard: &GetReach, reach: &Reach) -> Vec<String> {
-        let is_named = reach.has_builder == reach.builder.is_some();
-        let builders = self.roster(reach).all_builders().filter(|_| is_named);
-        let unheard = match builders {
-            Some(names) => names.into_iter().filter(|name| !heard.followers.contains_key(*name)).collect(),
-            None => vec!["the log"],
+        let unheard = match reach.all_builders(&self.node.net.roster) {
+            Some(names) => names.into_iter().filter(|name| !heard.followers.contains_key(name)).collect(),
+            None => vec!["the log".to_owned()],
         };
         unheard
             .iter()

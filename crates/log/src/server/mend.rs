@@ -97,7 +97,7 @@ impl Mender {
         if let Some(copy) = self.copy_on_log(slot, hash).await {
             return Ok(copy);
         }
-        let holders = self.log.placement().await?.addressed_by(&self.node.cluster).holders;
+        let holders = self.log.placement().await?.holders;
         self.copy_on_chain_nodes(&holders, slot, hash).await.ok_or(Failure::NoCopy)
     }
 

@@ -33,6 +33,7 @@ mod time;
 mod trimmer;
 mod trust;
 mod voter;
+mod witnesses;
 
 pub use flotilla_archive::{Archive, ArchiveError, S3Keys};
 
@@ -157,7 +158,7 @@ impl Host {
     /// The node's data directory and the cluster's archive.
     pub async fn of(node: &Node) -> Result<Self, Error> {
         Ok(Self {
-            archive: Archive::of(&node.cluster)?,
+            archive: Archive::listed(&node.cluster.archives, &node.cluster.params)?,
             has_chain_nodes: true,
             has_started: false,
             disk: Arc::new(FileDisk::open(&offline::folder(&node.data_dir)).await?),
@@ -196,7 +197,7 @@ where
         extracts: Default::default(),
         pieces: Default::default(),
         pacer: pacer::Pacer::new(),
-        log: LogClient::new(&node.net, node.cluster.clone()),
+        log: LogClient::of(node),
     });
     shelves.log.report_round_trips();
     let (voter, running) =

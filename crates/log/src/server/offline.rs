@@ -53,7 +53,7 @@ impl LogDisk {
     pub async fn open(cluster: &Cluster, data_dir: &Path, is_voter: bool) -> Result<Self, Error> {
         let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
         let (mut ledger, mut last, mut voters, mut raft_damage) = (None, (0, 0), Vec::new(), None);
-        match Wal::open(disk.clone(), &crate::genesis(cluster), no_halt()).await {
+        match Wal::open(disk.clone(), &crate::genesis(&cluster.params, cluster.founders()), no_halt()).await {
             Err(damage @ Error::Corrupt { .. }) => raft_damage = Some(damage),
             wal => {
                 let (replayed, configuration) =
@@ -199,7 +199,7 @@ pub fn restored_ledger(
     let mut placement = Placement { version: 1, splits, ..Placement::of(cluster) };
     // Only some machines' configs may have the spare nodes.
     placement.holders.retain(|holder| !holder.shards.is_empty());
-    crate::genesis(cluster).restored(
+    crate::genesis(&cluster.params, cluster.founders()).restored(
         history,
         Listing { info: newest, frames: [].into() },
         unfinal,
@@ -210,6 +210,6 @@ pub fn restored_ledger(
 
 /// Where readers look first for a restored frame. Every voter has it.
 pub fn holders(cluster: &Cluster, index: usize) -> Vec<StoreId> {
-    let voters = crate::voters(cluster).count();
+    let voters = cluster.founders().count();
     (index..).take(COPIES.min(voters)).map(|id| (id % voters) as StoreId).collect()
 }

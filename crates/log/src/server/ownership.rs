@@ -45,7 +45,7 @@ pub(super) async fn prove(
     };
     let mut chain_nodes = Vec::new();
     if ends.iter().any(|end| end.slot() < archived) {
-        let holders = log.placement().await?.addressed_by(&node.cluster).holders;
+        let holders = log.placement().await?.holders;
         chain_nodes.extend(holders.iter().map(|holder| node.net.peer(&holder.spec())));
     }
     Witnesses { archives: all, chain_nodes }.prove(&own, &ends).await.map_err(|error| match error {

@@ -78,6 +78,9 @@ async fn of_feed(
         has_verified: Some(status.verified > status.restored_through()),
         is_trusted,
         placement,
+        enrolled: feed.read(|ledger| {
+            Some(ledger.roster()?.iter().map(|(name, entry)| (name.clone(), entry.role)).collect())
+        }),
         retired: feed.read(|ledger| ledger.members().retired.clone()),
     }
 }

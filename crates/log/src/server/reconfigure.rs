@@ -6,12 +6,15 @@
 use super::{Voter, raft::set_members, routes::write};
 use crate::{
     client::Safety,
-    ledger::{Change, Command, MembersCommand},
+    ledger::{Change, Command, MembersCommand, StoreAddress},
     messages::{ChangeNodes, LogNodes, NotLeader, Obstacle, Step, StoreInfo},
 };
+use flotilla_net::{Revocations, control::IsAmong};
 use flotilla_protocol::{Slot, cluster::VOTERS};
 use futures::future::join_all;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
+
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl From<NotLeader> for Obstacle {
     fn from(NotLeader: NotLeader) -> Self {
@@ -81,7 +84,38 @@ pub(super) async fn retire(voter: &Voter, name: String) -> Result<(), Obstacle> 
     if voter.log_nodes()?.id_of(&name).is_some() {
         return Err(Obstacle::Refused(format!("{name} holds frames")));
     }
-    record(voter, MembersCommand::Retire(name)).await
+    record(voter, MembersCommand::Retire(name)).await.inspect(|()| voter.publish_roll())
+}
+
+/// A log with no quorum could not take the entry that reissues a key. The caller holds the turn for changes.
+pub(super) async fn check_revocation(voter: &Voter, revocations: &Revocations) -> Result<(), String> {
+    let (listed, members) = (honour_revocations(voter), voter.wal.configuration());
+    let (listed, question) = (&listed, &IsAmong(revocations.clone()));
+    let ask = |other: StoreAddress| async move {
+        // Those of its earlier keys may be news too, after a restore.
+        let is_hit = !listed.covers(&revocations.of(&other.name))
+            && voter.log.0.contacts.peer(&other).call(question, ASK_TIMEOUT).await != Ok(false);
+        (other, is_hit)
+    };
+    let voters = Vec::from_iter(members.addresses().map(|(_, other)| other.clone()));
+    let mut left = join_all(voters.into_iter().map(ask)).await;
+    left.retain(|(_, is_hit)| !is_hit);
+    let count = members.voters.len();
+    if left.len() == count {
+        return Ok(());
+    }
+    let answers = join_all(left.iter().map(|(other, _)| voter.rejoin.is_current(other))).await;
+    match answers.into_iter().filter(|is_current| *is_current == Some(true)).count() {
+        ready if ready >= members.quorum() => Ok(()),
+        ready => Err(format!("only {ready} of the {count} voters would be ready, and the log would stop")),
+    }
+}
+
+/// Gives the log's. A revoked voter that has yet to stop then no longer counts as ready.
+fn honour_revocations(voter: &Voter) -> Revocations {
+    let listed = voter.feed.read(|ledger| ledger.revocations().clone());
+    voter.log.0.contacts.0.revoked.add(&listed);
+    listed
 }
 
 async fn record(voter: &Voter, command: MembersCommand) -> Result<(), Obstacle> {
@@ -128,6 +162,7 @@ async fn check_quorum(
     change: Change,
     through: Option<Slot>,
 ) -> Result<(), String> {
+    honour_revocations(voter);
     let voters = Vec::from_iter(nodes.voters_after(Some(change)));
     let answers = join_all(voters.iter().map(|it| voter.rejoin.is_current(&it.address))).await;
     let mut troubles = Vec::new();

@@ -1,70 +1,67 @@
-//! Who the network's nodes are, as a log node knows. No I/O.
+//! The leader's part in the [roster](flotilla_net::Roster).
 //!
-//! A config may be older than the log, or newer than a log that has gone back. So a log node reads its list of nodes
-//! only through this, which corrects it by what the log has recorded, and says when it cannot know.
+//! Release 0.4.0 could not read the entries that record it. So until the network has moved to rules 5, the leader goes
+//! by its own copy, which every node keeps too.
 
-use crate::{ledger::Ledger, messages::Reach};
-use flotilla_protocol::{
-    Holder, Placement,
-    cluster::{Cluster, NodeSpec, Role},
+use super::{Voter, routes::propose};
+use crate::{
+    ledger::{Command, MembersCommand},
+    messages::NotLeader,
 };
-use std::{collections::BTreeSet, sync::Arc};
+use flotilla_net::{Caller, Entries, Member, Roll};
+use flotilla_protocol::{
+    Rules,
+    cluster::{NodeSpec, Role},
+};
 
-pub(super) struct Roster<'a> {
-    config: &'a Cluster,
-    retired: &'a BTreeSet<String>,
-    placement: Option<&'a Arc<Placement>>,
-    /// The holder of the newest epoch.
-    builder: Option<&'a str>,
-}
-
-impl<'a> Roster<'a> {
-    pub fn of_ledger(config: &'a Cluster, ledger: &'a Ledger) -> Self {
-        let builder = ledger.lease().holder.as_deref();
-        Self { config, retired: &ledger.members().retired, placement: ledger.placement(), builder }
+impl Voter {
+    /// As of the entries that it has applied.
+    pub fn roll(&self) -> Roll {
+        let (recorded, retired) =
+            self.feed.read(|ledger| (ledger.roster().cloned(), ledger.members().retired.clone()));
+        let is_recorded = recorded.is_some();
+        Roll { entries: recorded.unwrap_or_else(|| self.log.roster().hints().entries), retired, is_recorded }
     }
 
-    pub fn of_reach(config: &'a Cluster, reach: &'a Reach) -> Self {
-        let builder = reach.builder.as_deref();
-        Self { config, retired: &reach.retired, placement: reach.placement.as_ref(), builder }
+    pub fn with_role(&self, role: Role) -> Vec<NodeSpec> {
+        self.log.roster().with_role_in(&self.roll(), role)
     }
 
-    pub fn is_retired(&self, name: &str) -> bool {
-        self.retired.contains(name)
+    /// Wakes those that wait for a change.
+    pub fn publish_roll(&self) {
+        self.log.roster().adopt(self.roll());
     }
 
-    /// It lacks any that were added after the config was written.
-    pub fn known(&self, role: Role) -> impl Iterator<Item = &'a NodeSpec> {
-        self.config.with_role(role).filter(|node| !self.is_retired(&node.name))
-    }
-
-    /// `None` if there are none, or the log shows that the builders have changed since the config was written.
-    pub fn all_builders(&self) -> Option<Vec<&'a str>> {
-        let names = Vec::from_iter(self.config.with_role(Role::Builder).map(|node| node.name.as_str()));
-        let has_changed = names.iter().any(|name| self.is_retired(name))
-            || self.builder.is_some_and(|active| !names.contains(&active));
-        (!has_changed && !names.is_empty()).then_some(names)
-    }
-
-    /// For a log node that has reported none.
-    pub fn planned_zone(&self, name: &str) -> Option<&'a String> {
-        self.config.node(name)?.zone.as_ref()
-    }
-
-    /// Every chain node, with the shards that the log gives it, and those in the config unless that is the older.
-    pub fn chain_nodes(&self, config_age: Option<u64>) -> Vec<Holder> {
-        let is_replaced = self.placement.zip(config_age).is_some_and(|(placed, age)| placed.version >= age);
-        let placed = self.placement.map(|placed| Placement::clone(placed).addressed_by(self.config));
-        let mut holders = placed.map_or_else(Vec::new, |placed| placed.holders);
-        // A later node may have a retired one's name.
-        holders.retain(|holder| !holder.shards.is_empty() || !self.is_retired(&holder.name));
-        for mut listed in self.known(Role::Chain).map(Holder::of) {
-            listed.shards.retain(|_| !is_replaced);
-            match holders.iter_mut().find(|holder| holder.name == listed.name) {
-                Some(holder) => holder.shards.extend(listed.shards),
-                None => holders.push(listed),
-            }
+    /// Takes a node's word for where it is. Its key gives its name and role.
+    pub async fn enrol(&self, caller: &Caller, word: Member) -> Result<(), NotLeader> {
+        let (Some(role), name, roster) = (caller.role, &*caller.name, self.log.roster()) else {
+            return Ok(());
+        };
+        let word = Member { role, revision: 0, ..word };
+        let _turn = self.enrolling.lock().await;
+        let (rules, recorded) =
+            self.feed.read(|ledger| (ledger.rules(), ledger.roster().map(|all| all.get(name).cloned())));
+        let known = recorded.clone().flatten().or_else(|| roster.entry(name));
+        let entry = known.map(|known| known.amended(&word)).unwrap_or(word);
+        if rules < Rules::V5 {
+            roster.hear(name, entry);
+        } else if recorded != Some(Some(entry.clone())) {
+            tracing::info!(node = name, ?entry, "enrolling a node");
+            let mut entries = if recorded.is_some() { Entries::new() } else { self.first_entries()? };
+            entries.insert(name.into(), entry);
+            // An entry that is too large leaves its node unready.
+            let command = Command::Members(MembersCommand::Enrol(entries));
+            propose(self, caller, command).await?.map_err(|_| NotLeader)?;
+            self.publish_roll();
         }
-        holders
+        Ok(())
+    }
+
+    /// The nodes that were planned, and those that run. Any other may have left before a restore.
+    fn first_entries(&self) -> Result<Entries, NotLeader> {
+        let (roster, retired) = (self.log.roster(), self.roll().retired);
+        let running = self.lead(|presence, _| presence.attendance.names())?;
+        let names = roster.planned().into_iter().chain(running).filter(|name| !retired.contains(name));
+        Ok(names.filter_map(|name| roster.entry(&name).map(|entry| (name, entry))).collect())
     }
 }

@@ -2,14 +2,13 @@
 
 use super::{
     Error, Halt, Host,
-    attendance::{self, Attendance},
+    attendance::Attendance,
     feed::Feed,
     guard::Guard,
     leases::Leases,
     presence::Presence,
     raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Succession, Wal},
     reports::Reports,
-    roster::Roster,
     store::Store,
     time::{self, Timekeeper},
     trust::Trust,
@@ -24,10 +23,7 @@ use flotilla_net::{
     Node,
     health::{Contest, RoundTrip, Stalls},
 };
-use flotilla_protocol::{
-    Placement,
-    cluster::{Cluster, Role},
-};
+use flotilla_protocol::{Placement, cluster::Role};
 use futures::{FutureExt, future::try_join5};
 use openraft::{
     Instant as _, ReadPolicy, TokioInstant, async_runtime::WatchReceiver,
@@ -67,6 +63,8 @@ pub(super) struct Voter {
     presence: Mutex<Option<(Presence, Instant)>>,
     /// Held while an operator's revocation or change of nodes is checked and written.
     pub operating: tokio::sync::Mutex<()>,
+    /// Held while a node's entry in the roster is compared and written.
+    pub enrolling: tokio::sync::Mutex<()>,
     /// This node's own client.
     pub log: LogClient,
     pub reports: Reports,
@@ -81,10 +79,6 @@ pub(super) struct Voter {
     /// It acts as leader only while this is sure.
     pub trust: Arc<Trust>,
     pub leading: watch::Sender<bool>,
-    /// Read it through [`Self::roster`].
-    config: Arc<Cluster>,
-    /// The chain nodes'.
-    attend_pause: Duration,
     hangs: Hangs,
     /// That of the config.
     placement: Arc<Placement>,
@@ -100,7 +94,7 @@ impl Voter {
         hangs: Hangs,
         halt: Halt,
     ) -> Result<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>), Error> {
-        let genesis = crate::genesis(&node.cluster);
+        let genesis = crate::genesis(&node.cluster.params, &node.net.roster.founders());
         let wal = Wal::open(host.disk.clone(), &genesis, halt).await?;
         let machine = Machine::new(wal.clone(), store, &genesis)?;
         machine.feed.read(|ledger| node.net.revoked.add(ledger.revocations()));
@@ -131,6 +125,7 @@ impl Voter {
             mandate: Mutex::default(),
             presence: Mutex::default(),
             operating: Default::default(),
+            enrolling: Default::default(),
             log,
             reports: Reports::default(),
             round_trips: Mutex::default(),
@@ -142,10 +137,8 @@ impl Voter {
             last_term_led: 0.into(),
             trust,
             leading: watch::Sender::new(false),
-            config: node.cluster.clone(),
-            attend_pause: crate::messages::attend_pause(&node.cluster, Role::Chain),
             hangs,
-            placement: Placement::of(&node.cluster).into(),
+            placement: node.net.roster.first_placement().into(),
         });
         Ok((voter.clone(), voter.run(machine, host.clone(), node.clone())))
     }
@@ -239,13 +232,11 @@ impl Voter {
         let start = || {
             let just_elected = self.last_term_led.swap(term, Relaxed) != term;
             let (epoch, slot_ms) = self.feed.read(|ledger| (ledger.lease().epoch, ledger.params().slot_ms));
-            let (verifiers, expected) = self.roster(|roster| {
-                let verifiers =
-                    roster.known(Role::Verifier).map(|it| (it.name.as_str().into(), it.threads as u16));
-                (Vec::from_iter(verifiers), attendance::expected(&roster))
-            });
+            let verifiers = self.with_role(Role::Verifier).into_iter();
+            let verifiers = Vec::from_iter(verifiers.map(|it| (it.name.into(), it.threads.max(1) as u16)));
+            let longest_pause = crate::messages::attend_pause(self.log.roster(), Role::Chain);
             let leases = Leases::new(Duration::from_millis(slot_ms), &verifiers);
-            Presence::new(term, epoch, just_elected, leases, Attendance::new(expected, self.attend_pause))
+            Presence::new(term, epoch, just_elected, leases, Attendance::new(longest_pause))
         };
         let (presence, end) = presence.get_or_insert_with(|| (start(), mandate.end()));
         *end = mandate.end();
@@ -277,18 +268,13 @@ impl Voter {
                 let ((alive, has_room), is_retired) =
                     (presence.store(&address.name), retired.contains(&address.name));
                 let alive = alive && !is_retired && change != Some(Change::RemoveStore(id));
-                let planned = || self.roster(|roster| roster.planned_zone(&address.name).cloned());
+                let planned = || self.log.roster().get(&address.name)?.zone;
                 let (zone, votes) =
                     (zones.get(&address.name).cloned().or_else(planned), voters.contains(&id.into()));
                 StoreInfo { address, zone, alive, has_room, votes, is_retired }
             };
             LogNodes { version, change, stores: (0..).zip(addresses).map(describe).collect() }
         })
-    }
-
-    /// As of the entries that it has applied.
-    pub fn roster<T>(&self, query: impl FnOnce(Roster) -> T) -> T {
-        self.feed.read(|ledger| query(Roster::of_ledger(&self.config, ledger)))
     }
 
     pub fn placement(&self) -> Arc<Placement> {

@@ -333,8 +333,9 @@ async fn a_cold_start_waits_for_a_node_that_only_the_config_gives_shards_if_that
     running.abort();
     _ = running.await;
 
-    let mut node = log.nodes.node("log-0");
-    Arc::make_mut(&mut node.cluster).nodes.last_mut().unwrap().shards.pop();
+    let mut edited = (*log.nodes.cluster).clone();
+    edited.nodes.last_mut().unwrap().shards.pop();
+    let node = log.nodes.node_with("log-0", &edited);
     let ready = node.ready.clone();
     tokio::spawn(flotilla_log::run(node));
     eventually("a wait", async || ready.reason().filter(|why| why.contains("waits for chain-1"))).await;

@@ -11,7 +11,7 @@ use std::time::Duration;
 async fn followed(select: Select) -> (TestLog, Builder, LogClient, Follower) {
     let log = start(config(1)).await;
     let node = log.nodes.node("gateway-0");
-    let gateway = LogClient::new(&node.net, node.cluster.clone());
+    let gateway = LogClient::of(&node);
     tokio::spawn(async move { node.serve(Router::new()).await });
     let mut follower = gateway.follow(select);
     find(&mut follower, |event| matches!(event, Event::CaughtUp { .. }).then_some(())).await;

@@ -24,3 +24,16 @@ async fn a_voter_that_restarts_beside_a_leader_takes_the_revocations_of_two_late
     let taken = async || Some(voter.net.revoked.get()).filter(|taken| taken.version() > 0);
     assert_eq!(Vec::from_iter(eventually("a revocation", taken).await.0.into_keys()), ["both"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_refuses_a_revocation_that_would_leave_no_quorum() {
+    let mut log = start(config(3)).await;
+    let of = |name: &str| Revocations([(name.into(), 1)].into());
+    futures::future::join_all(["log-0", "log-1"].map(|voter| log.ready(voter))).await;
+    log.stop_node("log-2").await;
+    log.leader().await;
+    let refusal = log.operator().revoke(of("log-1")).await.unwrap_err().to_string();
+    assert!(refusal.contains("of the 3 voters would be ready"), "{refusal}");
+    eventually("the dead voter is revoked", async || log.operator().revoke(of("log-2")).await.ok()).await;
+    assert_eq!(log.operator().revocations().await, Ok(of("log-2")));
+}

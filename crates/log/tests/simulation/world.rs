@@ -117,8 +117,7 @@ impl World {
             has_started: false,
             tuning: self.tuning.clone(),
         });
-        let node =
-            Node { spec, cluster: self.cluster.clone(), data_dir: "".into(), net, ready: Default::default() };
+        let node = Node::new(spec, &self.cluster, "".into(), net);
         self.ready.insert(name.clone(), node.ready.clone());
         let (net, address, replaced) = (self.net.clone(), name.clone(), self.replaced.clone());
         let run = async move {

@@ -33,6 +33,22 @@ impl Ready {
         conditions
     }
 
+    /// Keeps the node from being ready until `event`. Unlike a condition, this never makes it ready.
+    pub fn not_before<F: Future>(
+        &self,
+        name: &'static str,
+        why: &str,
+        event: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        let conditions = self.conditions.clone();
+        conditions.send_modify(|all| _ = all.insert(name, Some(why.into())));
+        async move {
+            let outcome = event.await;
+            conditions.send_modify(|all| _ = all.remove(name));
+            outcome
+        }
+    }
+
     pub fn get(&self) -> bool {
         all_hold(&self.conditions.borrow())
     }

@@ -7,7 +7,7 @@ use crate::{
     server::presence::STORE_TIMEOUT,
 };
 use flotilla_net::health::{Condition, UNSERVED};
-use flotilla_protocol::Slot;
+use flotilla_protocol::{Slot, cluster::Role};
 use std::convert::Infallible;
 use tokio::time::{Instant, sleep};
 
@@ -51,8 +51,12 @@ impl Keeper {
             let (duties, delays) = (self.duties.borrow().clone(), self.log.0.round_trips.lock().clone());
             let alive = || duties.iter().flat_map(|duties| &duties.stores).filter(|store| store.alive);
             let lost = delays.into_iter().find(|(voter, delay)| {
-                // The config's address is the one that was tried, though the voter may have moved.
-                let tried = self.node.cluster.node(voter).map(StoreAddress::from);
+                // The voter may have moved, and the roster may not show that yet.
+                let roster = &self.node.net.roster;
+                let tried = roster
+                    .get(voter)
+                    .map(|it| roster.moved_to(&it).map_or(it, |to| to.spec(voter, Role::Log)));
+                let tried = tried.as_ref().map(StoreAddress::from);
                 let is_it =
                     |at: &StoreAddress| at.name == *voter && tried.as_ref().is_none_or(|tried| tried == at);
                 *delay >= UNSERVED

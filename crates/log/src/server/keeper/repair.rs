@@ -29,7 +29,7 @@ impl Keeper {
         if fetched.is_err() && !self.is_needed(frame).await {
             return Err(LogError::Unavailable);
         }
-        for builder in &self.voter.roster(|roster| Vec::from_iter(roster.known(Role::Builder).cloned())) {
+        for builder in &self.node.net.roster.with_role(Role::Builder) {
             if fetched.is_err()
                 && let Ok(Ok(Some(body))) = ask_for_body(&self.node.net.peer(builder), frame.hash).await
             {

@@ -27,7 +27,7 @@ pub(super) use machine::Machine;
 pub(super) use mandate::Mandate;
 pub(super) use network::{Voters, routes};
 pub(super) use rejoin::Rejoin;
-pub(super) use wal::{Replay, Wal};
+pub(super) use wal::{Replay, Wal, is_empty};
 
 use super::{Error, Tuning};
 use crate::ledger::{Outcome, Proposal};

@@ -102,7 +102,7 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
 
 fn is_peer(voter: &Arc<Voter>) -> impl Fn(&Caller) -> bool + use<> {
     let voter = voter.clone();
-    move |caller| voter.rejoin.may_be_member(&caller.name)
+    move |caller| caller.role == Some(Role::Log) && voter.rejoin.may_be_member(&caller.name)
 }
 
 fn route<R, T, F>(router: Router, voter: &Arc<Voter>, handler: fn(Arc<Voter>, Raft, R) -> F) -> Router

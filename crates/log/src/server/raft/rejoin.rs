@@ -369,11 +369,13 @@ impl Rejoin {
                 self.called.notified().await;
                 self.takes_part.store(true, Relaxed);
             }
-            let first = self.ask_around().await?;
+            let (first, successors) = self.ask_around().await?;
             self.heard.lock().clone_from(&first.configuration);
             let is_enough = |survey: &Survey| survey.is_enough(self.trust.get().vouched);
             if first.configuration.member(&self.name).is_none() {
                 self.takes_part.store(false, Relaxed);
+            } else if !successors.is_empty() && !self.trust.get().vouched {
+                self.trust.wait_for(&successors.join(", "));
             } else if !is_enough(&first) {
                 let silent =
                     self.others().into_iter().filter(|peer| !first.answers.contains_key(peer.name()));
@@ -393,12 +395,14 @@ impl Rejoin {
         }
     }
 
-    /// Waits a while for every voter of the newest log that it hears of.
-    async fn ask_around(&self) -> Result<Survey, Error> {
+    /// Waits a while for every voter of the newest log that it hears of. Also gives any silent successors.
+    async fn ask_around(&self) -> Result<(Survey, Vec<String>), Error> {
         let (mut newest, deadline) = (self.wal.configuration(), Instant::now() + WAIT_FOR_ALL);
         let (mut asked, mut asking) = (BTreeSet::from([self.name.clone()]), FuturesUnordered::new());
         let (own, mut more, mut answers) = (newest.last, self.candidates(), Answers::new());
-        while newest.addresses().any(|(_, it)| it.name != self.name && !answers.contains_key(&it.name)) {
+        while newest.addresses().any(|(_, it)| it.name != self.name && !answers.contains_key(&it.name))
+            || !self.silent_successors(&newest, &answers).is_empty()
+        {
             more.extend(newest.addresses().map(|(_, voter)| voter.clone()));
             for voter in more.drain(..).filter(|voter| asked.insert(voter.name.clone())) {
                 asking.push(ask(self.contacts.peer(&voter)));
@@ -413,7 +417,8 @@ impl Rejoin {
         if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
             return Err(Error::MixedRestores);
         }
-        Ok(self.survey_of(newest, answers))
+        let successors = self.silent_successors(&newest, &answers);
+        Ok((self.survey_of(newest, answers), successors))
     }
 
     /// Leaves out the answers of processes that have been replaced.
@@ -421,6 +426,15 @@ impl Rejoin {
         answers.values().for_each(|peer| self.incarnations.learn(&peer.incarnations));
         answers.retain(|name, peer| self.incarnations.counts(name, peer.incarnations.own));
         Survey::new(&self.name, self.wal.standing(), configuration, answers)
+    }
+
+    /// An empty log has the config's voters, who may have handed their votes to others that the roster names.
+    fn silent_successors(&self, newest: &Configuration, answers: &Answers) -> Vec<String> {
+        let named =
+            self.contacts.candidates().into_iter().map(|it| it.name).filter(|_| is_empty(newest.last));
+        named
+            .filter(|name| *name != self.name && !newest.votes(name) && !answers.contains_key(name))
+            .collect()
     }
 
     /// Has the same peers bar each silent voter from any term in which it may have been elected, and gives their

@@ -54,7 +54,7 @@ pub(super) fn first_snapshot(ledger: &Ledger) -> Snapshot {
 }
 
 /// Whether a log that ends with this has nothing after genesis.
-pub(super) fn is_empty(last: Option<LogId>) -> bool {
+pub(in crate::server) fn is_empty(last: Option<LogId>) -> bool {
     last.is_none_or(|last| last.index == 0)
 }
 

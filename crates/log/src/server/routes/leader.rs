@@ -5,7 +5,7 @@ use crate::{
     ledger::{Command, Ledger, Outcome, Proposal, Rejection},
     messages::*,
     server::{
-        Voter, seals,
+        Voter, reconfigure, seals,
         trust::{branch_offset, unused_branch},
     },
 };
@@ -59,7 +59,11 @@ fn may_propose(caller: &Caller, command: &Command) -> bool {
     }
 }
 
-pub(super) async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Outcome, NotLeader> {
+pub(in crate::server) async fn propose(
+    voter: &Voter,
+    caller: &Caller,
+    command: Command,
+) -> Result<Outcome, NotLeader> {
     if let Err(rejection) = command.check_size() {
         return Ok(Err(rejection));
     }
@@ -80,6 +84,9 @@ pub(super) async fn propose(voter: &Voter, caller: &Caller, command: Command) ->
         _turn = Some(voter.operating.lock().await);
         if !voter.read_confirmed(|ledger| revocations.covers(ledger.revocations())).await? {
             return Ok(Err(Rejection::Invalid("another key has just been revoked".into())));
+        }
+        if let Err(reason) = reconfigure::check_revocation(voter, revocations).await {
+            return Ok(Err(Rejection::Invalid(reason)));
         }
     }
     let last = match &command {

@@ -1,25 +1,29 @@
-//! Tells every node the placement, the rules and the revoked keys.
+//! Tells every node the roster, the placement, the rules and the revoked keys.
 
 use super::Routes;
-use crate::{messages::*, server::Voter};
-use flotilla_net::{Caller, Revocations, Router};
-use flotilla_protocol::{Placement, Rules};
+use crate::{
+    messages::*,
+    server::{Voter, attendance::JUDGES},
+};
+use alloy_primitives::B256;
+use flotilla_net::{Caller, Revocations, Roll, Router};
+use flotilla_protocol::{Placement, Rules, codec};
 use std::sync::Arc;
+use tokio::time::timeout;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter)
         .add(None, placement)
         .add(None, attend)
+        .add(None, enrol)
         .add(None, |voter, _, GetRevocations| async move {
             voter.read_confirmed(|ledger| ledger.revocations().clone()).await
         })
         .add(None, |voter, _, GetReleases| async move {
-            let (rules, retired) =
-                voter.feed.read(|ledger| (ledger.rules(), ledger.members().retired.clone()));
-            voter.lead(|presence, _| {
-                presence.attendance.excuse(&retired);
-                presence.attendance.releases(rules)
-            })
+            let judges = JUDGES.into_iter().flat_map(|role| voter.with_role(role));
+            let expected = Vec::from_iter(judges.map(|node| node.name));
+            let rules = voter.feed.read(|ledger| ledger.rules());
+            voter.lead(|presence, _| presence.attendance.releases(rules, &expected))
         })
         .0
 }
@@ -33,6 +37,21 @@ async fn placement(
     voter.lead(|_, _| ())?;
     voter.feed.wait_for_placement(after, PLACEMENT_POLL).await;
     Ok(voter.feed.read(|ledger| ledger.placement().filter(|placed| placed.version > after).cloned()))
+}
+
+async fn enrol(
+    voter: Arc<Voter>,
+    caller: Caller,
+    Enrol { own, seen }: Enrol,
+) -> Result<Option<(B256, Roll)>, NotLeader> {
+    voter.confirm_lead().await?;
+    voter.enrol(&caller, own).await?;
+    let news = voter.log.roster().wait_for(|_| {
+        let roll = voter.roll();
+        let digest = codec::digest("roll", &roll);
+        (Some(digest) != seen).then_some((digest, roll))
+    });
+    Ok(timeout(ATTEND_POLL, news).await.ok())
 }
 
 async fn attend(

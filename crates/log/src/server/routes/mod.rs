@@ -15,7 +15,7 @@ mod upkeep;
 mod upload;
 mod work;
 
-pub(super) use leader::write;
+pub(super) use leader::{propose, write};
 
 use super::{
     Archive, Voter, ancestry::Ancestry, arrivals::Arrivals, pacer::Pacer, pieces::Pieces, store::Store,

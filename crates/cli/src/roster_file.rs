@@ -1,0 +1,54 @@
+//! A node's copy of the roster. With it, the node finds the log after a restart, even if all in its config have left.
+
+use crate::files;
+use alloy_primitives::B256;
+use flotilla_log::ledger::StoreAddress;
+use flotilla_net::{Address, Hints, Node};
+use flotilla_protocol::{RecordHeader, Rules};
+use serde::{Deserialize, Serialize};
+
+/// In the node's data directory.
+const FILE: &str = "roster.json";
+/// All that release 0.4.0 keeps, and needs after a roll back.
+const VOTERS_FILE: &str = "voters.json";
+
+#[derive(Serialize, Deserialize)]
+struct Kept {
+    /// The hash of its genesis, since another network may be given the same directory.
+    network: B256,
+    hints: Hints,
+}
+
+fn network(node: &Node) -> B256 {
+    RecordHeader::genesis(&node.cluster.params).hash()
+}
+
+/// The node can do without a file that is damaged.
+pub fn load(node: &Node) {
+    let path = node.data_dir.join(FILE);
+    match path.exists().then(|| files::read_json::<Kept>(&path)) {
+        Some(Ok(kept)) if kept.network == network(node) => node.net.roster.merge(kept.hints),
+        Some(Err(error)) => tracing::warn!("{error:#}"),
+        _ => {}
+    }
+    let voters: Vec<StoreAddress> = files::read_json(&node.data_dir.join(VOTERS_FILE)).unwrap_or_default();
+    let voters = voters.into_iter().map(|StoreAddress { name, host, port }| (name, Address { host, port }));
+    node.net.roster.merge(Hints { voters: voters.collect(), ..Hints::default() });
+}
+
+/// Never returns.
+pub async fn keep(node: Node) {
+    let mut kept = node.net.roster.hints();
+    loop {
+        kept = node.net.roster.wait_for(|roster| Some(roster.hints()).filter(|hints| *hints != kept)).await;
+        files::keep_json(node.data_dir.join(FILE), Kept { network: network(&node), hints: kept.clone() })
+            .await;
+        let for_old_release = node.data_dir.join(VOTERS_FILE);
+        if node.net.version.has_reached(Rules::V5) || node.cluster.params.rules >= Rules::V5 {
+            _ = tokio::fs::remove_file(for_old_release).await;
+        } else {
+            let voters = Vec::from_iter(node.net.roster.candidates().iter().map(StoreAddress::from));
+            files::keep_json(for_old_release, voters).await;
+        }
+    }
+}
