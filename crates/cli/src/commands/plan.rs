@@ -61,7 +61,7 @@ pub async fn run(
         }
         check_zones(&cluster.nodes)?;
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
-        let port = layout::first_port(&cluster.nodes).unwrap_or(port);
+        let port = layout::first_port(&cluster.nodes[..first]).unwrap_or(port);
         layout::assign_ports(&mut cluster.nodes, first, port)?;
         let earlier = cluster.archives.clone();
         archives::add(&mut cluster.archives, &archive, dir.population()?.is_some())?;

@@ -317,13 +317,12 @@ fn one_networks_revocations_touch_no_key_of_another() {
 #[test]
 fn an_added_gateway_has_the_first_port_after_the_first_node_is_removed() {
     let plan = Plan::new();
-    exits(0, &mut plan.first(&["--chains", "2"]));
+    exits(0, &mut plan.first(&["--chains", "2", "--port", "9000"]));
     exits(0, &mut plan.command(&[14], "'log'", &["--add"]));
     plan.edit(|config| {
         config.nodes.last_mut().unwrap().voter = true;
         config.nodes.remove(0);
     });
     exits(0, &mut plan.command(&[15], "'gateway'", &["--add"]));
-    let ports = Vec::from_iter(plan.config().nodes.iter().filter_map(|node| node.rpc_port));
-    assert_eq!(ports.first(), ports.last());
+    assert_eq!(plan.config().nodes.last().unwrap().rpc_port, Some(9000));
 }

@@ -31,6 +31,12 @@ fn read_config(dir: &Path) -> Config {
     toml::from_str(&fs::read_to_string(dir.join("config.toml")).unwrap()).unwrap()
 }
 
+fn edit_config(dir: &Path, change: impl FnOnce(&mut Config)) {
+    let mut config = read_config(dir);
+    change(&mut config);
+    fs::write(dir.join("config.toml"), toml::to_string(&config).unwrap()).unwrap();
+}
+
 impl Machines {
     pub fn up(flags: &str) -> Self {
         let mut all = Self::stopped(flags);
@@ -122,14 +128,16 @@ impl Machines {
         self.kill(name);
     }
 
+    pub fn edit_own_config(&self, change: impl FnOnce(&mut Config)) {
+        edit_config(self.operator.dir.path(), change);
+    }
+
     /// Changes the node's own config and the operator's, and restarts it.
     pub fn edit(&mut self, name: &str, change: impl Fn(&mut NodeSpec)) {
         self.signal(name, Signal::TERM);
         assert!(self.running.remove(name).unwrap().0.wait().unwrap().success());
         for dir in [&self.home(name), self.operator.dir.path()] {
-            let mut config = read_config(dir);
-            config.nodes.iter_mut().filter(|node| node.name == name).for_each(&change);
-            fs::write(dir.join("config.toml"), toml::to_string(&config).unwrap()).unwrap();
+            edit_config(dir, |config| config.nodes.iter_mut().filter(|it| it.name == name).for_each(&change));
         }
         self.start(name);
         self.await_ready(name);

@@ -4,7 +4,7 @@ mod machines;
 mod seeded;
 
 use crate::harness::{exits, until};
-use flotilla_protocol::cluster::Role;
+use flotilla_protocol::{Rules, cluster::Role};
 use machines::{FOUNDERS, Machines};
 use std::{fs, process::Command};
 
@@ -130,7 +130,9 @@ fn voters_and_holders_from_backups_wait_for_a_chain_node_that_only_a_verifier_re
 
 #[test]
 fn an_added_node_holds_the_rules_while_it_is_down_even_through_a_full_stop() {
-    let mut network = Machines::stopped("--rules=4");
+    let mut network = Machines::stopped("");
+    network.edit_own_config(|config| config.params.rules = Rules::V4);
+    network.names().iter().for_each(|name| network.give(name, &["config.toml"]));
     network.names().iter().for_each(|name| network.start_with(name, &["--rules=4"]));
     network.serves();
     let added = network.add(Role::Verifier);
@@ -142,9 +144,7 @@ fn an_added_node_holds_the_rules_while_it_is_down_even_through_a_full_stop() {
     crate::operations::await_slots(&network.operator, 50);
     assert_eq!(network.operator.status()["rules"], 4);
 
-    let (path, mut config) = (network.operator.dir.path().join("config.toml"), network.config());
-    config.nodes.retain(|node| node.name != added);
-    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    network.edit_own_config(|config| config.nodes.retain(|node| node.name != added));
     network.remove(&added);
     until("the rules move", || (network.operator.status()["rules"] != 4).then_some(()));
 }
