@@ -2,48 +2,47 @@
 
 ## Problem
 
-A node trusts the `config.toml` that it started with, although nodes are added, moved and removed while it runs. That lost data in N505 and N506, and is behind N571, N573 to N576, N578, N579 and N582. Earlier fixes each added an overlay: `voters.json`, `Contacts`, `Directory`, `ConfigAge`, `Members::zones` and `Members::retired`.
+A node trusted the `config.toml` that it started with, although nodes are added, moved and removed while it runs. That lost data in N505 and N506, and was behind N571, N573 to N576, N578, N579, N582 and N583. Earlier fixes each added an overlay: `voters.json`, a `Contacts` for each client, `Directory` and `addressed_by`.
 
-## What exists
+## Design
 
-`Roster`, in `crates/log/src/server/roster.rs`, joins the config with what a ledger has recorded: retired names, the placement and the epoch's holder. It is built from the voter's own ledger or, in doubt, from the newest log of a quorum. The guard, attendance, verifiers' leases, zones and the repair from builders read through it. What the leader has heard lately, which had that name, is now `Presence`.
+1. **One type.** `Roster`, in `crates/net/src/roster`, is shared by all of a process. `Node` has the config without its list, so a role that reads that list does not compile.
+2. **A node speaks for itself.** It calls `Enrol` for as long as it runs. Its key proves its name and role. The leader records any difference, and answers with the whole list when that changes.
+3. **The leader's word replaces a copy. Any other word only adds to it.** That other word is `Hints`: what a node keeps on its disk, and swaps while it finds no leader. Hints show whom to ask and whom to wait for. They retire nobody and give no vote.
+4. **Connections follow a move.** The dialler looks at the roster at each attempt, so a `Peer` that was made long ago needs no refresh, and calls cost nothing more.
+5. **Evidence takes the union.** A voter in doubt waits for every builder that it has heard of from any source, unless its log has retired that one. A list that may be short never shows that nobody is missing.
 
-It has two kinds of answer. `known(role)` may be incomplete, and is for finding someone to ask. `all_builders()` is for evidence, and is `None` when the log shows the config to be outdated. Keep that difference: a list that may be short must never show that nobody is missing.
+Under rules 4 the leader goes by its own copy, since 0.4.0 could not read the entries. The first record, under rules 5 or after a restore, has the leader's config and the nodes that run.
 
-It stores nothing, so it rolls in beside 0.4.0. For the same reason it does not know added builders, verifiers or gateways.
+## Whose address wins
 
-## Design for the rest
+Each entry has the addresses that its node has left. A config's address gives way only if it is one of those. Attempts then alternate, since the node may have moved back.
 
-None of this is built.
+| Option | Why it lost |
+|---|---|
+| The roster's address always wins. | A machine could not have its own route to another. A copy of a stopped cluster, started on other ports, would call the original. |
+| Always dial both. | It has the same fault with copies. It would also bypass the proxies and wrong ports by which fault tests cut links, so they would pass and show nothing. |
 
-1. **Record every node.** Add `MembersCommand::Enrol`, with name, role, host, port, zone and `sends_only`, behind `Rules::V5`. Every node already calls `Attend`, and its key proves its name and role. Give that a defaulted address, and have the leader propose any difference, as it does for `Report`. The leader first calls the node back, and the node is not ready until it is enrolled (N571). It refuses a retired name (N573).
-2. **Store it.** `Members` is positional, so the snapshot needs a new version, written only under rules 5. A restore must carry the roster over.
-3. **Mark it complete.** The rules move only once every running node has attended. Enrol those and the leader's unretired config at that point. A builder must be enrolled before it takes an epoch. `all_builders()` is then exact, which closes the rest of N506, and attendance expects added nodes (N582).
-4. **One copy in each process.** Each `LogClient` has its own `Contacts`, and an idle one goes stale (N575). Move `Roster` to `net`, as a watched value of `Network` with a version. Answers to `Attend` update it, as they do revocations. A file in the data directory replaces `voters.json`.
-5. **Before the log serves,** any node gives its roster to any other, and the newest wins (N576, N579). It says only whom to ask. Who votes stays in Raft's own entries, so an old disk gains no vote.
-6. **Hide the list.** Give `Node` only its own spec and the parameters. Then a new reader does not compile.
+Both were rejected by reasoning, and not built.
 
-Decide first whose address wins. Today the config's does, because a machine may have its own way to reach another, and tests put proxies there. Dialling both keeps that and fixes N571.
+## What stays
 
-## Remaining readers of the config's list
+| What | Why |
+|---|---|
+| `Introduce`, `voters.json`, `raft/addresses.rs` and `Members::zones` | 0.4.0 needs them, beside this release or after a roll back. The first two are unused under rules 5. |
+| `ConfigAge` | The first design deleted it. But a config that is newer than the log is evidence against an old disk, and an old log cannot hold that. |
+| The config's shards, until the log has a placement | Every config of that time has the same. |
+| The operator's commands read the operator's config. | They also write it, and refuse a copy that lacks a voter or a holder. |
 
-Paths are under `crates/`.
-
-| Where | What it reads | What it should become |
-|---|---|---|
-| `log/src/lib.rs`, `LogNodes::of` | The founding voters | Stays, for genesis, restore and first contact |
-| `log/src/client/contacts.rs`, `log/src/server/keeper/readiness.rs` | Log nodes' addresses | Steps 4 and 5 |
-| `Placement::of` and `addressed_by`, in `log/src/server/voter.rs`, `log/src/server/config_age.rs` and the log's client | The first placement, and chain nodes' addresses | Log the first placement, and delete `ConfigAge` (N578) |
-| `log/src/client/mod.rs`, `log/src/messages/members.rs`, `chain/src/readiness.rs` | A role's size, to pace reports | The roster's count |
-| `net/src/directory.rs`, `cli/src/later_voters.rs` | Overlays | Delete once 0.4.0 need not be spoken |
-| `builder/src/lib.rs` | The number of gateways, and the builders' names | The roster |
-| `gateway/src/upstream/mod.rs` | Sending gateways | The roster (N583) |
-| `verifier/src/node.rs` | Other verifiers | The roster |
-| `cli/src/commands/{vouch,voters,shards,up}.rs`, `cli/src/commands/status/` | Whom to ask | The roster, with the config for first contact |
-
-The table comes from a text search for `with_role` and from reading the log's code. Step 6 finds any others.
-
-## Options that lost
+## Other options that lost
 
 - **Asking operators to copy each new config everywhere.** A running node does not read it again, and a backup brings the old one back.
-- **Recording the roster first, and fixing N505 and N506 with it.** It would help only under rules 5. An old disk also has an old roster, so the guard needs its rules of evidence either way.
+- **A roster only under rules 5.** `--rules 4` on an added node would not hold during the very upgrade that brings the roster.
+- **More fields in `Attend`.** Its answer is a tuple, which 0.4.0 could not read with a third item.
+- **Refusing a retired name at `Enrol`.** 0.4.0 reused names, so an upgrade would stop nodes that work. `remove` also retires a node before it drains.
+- **Calling a node back before enrolling it.** That shows only that the leader reaches it. Builders ask the gateways instead, and chain nodes the voters.
+- **Not waiting for a silent chain node whose twin answers (U32).** A zone that comes back from snapshots has old voters and an old twin. The silent node may be the only witness.
+
+## Cost
+
+Each node makes one long poll and one short call every two seconds, in place of one short call a second. Chain nodes share a fixed rate. Each change sends the whole list to every node.

@@ -12,4 +12,6 @@ A log that has verified no slot since genesis or a restore needs no such witness
 
 **Cost.** A full stop in which every copy of some shard is lost now takes a vouch.
 
-**Still open.** Suppose that the old holders were replaced while dead, and come back with disks as old as the backups. If the new holders are down and there is no archive, nothing in reach shows the later history.
+**Old holders too.** They may have been replaced while dead, and come back with disks as old as the backups. So voters in doubt ask every node for its [roster](../roster.md), and wait for any chain node that their log has not recorded. The test is `voters_and_holders_from_backups_wait_for_a_chain_node_that_only_a_verifier_remembers`.
+
+**Still open.** That shows nothing if the backups are from before rules 5, or already list the new holders as spares, or if no node in reach has a newer roster. It also takes a network with no archive, whose new holders are all down.

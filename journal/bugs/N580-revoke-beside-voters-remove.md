@@ -1,0 +1,9 @@
+# N580: `revoke` beside `voters remove` broke the majority
+
+**Found by** a model tester of the log. With one of five voters hung, the log stopped.
+
+**Cause.** The operator's command checked the quorum, and the voters could change before its entry was written.
+
+**Fix.** The leader checks a revocation in the same turn that changes of voters take. Those changes count a revoked voter as gone, even if it has yet to stop.
+
+**Test.** `the_leader_refuses_a_revocation_that_would_leave_no_quorum`.

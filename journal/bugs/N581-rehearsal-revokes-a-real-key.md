@@ -1,0 +1,9 @@
+# N581: a test network's revocation shut out the real network's standby
+
+**Found by** a model tester of a launch. The gateways had kept their data directories.
+
+**Cause.** A network's first authority had no tag, so revocations named its keys as any other network's did.
+
+**Fix.** Every new authority has a tag. `roster.json` names its network too. Two networks that 0.4.0 planned still share their names until one replaces its authority.
+
+**Test.** `one_networks_revocations_touch_no_key_of_another`.
