@@ -43,6 +43,10 @@ Both were rejected by reasoning, and not built.
 - **Calling a node back before enrolling it.** That shows only that the leader reaches it. Builders ask the gateways instead, and chain nodes the voters.
 - **Not waiting for a silent chain node whose twin answers (U32).** A zone that comes back from snapshots has old voters and an old twin. The silent node may be the only witness.
 
+## A mistake on the way
+
+`remove` retires a builder before it drains. The standby then saw no rival on the roster, and did not take over. An existing test of stopping caught it.
+
 ## Cost
 
 Each node makes one long poll and one short call every two seconds, in place of one short call a second. Chain nodes share a fixed rate. Each change sends the whole list to every node.

@@ -59,7 +59,9 @@ impl Relief {
         loop {
             sleep(COMPARE_INTERVAL).await;
             let standing = self.standing.borrow().clone();
-            let Some(lease) = standing.lease.as_ref().filter(|_| self.has_rival()) else { continue };
+            // A holder that is being removed has left the roster, and still needs relieving.
+            let is_contested = !standing.building || self.has_rival();
+            let Some(lease) = standing.lease.as_ref().filter(|_| is_contested) else { continue };
             let (gateways, placement) =
                 (self.node.net.roster.with_role(Role::Gateway), self.placement.borrow().clone());
             // A link that this builder's own frames fill is as slow towards the log.

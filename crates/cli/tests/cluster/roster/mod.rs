@@ -103,8 +103,8 @@ fn emptied_voters_wait_for_an_added_builder_that_has_never_led() {
     network.await_trouble(&leader, &format!("{added} as it ran"));
 }
 
-#[test]
-fn voters_and_holders_from_backups_wait_for_a_chain_node_that_only_a_verifier_remembers() {
+/// Shards move to `chain-2`. Then only the `survivors` start, and the first log and chain nodes from backups.
+fn back_to_before_a_move(survivors: &[&str]) -> Machines {
     let mut network = Machines::up("");
     let old = ["log-0", "log-1", "log-2", "chain-0", "chain-1"];
     network.cut_power();
@@ -118,14 +118,32 @@ fn voters_and_holders_from_backups_wait_for_a_chain_node_that_only_a_verifier_re
     network.serves();
     network.cut_power();
 
-    network.start("verifier-0");
-    network.await_trouble("verifier-0", "[log]");
+    for name in survivors {
+        network.start(name);
+        network.await_trouble(name, "[log]");
+    }
     for name in old {
         network.lose_disk(name);
         fs::rename(network.home(name).join("backup"), network.home(name).join("data")).unwrap();
         network.start(name);
     }
-    network.await_trouble("log-0", &format!("waits for {added}."));
+    network
+}
+
+#[test]
+fn voters_and_holders_from_backups_wait_for_a_chain_node_that_only_a_verifier_remembers() {
+    back_to_before_a_move(&["verifier-0"]).await_trouble("log-0", "waits for chain-2.");
+}
+
+#[test]
+#[should_panic(expected = "N505:")]
+fn known_n505_voters_and_holders_from_backups_wait_though_no_other_node_runs() {
+    let network = back_to_before_a_move(&[]);
+    for _ in 0..20 {
+        let status = network.operator.command(&["status"]).output().unwrap().status;
+        assert!(!status.success(), "N505: the log serves from the backups");
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
 }
 
 #[test]
