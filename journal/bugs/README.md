@@ -347,6 +347,20 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N548: a damaged or copied follower was ready with wrong answers](N548-follower-store-has-holes.md)
 - [N549: a follower removed logs with no reorg](N549-follower-removes-standing-logs.md)
 - [N561: the upgrade's gauge reached 0 too early](N561-gauge-misses-recent-index.md)
+- [N570: adding or dropping zones refused every send](N570-editing-zones.md)
+- [N571: moved nodes were ready, and nobody reached them](N571-moved-nodes-unreachable.md)
+- [N572: `plan --add` gave a revoked node a working key](N572-revoked-node-gets-a-key.md)
+- [N573: `plan --add` reused a removed node's name](N573-removed-name-reused.md)
+- [N574: another network on two removed voters' machines stopped every chain node](N574-strangers-on-removed-voters-machines.md)
+- [N575: reads failed once the last of the first voters stopped](N575-last-founder-stops.md)
+- [N576: an emptied node never found the log](N576-emptied-node-never-finds-the-log.md)
+- [N577: a needed voter did not rejoin after SIGTERM](N577-stopped-voter-does-not-rejoin.md)
+- [N578: the log asked for a vouch that it did not need](N578-needless-waits-after-a-stop.md)
+- [N579: three former voters took themselves for the log](N579-former-voters-found-a-second-log.md)
+- [N580: `revoke` beside `voters remove` broke the majority](N580-revoke-beside-voters-remove.md)
+- [N581: a test network's revocation shut out the real network's standby](N581-rehearsal-revokes-a-real-key.md)
+- [N582: `--rules` on an added node stopped holding while it was down](N582-added-node-does-not-hold-rules.md)
+- [N583: a gateway that was made full got no reads, and added gateways got another port](N583-promoted-gateway-and-ports.md)
 - [N590: looking for sums took gigabytes](N590-sums-without-a-budget.md)
 - [N600: a follower that was killed at its first start never started again](N600-follower-killed-at-first-start.md)
 - [N610: a stop could leave a gap in the archive](N610-stop-leaves-a-gap.md)
