@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {Create2} from "@openzeppelin/contracts/utils/Create2.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+import {Hashes} from "@openzeppelin/contracts/utils/cryptography/Hashes.sol";
 import {Chains} from "../Chains.sol";
 import {MerkleLog} from "./MerkleLog.sol";
 import {Attested, COIN, EXIT, Message, Withdrawal, extend, leafOf} from "./Protocol.sol";
@@ -30,9 +31,12 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     uint64 public delivered;
     bytes32 public queueHash;
     /// The deposits that are taken and not paid: coin for an account with code, and any whose payment failed.
+    /// The portal knows where they are stored, by `creditSlot`.
     mapping(uint256 index => Message) public credits;
     mapping(uint256 index => Withdrawal) public withdrawals;
     MerkleLog.Tree private tree;
+    /// The sender of each withdrawal whose transaction it signed itself, and otherwise zero. It is the leaf's first sibling.
+    mapping(uint256 index => bytes32) private signers;
 
     event Delivered(uint256 indexed index);
     event Credited(uint256 indexed index);
@@ -79,17 +83,15 @@ contract Bridge is Attested, ReentrancyGuardTransient {
         Message memory credit = _takeCredit(index);
         (uint256 chainId, address caller) = Chains.sender();
         require(caller == credit.from || (caller == credit.to && chainId == Chains.id(credit.chain)), NotAllowed());
-        _record(Withdrawal(credit.token, credit.from, credit.amount));
+        _record(Withdrawal(credit.token, credit.from, credit.amount), caller);
     }
 
     /// Takes the call's value, or burns the caller's tokens on the caller's own chain. `token` and `to` are Ethereum's addresses.
     function withdraw(address token, uint256 amount, address to) external payable nonReentrant returns (uint256 index) {
         require(amount > 0 && to != address(0) && to != portal && msg.value == (token == COIN ? amount : 0), BadArgument());
-        if (token != COIN) {
-            (uint256 chainId, address holder) = Chains.sender();
-            Chains.callOn(chainId, wrapped(token), 0, abi.encodeCall(Wrapped.burn, (holder, amount)));
-        }
-        return _record(Withdrawal(token, to, amount));
+        (uint256 chainId, address holder) = Chains.sender();
+        if (token != COIN) Chains.callOn(chainId, wrapped(token), 0, abi.encodeCall(Wrapped.burn, (holder, amount)));
+        return _record(Withdrawal(token, to, amount), holder);
     }
 
     /// It is external only so that it can fail alone.
@@ -114,9 +116,13 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     }
 
     /// What the portal needs to pay a withdrawal, against a checkpoint that has `count` of them.
-    function prove(uint256 index, uint256 count) external view returns (Withdrawal memory, bytes32[] memory) {
+    function prove(uint256 index, uint256 count) external view returns (Withdrawal memory, bytes32[] memory proof) {
         require(index < count && count <= tree.count, BadArgument());
-        return (withdrawals[index], tree.proof(index, count));
+        bytes32[] memory above = tree.proof(index, count);
+        proof = new bytes32[](1 + above.length);
+        proof[0] = signers[index];
+        for (uint256 i; i < above.length; i++) proof[1 + i] = above[i];
+        return (withdrawals[index], proof);
     }
 
     function _pay(uint256 index, Message memory message) private {
@@ -151,10 +157,12 @@ contract Bridge is Attested, ReentrancyGuardTransient {
         delete credits[index];
     }
 
-    function _record(Withdrawal memory withdrawal) private returns (uint256 index) {
+    function _record(Withdrawal memory withdrawal, address sender) private returns (uint256 index) {
         index = tree.count;
         withdrawals[index] = withdrawal;
-        tree.push(leafOf(index, withdrawal));
+        // From another chain, both are the signer's proxy.
+        if (msg.sender == tx.origin) signers[index] = bytes32(uint256(uint160(sender)));
+        tree.push(Hashes.commutativeKeccak256(leafOf(index, withdrawal), signers[index]));
         emit Withdrawn(index, withdrawal.token, withdrawal.to, withdrawal.amount);
     }
 }

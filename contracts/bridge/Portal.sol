@@ -2,8 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Ownable, Ownable2Step} from "@openzeppelin/contracts/access/Ownable2Step.sol";
-import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
-import {Address} from "@openzeppelin/contracts/utils/Address.sol";
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {Pausable} from "@openzeppelin/contracts/utils/Pausable.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
@@ -11,13 +10,15 @@ import {MerkleProof} from "@openzeppelin/contracts/utils/cryptography/MerkleProo
 import {MessageHashUtils} from "@openzeppelin/contracts/utils/cryptography/MessageHashUtils.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
-import {Attested, COIN, Checkpoint, EXIT, Message, Withdrawal, extend, leafOf} from "./Protocol.sol";
+import {Cap} from "./Cap.sol";
+import {Attested, BRIDGE, COIN, Checkpoint, EXIT, Message, Withdrawal, creditSlot, extend, leafOf} from "./Protocol.sol";
 import {StateProof} from "./StateProof.sol";
+import {Vault} from "./Vault.sol";
 import {Wrapped, balanceSlot, wrappedAddress} from "./Wrapped.sol";
 
 /// Holds, on Ethereum, all that is bridged to one network. Its owner lists tokens and pauses, and can move no money.
-contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
-    using SafeERC20 for IERC20;
+contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, Vault {
+    using Cap for Cap.Line;
 
     struct Queued {
         /// The queue's hash after this message.
@@ -28,9 +29,10 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
     }
 
     struct Listing {
-        uint128 dailyCap;
-        uint128 paidOnDay;
-        uint256 day;
+        Cap.Line cap;
+        /// The queue's length after the token's first deposit.
+        uint64 bridgedSince;
+        bool isClosed;
         bytes label;
     }
 
@@ -54,6 +56,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
     bytes32 public immutable id = keccak256(abi.encode(block.chainid, address(this)));
     /// The ETH that backs the coin of the network's genesis.
     uint256 public immutable genesisCoin = msg.value;
+    address private immutable deployer = msg.sender;
     uint8 public immutable chains;
     /// How long a checkpoint waits before it pays, and before the next can follow. Until then a pause drops it.
     uint256 public immutable delay;
@@ -69,8 +72,15 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
     uint256 public round;
     mapping(uint256 withdrawal => uint256) public paid;
     mapping(uint8 chain => mapping(address token => mapping(address holder => bool))) public hasEscaped;
+    /// Where each withdrawal ends in its cap's line.
+    mapping(uint256 withdrawal => uint256) private ends;
+    mapping(address attester => address) public nominees;
+    mapping(address nominee => uint256) private votes;
+    bool private isGenesisRefunded;
 
     event Listed(address indexed token, uint128 dailyCap);
+    event Closed(address indexed token, bool isClosed);
+    event Nominated(address indexed attester, address indexed nominee);
     event Enqueued(uint256 indexed index, Message message);
     event Checkpointed(uint256 indexed number, Checkpoint checkpoint);
     event Claimed(uint256 indexed index, uint256 amount);
@@ -79,7 +89,6 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
 
     error BadArgument();
     error NotListed();
-    error UnsupportedToken();
     error Frozen();
     error NotFrozen();
     error TooEarly();
@@ -101,25 +110,32 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
     {
         require(chains_ >= 1 && chains_ <= 64 && delay_ > 0 && delay_ <= SERVE_WITHIN && dailyCap > 0, BadArgument());
         (chains, delay) = (chains_, delay_);
-        listings[COIN].dailyCap = dailyCap;
+        listings[COIN].cap.raise(dailyCap);
         postedAt[0] = block.timestamp;
     }
 
     // The owner
 
     function list(address token, uint128 dailyCap, string calldata symbol, uint8 decimals) external onlyOwner {
-        require(listings[token].dailyCap == 0 && token.code.length > 0, BadArgument());
+        require(listings[token].cap.daily == 0 && token.code.length > 0, BadArgument());
         require(dailyCap > 0 && bytes(symbol).length <= MAX_SYMBOL_BYTES, BadArgument());
-        listings[token] = Listing(dailyCap, 0, 0, abi.encode(symbol, decimals));
+        listings[token].cap.raise(dailyCap);
+        listings[token].label = abi.encode(symbol, decimals);
         emit Listed(token, dailyCap);
     }
 
     /// A cap never falls, or the owner could hold money for ever.
     function raiseCap(address token, uint128 dailyCap) external onlyOwner {
-        require(listings[token].dailyCap > 0, NotListed());
-        require(dailyCap > listings[token].dailyCap, BadArgument());
-        listings[token].dailyCap = dailyCap;
+        require(listings[token].cap.daily > 0, NotListed());
+        require(dailyCap > listings[token].cap.daily, BadArgument());
+        listings[token].cap.raise(dailyCap);
         emit Listed(token, dailyCap);
+    }
+
+    /// Stops or resumes one token's deposits, and nothing else.
+    function setClosed(address token, bool isClosed) external onlyOwner {
+        listings[token].isClosed = isClosed;
+        emit Closed(token, isClosed);
     }
 
     /// Stops deposits, claims and checkpoints. So a pause that lasts ends in a freeze, which lets users leave.
@@ -133,16 +149,32 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
         _unpause();
     }
 
+    // The trustee, who collects for its owners the money that no key can claim
+
+    /// Replaces an attester's vote. Zero is for nobody.
+    function nominate(address nominee) external {
+        require(isAttester[msg.sender], NotAllowed());
+        if (nominees[msg.sender] != address(0)) votes[nominees[msg.sender]]--;
+        if (nominee != address(0)) votes[nominee]++;
+        nominees[msg.sender] = nominee;
+        emit Nominated(msg.sender, nominee);
+    }
+
+    function isTrustee(address account) public view returns (bool) {
+        return votes[account] >= 3;
+    }
+
     // The queue
 
     /// Deposits ETH if `token` is zero. Of a token, it counts what arrives.
     function deposit(address token, uint128 amount, uint8 chain, address to) external payable nonReentrant whenNotPaused {
-        require(listings[token].dailyCap > 0, NotListed());
+        require(listings[token].cap.daily > 0 && !listings[token].isClosed, NotListed());
         require(chain >= 1 && chain <= chains && to != address(0), BadArgument());
         require(msg.value == (token == COIN ? amount : 0), BadArgument());
         if (token != COIN) amount = _take(IERC20(token), amount);
         require(amount > 0, BadArgument());
         _enqueue(Message(chain, token, msg.sender, to, amount, listings[token].label));
+        if (listings[token].bridgedSince == 0) listings[token].bridgedSince = uint64(queue.length);
     }
 
     /// Demands that the network run a signed withdrawal. Attesters judge whether it is owed.
@@ -177,19 +209,17 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
         emit Checkpointed(number, next);
     }
 
-    /// Pays as much of a withdrawal as today's cap allows. Anyone may call it. A frozen portal has no pause and no cap.
+    /// Pays as much of a withdrawal as the cap has released. The first claim takes a place in the cap's line, so it succeeds
+    /// even if it pays nothing. Anyone may call it. A frozen portal has no pause and no cap.
     function claim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof) external nonReentrant {
-        require(isPayable(number), TooEarly());
-        require(MerkleProof.verifyCalldata(proof, checkpoints[number].withdrawalRoot, leafOf(index, withdrawal)), BadProof());
-        require(paid[index] < withdrawal.amount, AlreadyPaid());
-        uint256 amount = withdrawal.amount - paid[index];
-        if (!isFrozen()) {
-            _requireNotPaused();
-            amount = _spendCap(listings[withdrawal.token], amount);
-        }
-        paid[index] += amount;
-        emit Claimed(index, amount);
-        _pay(withdrawal.token, withdrawal.to, amount);
+        _claim(number, index, withdrawal, proof, false);
+    }
+
+    /// The same, but the caller gets what the recipient refuses. It is for the withdrawal's signer, or the trustee if it has none.
+    function reclaim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof) external nonReentrant {
+        require(proof.length > 0, BadProof());
+        require(proof[0] == 0 ? isTrustee(msg.sender) : uint256(proof[0]) == uint160(msg.sender), NotAllowed());
+        _claim(number, index, withdrawal, proof, true);
     }
 
     /// Once true, it stays true.
@@ -206,26 +236,42 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
 
     /// Gives its sender a deposit that the last checkpoint had not taken. Anyone may call it.
     function refund(uint256 index, Message calldata message) external nonReentrant whenFrozen {
-        require(index >= checkpoints[lastCheckpoint].delivered && !queue[index].isRefunded, AlreadyPaid());
-        require(message.chain != EXIT && extend(queueHash(index), message) == queue[index].hash, BadProof());
-        queue[index].isRefunded = true;
-        emit Refunded(index);
-        _pay(message.token, message.from, message.amount);
+        require(index >= checkpoints[lastCheckpoint].delivered, AlreadyPaid());
+        _refund(index, message);
+    }
+
+    /// The same for one that was a credit then, by a proof of the bridge's storage.
+    function refundCredit(uint256 index, Message calldata message, bytes32[] calldata stateRoots, bytes32[] calldata siblings)
+        external
+        nonReentrant
+        whenFrozen
+    {
+        _requireState(1, StateProof.rootOfWord(BRIDGE, creditSlot(index), message.amount, siblings), stateRoots);
+        _refund(index, message);
+    }
+
+    /// Gives the genesis coin back if no checkpoint ever gave it to anyone. Anyone may call it.
+    function refundGenesis() external nonReentrant whenFrozen {
+        require(lastCheckpoint == 0, NotAllowed());
+        require(!isGenesisRefunded, AlreadyPaid());
+        isGenesisRefunded = true;
+        _pay(COIN, deployer, genesisCoin, isTrustee(msg.sender));
     }
 
     /// Pays a balance to the same address here. The signature shows only that the address has a key. A contract's balance
     /// is not paid, since it may be its users' money, and its deployer could take the same address on Ethereum.
     function escape(Holding calldata it, bytes calldata signature) external nonReentrant whenFrozen {
         address holder = ECDSA.recover(MessageHashUtils.toEthSignedMessageHash(bytes("flotilla.escape")), signature);
-        bytes32 root = it.token == COIN
-            ? StateProof.rootOfAccount(holder, it.nonce, SafeCast.toUint128(it.amount), it.codeHash, it.siblings)
-            : StateProof.rootOfWord(wrappedAddress(it.token, wrappedCodeHash), balanceSlot(holder), it.amount, it.siblings);
-        require(keccak256(abi.encodePacked(it.stateRoots)) == checkpoints[lastCheckpoint].stateRoots, BadProof());
-        require(root == it.stateRoots[it.chain - 1], BadProof());
-        require(!hasEscaped[it.chain][it.token][holder], AlreadyPaid());
-        hasEscaped[it.chain][it.token][holder] = true;
-        emit Escaped(it.chain, it.token, holder, it.amount);
-        _pay(it.token, holder, it.amount);
+        _escape(holder, it, holder);
+    }
+
+    /// Pays a contract's balance to the trustee. `account` is its coin on that chain, which with `code` shows that it has no key.
+    function recover(address holder, Holding calldata it, Holding calldata account, bytes calldata code) external nonReentrant whenFrozen {
+        // Nothing backs the bridge's reserve. Only an EIP-7702 delegation starts with 0xef.
+        require(isTrustee(msg.sender) && holder != BRIDGE && code.length > 0 && code[0] != 0xef, NotAllowed());
+        require(account.token == COIN && account.chain == it.chain && account.codeHash == keccak256(code), BadProof());
+        _requireHolding(holder, account);
+        _escape(holder, it, msg.sender);
     }
 
     function _enqueue(Message memory message) private {
@@ -235,25 +281,59 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient {
         emit Enqueued(index, message);
     }
 
-    /// Refuses a token that charges its sender on top of the amount, because each payment would then cost other users.
-    function _take(IERC20 token, uint128 amount) private returns (uint128) {
-        (uint256 ours, uint256 theirs) = (token.balanceOf(address(this)), token.balanceOf(msg.sender));
-        token.safeTransferFrom(msg.sender, address(this), amount);
-        uint256 arrived = token.balanceOf(address(this)) - ours;
-        require(arrived <= amount && token.balanceOf(msg.sender) + amount >= theirs, UnsupportedToken());
-        return uint128(arrived);
+    function _claim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof, bool standsIn) private {
+        require(isPayable(number), TooEarly());
+        require(MerkleProof.verifyCalldata(proof, checkpoints[number].withdrawalRoot, leafOf(index, withdrawal)), BadProof());
+        _requireBridged(withdrawal.token, number);
+        require(paid[index] < withdrawal.amount, AlreadyPaid());
+        bool isNew = ends[index] == 0;
+        uint256 amount = (isFrozen() ? withdrawal.amount : _released(index, withdrawal)) - paid[index];
+        require(amount > 0 || isNew, CapReached());
+        if (amount == 0) return;
+        paid[index] += amount;
+        emit Claimed(index, amount);
+        _pay(withdrawal.token, withdrawal.to, amount, standsIn);
     }
 
-    function _spendCap(Listing storage listing, uint256 wanted) private returns (uint128 amount) {
-        uint256 today = block.timestamp / 1 days;
-        if (listing.day != today) (listing.day, listing.paidOnDay) = (today, 0);
-        amount = uint128(Math.min(wanted, listing.dailyCap - listing.paidOnDay));
-        require(amount > 0, CapReached());
-        listing.paidOnDay += amount;
+    /// How much of a withdrawal the cap has released so far. It joins the line unless it has a place.
+    function _released(uint256 index, Withdrawal calldata withdrawal) private whenNotPaused returns (uint256) {
+        Cap.Line storage line = listings[withdrawal.token].cap;
+        if (ends[index] == 0) ends[index] = line.join(withdrawal.amount);
+        return Math.saturatingSub(withdrawal.amount, Math.saturatingSub(ends[index], line.advance()));
     }
 
-    function _pay(address token, address to, uint256 amount) private {
-        if (token == COIN) Address.sendValue(payable(to), amount);
-        else IERC20(token).safeTransfer(to, amount);
+    function _escape(address holder, Holding calldata it, address to) private {
+        _requireHolding(holder, it);
+        _requireBridged(it.token, lastCheckpoint);
+        require(!hasEscaped[it.chain][it.token][holder], AlreadyPaid());
+        hasEscaped[it.chain][it.token][holder] = true;
+        emit Escaped(it.chain, it.token, holder, it.amount);
+        _pay(it.token, to, it.amount, false);
+    }
+
+    function _refund(uint256 index, Message calldata message) private {
+        require(!queue[index].isRefunded, AlreadyPaid());
+        require(message.chain != EXIT && extend(queueHash(index), message) == queue[index].hash, BadProof());
+        queue[index].isRefunded = true;
+        emit Refunded(index);
+        _pay(message.token, message.from, message.amount, isTrustee(msg.sender));
+    }
+
+    function _requireHolding(address holder, Holding calldata it) private view {
+        bytes32 root = it.token == COIN
+            ? StateProof.rootOfAccount(holder, it.nonce, SafeCast.toUint128(it.amount), it.codeHash, it.siblings)
+            : StateProof.rootOfWord(wrappedAddress(it.token, wrappedCodeHash), balanceSlot(holder), it.amount, it.siblings);
+        _requireState(it.chain, root, it.stateRoots);
+    }
+
+    function _requireState(uint8 chain, bytes32 root, bytes32[] calldata stateRoots) private view {
+        require(keccak256(abi.encodePacked(stateRoots)) == checkpoints[lastCheckpoint].stateRoots, BadProof());
+        require(root == stateRoots[chain - 1], BadProof());
+    }
+
+    /// Before its first deposit, a token can have come only from genesis. Attesters check that as they pass the deposit.
+    function _requireBridged(address token, uint256 number) private view {
+        uint256 since = listings[token].bridgedSince;
+        require(token == COIN || (since > 0 && since <= checkpoints[number].delivered), BadProof());
     }
 }

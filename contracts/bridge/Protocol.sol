@@ -52,6 +52,11 @@ function leafOf(uint256 index, Withdrawal memory withdrawal) pure returns (bytes
     return keccak256(abi.encode(index, withdrawal));
 }
 
+/// Where `Bridge` stores a credit's amount.
+function creditSlot(uint256 index) pure returns (bytes32) {
+    return bytes32(uint256(keccak256(abi.encode(index, 3))) + 3);
+}
+
 /// Five fixed attesters, of which three must sign.
 abstract contract Attested {
     mapping(address => bool) public isAttester;

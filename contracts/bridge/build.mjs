@@ -8,7 +8,7 @@ import solc from "solc";
 /** @typedef {{ abi: unknown[], evm: { bytecode: { object: string } } }} Contract */
 /** @typedef {{ errors?: { severity: string, formattedMessage: string }[], contracts: Record<string, Record<string, Contract>> }} Output */
 
-const NAMES = ["Portal", "Bridge"];
+const NAMES = ["Portal", "Bridge", "Wrapped"];
 const [out, packages] = ["out", "node_modules"].map((name) => join(import.meta.dirname, name));
 
 /** @param {string} path */

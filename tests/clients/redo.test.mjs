@@ -62,7 +62,7 @@ test("a payment that a reorg leaves without funds fails in its place, and its no
   const { state, revisions: lost } = await rpc(1, "flotilla_getTransactionStatus", hash);
   assert.deepEqual([state, lost], ["final", 1]);
   const trace = await rpc(1, "debug_traceTransaction", hash, { tracer: "callTracer" });
-  assert.deepEqual([trace.gasUsed, trace.error], ["0x0", "execution reverted"]);
+  assert.deepEqual([trace.gasUsed, trace.error, trace.insufficientFunds], ["0x0", "execution reverted", true]);
   assert.deepEqual(decodeErrorResult({ data: trace.output }).args, ["revoked by a reorg, and could not run again"]);
 });
 

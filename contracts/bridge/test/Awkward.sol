@@ -20,6 +20,11 @@ contract Token {
         balanceOf[to] += amount;
     }
 
+    /// As a rebase does.
+    function burn(address from, uint256 amount) external {
+        balanceOf[from] -= amount;
+    }
+
     function callBackWith(bytes calldata data) external {
         callback = data;
     }

@@ -2,12 +2,14 @@
 pragma solidity ^0.8.28;
 
 import {MessageHashUtils} from "@openzeppelin/contracts/utils/cryptography/MessageHashUtils.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {Chains} from "../../Chains.sol";
 import {Cheats, VM} from "../../testing/Cheats.sol";
 import {TestChains} from "../../testing/TestChains.sol";
+import {Blake3} from "../Blake3.sol";
 import {Bridge} from "../Bridge.sol";
 import {Portal} from "../Portal.sol";
-import {BRIDGE, COIN, Checkpoint, EXIT, Message, Withdrawal} from "../Protocol.sol";
+import {BRIDGE, COIN, Checkpoint, EXIT, Message, Withdrawal, creditSlot} from "../Protocol.sol";
 import {StateProof} from "../StateProof.sol";
 import {balanceSlot} from "../Wrapped.sol";
 import {Refuser, Token} from "./Awkward.sol";
@@ -26,13 +28,16 @@ abstract contract Fixture {
     MoreCheats internal constant vm = MoreCheats(address(VM));
     Bridge internal constant bridge = Bridge(BRIDGE);
     Portal internal constant portal = Portal(address(0x9047a1));
-    /// Every withdrawal goes here.
+    /// Withdrawals go here, unless they name another.
     address internal constant PAYEE = address(0xbeef);
     uint256 internal constant RESERVE = 2 ** 128;
+    uint256 internal constant GENESIS_COIN = 5 ether;
     uint128 internal constant CAP = 100 ether;
     uint256 internal constant DELAY = 1 hours;
     /// Their keys are 1 and 2.
     uint256 internal constant USERS = 2;
+    /// The users, and a contract.
+    uint256 internal constant HOLDERS = USERS + 1;
 
     /// In the order of their addresses.
     uint256[] internal attesterKeys;
@@ -40,6 +45,7 @@ abstract contract Fixture {
     address[] internal tokens;
     Message[] internal messages;
     Refuser internal refuser;
+    address internal pool;
     uint64 private slot;
 
     receive() external payable {}
@@ -53,17 +59,17 @@ abstract contract Fixture {
             attesters[attesterKeys.length] = vm.addr(key);
             attesterKeys.push(key);
         }
-        createAt(address(portal), "Portal.sol:Portal", abi.encode(this, attesters, 64, DELAY, CAP));
-        createAt(BRIDGE, "Bridge.sol:Bridge", abi.encode(vm.getChainId(), portal, attesters));
+        createAt(address(portal), "Portal.sol:Portal", abi.encode(this, attesters, 64, DELAY, CAP), GENESIS_COIN);
+        createAt(BRIDGE, "Bridge.sol:Bridge", abi.encode(vm.getChainId(), portal, attesters), 0);
         vm.deal(BRIDGE, RESERVE);
-        refuser = new Refuser();
+        (refuser, pool) = (new Refuser(), address(new Refuser()));
         tokens.push(COIN);
         for (uint8 quirk; quirk <= uint8(Token.Quirk.CallsBack); quirk++) tokens.push(newToken(Token.Quirk(quirk)));
     }
 
-    function createAt(address place, string memory name, bytes memory arguments) private {
+    function createAt(address place, string memory name, bytes memory arguments, uint256 value) private {
         vm.etch(place, bytes.concat(vm.getCode(name), arguments));
-        (bool success, bytes memory code) = place.call("");
+        (bool success, bytes memory code) = place.call{value: value}("");
         assert(success && code.length <= 24_576);
         vm.etch(place, code);
     }
@@ -117,25 +123,62 @@ abstract contract Fixture {
     }
 
     function withdraw(uint256 key, uint8 chain, address token, uint256 amount) internal {
+        withdraw(key, chain, token, amount, PAYEE);
+    }
+
+    function withdraw(uint256 key, uint8 chain, address token, uint256 amount, address to) internal {
         (address user, uint256 value, uint256 first) = (vm.addr(key), token == COIN ? amount : 0, Chains.id(1));
         TestChains.select(Chains.id(chain));
         vm.prank(user, user);
-        if (chain == 1) bridge.withdraw{value: value}(token, amount, PAYEE);
-        else Chains.SYSTEM.callOn{value: value}(first, BRIDGE, abi.encodeCall(bridge.withdraw, (token, amount, PAYEE)));
+        if (chain == 1) bridge.withdraw{value: value}(token, amount, to);
+        else Chains.SYSTEM.callOn{value: value}(first, BRIDGE, abi.encodeCall(bridge.withdraw, (token, amount, to)));
         TestChains.select(first);
     }
 
-    /// Each user's balance of each token, as the only leaf of a chain of its own.
+    function holderOf(uint256 holding) internal view returns (address) {
+        return holding % HOLDERS == USERS ? pool : vm.addr(1 + (holding % HOLDERS));
+    }
+
+    function creditOf(uint256 index) internal view returns (uint256 amount) {
+        (,,,, amount,) = bridge.credits(index);
+    }
+
+    /// The largest number if there is none.
+    function oldestCredit() internal view returns (uint256 index) {
+        while (index < messages.length && creditOf(index) == 0) index++;
+        if (index == messages.length) return type(uint256).max;
+    }
+
+    /// Each holder's balance of each token, on a chain of its own. Chain 1 has only the oldest credit.
     function holdings() internal view returns (Portal.Holding[] memory all) {
-        all = new Portal.Holding[](USERS * tokens.length);
-        (bytes32[] memory roots, bytes32[] memory none) = (new bytes32[](all.length), new bytes32[](0));
-        for (uint8 i; i < all.length; i++) {
-            (address user, address token) = (vm.addr(1 + (i % USERS)), tokens[i / USERS]);
-            all[i] = Portal.Holding(i + 1, token, bridged(token, user), 0, 0, roots, none);
-            roots[i] = token == COIN
-                ? StateProof.rootOfAccount(user, 0, uint128(all[i].amount), 0, none)
-                : StateProof.rootOfWord(bridge.wrapped(token), balanceSlot(user), all[i].amount, none);
+        all = new Portal.Holding[](HOLDERS * tokens.length);
+        (bytes32[] memory roots, bytes32 place) = (new bytes32[](1 + all.length), creditSlot(oldestCredit()));
+        roots[0] = StateProof.rootOfWord(BRIDGE, place, uint256(vm.load(BRIDGE, place)), new bytes32[](0));
+        for (uint256 i; i < all.length; i++) {
+            (Portal.Holding memory it,) = holdingOf(i, bridged(tokens[i / HOLDERS], holderOf(i)), roots);
+            all[i] = it;
+            roots[i + 1] = it.token == COIN
+                ? StateProof.rootOfAccount(holderOf(i), 0, uint128(it.amount), it.codeHash, it.siblings)
+                : StateProof.rootOfWord(bridge.wrapped(it.token), balanceSlot(holderOf(i)), it.amount, it.siblings);
         }
+    }
+
+    /// A holding is its chain's only leaf, except that the contract's account lies beside each of its tokens.
+    function holdingOf(uint256 i, uint256 amount, bytes32[] memory roots) internal view returns (Portal.Holding memory it, Portal.Holding memory account) {
+        bytes32[] memory none;
+        it = Portal.Holding(uint8(i + 2), tokens[i / HOLDERS], amount, 0, codeHashOf(holderOf(i)), roots, none);
+        if (it.token == COIN || holderOf(i) != pool) return (it, it);
+        address wrapped = bridge.wrapped(it.token);
+        bytes32 difference = Blake3.hash(abi.encodePacked(pool, bytes32(0), uint96(0))) ^ Blake3.hash(abi.encodePacked(wrapped, balanceSlot(pool), uint96(1)));
+        uint256 shared = 255 - Math.log2(uint256(difference));
+        account = Portal.Holding(it.chain, COIN, 0, 0, it.codeHash, roots, new bytes32[](shared + 1));
+        account.siblings[shared] = StateProof.rootOfWord(wrapped, balanceSlot(pool), amount, none);
+        it.siblings = new bytes32[](shared + 1);
+        it.siblings[shared] = StateProof.rootOfAccount(pool, 0, 0, it.codeHash, none);
+    }
+
+    function codeHashOf(address account) internal view returns (bytes32) {
+        return account.code.length > 0 ? account.codehash : bytes32(0);
     }
 
     function nextCheckpoint() internal returns (Checkpoint memory it) {
@@ -148,9 +191,13 @@ abstract contract Fixture {
     }
 
     function claiming(uint256 number, uint256 index) internal view returns (bytes memory) {
+        return claiming(portal.claim.selector, number, index);
+    }
+
+    function claiming(bytes4 selector, uint256 number, uint256 index) internal view returns (bytes memory) {
         (,,, uint64 count,,,,) = portal.checkpoints(number);
         (Withdrawal memory withdrawal, bytes32[] memory proof) = bridge.prove(index, count);
-        return abi.encodeCall(portal.claim, (number, index, withdrawal, proof));
+        return abi.encodeWithSelector(selector, number, index, withdrawal, proof);
     }
 
     function escaping(Portal.Holding memory holding, uint256 key) internal pure returns (bytes memory) {
@@ -159,6 +206,15 @@ abstract contract Fixture {
 
     function refunding(uint256 index) internal view returns (bytes memory) {
         return abi.encodeCall(portal.refund, (index, messages[index]));
+    }
+
+    function refundingCredit(uint256 index, bytes32[] memory stateRoots) internal view returns (bytes memory) {
+        return abi.encodeCall(portal.refundCredit, (index, messages[index], stateRoots, new bytes32[](0)));
+    }
+
+    function nominate(uint256 attester, address nominee) internal {
+        vm.prank(vm.addr(attesterKeys[attester]), tx.origin);
+        portal.nominate(nominee);
     }
 
     function wait(uint256 time) internal {

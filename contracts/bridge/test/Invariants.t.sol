@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {Portal} from "../Portal.sol";
-import {BRIDGE, COIN, EXIT} from "../Protocol.sol";
+import {BRIDGE, COIN, EXIT, Withdrawal} from "../Protocol.sol";
 import {Token} from "./Awkward.sol";
 import {Fixture} from "./Fixture.sol";
 
@@ -18,6 +18,8 @@ contract Invariants is Fixture {
         uint256 time;
         uint256 delivered;
         uint256 withdrawals;
+        /// The credit that its state can prove, if any.
+        uint256 credit;
         /// By token.
         uint256[] credits;
         /// By holding.
@@ -25,12 +27,23 @@ contract Invariants is Fixture {
         bytes32[] stateRoots;
     }
 
+    address private constant TRUSTEE = address(0x7005);
+
     Posted[] private posted;
     uint256[] private sentAt;
     mapping(uint256 message => bool) private isRefunded;
     mapping(uint256 holding => bool) private hasEscaped;
     mapping(uint256 withdrawal => uint256) private paid;
-    mapping(address token => mapping(uint256 day => uint256)) private paidOn;
+    mapping(uint256 withdrawal => address) private signers;
+    /// The withdrawals that were claimed, in order, and what the caps have given each.
+    uint256[] private line;
+    mapping(uint256 withdrawal => bool) private isInLine;
+    mapping(uint256 withdrawal => uint256) private released;
+    mapping(address token => mapping(uint256 day => uint256)) private releasedOn;
+    /// What a token has taken from the portal, less what holders have borne.
+    mapping(address token => uint256) private missing;
+    bool[5] private votes;
+    bool private isGenesisRefunded;
     bool private wasFrozen;
 
     modifier step() {
@@ -41,6 +54,7 @@ contract Invariants is Fixture {
 
     function setUp() public override {
         super.setUp();
+        vm.deal(pool, GENESIS_COIN);
         remember();
     }
 
@@ -50,9 +64,10 @@ contract Invariants is Fixture {
     }
 
     function targetSelectors() external view returns (Target[] memory all) {
-        bytes4[9] memory steps = [
+        bytes4[12] memory steps = [
             this.stepEnqueue.selector, this.stepDeliver.selector, this.stepCredit.selector, this.stepWithdraw.selector, this.stepPost.selector,
-            this.stepClaim.selector, this.stepWait.selector, this.stepPause.selector, this.stepLeave.selector
+            this.stepClaim.selector, this.stepWait.selector, this.stepPause.selector, this.stepLeave.selector, this.stepRefund.selector,
+            this.stepVote.selector, this.stepRebase.selector
         ];
         all = new Target[](1);
         all[0] = Target(address(this), new bytes4[](steps.length));
@@ -62,8 +77,13 @@ contract Invariants is Fixture {
     function stepEnqueue(uint256 seed) external step {
         if (wasFrozen) return;
         if (portal.paused() || draw(seed, "exit", 8) == 0) return exit();
-        address to = draw(seed, "refused", 4) == 0 ? address(refuser) : vm.addr(1 + draw(seed, "user", USERS));
+        address to = draw(seed, "refused", 4) == 0 ? address(refuser) : holderOf(draw(seed, "user", HOLDERS));
         address token = to == address(refuser) ? COIN : tokens[draw(seed, "token", tokens.length)];
+        if (token == COIN && to == pool) to = address(refuser);
+        if (missing[token] > 0) {
+            attempt(address(this), abi.encodeCall(portal.deposit, (token, 1, 1, to)), false);
+            return;
+        }
         deposit(token, uint128(1 + draw(seed, "amount", 3 * CAP)), uint8(1 + draw(seed, "chain", 64)), to);
     }
 
@@ -90,35 +110,61 @@ contract Invariants is Fixture {
     }
 
     function stepWithdraw(uint256 seed) external step {
-        uint256 key = 1 + draw(seed, "user", USERS);
+        uint256 key = 1 + draw(seed, "user", HOLDERS);
         for (uint256 i; i < tokens.length; i++) {
             address token = tokens[(i + draw(seed, "token", tokens.length)) % tokens.length];
-            uint256 held = bridged(token, vm.addr(key));
-            if (held > 0) return withdraw(key, uint8(1 + draw(seed, "chain", 3)), token, 1 + draw(seed, "amount", held));
+            uint256 held = bridged(token, holderOf(key - 1));
+            address to = draw(seed, "refused", 3) == 0 ? address(refuser) : PAYEE;
+            if (held == 0) continue;
+            uint256 amount = 1 + draw(seed, "amount", held);
+            if (key > USERS) {
+                vm.prank(pool, vm.addr(1));
+                bridge.withdraw{value: token == COIN ? amount : 0}(token, amount, to);
+                return;
+            }
+            (,, uint256 index,) = bridge.summary();
+            signers[index] = vm.addr(key);
+            return withdraw(key, uint8(1 + draw(seed, "chain", 3)), token, amount, to);
         }
     }
 
     function stepPost() external step {
         bool isOverdue = bridge.delivered() < sentAt.length && block.timestamp >= sentAt[bridge.delivered()] + 1 days;
         bool isDue = !wasFrozen && !portal.paused() && hasWaited(posted.length - 1) && !isOverdue;
-        if (attempt(posting(nextCheckpoint()), isDue)) remember();
+        if (attempt(address(this), posting(nextCheckpoint()), isDue)) remember();
     }
 
     function stepClaim(uint256 seed) external step {
         uint256 number = posted.length - 1 - draw(seed, "age", Math.min(2, posted.length));
         if (posted[number].withdrawals == 0) return;
         uint256 index = draw(seed, "index", posted[number].withdrawals);
-        (address token,, uint256 amount) = bridge.withdrawals(index);
-        amount -= paid[index];
-        if (!wasFrozen) amount = portal.paused() ? 0 : Math.min(amount, CAP - paidOn[token][block.timestamp / 1 days]);
-        if (!attempt(claiming(number, index), amount > 0 && hasWaited(number))) return;
-        paid[index] += amount;
-        paidOn[token][block.timestamp / 1 days] += amount;
+        address[4] memory callers = [PAYEE, TRUSTEE, vm.addr(1), vm.addr(2)];
+        bool isReclaim = draw(seed, "reclaim", 2) == 0;
+        for (uint256 i; i < callers.length; i++) claim(callers[(i + draw(seed, "caller", 4)) % 4], isReclaim, number, index);
+    }
+
+    function claim(address caller, bool isReclaim, uint256 number, uint256 index) private {
+        (address token, address to, uint256 due) = bridge.withdrawals(index);
+        if (!wasFrozen) due = released[index] + releasable(index, block.timestamp / 1 days);
+        due -= paid[index];
+        bool isDue = hasWaited(number) && (wasFrozen ? due > 0 : !portal.paused() && (due > 0 || !isInLine[index]));
+        bool isRefused = token == COIN && to == address(refuser) && due > 0;
+        if (isReclaim) isDue = isDue && (signers[index] == address(0) ? isTrustee(caller) : caller == signers[index]);
+        else isDue = isDue && !isRefused && (caller == to || shareOf(token, due) == due);
+        bytes memory data = claiming(isReclaim ? portal.reclaim.selector : portal.claim.selector, number, index);
+        if (!settle(caller, data, isDue, Withdrawal(token, isRefused ? caller : to, due))) return;
+        paid[index] += due;
+        // Here its coin on Ethereum would count as coin on Flotilla.
+        if (isRefused) vm.deal(caller, caller.balance - due);
+        if (!isInLine[index]) line.push(index);
+        isInLine[index] = true;
+        release(index, block.timestamp / 1 days);
     }
 
     function stepWait(uint256 seed) external step {
-        uint256 kind = draw(seed, "kind", 24);
+        (uint256 kind, uint256 day) = (draw(seed, "kind", 24), block.timestamp / 1 days);
         wait(kind == 0 ? 7 days : kind < 4 ? 1 days : kind < 8 ? DELAY - 1 : DELAY);
+        while (day++ < block.timestamp / 1 days) for (uint256 i; i < line.length; i++) release(line[i], day);
     }
 
     function stepPause(uint256 seed) external step {
@@ -128,24 +174,60 @@ contract Invariants is Fixture {
         if (!hasWaited(posted.length - 1)) posted.pop();
     }
 
-    function stepLeave(uint256 seed) external step {
-        uint256 i = draw(seed, "holding", last().balances.length);
-        Portal.Holding memory holding = Portal.Holding(uint8(i + 1), tokens[i / USERS], last().balances[i], 0, 0, last().stateRoots, new bytes32[](0));
-        if (attempt(escaping(holding, 1 + (i % USERS)), wasFrozen && posted.length > 1 && !hasEscaped[i])) hasEscaped[i] = true;
-        if (messages.length == 0) return;
-        i = messages.length - 1 - draw(seed, "message", Math.min(4, messages.length));
-        if (attempt(refunding(i), wasFrozen && i >= last().delivered && messages[i].chain != EXIT && !isRefunded[i])) isRefunded[i] = true;
+    function stepVote(uint256 seed) external step {
+        uint256 attester = draw(seed, "attester", votes.length);
+        votes[attester] = draw(seed, "vote", 4) > 0;
+        nominate(attester, votes[attester] ? TRUSTEE : address(uint160(attester)));
     }
 
-    /// Before a freeze, what is owed follows Flotilla's newest state. After it, it follows the last checkpoint.
+    function stepRebase(uint256 seed) external step {
+        address token = tokens[1];
+        Token(token).mint(address(portal), missing[token]);
+        missing[token] = draw(seed, "loss", 3) == 0 ? draw(seed, "amount", 1 + balance(token, address(portal))) : 0;
+        Token(token).burn(address(portal), missing[token]);
+    }
+
+    function stepLeave(uint256 seed) external step {
+        uint256 i = draw(seed, "holding", last().balances.length);
+        address holder = holderOf(i);
+        (Portal.Holding memory it, Portal.Holding memory account) = holdingOf(i, last().balances[i], last().stateRoots);
+        // No state has a word of zero.
+        if (it.token != COIN && it.amount == 0) return;
+        bool isDue = wasFrozen && posted.length > 1 && !hasEscaped[i];
+        bytes memory recovery = abi.encodeCall(portal.recover, (holder, it, account, holder.code));
+        if (settle(TRUSTEE, recovery, isDue && holder == pool && isTrustee(TRUSTEE), Withdrawal(it.token, TRUSTEE, it.amount))) hasEscaped[i] = true;
+        if (settle(holder, escaping(it, 1 + (i % HOLDERS)), isDue && holder != pool, Withdrawal(it.token, holder, it.amount))) hasEscaped[i] = true;
+    }
+
+    function stepRefund(uint256 seed) external step {
+        bool isDue = wasFrozen && posted.length == 1 && !isGenesisRefunded;
+        if (settle(PAYEE, abi.encodeCall(portal.refundGenesis, ()), isDue, Withdrawal(COIN, address(this), GENESIS_COIN))) isGenesisRefunded = true;
+        if (messages.length == 0) return;
+        uint256 i = messages.length - 1 - draw(seed, "message", Math.min(4, messages.length));
+        if (draw(seed, "credit", 2) == 0) i = Math.min(i, last().credit);
+        Withdrawal memory debt = Withdrawal(messages[i].token, address(this), messages[i].amount);
+        isDue = wasFrozen && messages[i].chain != EXIT && !isRefunded[i];
+        if (settle(address(this), refundingCredit(i, last().stateRoots), isDue && i == last().credit, debt)) {
+            isRefunded[i] = true;
+            last().credits[0] -= debt.amount;
+        }
+        if (settle(address(this), refunding(i), isDue && i >= last().delivered, debt)) isRefunded[i] = true;
+    }
+
     function invariant_assetsEqualWhatIsBridgedAndOwed() external view {
         assert(portal.isFrozen() == wasFrozen && portal.lastCheckpoint() == posted.length - 1);
+        uint256[] memory owed = debts();
+        for (uint256 i; i < tokens.length; i++) assert(balance(tokens[i], address(portal)) + missing[tokens[i]] == owed[i]);
+    }
+
+    /// By token. Before a freeze, what is owed follows Flotilla's newest state. After it, it follows the last checkpoint.
+    function debts() private view returns (uint256[] memory owed) {
         (uint256 delivered,, uint256 withdrawals,) = bridge.summary();
         if (wasFrozen) (delivered, withdrawals) = (last().delivered, last().withdrawals);
-        uint256[] memory owed = wasFrozen ? last().credits : credits();
-        for (uint256 i; i < USERS * tokens.length; i++) {
-            if (!wasFrozen) owed[i / USERS] += bridged(tokens[i / USERS], vm.addr(1 + (i % USERS)));
-            else if (!hasEscaped[i]) owed[i / USERS] += last().balances[i];
+        owed = wasFrozen ? last().credits : credits();
+        for (uint256 i; i < HOLDERS * tokens.length; i++) {
+            if (!wasFrozen) owed[i / HOLDERS] += bridged(tokens[i / HOLDERS], holderOf(i));
+            else if (!hasEscaped[i]) owed[i / HOLDERS] += last().balances[i];
         }
         for (uint256 i = delivered; i < messages.length; i++) {
             if (!isRefunded[i]) owed[placeOf(messages[i].token)] += messages[i].amount;
@@ -154,15 +236,50 @@ contract Invariants is Fixture {
             (address token,, uint256 amount) = bridge.withdrawals(i);
             owed[placeOf(token)] += amount - paid[i];
         }
-        for (uint256 i; i < tokens.length; i++) assert(balance(tokens[i], address(portal)) == owed[i]);
+        if (isGenesisRefunded) owed[0] -= GENESIS_COIN;
+    }
+
+    /// An attempt that must pay this debt's share, if it succeeds.
+    function settle(address caller, bytes memory data, bool mustSucceed, Withdrawal memory debt) private returns (bool) {
+        uint256 before = balance(debt.token, debt.to);
+        uint256 share = shareOf(debt.token, debt.amount);
+        if (!attempt(caller, data, mustSucceed)) return false;
+        uint256 fee = debt.token == tokens[1 + uint8(Token.Quirk.TakesFee)] ? share / 100 : 0;
+        require(balance(debt.token, debt.to) == before + share - fee, "its payee did not get its share");
+        missing[debt.token] -= debt.amount - share;
+        return true;
     }
 
     /// A token that calls back repeats the call from within it.
-    function attempt(bytes memory data, bool mustSucceed) private returns (bool success) {
+    function attempt(address caller, bytes memory data, bool mustSucceed) private returns (bool success) {
         if (bytes4(data) != portal.post.selector) Token(tokens[tokens.length - 1]).callBackWith(data);
-        (success,) = address(portal).call(data);
+        vm.prank(caller, caller);
+        (success,) = address(portal).call{gas: 10_000_000}(data);
         require(success == mustSucceed, mustSucceed ? "the portal refused" : "the portal accepted");
         Token(tokens[tokens.length - 1]).callBackWith("");
+    }
+
+    function shareOf(address token, uint256 due) private view returns (uint256) {
+        uint256 held = balance(token, address(portal));
+        return missing[token] == 0 ? due : (due * held) / (held + missing[token]);
+    }
+
+    function releasable(uint256 index, uint256 day) private view returns (uint256) {
+        (address token,, uint256 amount) = bridge.withdrawals(index);
+        return Math.min(amount - released[index], CAP - releasedOn[token][day]);
+    }
+
+    function release(uint256 index, uint256 day) private {
+        (address token,,) = bridge.withdrawals(index);
+        uint256 amount = releasable(index, day);
+        released[index] += amount;
+        releasedOn[token][day] += amount;
+    }
+
+    function isTrustee(address account) private view returns (bool) {
+        uint256 count;
+        for (uint256 i; i < votes.length; i++) count += votes[i] ? 1 : 0;
+        return account == TRUSTEE && count >= 3;
     }
 
     function remember() private {
@@ -170,16 +287,13 @@ contract Invariants is Fixture {
         (it.delivered,, it.withdrawals,) = bridge.summary();
         Portal.Holding[] memory all = holdings();
         (it.time, it.credits, it.stateRoots) = (block.timestamp, credits(), all[0].stateRoots);
+        it.credit = oldestCredit();
         for (uint256 i; i < all.length; i++) it.balances.push(all[i].amount);
     }
 
     function credits() private view returns (uint256[] memory sums) {
         sums = new uint256[](tokens.length);
         for (uint256 i; i < messages.length; i++) sums[placeOf(messages[i].token)] += creditOf(i);
-    }
-
-    function creditOf(uint256 index) private view returns (uint256 amount) {
-        (,,,, amount,) = bridge.credits(index);
     }
 
     function placeOf(address token) private view returns (uint256 i) {

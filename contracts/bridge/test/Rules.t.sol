@@ -11,6 +11,8 @@ import {Blake3} from "../Blake3.sol";
 import {Bridge} from "../Bridge.sol";
 import {Portal} from "../Portal.sol";
 import {Attested, BRIDGE, COIN, Checkpoint, Withdrawal, leafOf} from "../Protocol.sol";
+import {StateProof} from "../StateProof.sol";
+import {Vault} from "../Vault.sol";
 import {Wrapped, balanceSlot} from "../Wrapped.sol";
 import {Token} from "./Awkward.sol";
 import {Fixture} from "./Fixture.sol";
@@ -156,12 +158,12 @@ contract Rules is Fixture {
     function test_aClaimMustMatchItsLeaf() external {
         bridgeAndWithdraw(COIN);
         wait(DELAY);
-        bytes32[] memory none;
-        fails(PORTAL, abi.encodeCall(portal.claim, (1, 0, Withdrawal(COIN, PAYEE, 5), none)), Portal.BadProof.selector);
-        fails(PORTAL, abi.encodeCall(portal.claim, (1, 0, Withdrawal(COIN, user, 4), none)), Portal.BadProof.selector);
-        fails(PORTAL, abi.encodeCall(portal.claim, (1, 1, Withdrawal(COIN, PAYEE, 4), none)), Portal.BadProof.selector);
-        fails(PORTAL, abi.encodeCall(portal.claim, (0, 0, Withdrawal(COIN, PAYEE, 4), none)), Portal.BadProof.selector);
-        portal.claim(1, 0, Withdrawal(COIN, PAYEE, 4), none);
+        (, bytes32[] memory proof) = bridge.prove(0, 1);
+        fails(PORTAL, abi.encodeCall(portal.claim, (1, 0, Withdrawal(COIN, PAYEE, 5), proof)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.claim, (1, 0, Withdrawal(COIN, user, 4), proof)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.claim, (1, 1, Withdrawal(COIN, PAYEE, 4), proof)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.claim, (0, 0, Withdrawal(COIN, PAYEE, 4), proof)), Portal.BadProof.selector);
+        portal.claim(1, 0, Withdrawal(COIN, PAYEE, 4), proof);
         assert(PAYEE.balance == 4);
     }
 
@@ -177,11 +179,132 @@ contract Rules is Fixture {
             if (fault == 0) holding.amount++;
             if (fault == 1) holding.chain++;
             if (fault == 2) holding.token = tokens[1];
-            if (fault == 3) (holding.chain, holding.stateRoots[1]) = (2, holding.stateRoots[0]);
+            if (fault == 3) (holding.chain, holding.stateRoots[2]) = (3, holding.stateRoots[1]);
             fails(PORTAL, escaping(holding, fault == 4 ? 2 : 1), Portal.BadProof.selector);
         }
         succeeds(PORTAL, escaping(holdings()[0], 1));
-        assert(PORTAL.balance == 4 + 3);
+        assert(PORTAL.balance == GENESIS_COIN + 4 + 3);
+    }
+
+    function test_aCreditIsRefundedOnceAndOnlyByItsOwnProof() external {
+        deposit(COIN, 5, 1, user);
+        deposit(COIN, 5, 1, address(refuser));
+        succeeds(BRIDGE, delivery(2));
+        succeeds(PORTAL, posting(nextCheckpoint()));
+        bytes32[] memory roots = holdings()[0].stateRoots;
+        fails(PORTAL, refundingCredit(1, roots), Portal.NotFrozen.selector);
+        wait(7 days);
+        fails(PORTAL, refundingCredit(0, roots), Portal.BadProof.selector);
+        messages[1].from = user;
+        fails(PORTAL, refundingCredit(1, roots), Portal.BadProof.selector);
+        messages[1].from = address(this);
+        succeeds(PORTAL, refundingCredit(1, roots));
+        fails(PORTAL, refundingCredit(1, roots), Portal.AlreadyPaid.selector);
+        assert(PORTAL.balance == GENESIS_COIN + 5);
+    }
+
+    function test_theGenesisCoinGoesBackIfAPauseDroppedTheOnlyCheckpoint() external {
+        succeeds(PORTAL, posting(nextCheckpoint()));
+        portal.pause();
+        wait(7 days);
+        portal.refundGenesis();
+        fails(PORTAL, abi.encodeCall(portal.refundGenesis, ()), Portal.AlreadyPaid.selector);
+        fails(PORTAL, escaping(holdings()[0], 1), Portal.BadProof.selector);
+        assert(PORTAL.balance == 0);
+    }
+
+    function test_noGasLimitTakesBackAWithdrawalThatIsWelcome(uint24 gas) external {
+        bridgeAndWithdraw(tokens[1]);
+        wait(DELAY);
+        bytes memory data = claiming(portal.reclaim.selector, 1, 0);
+        vm.prank(user, user);
+        (bool success,) = PORTAL.call{gas: gas % 2_000_000}(data);
+        assert(balance(tokens[1], user) == 0 && balance(tokens[1], PAYEE) == (success ? 4 : 0));
+        fails(PORTAL, abi.encodeCall(portal.offer, (COIN, user, 1)), Vault.NotAllowed.selector);
+    }
+
+    function test_theTrusteeGetsARefundThatItsDepositorRefuses() external {
+        vm.deal(pool, 5);
+        vm.prank(pool, user);
+        deposit(COIN, 5, 1, user);
+        messages[0].from = pool;
+        wait(7 days);
+        for (uint256 i; i < 3; i++) nominate(i, PAYEE);
+        vm.prank(PAYEE, PAYEE);
+        succeeds(PORTAL, refunding(0));
+        assert(PAYEE.balance == 5);
+    }
+
+    function test_theTrusteeTakesNeitherAKeysBalanceNorTheReserve() external {
+        vm.etch(user, abi.encodePacked(hex"ef0100", PAYEE));
+        Portal.Holding[] memory all = holdings();
+        Portal.Holding memory reserve = Portal.Holding(1, COIN, 1, 0, BRIDGE.codehash, all[0].stateRoots, all[0].siblings);
+        reserve.stateRoots[0] = StateProof.rootOfAccount(BRIDGE, 0, 1, BRIDGE.codehash, reserve.siblings);
+        Checkpoint memory next = nextCheckpoint();
+        next.stateRoots = keccak256(abi.encodePacked(reserve.stateRoots));
+        succeeds(PORTAL, posting(next));
+        wait(7 days);
+        fails(PORTAL, abi.encodeCall(portal.nominate, (user)), Vault.NotAllowed.selector);
+        for (uint256 i; i < 3; i++) nominate(i, address(this));
+        fails(PORTAL, abi.encodeCall(portal.recover, (BRIDGE, reserve, reserve, BRIDGE.code)), Vault.NotAllowed.selector);
+        fails(PORTAL, abi.encodeCall(portal.recover, (user, all[0], all[0], user.code)), Vault.NotAllowed.selector);
+        fails(PORTAL, abi.encodeCall(portal.recover, (user, all[0], all[0], pool.code)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.recover, (user, all[0], all[USERS], pool.code)), Portal.BadProof.selector);
+        Portal.Holding memory invented = holdings()[0];
+        (invented.codeHash, invented.stateRoots) = (pool.codehash, reserve.stateRoots);
+        fails(PORTAL, abi.encodeCall(portal.recover, (user, all[0], invented, pool.code)), Portal.BadProof.selector);
+        portal.recover(pool, all[USERS], all[USERS], pool.code);
+    }
+
+    function test_aTokensProofShowsNoCode() external {
+        bridgeAndWithdraw(tokens[1]);
+        wait(7 days);
+        for (uint256 i; i < 3; i++) nominate(i, address(this));
+        Portal.Holding memory it = holdings()[HOLDERS];
+        it.codeHash = pool.codehash;
+        fails(PORTAL, abi.encodeCall(portal.recover, (user, it, it, pool.code)), Portal.BadProof.selector);
+    }
+
+    function test_aTokenPaysNothingBeforeACheckpointHasItsFirstDeposit() external {
+        deposit(tokens[1], 10, 1, user);
+        succeeds(BRIDGE, delivery(1));
+        withdraw(1, 1, tokens[1], 4);
+        Checkpoint memory next = nextCheckpoint();
+        (next.delivered, next.served, next.queueHash) = (0, 0, portal.id());
+        succeeds(PORTAL, posting(next));
+        wait(7 days);
+        fails(PORTAL, claiming(1, 0), Portal.BadProof.selector);
+        fails(PORTAL, escaping(holdings()[HOLDERS], 1), Portal.BadProof.selector);
+        succeeds(PORTAL, refunding(0));
+    }
+
+    function test_aLaterWithdrawalCannotTakeTheCapFromOneThatWaits() external {
+        deposit(COIN, 3 * CAP, 1, user);
+        succeeds(BRIDGE, delivery(1));
+        withdraw(1, 1, COIN, CAP);
+        withdraw(1, 1, COIN, 7, vm.addr(2));
+        withdraw(1, 1, COIN, CAP);
+        succeeds(PORTAL, posting(nextCheckpoint()));
+        wait(DELAY);
+        succeeds(PORTAL, claiming(1, 0));
+        succeeds(PORTAL, claiming(1, 1));
+        fails(PORTAL, claiming(1, 1), Portal.CapReached.selector);
+        wait(1 days);
+        succeeds(PORTAL, claiming(1, 2));
+        succeeds(PORTAL, claiming(1, 1));
+        assert(vm.addr(2).balance == 7 && PAYEE.balance == 2 * CAP - 7);
+        portal.raiseCap(COIN, CAP + 3);
+        succeeds(PORTAL, claiming(1, 2));
+        assert(PAYEE.balance == 2 * CAP - 4);
+    }
+
+    function test_aClosedTokenTakesNoDepositAndStillPays() external {
+        bridgeAndWithdraw(tokens[1]);
+        portal.setClosed(tokens[1], true);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 1, 1, user)), Portal.NotListed.selector);
+        deposit(tokens[2], 1, 1, user);
+        wait(DELAY);
+        succeeds(PORTAL, claiming(1, 0));
     }
 
     function test_badDepositsAndWithdrawalsAreRefused() external {
@@ -201,7 +324,7 @@ contract Rules is Fixture {
     }
 
     function test_tokensThatAddAFeeFailQuietlyOrReenterAreRefused() external {
-        fails(PORTAL, abi.encodeCall(portal.deposit, (newToken(Token.Quirk.AddsFee), 1, 1, user)), Portal.UnsupportedToken.selector);
+        fails(PORTAL, abi.encodeCall(portal.deposit, (newToken(Token.Quirk.AddsFee), 1, 1, user)), Vault.UnsupportedToken.selector);
         address quiet = newToken(Token.Quirk.ReturnsFalse);
         fails(PORTAL, abi.encodeCall(portal.deposit, (quiet, 1, 1, user)), SafeERC20.SafeERC20FailedOperation.selector);
         Token token = Token(newToken(Token.Quirk.CallsBack));
@@ -220,7 +343,8 @@ contract Rules is Fixture {
     }
 
     function test_onlyTheOwnerListsAndPausesAndNoCapFalls() external {
-        bytes[4] memory calls = [
+        bytes[5] memory calls = [
+            abi.encodeCall(portal.setClosed, (COIN, true)),
             abi.encodeCall(portal.pause, ()),
             abi.encodeCall(portal.unpause, ()),
             abi.encodeCall(portal.raiseCap, (COIN, CAP + 1)),

@@ -1,17 +1,11 @@
 //! The contracts' interfaces, and what attesters sign.
 
-use alloy_eips::eip2930::{AccessList, AccessListItem};
-use alloy_primitives::{Address, B256, U256, address, keccak256};
+use alloy_primitives::{B256, U256, keccak256};
 use alloy_sol_types::{SolValue, sol};
-use flotilla_protocol::{Chain, ChainIds, ChainSet, SYSTEM_ADDRESS};
+pub use flotilla_machine::exit::{BRIDGE, COIN, HOME, declaration};
 
-pub const BRIDGE: Address = address!("0x000000000000000000000000000000000000f108");
-/// The chain that has the bridge.
-pub const HOME: Chain = Chain::new(1).unwrap();
 /// The bridge's balance at genesis, which is more than all ETH.
 pub const RESERVE: U256 = U256::ONE.wrapping_shl(128);
-/// Stands for ETH and the native coin, in place of a token.
-pub const COIN: Address = Address::ZERO;
 
 sol! {
     struct Message { uint8 chain; address token; address from; address to; uint128 amount; bytes data; }
@@ -29,6 +23,8 @@ sol! {
         constructor(address owner, address[5] attesters, uint8 chains, uint256 delay, uint128 daily_cap);
 
         event Enqueued(uint256 indexed index, Message message);
+        event PaidShort(address indexed token, uint256 due, uint256 paid);
+        event Redirected(address indexed token, address indexed refuser, address indexed to, uint256 amount);
 
         error BadArgument();
         error BadAttesters();
@@ -44,6 +40,9 @@ sol! {
         error BadProof();
         error AlreadyPaid();
         error CapReached();
+        error Shortfall();
+        error NotAllowed();
+        error FailedCall();
 
         function id() returns (bytes32);
         function genesisCoin() returns (uint256);
@@ -57,6 +56,7 @@ sol! {
         function round() returns (uint256);
         function isPayable(uint256 number) returns (bool);
         function isFrozen() returns (bool);
+        function isTrustee(address account) returns (bool);
         function paid(uint256 index) returns (uint256);
 
         function deposit(address token, uint128 amount, uint8 chain, address to);
@@ -65,6 +65,11 @@ sol! {
         function claim(uint256 number, uint256 index, Withdrawal withdrawal, bytes32[] proof);
         function refund(uint256 index, Message message);
         function escape(Holding holding, bytes signature);
+        function reclaim(uint256 number, uint256 index, Withdrawal withdrawal, bytes32[] proof);
+        function refundCredit(uint256 index, Message message, bytes32[] state_roots, bytes32[] siblings);
+        function refundGenesis();
+        function nominate(address nominee);
+        function recover(address holder, Holding it, Holding account, bytes code);
     }
 
     contract Bridge {
@@ -79,7 +84,6 @@ sol! {
 
         function retry(uint256 index);
         function deliver(Message[] messages, bytes[3] signatures);
-        function withdraw(address token, uint256 amount, address to);
     }
 
     function approve(address spender, uint256 amount);
@@ -99,10 +103,4 @@ impl Checkpoint {
 
 pub fn queue_digest(queue_hash: B256) -> B256 {
     keccak256(("flotilla.queue", queue_hash).abi_encode_params())
-}
-
-/// The access list that lets a transaction touch these chains.
-pub fn declaration(chains: ChainSet, ids: ChainIds) -> AccessList {
-    let storage_keys = chains.iter().map(|chain| U256::from(chain.id(ids)).into()).collect();
-    AccessList(vec![AccessListItem { address: SYSTEM_ADDRESS, storage_keys }])
 }

@@ -7,48 +7,60 @@
 //! | `/checkpoint/<slot>` | An [`Attestation`] of that slot's checkpoint, for the portal's present round |
 
 use crate::{
-    Deployment, Error, Key, Result,
+    Backing, Deployment, Error, Key, Result,
     abi::{Bridge::summaryReturn, Checkpoint, Portal, queue_digest},
-    exit,
+    owed::Progress,
     quorum::Attestation,
+    turns::Turns,
 };
 use alloy_eips::BlockNumberOrTag::Finalized;
 use alloy_primitives::{B256, U256, keccak256};
 use alloy_sol_types::SolValue;
 use axum::{
-    Router,
+    Extension, Router,
     extract::{Path, State},
     http::StatusCode,
     routing::get,
 };
-use flotilla_protocol::{Params, Slot, Transaction};
+use flotilla_protocol::{Params, Slot};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
-use std::{ops::Range, sync::Arc};
-use tokio::{net::TcpListener, task::spawn_blocking};
+use std::{net::IpAddr, sync::Arc};
 
 /// Checkpoints are far apart, so a relayer that could post an old slot could hold withdrawals up.
 const RECENT_MS: u64 = 600_000;
+const THREADS: usize = 4;
 
 pub struct Attester {
     /// Its gateway must be the attester's own follower.
     pub deployment: Deployment,
     pub params: Params,
     pub key: Key,
+    pub backing: Backing,
     /// The messages whose exits count as served, whatever became of them.
     pub excused: Vec<u64>,
 }
 
 impl Attester {
-    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
-        let routes = Router::new()
-            .route("/slot", get(|State(it)| answer(it, Self::newest)))
-            .route("/queue/{count}", get(|State(it), Path(count)| answer(it, move |it| it.queue(count))))
+    pub const CONNECTIONS: usize = 512;
+
+    /// Each request must have its client's [`IpAddr`] as an extension.
+    pub fn routes(self) -> Router {
+        let (attester, progress) = (Arc::new(self), Arc::<Mutex<Progress>>::default());
+        let checkpoint = move |desk, client, Path(slot)| {
+            answer(desk, client, move |it| it.checkpoint(&mut progress.lock(), slot))
+        };
+        Router::new()
+            .route("/slot", get(|desk, client| answer(desk, client, Self::newest)))
+            .with_state(Desk::new(&attester, THREADS))
             .route(
-                "/checkpoint/{slot}",
-                get(|State(it), Path(slot)| answer(it, move |it| it.checkpoint(slot))),
-            );
-        axum::serve(listener, routes.with_state(Arc::new(self))).await
+                "/queue/{count}",
+                get(|desk, client, Path(count)| answer(desk, client, move |it| it.queue(count))),
+            )
+            .with_state(Desk::new(&attester, THREADS))
+            .route("/checkpoint/{slot}", get(checkpoint))
+            .with_state(Desk::new(&attester, 1))
     }
 
     fn newest(&self) -> Result<Slot> {
@@ -60,12 +72,14 @@ impl Attester {
     }
 
     fn queue(&self, count: u64) -> Result<Attestation> {
+        self.backing.check(&self.deployment)?;
         let hash = self.finalized_queue_hash(count)?;
         Ok(Attestation::new(hash.into(), queue_digest(hash), &self.key))
     }
 
-    fn checkpoint(&self, slot: Slot) -> Result<Attestation> {
+    fn checkpoint(&self, progress: &mut Progress, slot: Slot) -> Result<Attestation> {
         let deployment = &self.deployment;
+        self.backing.check(deployment)?;
         if self.newest()?.saturating_sub(slot) > RECENT_MS.div_ceil(self.params.slot_ms) {
             return Err(Error::OldSlot(slot));
         }
@@ -80,9 +94,7 @@ impl Attester {
         let checkpoint = Checkpoint {
             slot,
             delivered,
-            served: self
-                .first_owed(deployment.last_checkpoint()?.served..delivered, slot)?
-                .unwrap_or(delivered),
+            served: self.served(progress, deployment.last_checkpoint()?.served..delivered, slot)?,
             withdrawals,
             record_hash: record.hash,
             state_roots: keccak256(record.state_roots().concat()),
@@ -95,34 +107,32 @@ impl Attester {
             &self.key,
         ))
     }
+}
 
-    fn first_owed(&self, indexes: Range<u64>, slot: Slot) -> Result<Option<u64>> {
-        for (index, message) in indexes.clone().zip(self.deployment.messages(indexes)?) {
-            if let Some(exit) = exit::parse(&self.params, message)
-                && !self.excused.contains(&index)
-                && self.is_owed(&exit, slot)?
-            {
-                tracing::warn!(index, slot, transaction = %exit.hash, "an exit is owed");
-                return Ok(Some(index));
-            }
-        }
-        Ok(None)
-    }
+/// Each kind of request has its own turns, so that a slow Ethereum node or many exits hold up no other kind.
+#[derive(Clone)]
+struct Desk {
+    attester: Arc<Attester>,
+    turns: Arc<Turns>,
+}
 
-    fn is_owed(&self, exit: &Transaction, slot: Slot) -> Result<bool> {
-        let chain = self.deployment.chain(exit.home);
-        let slot = exit::judged_at(slot, chain.request("eth_getTransactionReceipt", json!([exit.hash]))?);
-        Ok(exit::can_run(exit, chain.account(exit.signer, slot.into())?))
+impl Desk {
+    fn new(attester: &Arc<Attester>, threads: usize) -> Self {
+        Self { attester: attester.clone(), turns: Turns::new(threads).into() }
     }
 }
 
 async fn answer<T: Serialize>(
-    attester: Arc<Attester>,
+    State(Desk { attester, turns }): State<Desk>,
+    Extension(client): Extension<IpAddr>,
     work: impl FnOnce(&Attester) -> Result<T> + Send + 'static,
 ) -> (StatusCode, String) {
     let reply = move || match work(&attester) {
         Ok(reply) => (StatusCode::OK, json!(reply).to_string()),
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
     };
-    spawn_blocking(reply).await.unwrap_or_else(|panic| (StatusCode::INTERNAL_SERVER_ERROR, panic.to_string()))
+    turns
+        .run(client, reply)
+        .await
+        .unwrap_or_else(|panic| (StatusCode::INTERNAL_SERVER_ERROR, panic.to_string()))
 }

@@ -122,7 +122,9 @@ impl Deployment {
     }
 
     pub(crate) fn send_to_portal(&self, key: &Key, call: impl SolCall) -> Result<Receipt> {
-        self.ethereum.send(key, calling(self.config.portal, &call))
+        let receipt = self.ethereum.send(key, calling(self.config.portal, &call))?;
+        let short = receipt.events::<Portal::PaidShort>(self.config.portal).next();
+        short.map_or(Ok(receipt), |it| Err(Error::PaidShort { due: it.due, paid: it.paid }))
     }
 
     /// It declares every chain, since a recipient's code could defeat an estimate.

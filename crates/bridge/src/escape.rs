@@ -4,9 +4,10 @@ use crate::{
     BRIDGE, COIN, Deployment, Error, Key, Result,
     abi::{Bridge, Holding, Portal},
 };
+use alloy_eips::BlockNumberOrTag::Number;
 use alloy_primitives::{Address, B256, Bytes, U64, U256, eip191_hash_message, keccak256};
 use alloy_sol_types::SolValue;
-use flotilla_protocol::{Chain, Key as StateKey, Value, codec};
+use flotilla_protocol::{Chain, Key as StateKey, Slot, Value, codec};
 use flotilla_trie::{Access, Accesses, BucketHasher, Leaf, WITNESS_VERSION, combine};
 use serde::Deserialize;
 use serde_json::json;
@@ -24,33 +25,60 @@ struct Reply {
 impl Deployment {
     /// Gives the amount.
     pub fn escape(&self, holder: &Key, chain: Chain, token: Address) -> Result<U256> {
+        let (_, holding) = self.last_balance(chain, token, holder.address())?;
+        let (amount, signature) =
+            (holding.amount, holder.sign(eip191_hash_message("flotilla.escape")).as_bytes().into());
+        self.send_to_portal(holder, Portal::escapeCall { holding, signature }).map(|_| amount)
+    }
+
+    /// The last checkpoint's slot, and a balance then, which is not zero.
+    pub(crate) fn last_balance(
+        &self,
+        chain: Chain,
+        token: Address,
+        holder: Address,
+    ) -> Result<(Slot, Holding)> {
         let (slot, _) = self.checkpointed_record()?.ok_or(Error::NoBalance)?;
-        let (key, request) = if token == COIN {
-            (StateKey::Account(holder.address()), json!([holder.address(), [], U64::from(slot)]))
+        let holding = self.holding(chain, slot, token, holder)?;
+        if holding.amount.is_zero() { Err(Error::NoBalance) } else { Ok((slot, holding)) }
+    }
+
+    pub(crate) fn holding(
+        &self,
+        chain: Chain,
+        slot: Slot,
+        token: Address,
+        holder: Address,
+    ) -> Result<Holding> {
+        let key = if token == COIN {
+            StateKey::Account(holder)
         } else {
-            let wrapped = self.home.read(BRIDGE, &Bridge::wrappedCall { token }, slot.into())?;
-            let place = keccak256((holder.address(), U256::ZERO).abi_encode());
-            (StateKey::Storage(wrapped, place.into()), json!([wrapped, [place], U64::from(slot)]))
+            let wrapped = self.home.read(BRIDGE, &Bridge::wrappedCall { token }, Number(slot))?;
+            StateKey::Storage(wrapped, keccak256((holder, U256::ZERO).abi_encode()).into())
         };
-        let Reply { proof } = self.chain(chain).request("flotilla_getProof", request)?;
-        let [witness] = &proof[..] else { return Err(Error::ProofFormat) };
-        let (value, siblings) = open(witness, key).ok_or(Error::ProofFormat)?;
+        let (value, siblings) = self.prove(chain, slot, key)?;
         let account = value.as_account();
-        let amount = if token == COIN { account.balance } else { value.as_word() };
-        if amount.is_zero() {
-            return Err(Error::NoBalance);
-        }
-        let holding = Holding {
+        Ok(Holding {
             chain: chain.number(),
             token,
-            amount,
+            amount: if token == COIN { account.balance } else { value.as_word() },
             nonce: account.nonce,
             code_hash: account.code_hash.unwrap_or_default(),
             state_roots: self.home.slot(slot.into())?.state_roots(),
             siblings,
+        })
+    }
+
+    /// An account or a word at the end of a slot, and its siblings.
+    pub(crate) fn prove(&self, chain: Chain, slot: Slot, key: StateKey) -> Result<(Value, Vec<B256>)> {
+        let request = match key {
+            StateKey::Account(account) => json!([account, [], U64::from(slot)]),
+            StateKey::Storage(account, place) => json!([account, [B256::from(place)], U64::from(slot)]),
+            _ => return Err(Error::ProofFormat),
         };
-        let signature = holder.sign(eip191_hash_message("flotilla.escape")).as_bytes().into();
-        self.send_to_portal(holder, Portal::escapeCall { holding, signature }).map(|_| amount)
+        let Reply { proof } = self.chain(chain).request("flotilla_getProof", request)?;
+        let [witness] = &proof[..] else { return Err(Error::ProofFormat) };
+        open(witness, key).ok_or(Error::ProofFormat)
     }
 }
 

@@ -1,46 +1,20 @@
 //! An exit: a signed withdrawal that was posted to the portal. There is no I/O here.
-//!
-//! An exit that is owed stops checkpoints, and anyone can post one. So only one exact form counts, which a working
-//! network never refuses.
 
-use crate::{
-    BRIDGE, COIN, HOME,
-    abi::{Bridge::withdrawCall, Message, declaration},
-    rpc::calling,
-};
-use alloy_consensus::{Transaction as _, TxEip1559};
+use crate::abi::Message;
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{U64, U256};
-use alloy_sol_types::SolCall;
-use flotilla_machine::IChains::callOnCall;
-use flotilla_protocol::{Account, Chain, ChainSet, Params, SYSTEM_ADDRESS, Slot, Transaction};
+pub use flotilla_machine::exit::{Form, withdrawCall};
+use flotilla_protocol::{Account, Params, Slot, Transaction};
 
-/// Enough to complete 64 levels of the withdrawals' tree.
-const GAS: u64 = 2_000_000;
-/// An exit offers this many times the base fee of genesis. It stays owed if the operator asks for more.
-const FEE_FACTOR: u128 = 100;
-
-pub fn withdrawal(params: &Params, chain: Chain, nonce: u64, call: &withdrawCall) -> TxEip1559 {
-    let ids = params.chain_ids;
-    let crossing =
-        callOnCall { chainId: U256::from(HOME.id(ids)), to: BRIDGE, data: call.abi_encode().into() };
-    TxEip1559 {
-        chain_id: chain.id(ids),
-        nonce,
-        gas_limit: GAS,
-        max_fee_per_gas: FEE_FACTOR * u128::from(params.base_fee),
-        value: if call.token == COIN { call.amount } else { U256::ZERO },
-        access_list: declaration(ChainSet::only(HOME), ids),
-        ..if chain == HOME { calling(BRIDGE, call) } else { calling(SYSTEM_ADDRESS, &crossing) }
-    }
-}
-
-/// `None` unless the message is an exit in the form of [`withdrawal`].
+/// `None` unless the message is an exit in the one [`Form`] that counts.
 pub fn parse(params: &Params, message: Message) -> Option<Transaction> {
     let exit = Transaction::recover(message.is_exit().then_some(message.data)?, params.chain_ids).ok()?;
-    let tx = exit.envelope.as_eip1559()?.tx();
-    let input = callOnCall::abi_decode(&tx.input).map_or(tx.input.clone(), |crossing| crossing.data);
-    let is_exact = *tx == withdrawal(params, exit.home, tx.nonce, &withdrawCall::abi_decode(&input).ok()?);
-    (is_exact && params.all_chains().contains(exit.home) && tx.nonce < u64::MAX).then_some(exit)
+    (Form::of(params).fits(&exit) && params.all_chains().contains(exit.home)).then_some(exit)
+}
+
+/// Under a higher base fee no exit can run, so anyone could stop checkpoints.
+pub fn highest_base_fee(params: &Params) -> u128 {
+    Form::of(params).max_fee
 }
 
 pub fn cost(exit: &impl alloy_consensus::Transaction) -> U256 {
@@ -70,8 +44,10 @@ pub fn judged_at(checkpoint: Slot, entry: Option<Entry>) -> Slot {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Key;
+    use crate::{COIN, Key};
+    use alloy_consensus::TxEip1559;
     use alloy_primitives::{Address, Bytes};
+    use flotilla_protocol::Chain;
 
     fn posted(tx: TxEip1559) -> Option<Transaction> {
         let data = "11".repeat(32).parse::<Key>().unwrap().sign_transaction(tx);
@@ -81,7 +57,7 @@ mod tests {
 
     fn exact(chain: u8) -> TxEip1559 {
         let call = withdrawCall { token: COIN, amount: U256::from(5), to: Address::repeat_byte(1) };
-        withdrawal(&Params::default(), Chain::new(chain).unwrap(), 3, &call)
+        Form::of(&Params::default()).withdrawal(Chain::new(chain).unwrap(), 3, &call)
     }
 
     #[test]

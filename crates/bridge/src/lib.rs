@@ -2,23 +2,30 @@
 
 mod abi;
 mod attester;
+mod backing;
 mod config;
 mod credits;
 mod deployment;
 mod escape;
 mod exit;
+mod force;
 mod key;
 mod outbox;
+mod owed;
 mod quorum;
+mod recovery;
 mod relayer;
 mod rpc;
 mod send;
+mod turns;
 mod user;
 
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
 pub use attester::Attester;
+pub use backing::Backing;
 pub use config::{Config, Version};
 pub use deployment::{Deployment, Terms, deploy};
+pub use exit::highest_base_fee;
 pub use key::Key;
 pub use relayer::relay;
 pub use rpc::Node;
@@ -78,4 +85,16 @@ pub enum Error {
     NoBalance,
     #[error("the proof is not one that a follower of this release gives")]
     ProofFormat,
+    #[error(
+        "this key's forced withdrawal {0} on that chain has yet to run, and would void this one. Try again after it has"
+    )]
+    EarlierExit(TxHash),
+    #[error(
+        "the portal holds less of this token than it owes, so it has paid {paid} in full settlement of {due}"
+    )]
+    PaidShort { due: alloy_primitives::U256, paid: alloy_primitives::U256 },
+    #[error("a portal that 0.4.0 deployed cannot do this")]
+    OldPortal,
+    #[error(transparent)]
+    Unbacked(#[from] backing::Unbacked),
 }

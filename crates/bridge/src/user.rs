@@ -7,8 +7,9 @@ use crate::{
     rpc::{Receipt, calling},
 };
 use alloy_eips::BlockNumberOrTag::Latest;
-use alloy_primitives::{Address, TxHash, U256, keccak256};
-use flotilla_protocol::{Chain, Params};
+use alloy_primitives::{Address, TxHash, U256};
+use alloy_sol_types::SolCall;
+use flotilla_protocol::Chain;
 use serde_json::{Value, json};
 
 pub struct Transfer {
@@ -48,22 +49,11 @@ impl Deployment {
         let Transfer { chain, token, amount, to } = transfer;
         // This shows that the network has a bridge, before any coin goes there.
         self.summary(Latest)?;
-        let call = Bridge::withdrawCall { token, amount: U256::from(amount), to };
-        Ok(self.chain(chain).send(key, exit::withdrawal(&self.params()?, chain, 0, &call))?.transaction_hash)
-    }
-
-    /// The same, but the transaction is posted to the portal as an exit, and not sent.
-    pub fn force_withdrawal(&self, key: &Key, params: &Params, transfer: Transfer) -> Result<TxHash> {
-        let Transfer { chain, token, amount, to } = transfer;
-        let account = self.chain(chain).account(key.address(), Latest)?;
-        let call = Bridge::withdrawCall { token, amount: U256::from(amount), to };
-        let unsigned = exit::withdrawal(params, chain, account.nonce, &call);
-        if account.balance < exit::cost(&unsigned) {
-            return Err(Error::CannotPay(exit::cost(&unsigned)));
-        }
-        let transaction = key.sign_transaction(unsigned);
-        let hash = keccak256(&transaction);
-        self.send_to_portal(key, Portal::exitCall { transaction }).map(|_| hash)
+        let call = exit::withdrawCall { token, amount: U256::from(amount), to };
+        Ok(self
+            .chain(chain)
+            .send(key, exit::Form::of(&self.params()?).withdrawal(chain, 0, &call))?
+            .transaction_hash)
     }
 
     /// The indexes of the withdrawals that a transaction made. It must be final, since a reorg can change them.
@@ -80,6 +70,15 @@ impl Deployment {
 
     /// Gives how much of the withdrawal the daily cap has left unpaid.
     pub fn claim(&self, key: &Key, index: u64) -> Result<U256> {
+        self.claim_by(key, index, |claim| claim).map(|(left, _)| left)
+    }
+
+    pub(crate) fn claim_by<C: SolCall>(
+        &self,
+        key: &Key,
+        index: u64,
+        call: impl FnOnce(Portal::claimCall) -> C,
+    ) -> Result<(U256, Receipt)> {
         let last = self.portal(Portal::lastCheckpointCall {})?;
         let number =
             if self.portal(Portal::isPayableCall { number: last })? { last } else { last - U256::ONE };
@@ -91,8 +90,9 @@ impl Deployment {
         let Bridge::proveReturn { withdrawal, proof } =
             self.home.read(BRIDGE, &Bridge::proveCall { index, count: U256::from(count) }, Latest)?;
         let amount = withdrawal.amount;
-        self.send_to_portal(key, Portal::claimCall { number, index, withdrawal, proof })?;
-        Ok(amount.saturating_sub(self.portal(Portal::paidCall { index })?))
+        let receipt =
+            self.send_to_portal(key, call(Portal::claimCall { number, index, withdrawal, proof }))?;
+        Ok((amount.saturating_sub(self.portal(Portal::paidCall { index })?), receipt))
     }
 
     pub fn refund(&self, key: &Key, index: u64) -> Result<()> {
@@ -100,6 +100,9 @@ impl Deployment {
             return Err(Error::NoMessage(index));
         }
         let message = self.messages(index..index + 1)?.remove(0);
+        if self.refund_credit(key, index, &message)? {
+            return Ok(());
+        }
         self.send_to_portal(key, Portal::refundCall { index: U256::from(index), message }).map(drop)
     }
 }

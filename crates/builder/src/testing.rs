@@ -4,6 +4,7 @@ use crate::pending::{Pending, Session};
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEip7702, TxEnvelope};
 use alloy_eips::{Encodable2718, eip7702::Authorization};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, bytes};
+use flotilla_machine::exit;
 use flotilla_protocol::{Chain, ChainIds, Params, Transaction};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{sync::Arc, time::Instant};
@@ -42,6 +43,12 @@ pub fn sign_creation(user: u8, nonce: u64) -> Arc<Transaction> {
 pub fn sign_call(user: u8, nonce: u64, to: Address, input: Bytes) -> Arc<Transaction> {
     let usual = sign(user, nonce, to, 0).envelope.as_eip1559().unwrap().tx().clone();
     seal(user, TxEip1559 { input, ..usual })
+}
+
+/// A bridge's exit of so much coin.
+pub fn sign_exit(user: u8, nonce: u64, amount: U256) -> Arc<Transaction> {
+    let call = exit::withdrawCall { token: exit::COIN, amount, to: address(user) };
+    seal(user, exit::Form::of(&Params::default()).withdrawal(home(user), nonce, &call))
 }
 
 /// A payment to nobody, on another chain than the user's own.

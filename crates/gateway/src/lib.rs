@@ -31,6 +31,7 @@ mod workers;
 pub use follow::Events;
 pub use history::{FinalHeader, History, HistoryError, Listing, serve_history};
 pub use methods::GenesisFiles;
+pub use rpc::serve_bounded;
 
 use flotilla_lanes::Tuning;
 use flotilla_log::{LogClient, Select};

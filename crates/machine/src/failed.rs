@@ -56,6 +56,7 @@ impl Machine {
             TxKind::Call(to) => (Scheme::Call, to),
             TxKind::Create => (Scheme::Create, tx.signer.create(transaction.nonce())),
         };
+        let sender = outcome.access.touches[0].before.as_account();
         let root = CallFrame {
             chain: tx.home,
             scheme,
@@ -70,6 +71,7 @@ impl Machine {
             calls: Vec::new(),
             logs: Vec::new(),
             is_abridged: false,
+            is_unfunded: tx.max_cost().is_none_or(|cost| sender.balance < cost),
         };
         Ok((outcome, root))
     }

@@ -10,6 +10,7 @@
 
 pub mod abi;
 pub mod division;
+pub mod exit;
 pub mod gas;
 pub mod proxy;
 

@@ -33,6 +33,8 @@ pub struct CallFrame {
     pub logs: Vec<TracedLog>,
     /// Its input or output is left out, because of [`MAX_TRACE_BYTES`].
     pub is_abridged: bool,
+    /// It is a failed entry whose sender could not have paid for it at that point.
+    pub is_unfunded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -162,6 +164,7 @@ impl Run<'_> {
             calls: Vec::new(),
             logs: Vec::new(),
             is_abridged,
+            is_unfunded: false,
         });
         self.tracer = Some(tracer);
     }

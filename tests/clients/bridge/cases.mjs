@@ -12,23 +12,16 @@ import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { BINARY, COIN, DIR, Refuser, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
+import { BINARY, COIN, DIR, Refuser, Token, accountOf, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
+import { checkpoint, claim, wait } from "./waits.mjs";
 
 const ETHER = parseEther("1");
 const first = connect(1, FAUCET);
+const isOld = !("version" in config);
+const needsNewContracts = { skip: isOld && "the contracts of 0.4.0 cannot change" };
 
 /** @param {string} functionName @param {unknown[]} args */
 const callBridge = (functionName, ...args) => first.writeContractSync({ address: bridge.address, abi: bridge.abi, functionName, args });
-
-/** @param {number} days */
-async function wait(days) {
-  await anvil("evm_increaseTime", days * 86_400);
-  await anvil("evm_mine");
-}
-
-/** @param {string} hash @param {string[]} flags */
-const claim = (hash, flags) =>
-  eventually(() => flotilla("bridge", "claim", hash, ...flags).catch(({ stderr }) => assert.match(stderr, /is not final|no checkpoint/)));
 
 /** @param {string} dir @param {string} key @param {string} node */
 function deploying(dir, key, node, coin = 1000) {
@@ -108,7 +101,7 @@ test("no recipient's code holds up a batch", async () => {
   for (const offset of [1n, 2n, 3n]) assert.equal((await bridge.read("credits", [index + offset]))[4], 9n);
 });
 
-test("a recipient that has code is paid in a transaction of its own", async () => {
+test("a recipient that has code is paid in a transaction of its own", needsNewContracts, async () => {
   for (const chain of [1, 6]) {
     const to = (await connect(chain, FAUCET).sendTransactionSync({ data: "0x60015ff3" })).contractAddress ?? assert.fail();
     const [index, fromBlock] = [await portal.read("queueLength"), await first.getBlockNumber()];
@@ -140,6 +133,7 @@ test("an exit that is ignored for a day stops checkpoints until it is served", a
     for (const raw of unrunnable) await portal.write("exit", [raw]);
 
     hashes.push(await withdraw("--force"));
+    await assert.rejects(flotilla("bridge", "withdraw", "--force", "--chain", 20, "--amount", 7, ...flags), new RegExp(`${hashes[1]} on that chain has yet to run`));
     const queue = await messages();
     const { blockNumber } = await callBridge("deliver", queue.slice(-1 - unrunnable.length), (await eventually(() => attested(`queue/${queue.length}`))).signatures);
     await wait(1);
@@ -151,6 +145,25 @@ test("an exit that is ignored for a day stops checkpoints until it is served", a
   for (const hash of hashes) await claim(hash, flags);
   assert.equal(await balance(0, COIN, to), before + 2000n);
   await assert.rejects(flotilla("bridge", "claim", hashes[1], ...flags), /AlreadyPaid/);
+});
+
+test("a signer takes back a withdrawal that its recipient refuses", async () => {
+  const [user, stranger, { address: to }] = [await newKey(), await newKey(), await newKey()];
+  await anvil("anvil_setCode", to, "0x5f5ffd");
+  await deposit(COIN, ETHER, 4, user.address);
+  await allDelivered();
+  const hash = await flotilla("bridge", "withdraw", "--chain", 4, "--amount", ETHER / 2n, "--to", to, ...user.flags);
+  await assert.rejects(claim(hash, user.flags), /FailedCall/);
+  if (isOld) return assert.rejects(claim(hash, ["--take-back", ...user.flags]), /0.4.0 deployed cannot/);
+  await assert.rejects(claim(hash, ["--take-back", ...stranger.flags]), /NotAllowed/);
+  const before = await balance(0, COIN, user.address);
+  assert.match(`${await claim(hash, ["--take-back", ...user.flags])}`, /refused by its recipient/);
+  assert.ok((await balance(0, COIN, user.address)) - before > parseEther("0.49"));
+  await assert.rejects(claim(hash, ["--take-back", ...user.flags]), /AlreadyPaid/);
+});
+
+test("the base fee cannot rise above what an exit offers", async () => {
+  await assert.rejects(flotilla("params", "set", "--dir", DIR, "base_fee=100000001"), /at most 100000000 wei/);
 });
 
 test("outside test networks, a genesis may have only the coin that its portal backs", async () => {
@@ -209,13 +222,16 @@ test("a command pays once", async (t) => {
 test("when the network ends", async (t) => {
   // The second has the longest account that a proof can hold, from delegated.json.
   const [user, delegated, token] = [await newKey(), await newKey(`0x${"11".repeat(32)}`), await listToken(0)];
+  const pool = (await connect(9, FAUCET).sendTransactionSync({ data: "0x60fe5f5360015ff3", value: 33n })).contractAddress ?? assert.fail();
+  const credit = await portal.read("queueLength");
+  await deposit(COIN, 55n, 9, pool);
+  await deposit(token, 44n, 9, pool);
   await deposit(COIN, ETHER, 9, delegated.address);
   await deposit(COIN, ETHER, 64, user.address);
   await deposit(token, 500n, 64, user.address);
   await allDelivered();
   const hash = await flotilla("bridge", "withdraw", "--chain", 64, "--token", token, "--amount", 200, ...user.flags);
   const [coin, [, , withdrawals]] = [await balance(64, COIN, user.address), await bridge.read("summary")];
-  const checkpoint = async () => portal.read("checkpoints", [await portal.read("lastCheckpoint")]);
   await eventually(async () => (await checkpoint())[3] === withdrawals);
   for (const pid of pidsOf("")) process.kill(pid, "SIGKILL");
   await eventually(() => pidsOf("").every((pid) => !existsSync(`/proc/${pid}`)));
@@ -253,17 +269,18 @@ test("when the network ends", async (t) => {
     await assert.rejects(restoreWith(other), /no node's data was changed/);
   });
 
+  const slots = await Promise.all(config.attesters.map(async (url) => (await fetch(`${url}/slot`)).json()));
+  const newest = new URL(config.attesters[slots.indexOf(Math.max(...slots))]);
+  const follower = ["--gateway", `http://127.0.0.1:${Number(newest.port) + 10}`];
+  /** How much the portal pays for a command, which it must then refuse. @param {import("viem").Hex} asset @param {unknown[]} args */
+  async function paidOnce(asset, ...args) {
+    const before = await balance(0, asset, portal.address);
+    await flotilla("bridge", ...args, ...follower);
+    await assert.rejects(flotilla("bridge", ...args, ...follower), /AlreadyPaid/);
+    return before - (await balance(0, asset, portal.address));
+  }
+
   await t.test("users leave after seven days, with only a follower's help", async () => {
-    const slots = await Promise.all(config.attesters.map(async (url) => (await fetch(`${url}/slot`)).json()));
-    const newest = new URL(config.attesters[slots.indexOf(Math.max(...slots))]);
-    const follower = ["--gateway", `http://127.0.0.1:${Number(newest.port) + 10}`];
-    /** How much the portal pays for a command, which it must then refuse. @param {import("viem").Hex} asset @param {unknown[]} args */
-    async function paidOnce(asset, ...args) {
-      const before = await balance(0, asset, portal.address);
-      await flotilla("bridge", ...args, ...follower);
-      await assert.rejects(flotilla("bridge", ...args, ...follower), /AlreadyPaid/);
-      return before - (await balance(0, asset, portal.address));
-    }
     const message = await flotilla("bridge", "deposit", "--chain", 3, "--amount", 77, ...user.flags);
     await wait(6);
     await assert.rejects(flotilla("bridge", "refund", message, ...user.flags), /NotFrozen/);
@@ -283,5 +300,35 @@ test("when the network ends", async (t) => {
         await assert.rejects(portal.read("escape", [{ ...real, ...change }, signature]), /BadProof/);
       }
     }
+  });
+
+  await t.test("a credit is refunded, and a deposit that was paid is not", async () => {
+    await assert.rejects(paidOnce(token, "refund", credit + 1n, ...user.flags), /AlreadyPaid/);
+    if (isOld) await assert.rejects(paidOnce(COIN, "refund", credit, ...user.flags), /0.4.0 deployed cannot/);
+    else assert.equal(await paidOnce(COIN, "refund", credit, ...user.flags), 55n);
+  });
+
+  await t.test("a portal that never had a checkpoint gives its genesis coin back", needsNewContracts, async () => {
+    await assert.rejects(flotilla("bridge", "refund-genesis", ...user.flags), /NotAllowed/);
+    const dir = join(DIR, "../planned");
+    assert.match(await flotilla("bridge", "refund-genesis", "--dir", dir, "--key", user.file), /^1000 is paid/);
+    assert.equal(await balance(0, COIN, JSON.parse(readFileSync(join(dir, "bridge.json"), "utf8")).portal), 0n);
+  });
+
+  await t.test("a trustee of three attesters collects what contracts hold, and bears its share of a shortfall", needsNewContracts, async () => {
+    const trustee = await newKey();
+    /** @param {import("viem").Hex} asset */
+    const recover = (asset, holder = pool, chain = 9) => paidOnce(asset, "recover", holder, "--chain", chain, "--token", asset, ...trustee.flags);
+    for (const name of ["attester-0", "attester-2", "attester-4"]) {
+      await assert.rejects(recover(COIN), /NotAllowed/);
+      await anvil("anvil_setBalance", accountOf(name).address, toHex(ETHER));
+      await flotilla("bridge", "nominate", trustee.address, "--dir", DIR, "--key", join(DIR, `bridge/${name}.key`));
+    }
+    await assert.rejects(recover(COIN, delegated.address), /NotAllowed/);
+    await assert.rejects(recover(COIN, bridge.address, 1), /NotAllowed/);
+    assert.equal(await recover(COIN), 33n);
+    await contract(ethereum, token, Token.abi).write("burn", [portal.address, 4n]);
+    await assert.rejects(recover(token), /paid 40 in full settlement of 44/);
+    assert.equal(await balance(0, token, trustee.address), 40n);
   });
 });

@@ -117,8 +117,8 @@ export const flotilla = async (...args) => (await promisify(execFile)(BINARY, ar
 /** @type {{ name: string, pid: number, command: string[] }[]} */
 const processes = json(DIR, "bridge/processes.json");
 
-/** Kills these of the bridge's programs, and starts them again after `run`. @param {string[]} names @param {() => Promise<unknown>} run */
-export async function without(names, run) {
+/** Kills these of the bridge's programs, and starts them again after `run`. @param {string[]} names @param {() => Promise<unknown>} run @param {string[]} flags to add */
+export async function without(names, run, flags = []) {
   const victims = processes.filter(({ name }) => names.includes(name));
   for (const { pid } of victims) process.kill(pid, "SIGKILL");
   await eventually(() => victims.every(({ pid }) => !existsSync(`/proc/${pid}`)));
@@ -126,7 +126,7 @@ export async function without(names, run) {
     await run();
   } finally {
     for (const victim of victims) {
-      const child = spawn(BINARY, victim.command.slice(1), { stdio: "ignore", env: { FLOTILLA_PARENT: `${process.pid}` } });
+      const child = spawn(BINARY, [...victim.command.slice(1), ...flags], { stdio: "ignore", env: { FLOTILLA_PARENT: `${process.pid}` } });
       child.unref();
       victim.pid = child.pid ?? assert.fail();
     }

@@ -6,6 +6,7 @@
 
 mod convoy;
 mod early;
+mod exits;
 mod late;
 #[cfg(test)]
 mod load_tests;

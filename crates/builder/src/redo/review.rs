@@ -6,7 +6,7 @@ use super::{
     cost::{DryRun, Ending},
 };
 use flotilla_engine::{Clock, Pulse};
-use flotilla_machine::{Budget, Env, Error, Machine, Outcome};
+use flotilla_machine::{Budget, Env, Error, Machine, Outcome, exit::is_plain_withdrawal};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::ChainKey;
 use std::{
@@ -100,7 +100,10 @@ impl Reviewer {
             }
         }
         // A competing transaction has no receipt to lose, and even new work waits for it.
-        if item.cost.is_too_costly() && (is_budget_spent || !item.keeps_nonce) {
+        if item.cost.is_too_costly()
+            && (is_budget_spent || !item.keeps_nonce)
+            && !is_plain_withdrawal(&transaction, env.chain_ids)
+        {
             tracing::warn!(transaction = %transaction.hash, "a transaction is too costly to redo");
             metrics::counter!("flotilla_builder_too_costly_total").increment(1);
             item.is_barred = true;

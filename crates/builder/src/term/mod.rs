@@ -22,6 +22,7 @@ use crate::{
     pool::{Fit, Pool, Ticket},
 };
 use alloy_primitives::{B256, TxHash};
+use flotilla_machine::exit;
 use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv};
 use pressure::Gauge;
 use redo::Redoing;
@@ -37,6 +38,7 @@ const RESERVING_RETRY: Duration = Duration::from_millis(10);
 pub struct Term {
     pub epoch: Epoch,
     pool: Pool,
+    exits: exit::Form,
     chase: Chase,
     admission: Admission,
     gauge: Gauge,
@@ -122,6 +124,7 @@ impl Term {
         Self {
             epoch,
             pool: Pool::new(gauge.tuning),
+            exits: exit::Form::of(&head.params),
             chase: Chase::default(),
             admission: Admission::new(pool_bytes, now),
             gauge,
@@ -183,7 +186,7 @@ impl Term {
             // Behind the writers that it holds up, it would get no turn before its reservation lapsed.
             Ok(()) if is_reserving => self.pool.put_first(sender),
             Ok(()) => {}
-            Err(pending) => self.outbox.refuse(pending, Refusal::NonceTaken),
+            Err(pending) => self.outbox.refuse(self.pool.contest(pending, self.exits), Refusal::NonceTaken),
         }
     }
 

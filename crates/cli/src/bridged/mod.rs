@@ -12,7 +12,7 @@ pub mod local;
 use crate::{cluster_dir::ClusterDir, files, well_known};
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Context, Result, anyhow, ensure};
-use flotilla_bridge::{BRIDGE, Config, Deployment, HOME, Key, Node, RESERVE, Terms};
+use flotilla_bridge::{BRIDGE, Backing, Config, Deployment, HOME, Key, Node, RESERVE, Terms};
 use flotilla_protocol::{
     Params,
     genesis::{Genesis, GenesisAccount},
@@ -95,18 +95,10 @@ pub fn deploy(
 /// Adds the bridge and its reserve to a genesis that is otherwise whole.
 pub fn add_to(genesis: &mut Genesis, dir: &ClusterDir, params: &Params, is_test_network: bool) -> Result<()> {
     let deployment = Deployment::new(config(dir)?);
-    let (chains, backed) = (deployment.chains()?, deployment.genesis_coin()?);
+    let chains = deployment.chains()?;
     ensure!(chains == params.chains, "the portal was deployed for --chains {chains}");
     ensure!(deployment.checkpointed_record()?.is_none(), "the portal already serves another network");
     ensure!(!deployment.is_frozen()?, "the portal is frozen");
-    if !is_test_network {
-        let accounts = params.all_chains().iter().flat_map(|chain| genesis.state(chain).into_values());
-        let coin = accounts.fold(U256::ZERO, |sum, value| sum.saturating_add(value.as_account().balance));
-        ensure!(
-            coin <= backed,
-            "the balances on all chains add up to {coin} wei, but the portal backs only {backed}"
-        );
-    }
     let code: Bytes = read_hex(&code_file(dir))?;
     // The constructor's last arguments, which it requires to differ.
     for attester in code.as_rchunks().1.iter().rev().take(5).map(|word| Address::from_word(B256::new(*word)))
@@ -124,7 +116,21 @@ pub fn add_to(genesis: &mut Genesis, dir: &ClusterDir, params: &Params, is_test_
         replaced.is_none() && !genesis.alloc.contains_key(&BRIDGE),
         "--alloc lists the bridge's address, {BRIDGE}"
     );
-    Ok(())
+    Ok(Backing::of(genesis, params, is_test_network).check(&deployment)?)
+}
+
+fn in_genesis(dir: &ClusterDir) -> Option<GenesisAccount> {
+    dir.genesis()
+        .ok()?
+        .chain_alloc
+        .remove(&HOME)?
+        .remove(&BRIDGE)
+        .filter(|account| account.balance == RESERVE)
+}
+
+/// Losing `bridge.json` alone does not hide one.
+pub fn has_bridge(dir: &ClusterDir) -> bool {
+    config_file(dir).exists() || in_genesis(dir).is_some()
 }
 
 fn check_serves(deployment: &Deployment, bridge: &GenesisAccount) -> Result<()> {
@@ -138,9 +144,7 @@ fn check_serves(deployment: &Deployment, bridge: &GenesisAccount) -> Result<()> 
 
 /// The record of the last checkpoint, if the network has a bridge. Losing `bridge.json` alone does not hide one.
 pub fn last_checkpoint(dir: &ClusterDir) -> Result<Option<Point>> {
-    let bridge =
-        dir.genesis().ok().and_then(|mut genesis| genesis.chain_alloc.remove(&HOME)?.remove(&BRIDGE));
-    let bridge = bridge.filter(|account| account.balance == RESERVE);
+    let bridge = in_genesis(dir);
     if bridge.is_none() && !config_file(dir).exists() {
         return Ok(None);
     }

@@ -1,5 +1,7 @@
 //! `flotilla bridge`: deploying, running and using a bridge to Ethereum.
 
+mod recovery;
+
 use crate::{
     bridged::{self, read_hex},
     cluster_dir::ClusterDir,
@@ -8,7 +10,7 @@ use crate::{
 };
 use alloy_primitives::{Address, TxHash, U256};
 use anyhow::{Context, Result, ensure};
-use flotilla_bridge::{Attester, COIN, Config, Deployment, Key, Node, Terms, Version};
+use flotilla_bridge::{Attester, Backing, COIN, Config, Deployment, Key, Node, Terms, Version};
 use flotilla_follower::{Follower, Scope, Store};
 use flotilla_protocol::{Chain, MAX_CHAINS};
 use std::{
@@ -39,10 +41,13 @@ pub enum Args {
     Claim {
         /// The transaction's hash on Flotilla
         hash: TxHash,
+        /// Have it pay this key, which signed the withdrawal, if the recipient refuses
+        #[arg(long)]
+        take_back: bool,
         #[command(flatten)]
         signer: Signer,
     },
-    /// Have a frozen portal give back a deposit that its last checkpoint lacks
+    /// Have a frozen portal give back a deposit that its last checkpoint lacks, or has as a credit
     Refund {
         /// The number that `deposit` printed
         message: u64,
@@ -51,6 +56,8 @@ pub enum Args {
     },
     /// Have a frozen portal pay the key's balance at its last checkpoint. Name a follower as --gateway
     Escape(Asset),
+    #[command(flatten)]
+    Recovery(recovery::Args),
     /// Run the anvil of `up --bridge` alone, as `restore` needs
     Anvil {
         #[command(flatten)]
@@ -207,7 +214,8 @@ fn dispatch(args: Args) -> Result<()> {
             println!("{hash}");
             eprintln!("Give that hash to `flotilla bridge claim` after the next checkpoint's delay.");
         }
-        Args::Claim { hash, signer } => claim(hash, &signer)?,
+        Args::Claim { hash, take_back, signer } => claim(hash, take_back, &signer)?,
+        Args::Recovery(args) => recovery::run(args)?,
         Args::Refund { message, signer } => {
             let (deployment, key) = signer.open()?;
             deployment.refund(&key, message)?;
@@ -222,13 +230,21 @@ fn dispatch(args: Args) -> Result<()> {
 }
 
 /// One withdrawal that fails does not hold up the others.
-fn claim(hash: TxHash, signer: &Signer) -> Result<()> {
+fn claim(hash: TxHash, take_back: bool, signer: &Signer) -> Result<()> {
     let (deployment, key) = signer.open()?;
     let mut failures = Vec::new();
     for index in deployment.withdrawals_of(hash)? {
-        match deployment.claim(&key, index) {
-            Ok(U256::ZERO) => println!("withdrawal {index} is paid"),
-            Ok(left) => {
+        let outcome = if take_back {
+            deployment.reclaim(&key, index)
+        } else {
+            deployment.claim(&key, index).map(|left| (left, false))
+        };
+        match outcome {
+            Ok((U256::ZERO, true)) => {
+                println!("withdrawal {index} is refused by its recipient, and paid to {}", key.address())
+            }
+            Ok((U256::ZERO, false)) => println!("withdrawal {index} is paid"),
+            Ok((left, _)) => {
                 failures.push(format!("withdrawal {index}: the daily cap leaves {left} to claim another day"))
             }
             Err(error) => failures.push(format!("withdrawal {index}: {error}")),
@@ -267,9 +283,10 @@ async fn attest(Attest { signer, data_dir, port, follower_port, host, excuse }: 
 
     let gateway =
         Gateway::new(std::mem::replace(&mut config.gateway, format!("http://{}", reads.local_addr()?)));
-    let attester = Attester { deployment: Deployment::new(config), params, key, excused: excuse };
+    let backing = Backing::of(&signer.dir.genesis()?, &params, signer.dir.population()?.is_some());
+    let attester = Attester { backing, deployment: Deployment::new(config), params, key, excused: excuse };
     tokio::select! {
         failed = super::follow::serve(reads, store, follower, gateway) => failed,
-        failed = attester.serve(signatures) => Ok(failed?),
+        never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},
     }
 }

@@ -1,7 +1,7 @@
 //! `flotilla params`, `pause` and `resume`: the settings that change while a network runs.
 
-use crate::{cluster_dir::ClusterDir, operator::Operator};
-use anyhow::{Context, Result};
+use crate::{bridged, cluster_dir::ClusterDir, operator::Operator};
+use anyhow::{Context, Result, ensure};
 use flotilla_log::Change;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -28,6 +28,14 @@ enum Action {
 }
 
 pub async fn run(Args { action: Action::Set { dir, changes } }: Args) -> Result<()> {
+    let highest = flotilla_bridge::highest_base_fee(&dir.cluster()?.params);
+    let bars_exits =
+        changes.iter().any(|change| matches!(change, Change::BaseFee(fee) if u128::from(*fee) > highest));
+    ensure!(
+        !(bars_exits && bridged::has_bridge(&dir)),
+        "nothing was changed: this network's base fee can be at most {highest} wei. Above that no exit of its bridge \
+         can run, so anyone could freeze the portal"
+    );
     change(dir, changes).await
 }
 

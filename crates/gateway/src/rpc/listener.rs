@@ -1,13 +1,13 @@
 //! Accepts connections, serves HTTP on those that have a place, and refuses the rest before reading their requests.
 
 use crate::{
-    clients::{Clients, Connection, Tcp},
+    clients::{Capacity, Clients, Connection, Tcp},
     error::RpcError,
     limits,
     message::rejection,
     upstream::Links,
 };
-use axum::{Extension, Router, serve::Listener};
+use axum::{Extension, Router, extract::Request, middleware::map_request, serve::Listener};
 use flotilla_protocol::Overload;
 use hyper::server::conn::http1;
 use hyper_util::{
@@ -51,6 +51,16 @@ pub async fn serve(mut listener: TcpListener, clients: Arc<Clients>, router: Rou
             tokio::spawn(async move { (timeout(limits::REFUSAL_LINGER, refuse(stream)).await, place) });
         }
     }
+}
+
+/// Serves other routes with the same limits, on at most so many connections. Handlers get the client's `IpAddr`.
+pub async fn serve_bounded(listener: TcpListener, connections: usize, router: Router) -> Infallible {
+    let name_client = async |Extension(connection): Extension<Connection>, mut request: Request| {
+        request.extensions_mut().insert(connection.id().address);
+        request
+    };
+    let clients = Clients::new(Capacity { connections, bytes: limits::CLIENTS_BYTES, subscriptions: 0 });
+    serve(listener, clients, router.layer(map_request(name_client))).await
 }
 
 pub(super) async fn converse(stream: TcpStream, connection: &Connection, router: Router) -> io::Result<()> {

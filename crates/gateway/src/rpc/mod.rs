@@ -16,6 +16,8 @@ mod listener_tests;
 mod socket;
 mod wire;
 
+pub use listener::serve_bounded;
+
 use crate::{
     clients::{Capacity, Clients, Connection, Tcp, Unsent},
     error::RpcError,

@@ -1,5 +1,6 @@
 //! A redo whose transactions have turned costly, with a real sequencer and engine.
 
+mod exits;
 mod known;
 mod long_calls;
 mod passing;
@@ -16,6 +17,7 @@ use crate::{
     testing::{sign_call, sign_with_gas},
 };
 use alloy_primitives::{Address, bytes, hex, keccak256};
+use flotilla_machine::exit::BRIDGE;
 use std::sync::LazyLock;
 
 /// Reads slots until its gas runs out. Each one's value is part of the next one's key.
@@ -68,14 +70,16 @@ fn state(key: &Key) -> Value {
         Key::Account(CLOCK) => Value::account(contract(&TIME)),
         Key::Account(SPINNER) => Value::account(contract(&SPIN)),
         Key::Account(TALLY) => Value::account(contract(&COUNT)),
-        Key::Account(WALKER) => Value::account(contract(&WALK)),
+        Key::Account(WALKER | BRIDGE) => Value::account(contract(&WALK)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
         Key::Code(hash) => {
             let known = [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, TELL, SPIN, TIME, COUNT, WALK.clone()];
             known.into_iter().find(|it| keccak256(it) == hash).map_or(Value::Absent, Value::Code)
         }
-        Key::Storage(CHASER | READER | LOTTERY | BURNER | WALKER, slot) => Value::Word(slot | U256::ONE),
+        Key::Storage(CHASER | READER | LOTTERY | BURNER | WALKER | BRIDGE, slot) => {
+            Value::Word(slot | U256::ONE)
+        }
         Key::Storage(..) => Value::Absent,
     }
 }

@@ -36,6 +36,8 @@ struct Call<'a> {
     error: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     revert_reason: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    insufficient_funds: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     logs: Vec<Log<'a>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -111,6 +113,7 @@ fn call<'a>(
         output: &frame.output,
         error: has_failed.then(|| frame.status.to_string()),
         revert_reason: has_failed.then(|| revert_reason(&frame.output)).flatten(),
+        insufficient_funds: frame.is_unfunded,
         logs: frame.logs.iter().filter(|_| config.with_log).map(log).collect(),
         calls,
     })

@@ -1,0 +1,55 @@
+//! Posting exits to the portal, and reading them back.
+
+use crate::{
+    Deployment, Error, Key, Result, Transfer,
+    abi::Portal,
+    exit::{self, Form, withdrawCall},
+    rpc::calling,
+};
+use alloy_eips::BlockNumberOrTag::Latest;
+use alloy_primitives::{TxHash, U256, keccak256};
+use flotilla_protocol::{Params, Transaction};
+use std::ops::Range;
+
+impl Deployment {
+    /// Posts a withdrawal to the portal as an exit, and gives its hash. It fails if an earlier exit will take its nonce.
+    pub fn force_withdrawal(&self, key: &Key, params: &Params, transfer: Transfer) -> Result<TxHash> {
+        let (Transfer { chain, token, amount, to }, signer) = (transfer, key.address());
+        // The account is read last, so an earlier exit is either among these or has changed its nonce.
+        let unserved = self.last_checkpoint()?.served..self.portal(Portal::queueLengthCall {})?;
+        let account = self.chain(chain).account(signer, Latest)?;
+        let check_free = |indexes| {
+            let is_rival =
+                |it: &Transaction| (it.home, it.signer) == (chain, signer) && exit::can_run(it, account);
+            let rival = self.exits(params, indexes)?.find(|(_, it)| is_rival(it));
+            rival.map_or(Ok(()), |(_, rival)| Err(Error::EarlierExit(rival.hash)))
+        };
+
+        let call = withdrawCall { token, amount: U256::from(amount), to };
+        let unsigned = Form::of(params).withdrawal(chain, account.nonce, &call);
+        if account.balance < exit::cost(&unsigned) {
+            return Err(Error::CannotPay(exit::cost(&unsigned)));
+        }
+        let transaction = key.sign_transaction(unsigned);
+        let hash = keccak256(&transaction);
+        let post = calling(self.config.portal, &Portal::exitCall { transaction });
+        if !self.ethereum.has_saved(key, &post)? {
+            check_free(unserved.clone())?;
+        }
+        // Another command may have posted one meanwhile.
+        for posted in self.ethereum.send(key, post)?.events::<Portal::Enqueued>(self.config.portal) {
+            check_free(unserved.end..posted.index.saturating_to())?;
+        }
+        Ok(hash)
+    }
+
+    /// Those of these messages that are exits in the right form, with their indexes.
+    pub(crate) fn exits(
+        &self,
+        params: &Params,
+        indexes: Range<u64>,
+    ) -> Result<impl Iterator<Item = (u64, Transaction)>> {
+        let messages = indexes.clone().zip(self.messages(indexes)?);
+        Ok(messages.filter_map(|(index, message)| Some((index, exit::parse(params, message)?))))
+    }
+}

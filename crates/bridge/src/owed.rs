@@ -1,0 +1,128 @@
+//! How an attester finds the first exit that is owed. There can be any number, so no request loses its work.
+
+use crate::{Attester, Result, exit};
+use alloy_primitives::TxHash;
+use flotilla_protocol::{Slot, Transaction};
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, ops::Range};
+
+/// So many messages are held at once, and looked at again after a failure.
+const STEP: u64 = 500;
+
+/// How far the messages from `start` are known to be in order.
+#[derive(Default)]
+pub struct Progress {
+    start: u64,
+    /// Genesis has none of the tokens of those before this.
+    backed: u64,
+    /// None before this was owed, each at that slot or an earlier one. A checkpoint there would have served it too.
+    served: BTreeMap<Slot, u64>,
+}
+
+impl Progress {
+    /// What a later slot showed does not count, since the exit may have run only by then.
+    fn served_at(&self, slot: Slot) -> u64 {
+        self.served.range(..=slot).map(|(_, end)| *end).max().unwrap_or(self.start)
+    }
+
+    /// `judge` gives the first of some messages that is owed at the slot.
+    fn advance(
+        &mut self,
+        slot: Slot,
+        end: u64,
+        mut judge: impl FnMut(Range<u64>) -> Result<Option<u64>>,
+    ) -> Result<u64> {
+        for indexes in steps(self.served_at(slot)..end) {
+            if let Some(owed) = judge(indexes.clone())? {
+                return Ok(owed);
+            }
+            self.served.insert(slot, indexes.end);
+        }
+        Ok(end)
+    }
+}
+
+fn steps(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    (start..end).step_by(STEP as usize).map(move |first| first..end.min(first + STEP))
+}
+
+impl Attester {
+    /// The first of these messages that is owed at the slot, or else their end. Fails if genesis has one's token.
+    pub(crate) fn served(&self, progress: &mut Progress, indexes: Range<u64>, slot: Slot) -> Result<u64> {
+        if progress.start != indexes.start {
+            *progress = Progress { start: indexes.start, backed: indexes.start, served: BTreeMap::new() };
+        }
+        for indexes in steps(progress.backed..indexes.end) {
+            self.backing.check_tokens(&self.deployment, &self.deployment.messages(indexes.clone())?)?;
+            progress.backed = indexes.end;
+        }
+        progress.advance(slot, indexes.end, |indexes| self.first_owed(indexes, slot))
+    }
+
+    fn first_owed(&self, indexes: Range<u64>, slot: Slot) -> Result<Option<u64>> {
+        for (index, exit) in self.deployment.exits(&self.params, indexes)? {
+            if self.is_owed(&exit, slot)? {
+                tracing::warn!(index, slot, transaction = %exit.hash, "an exit is owed");
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_owed(&self, exit: &Transaction, slot: Slot) -> Result<bool> {
+        let chain = self.deployment.chain(exit.home);
+        let judged_at =
+            exit::judged_at(slot, chain.request("eth_getTransactionReceipt", json!([exit.hash]))?);
+        if !exit::can_run(exit, chain.account(exit.signer, judged_at.into())?)
+            || self.is_excused(exit.hash)?
+        {
+            return Ok(false);
+        }
+        if judged_at == slot {
+            return Ok(true);
+        }
+        // Its failed entry is honest if its signer's code gave the coin away earlier in the same slot.
+        let trace: Value =
+            chain.request("debug_traceTransaction", json!([exit.hash, {"tracer": "callTracer"}]))?;
+        Ok(trace["insufficientFunds"] != true)
+    }
+
+    /// By its hash, since anyone can post the same exit under a new number.
+    fn is_excused(&self, hash: TxHash) -> Result<bool> {
+        for &index in &self.excused {
+            let mut named = self.deployment.exits(&self.params, index..index.saturating_add(1))?;
+            if named.any(|(_, exit)| exit.hash == hash) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Error;
+
+    #[test]
+    fn requests_that_each_fail_after_one_step_still_get_through_all() {
+        let (mut progress, mut judged) = (Progress::default(), 0);
+        let answer = (1..=80).find_map(|slot| {
+            let mut lookups = [Ok(None), Err(Error::OtherQueue)].into_iter();
+            let judge = |indexes: Range<u64>| lookups.next().unwrap().inspect(|_| judged += indexes.count());
+            progress.advance(slot, 40_000, judge).ok()
+        });
+        assert_eq!((answer, judged), (Some(40_000), 40_000));
+    }
+
+    #[test]
+    fn an_exit_that_ran_in_a_later_slot_is_still_owed_at_an_earlier_one() {
+        let mut progress = Progress::default();
+        let served = [8, 9, 8, 10].map(|slot| {
+            progress
+                .advance(slot, 900, |indexes| Ok((slot < 9 && indexes.contains(&700)).then_some(700)))
+                .unwrap()
+        });
+        assert_eq!(served, [700, 900, 700, 900]);
+    }
+}

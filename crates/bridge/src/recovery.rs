@@ -1,0 +1,72 @@
+//! Getting back money that could not be delivered, or that no key holds. A portal of 0.4.0 has none of this.
+
+use crate::{
+    BRIDGE, COIN, Deployment, Error, HOME, Key, Result, Version,
+    abi::{Message, Portal},
+};
+use alloy_primitives::{Address, U64, U256, keccak256};
+use alloy_sol_types::SolValue;
+use flotilla_protocol::{Chain, Key as StateKey};
+use serde_json::json;
+
+/// As `creditSlot` in the contracts.
+fn credit_key(index: u64) -> StateKey {
+    let credit = U256::from_be_bytes(keccak256((index, 3u64).abi_encode()).0);
+    StateKey::Storage(BRIDGE, credit + U256::from(3))
+}
+
+impl Deployment {
+    /// Refunds a deposit that was a credit at a frozen portal's last checkpoint. False if it is no such thing.
+    pub(crate) fn refund_credit(&self, key: &Key, index: u64, message: &Message) -> Result<bool> {
+        let last = self.last_checkpoint()?;
+        if index >= last.delivered {
+            return Ok(false);
+        }
+        let (credit, siblings) = self.prove(HOME, last.slot, credit_key(index))?;
+        if credit.as_word().is_zero() {
+            return Ok(false);
+        }
+        self.check_can_recover()?;
+        let (index, message) = (U256::from(index), message.clone());
+        let state_roots = self.home.slot(last.slot.into())?.state_roots();
+        self.send_to_portal(key, Portal::refundCreditCall { index, message, state_roots, siblings })
+            .map(|_| true)
+    }
+
+    /// Gives the amount.
+    pub fn refund_genesis(&self, key: &Key) -> Result<U256> {
+        self.check_can_recover()?;
+        let amount = self.genesis_coin()?;
+        self.send_to_portal(key, Portal::refundGenesisCall {}).map(|_| amount)
+    }
+
+    /// As [`Self::claim`], but the key gets what the recipient refuses. Also says whether it did refuse.
+    pub fn reclaim(&self, key: &Key, index: u64) -> Result<(U256, bool)> {
+        self.check_can_recover()?;
+        let (left, receipt) =
+            self.claim_by(key, index, |Portal::claimCall { number, index, withdrawal, proof }| {
+                Portal::reclaimCall { number, index, withdrawal, proof }
+            })?;
+        Ok((left, receipt.events::<Portal::Redirected>(self.config.portal).next().is_some()))
+    }
+
+    /// Says whether the nominee is now the trustee.
+    pub fn nominate(&self, attester: &Key, nominee: Address) -> Result<bool> {
+        self.check_can_recover()?;
+        self.send_to_portal(attester, Portal::nominateCall { nominee })?;
+        self.portal(Portal::isTrusteeCall { account: nominee })
+    }
+
+    /// Pays the trustee a contract's balance at the last checkpoint, and gives the amount.
+    pub fn recover(&self, trustee: &Key, chain: Chain, token: Address, holder: Address) -> Result<U256> {
+        self.check_can_recover()?;
+        let (slot, it) = self.last_balance(chain, token, holder)?;
+        let (amount, account) = (it.amount, self.holding(chain, slot, COIN, holder)?);
+        let code = self.chain(chain).request("eth_getCode", json!([holder, U64::from(slot)]))?;
+        self.send_to_portal(trustee, Portal::recoverCall { holder, it, account, code }).map(|_| amount)
+    }
+
+    fn check_can_recover(&self) -> Result<()> {
+        if self.config.version >= Version::V2 { Ok(()) } else { Err(Error::OldPortal) }
+    }
+}

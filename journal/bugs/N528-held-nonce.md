@@ -1,0 +1,7 @@
+# N528: a user kept their own exit owed
+
+- **Found by:** a model tester of the bridge.
+- **Showed:** other sends with its nonce waited and were refused, for free.
+- **Cause:** the first to wait kept the nonce.
+- **Fix:** an exit takes it, unless the other is an exit that is no larger and cannot expire. Voiding an exit whose nonce has a rival lost: a censored user has usually sent one.
+- **Test:** `an_exit_takes_its_nonce_from_any_waiting_transaction_that_might_not_use_it`.

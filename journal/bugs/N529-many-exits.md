@@ -1,0 +1,7 @@
+# N529: 40,000 exits stopped checkpoints
+
+- **Found by:** a model tester of the bridge.
+- **Showed:** every request timed out.
+- **Cause:** each judged them all again, beside the earlier requests.
+- **Fix:** one request works at a time, and keeps how far it got. That counts only for the same or a later slot, since an exit may have run in between.
+- **Test:** those in `crates/bridge/src/owed.rs`.
