@@ -425,7 +425,7 @@ async fn a_node_that_applies_nothing_is_not_ready_though_finality_stands_still()
     // Opening a pipe waits for its other end, as a disk that hangs would.
     let pipe = rig.store("whole").join("records/draft");
     while !std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success() {}
-    for _ in 0..3 {
+    for _ in 0..2 {
         rig.seal_with(|part| part).await;
     }
     let doubts = async {
@@ -436,4 +436,5 @@ async fn a_node_that_applies_nothing_is_not_ready_though_finality_stands_still()
     let outcome = tokio::time::timeout(PATIENCE / 2, doubts).await;
     std::mem::forget(fs::File::options().read(true).write(true).open(pipe));
     outcome.expect("it stayed ready");
+    assert_eq!(rig.builder.status().await.unwrap().finalized, 0);
 }
