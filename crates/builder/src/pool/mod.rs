@@ -7,6 +7,7 @@
 mod convoy;
 mod early;
 mod exits;
+mod expiry;
 mod late;
 #[cfg(test)]
 mod load_tests;
@@ -81,6 +82,7 @@ pub struct Pool {
     redo: redo::RedoWaits,
     convoys: BTreeMap<Lane, convoy::Convoy>,
     early: early::Early,
+    expiries: expiry::Expiries,
     deadline: late::Deadline,
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
@@ -106,6 +108,7 @@ impl Pool {
             redo: Default::default(),
             convoys: BTreeMap::new(),
             early: Default::default(),
+            expiries: Default::default(),
             deadline: Default::default(),
             spare: Vec::new(),
             tickets: 0,
@@ -173,13 +176,21 @@ impl Pool {
         match self.queues.get_mut(&sender) {
             None => {
                 let mut transactions = self.spare.pop().unwrap_or_else(|| VecDeque::with_capacity(1));
+                self.expiries.add(&pending);
                 transactions.push_back(pending);
                 let (ticket, line) = self.line_up(sender, transactions);
                 line.fresh.push_back(ticket);
             }
             Some(queue) => match queue.search(pending.nonce) {
-                Ok(place) => return queue.transactions[place].merge(pending),
+                Ok(place) => {
+                    let held = &mut queue.transactions[place];
+                    self.expiries.remove(held);
+                    let merged = held.merge(pending);
+                    self.expiries.add(held);
+                    return merged;
+                }
                 Err(place) => {
+                    self.expiries.add(&pending);
                     queue.transactions.insert(place, pending);
                     if let Wait::Nonce(held) = &mut queue.wait {
                         self.early.resize(sender, held, *held + bytes);
@@ -307,6 +318,7 @@ impl Pool {
     }
 
     fn forget(&mut self, pending: &Pending) {
+        self.expiries.remove(pending);
         self.len -= 1;
         self.bytes -= pending.bytes();
     }

@@ -12,7 +12,7 @@ use crate::{
     stage::Stage,
 };
 use flotilla_engine::{Limits, Outcome};
-use flotilla_protocol::{Batch, Overload, Rules, SlotEnv};
+use flotilla_protocol::{Batch, Overload, Refusal, Rules, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
@@ -107,6 +107,7 @@ impl Term {
         let is_closed = self.is_closed(head);
         let blocks_all = is_stalled && (is_closed || self.is_blocked_by_redo());
         self.admission.tick(is_closed || blocks_all, now);
+        self.pool.evict_expired(now).into_iter().for_each(|it| self.outbox.refuse(it, Refusal::Expired));
         if head.is_paused() {
             let refusal = Overload::Paused.retry_in(super::SHED_RETRY);
             self.pool

@@ -1,0 +1,102 @@
+//! Transactions leave when they expire, whatever they wait for, so that their nonces are free.
+
+use super::{Pool, Ticket, Wait};
+use crate::pending::{NO_EXPIRY, Pending, Sender};
+use std::{
+    collections::BTreeSet,
+    time::{Instant, SystemTime},
+};
+
+/// The expiry, sender and nonce of each transaction in the pool that has an expiry.
+#[derive(Default)]
+pub(super) struct Expiries(BTreeSet<(u64, Sender, u64)>);
+
+impl Expiries {
+    pub fn add(&mut self, pending: &Pending) {
+        self.0.extend(key(pending));
+    }
+
+    pub fn remove(&mut self, pending: &Pending) {
+        key(pending).inspect(|key| _ = self.0.remove(key));
+    }
+}
+
+fn key(pending: &Pending) -> Option<(u64, Sender, u64)> {
+    (pending.expires_at_ms != NO_EXPIRY).then(|| (pending.expires_at_ms, pending.sender(), pending.nonce))
+}
+
+impl Pool {
+    /// A sender that is on offer keeps its own until it is back.
+    pub fn evict_expired(&mut self, now: Instant) -> Vec<Pending> {
+        let is_due = |at: u64| SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_millis() >= at.into());
+        let due = Vec::from_iter(self.expiries.0.iter().copied().take_while(|(at, ..)| is_due(*at)));
+        due.into_iter().filter_map(|(_, sender, nonce)| self.remove(sender, nonce, now)).collect()
+    }
+
+    fn remove(&mut self, sender: Sender, nonce: u64, now: Instant) -> Option<Pending> {
+        let queue = self.queues.get_mut(&sender)?;
+        let place = queue.search(nonce).expect("an expiry goes with its transaction");
+        let removed = queue.transactions.remove(place)?;
+        let (ticket, mut since) = (Ticket { number: queue.ticket, sender }, removed.since);
+        match &mut queue.wait {
+            Wait::Turn(line) => self.lines.leave(*line, 1),
+            Wait::Nonce(held) => {
+                self.early.resize(sender, held, *held - removed.bytes());
+                since = now;
+            }
+            Wait::Keys(..) | Wait::Redo | Wait::Convoy | Wait::Refusal => {}
+        }
+        match queue.transactions.front_mut() {
+            None => _ = self.unseat(ticket),
+            Some(next) if place == 0 => {
+                next.postpone(since);
+                if !matches!(queue.wait, Wait::Turn(_)) {
+                    self.resume(ticket);
+                }
+            }
+            Some(_) => {}
+        }
+        self.forget(&removed);
+        Some(removed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::pending;
+    use flotilla_engine::LeftOut;
+    use flotilla_protocol::{Overload, Refusal};
+    use std::time::Duration;
+
+    #[test]
+    fn an_expired_transaction_frees_its_nonce_whatever_its_sender_waits_for() {
+        let now = Instant::now();
+        let expiring = |nonce, expires_at_ms| {
+            let mut pending = pending(1, nonce, 0, now);
+            pending.expires_at_ms = expires_at_ms;
+            pending
+        };
+        let gap = Refusal::NonceTooHigh { expected: 0, got: 1 };
+        for wait in [None, Some(gap), Some(Overload::RedoStalled.retry_in(Duration::ZERO))] {
+            let mut pool = Pool::default();
+            pool.redo_slot_ends_at(1);
+            pool.insert(expiring(1, NO_EXPIRY - 1)).unwrap();
+            if let Some(wait) = wait {
+                let offer = pool.offer(u64::MAX);
+                pool.settle(offer, vec![(0, LeftOut::Refused(wait))], now);
+            }
+            // Of two copies, the later expiry stands.
+            for (nonce, at) in [(2, 1), (3, 1), (3, NO_EXPIRY)] {
+                pool.insert(expiring(nonce, at)).unwrap();
+            }
+            assert!(pool.evict_expired(now).iter().map(|it| it.nonce).eq([2]));
+            pool.insert(pending(1, 2, 1, now)).expect("its nonce is free");
+            assert_eq!(pool.evict_all().len(), 3);
+
+            pool.insert(expiring(0, 1)).unwrap();
+            assert_eq!(pool.evict_expired(now).len(), 1);
+            assert_eq!([pool.len(), pool.bytes(), pool.runnable(), pool.expiries.0.len()], [0; 4]);
+        }
+    }
+}
