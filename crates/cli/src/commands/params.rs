@@ -1,7 +1,7 @@
 //! `flotilla params`, `pause` and `resume`: the settings that change while a network runs.
 
 use crate::{bridged, cluster_dir::ClusterDir, operator::Operator};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_log::Change;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -49,6 +49,10 @@ async fn change(dir: ClusterDir, changes: Vec<Change>) -> Result<()> {
     println!("{}", settings);
     match timeout(SEAL_WAIT, log.slot_with(settings)).await {
         Ok(Ok(slot)) => println!("this holds in slot {slot} and after"),
+        _ if changes.iter().any(|change| matches!(change, Change::Paused(true))) => bail!(
+            "the pause does not hold yet, so waiting transactions may still execute: the log has it, but no builder \
+             has opened a slot with it; run `flotilla pause` again to wait longer"
+        ),
         _ => {
             println!("the log has this, but no builder has opened a slot with it yet; see `flotilla status`")
         }

@@ -143,3 +143,14 @@ fn settings_survive_a_restore_from_a_voters_disk_and_from_the_archive_alone() {
     run(&cluster, 0, "resume");
     assert_eq!(cluster.gateway(0).send(&payment(0))["effectiveGasPrice"], hex(1500));
 }
+
+#[test]
+fn pause_succeeds_only_once_it_holds() {
+    let cluster = up();
+    let builders = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "builder"));
+    builders.iter().for_each(|node| node.suspend());
+    assert!(run(&cluster, 1, "pause").contains("does not hold yet"));
+    builders.iter().for_each(|node| node.resume());
+    until("it holds", || cluster.command(&["pause"]).output().unwrap().status.success().then_some(()));
+    until("sends are refused", || (refusal(&cluster, 0) == "paused").then_some(()));
+}
