@@ -4,6 +4,7 @@ import { decodeFunctionData, formatTransactionRequest, isAddressEqual, zeroAddre
 import { parseAccount } from "viem/utils";
 import { RevertedError } from "./errors.mjs";
 import { read, replyOf } from "./gateway.mjs";
+import { isOpenProxy } from "./proxies.mjs";
 import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
 
 /** @import { Abi, AccessList, Account, Address, Client, Hex, SignedAuthorizationList } from "viem" */
@@ -41,8 +42,7 @@ export async function declareChains(client, { account, chainIds, declareBy, gas,
   if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of this action`);
   if (!to && !data) throw new TypeError("a call needs `to`, or `data` to create a contract");
   const { chain, signer } = signerOf(client, account);
-  declareBy ??= signer.type === "local" || !to ? "accessList" : "run";
-  if (declareBy !== "accessList" && declareBy !== "run") throw new TypeError('declareBy must be "accessList" or "run"');
+  if (declareBy && declareBy !== "accessList" && declareBy !== "run") throw new TypeError('declareBy must be "accessList" or "run"');
   const foreign = chainIds?.find((id) => BigInt(id) / 100n !== BigInt(chain.id) / 100n);
   if (foreign !== undefined) throw new RangeError(`${foreign} is not a chain id of this network, as ${chain.id} is`);
 
@@ -56,6 +56,9 @@ export async function declareChains(client, { account, chainIds, declareBy, gas,
   // A call that reverts has a list too. Its estimate then gives the reason.
   chainIds ??= chainsIn((await simulate("eth_createAccessList", call)).accessList);
   const others = chainIds.filter((id) => Number(id) !== chain.id);
+  // A proxy stops after its sweep only if the transaction itself calls it.
+  const isSweep = async (/** @type {Address} */ target) => others.length > 0 && !value && (data ?? "0x") === "0x" && isOpenProxy(client, target, signal);
+  declareBy ??= signer.type === "local" || !to || (await isSweep(to)) ? "accessList" : "run";
   const changes = () => (declareBy === "run" ? asRun(call, chain.id, others) : { accessList: declaration(others) });
   const declared = others.length > 0 ? { ...call, ...changes() } : call;
   return { ...declared, gas: gas ?? BigInt(await simulate("eth_estimateGas", declared)) };

@@ -7,3 +7,4 @@ export * from "./send.mjs";
 export * from "./system.mjs";
 export { declareChains } from "./declare.mjs";
 export { resend } from "./deliver.mjs";
+export { throughProxy } from "./proxies.mjs";

@@ -1,16 +1,22 @@
 // Sends with a key that the application holds.
 
-import { bytesToBigInt, bytesToHex, keccak256 } from "viem";
+import { bytesToBigInt, bytesToHex, keccak256, toHex } from "viem";
 import { declareChains } from "./declare.mjs";
 import { deliver } from "./deliver.mjs";
+import { RefusedError } from "./errors.mjs";
 import { read } from "./gateway.mjs";
+import { claimExecuted, idOf, noteRefused } from "./refused.mjs";
 import { defaultSignal, unlessAborted } from "./waits.mjs";
 
-/** @import { Client, LocalAccount, TransactionSerializable } from "viem" */
+/** @import { Address, Client, Hex, LocalAccount, TransactionSerializable } from "viem" */
 /** @import { DeclaredCall } from "./declare.mjs" */
 /** @import { SendParameters } from "./send.mjs" */
 
 const ACCESS_LIST_ADDRESS_GAS = 2400n;
+const ACCESS_LIST_KEY_GAS = 1900n;
+const EXPIRY_ADDRESS = "0x000000000000000000000000000000000000f109";
+/** Under this fee, tips are too few to tell transactions apart. */
+const LOW_FEE = 2n ** 20n;
 
 /** By chain and signer: settles when all their sends so far have ended. @type {Map<string, Promise<unknown>>} */
 const queues = new Map();
@@ -20,31 +26,51 @@ const queues = new Map();
  * @param {Client} client @param {number} chainId @param {LocalAccount} signer @param {SendParameters} parameters
  */
 export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expiresAtMs, onSigned, signal = defaultSignal(), ...call }) {
+  const sender = `${chainId} ${signer.address.toLowerCase()}`;
+  // A caller that numbers or stores its transactions retries with the same nonce by itself.
+  const id = nonce === undefined && !onSigned ? idOf(sender, call) : undefined;
   async function signAndDeliver() {
     const [declared, next, fee] = await Promise.all([
       declareChains(client, { ...call, signal }),
       nonce ?? read(client, "eth_getTransactionCount", [signer.address, "pending"], signal).then(Number),
-      maxFeePerGas ?? read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price)),
+      maxFeePerGas ?? read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n)),
     ]);
-    const transaction = { ...unique(declared, fee), chainId, nonce: next, maxFeePerGas: fee };
+    const earlier = id && (await claimExecuted(client, id, next, signal));
+    if (earlier) return earlier;
+    const expiring = expiresAtMs === undefined ? declared : listing(declared, EXPIRY_ADDRESS, [toHex(expiresAtMs, { size: 32 })]);
+    const transaction = { ...unique(expiring, fee), chainId, nonce: next, maxFeePerGas: fee };
     const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ (transaction));
     await onSigned?.({ raw, hash: keccak256(raw) });
-    return { raw, receipt: await deliver(client, { raw, expiresAtMs, signal }, { isInDoubt: false }) };
+    try {
+      return { raw, receipt: await deliver(client, { raw, expiresAtMs, signal }, { isInDoubt: false }) };
+    } catch (error) {
+      if (id && error instanceof RefusedError) noteRefused({ id, nonce: next, raw });
+      throw error;
+    }
   }
-  return nonce === undefined ? inTurn(`${chainId} ${signer.address.toLowerCase()}`, signal, signAndDeliver) : signAndDeliver();
+  return nonce === undefined ? inTurn(sender, signal, signAndDeliver) : signAndDeliver();
 }
+
+const randomBytes = () => crypto.getRandomValues(new Uint8Array(20));
+/** @param {bigint} most */
+const upTo = (most) => bytesToBigInt(randomBytes()) % (most + 1n);
 
 /**
  * Two equal payments that get one nonce would be the same bytes, and each would take the one receipt for its own.
- * So they differ in something free: the tip, which is never charged, or where gas is free a listed address.
+ * So they differ in what is never charged, the tip and the default cap, and at low fees in a listed address too.
  * @param {DeclaredCall} call @param {bigint} maxFeePerGas
  */
-function unique(call, maxFeePerGas) {
-  const random = crypto.getRandomValues(new Uint8Array(20));
-  if (maxFeePerGas > 0n) return { ...call, maxPriorityFeePerGas: bytesToBigInt(random) % (maxFeePerGas + 1n) };
-  const accessList = [...(call.accessList ?? []), { address: bytesToHex(random), storageKeys: [] }];
-  return { ...call, accessList, gas: call.gas + ACCESS_LIST_ADDRESS_GAS };
-}
+const unique = (call, maxFeePerGas) => ({
+  ...(maxFeePerGas < LOW_FEE ? listing(call, bytesToHex(randomBytes()), []) : call),
+  maxPriorityFeePerGas: upTo(maxFeePerGas),
+});
+
+/** The call with one more item in its access list. @param {DeclaredCall} call @param {Address} address @param {Hex[]} storageKeys */
+const listing = (call, address, storageKeys) => ({
+  ...call,
+  accessList: [...(call.accessList ?? []), { address, storageKeys }],
+  gas: call.gas + ACCESS_LIST_ADDRESS_GAS + ACCESS_LIST_KEY_GAS * BigInt(storageKeys.length),
+});
 
 /** @template T @param {string} key @param {AbortSignal} signal @param {() => Promise<T>} work */
 function inTurn(key, signal, work) {

@@ -161,6 +161,25 @@ test("equal payments with one nonce are different transactions, even if gas is f
   }
 });
 
+test("equal payments differ at a fee of one wei too", async () => {
+  const { client } = gateway({ [SEND]: [executed], eth_gasPrice: [result("0x1")] });
+  const receipts = await Promise.all(Array.from({ length: 8 }, () => send(client, payment)));
+  assert.equal(new Set(receipts.map(({ transactionHash }) => transactionHash)).size, 8);
+});
+
+test("a retry pays nothing more if a proxy's hidden copy of the refused send has executed", async () => {
+  for (const hasExecuted of [true, false]) {
+    const { client, asked } = gateway({
+      [SEND]: [overloaded(1), error(-32000, "expired", { reason: "expired" }), executed],
+      eth_getTransactionCount: ["0x7", "0x8", "0x9"].map(result),
+      eth_getTransactionReceipt: [([transactionHash]) => ({ result: hasExecuted ? { transactionHash, status: "0x1" } : null })],
+    });
+    await assert.rejects(send(client, payment), { name: "RefusedError" });
+    const isFirst = async (call) => (await send(client, call)).transactionHash === keccak256(asked(SEND)[0][0]);
+    assert.deepEqual([await isFirst({ ...payment, value: 2n }), await isFirst(payment), await isFirst(payment)], [false, hasExecuted, false]);
+  }
+});
+
 test("a revert that a reorg turns into a success is not thrown", async () => {
   const { client, asked } = gateway({
     [SEND]: [reverted],

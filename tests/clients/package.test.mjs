@@ -118,6 +118,38 @@ test("a wallet's call keeps its sender and value, and is wrapped only if it cros
   assert.deepEqual([await balance(1, payee), await balance(3, payee)], [4, 9]);
 });
 
+test("a wallet sweeps a proxy as a key does, and `throughProxy` pays one that nobody has opened", async () => {
+  const [{ address, client: signer }, client] = [await newUser(1), await newClient()];
+  const [payee, counter] = [newAddress(), await newCounter(2)];
+  await sdk.send(client, await sdk.throughProxy(client, { chainId: chainId(2), to: payee, value: 5n }));
+  assert.equal(await balance(2, payee), 5);
+
+  const system = { address: SYSTEM, abi: sdk.systemAbi, args: [BigInt(chainId(2)), counter] };
+  const proxy = await signer.readContract({ ...system, functionName: "proxyOf" });
+  await sdk.send(client, { to: proxy, value: 7n });
+  await sdk.write(client, { ...system, functionName: "open" });
+  /** @param {{ method: string, params: any[] }} call */
+  async function request({ method, params }) {
+    if (method === "eth_chainId") return toHex(chainId(1));
+    const [{ to, data, gas, accessList }] = params;
+    return signer.sendTransaction({ to, data, accessList, gas: BigInt(gas) });
+  }
+  await sdk.send(viem.createClient({ account: address, chain: network.chain(1), transport: viem.custom({ request }) }), { to: proxy });
+  assert.equal(await balance(2, counter), 7);
+});
+
+test("nobody can run an expired send with its bytes", async () => {
+  const [client, to] = [await newClient(), newAddress()];
+  let bytes = "";
+  const onSigned = (/** @type {{ raw: string }} */ { raw }) => (bytes = raw);
+  await assert.rejects(sdk.send(client, { to, value: 1n, expiresAtMs: Date.now() - 1, onSigned }), { reason: "expired" });
+  for (const [method, ...more] of [["eth_sendRawTransaction"], ["eth_sendRawTransactionSync", null, { expiresAtMs: 2 * Date.now() }]]) {
+    assert.equal((await ask(httpUrl(1), `${method}`, bytes, ...more)).error?.data?.reason, "expired");
+  }
+  await sdk.send(client, { to, value: 2n, expiresAtMs: Date.now() + 600_000 });
+  assert.equal(await balance(1, to), 2);
+});
+
 test("a key declares by access list, and errors from another chain are decoded", async () => {
   const [client, { addFar }] = [await newClient(), await newCounters()];
   const { to, transactionHash: hash } = await sdk.write(client, addFar(1n));

@@ -9,6 +9,7 @@
 
 mod confirm;
 mod drain;
+mod expiry;
 mod forward;
 mod history;
 mod label;
@@ -151,6 +152,7 @@ impl Sender {
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     pub fn send(self: &Arc<Self>, transaction: Transaction, terms: Terms) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
+        let expires_at_ms = expiry::signed_expiries(&transaction).chain(terms.expires_at_ms).min();
         let mut pending = self.pending();
         let was_known = pending.may_have_executed(&hash);
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
@@ -162,7 +164,7 @@ impl Sender {
             return Err(refusal.into());
         }
         let outcome = pending.admit(transaction, &marks, Instant::now()).map_err(RpcError::overloaded)?;
-        terms.expires_at_ms.into_iter().for_each(|at| pending.set_expiry(&hash, at));
+        expires_at_ms.into_iter().for_each(|at| pending.set_expiry(&hash, at));
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
