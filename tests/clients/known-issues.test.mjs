@@ -10,7 +10,7 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
 const { GATEWAY, ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
-const { paused, skip, urlAt, within } = await import("./tools/operator.mjs");
+const { paused, reorg, skip, urlAt, within } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
 /** The command's error, if it fails. @param {string[]} args @returns {Promise<string>} */
@@ -25,6 +25,22 @@ if (!skip) {
     await ask(urlAt(0, 1), "eth_getFilterChanges", filter);
     const { result } = await ask(urlAt(0, 1), "eth_getFilterChanges", filter);
     assert.ok(result?.includes(blockHash) ?? true, "N18: it goes on without it");
+  });
+
+  known("U9", "a new filter removes the revoked logs that an old one gave", async () => {
+    const { sign } = await newUser(1);
+    // It makes one empty log.
+    const { blockNumber, contractAddress: address } = await rpc(1, "eth_sendRawTransactionSync", await sign(0, { to: undefined, data: "0x5f5fa0" }));
+    /** @returns {Promise<{ removed: boolean }[]>} */
+    const pollNew = async () => rpc(1, "eth_getFilterChanges", await rpc(1, "eth_newFilter", { address, fromBlock: blockNumber }));
+    await eventually(async () => (await pollNew()).length > 0);
+    await reorg(4);
+    assert.ok((await pollNew()).some(({ removed }) => removed), "U9: the old log stands");
+  });
+
+  known("U25", "a client has a quota by default", async () => {
+    const body = JSON.stringify(Array(10_000).fill({ id: 0, method: "eth_gasPrice" }));
+    assert.ok((await (await fetch(urlAt(0, 1), { method: "POST", body })).text()).includes("quota"), "U25: it has none");
   });
 
   known("N176", "a pending nonce counts a contract that another sender's waiting call makes the account create", async () => {

@@ -120,3 +120,17 @@ test("a `run` that leaves its signer one and a half fees has an estimate", async
   assert.equal((await rpc(1, "eth_sendRawTransactionSync", await sign(0, { to: SYSTEM, data, gas, maxFeePerGas: 2n * price }))).status, "0x1");
   assert.equal(error, undefined);
 });
+
+test("a block's calls share its gas limit", async () => {
+  /** @param {number} count @param {object} fields @param {boolean} validation */
+  const simulate = (count, fields, validation) => {
+    const block = { blockOverrides: { gasLimit: toHex(50_000) }, calls: Array(count).fill({ from, to: from, maxFeePerGas: toHex(10 ** 9), ...fields }) };
+    return ask(httpUrl(1), "eth_simulateV1", { blockStateCalls: [block, block], validation });
+  };
+  for (const validation of [true, false]) {
+    for (const [fields, code] of /** @type {const} */ ([[{}, -38013], [{ gas: toHex(21_000) }, -38015]])) {
+      assert.equal(Number((await simulate(2, fields, validation)).result[1].gasUsed), 42_000);
+      assert.equal((await simulate(3, fields, validation)).error?.code, code);
+    }
+  }
+});

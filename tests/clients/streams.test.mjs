@@ -39,9 +39,12 @@ test("polls that overfill a batch leave the rest of their logs for the next", { 
   const emitted = await emit(...Array(3).fill(10_000));
   for (const gateway of GATEWAYS) {
     const seen = filters[gateway].map(() => /** @type {string[][]} */ ([]));
-    for (let round = 0; round < 4; round++) {
+    for (let hasMore = true; hasMore; ) {
       const polls = filters[gateway].map((filter, id) => call("eth_getFilterChanges", [filter], id));
-      for (const { id, result = [] } of await (await post(urlAt(gateway, 1), polls)).json()) seen[id].push(result.map(place));
+      const text = await (await post(urlAt(gateway, 1), polls)).text();
+      assert.ok(text.length < 10 << 20, `viem would discard ${text.length} bytes`);
+      for (const { id, result } of JSON.parse(text)) seen[id].push(result.map(place));
+      hasMore = text.includes("logIndex");
     }
     assert.deepEqual(seen.map((polls) => polls.flat().join() === emitted.join()), Array(10).fill(true), `gateway ${gateway}`);
   }

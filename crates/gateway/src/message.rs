@@ -32,6 +32,9 @@ pub struct Call<'a> {
     /// The chain of the client's URL. It counts only in a call that another gateway has passed on.
     #[serde(default, rename = "flotillaChain")]
     pub chain: Option<Chain>,
+    /// The bytes that the earlier polls of its batch gave.
+    #[serde(skip)]
+    pub polled: usize,
 }
 
 #[derive(Deserialize)]

@@ -19,6 +19,9 @@ export const urlAt = (gateway, chain) =>
 export const reorg = (depth, ...competing) =>
   promisify(execFile)(binary, ["reorg", "--dir", dir, "--depth", `${depth}`, ...competing.flatMap((raw) => ["--first", raw])]);
 
+/** @param {number} wei */
+export const setFee = (wei) => promisify(execFile)(binary, ["params", "set", "--dir", dir, `base_fee=${wei}`]);
+
 /** The processes that `restart` began, by their nodes' names. @type {Map<string, number | undefined>} */
 const restarted = new Map();
 

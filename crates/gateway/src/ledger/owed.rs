@@ -19,6 +19,8 @@ pub struct Mention {
     pub home: Chain,
     /// The chains that have an entry for it. Empty if it is listed as dropped.
     pub chains: ChainSet,
+    /// Those on which it had a receipt.
+    pub listed_on: ChainSet,
     /// How many revoked receipts it stands for, now that its frame is abandoned.
     pub receipts: u16,
 }
@@ -47,7 +49,7 @@ pub(super) struct Owed {
 
 impl Mention {
     pub(super) fn dropped(frame: FrameHash, home: Chain) -> Self {
-        Self { frame, place: 0, home, chains: ChainSet::EMPTY, receipts: 1 }
+        Self { frame, place: 0, home, chains: ChainSet::EMPTY, listed_on: ChainSet::EMPTY, receipts: 1 }
     }
 }
 
@@ -79,6 +81,9 @@ impl Inherited {
                 let first = Mention { place: entry.rank, ..Mention::dropped(frame, entry.context.home) };
                 let mention = entries.entry(entry.context.hash).or_insert(first);
                 mention.chains.insert(part.chain);
+                if entry.totals.listed > 0 {
+                    mention.listed_on.insert(part.chain);
+                }
                 mention.receipts = mention.receipts.saturating_add(entry.revisions.unwrap_or(0));
             }
         }

@@ -108,6 +108,6 @@ impl Ledger {
     /// Where each abandoned execution of a transaction had receipts, newest first.
     fn revoked_on(&self, hash: &TxHash) -> impl Iterator<Item = ChainSet> {
         let held = self.abandoned.iter().rev().filter_map(|gone| Some(gone.held.place(hash)?.listed_on()));
-        held.chain(self.inherited.mentions(hash).map(|mention| mention.chains))
+        held.chain(self.inherited.mentions(hash).map(|mention| mention.listed_on))
     }
 }

@@ -73,13 +73,15 @@ impl HeldSlot {
     /// What the slot says of a transaction, given that it has been abandoned.
     pub(super) fn mentions(&self, hash: &TxHash) -> impl Iterator<Item = Mention> {
         let hash_of = |frame: u32| self.frames[frame as usize];
-        let entry = self.place(hash).map(|Place { frame, rank, home, chains, revisions, .. }| Mention {
-            frame: hash_of(frame),
-            place: rank,
-            home,
-            chains,
-            receipts: revisions.saturating_add(1),
-        });
+        let entry =
+            self.place(hash).map(|place @ Place { frame, rank, home, chains, revisions, .. }| Mention {
+                frame: hash_of(frame),
+                place: rank,
+                home,
+                chains,
+                listed_on: place.listed_on(),
+                receipts: revisions.saturating_add(1),
+            });
         let listings = self.dropped.get(hash).into_iter().flatten();
         listings.map(move |&(frame, home)| Mention::dropped(hash_of(frame), home)).chain(entry)
     }

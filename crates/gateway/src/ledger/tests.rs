@@ -122,15 +122,31 @@ fn a_count_moves_to_a_frame_that_is_ahead_of_the_cursor() {
     assert_eq!(losses(&story), [1, 2, 1]);
 }
 
-#[test]
-fn a_ledger_that_begins_during_a_redo_knows_what_was_revoked() {
-    let (mut earlier, mut story, hash) = (Story::new(0), Story::new(0), transaction(0).hash);
-    let abandoned = earlier.execute(vec![Included { revisions: 1, ..crossing(0, true) }]);
+/// A ledger that begins during the redo of this transaction.
+fn inheriting(revoked: Included) -> Story {
+    let (mut earlier, mut story) = (Story::new(0), Story::new(0));
+    let abandoned = earlier.execute(vec![revoked]);
     earlier.reorg(0);
     let RedoSource::Abandoned { frame, .. } = earlier.redo.sources[0] else { unreachable!() };
     let mut inherited = Inherited::default();
     inherited.add(frame, &Vec::from_iter(abandoned.into_iter().map(|part| part.outline)));
     story.ledger.inherit(inherited, earlier.redo, 0);
+    story
+}
+
+#[test]
+fn an_inherited_revert_has_no_far_receipt_to_lose() {
+    for (had_succeeded, loss) in [(false, None), (true, Some((ChainSet::only(FAR), false)))] {
+        let mut story = inheriting(crossing(0, had_succeeded));
+        story.redo_cursor = 1;
+        story.execute(vec![Included { revisions: 1, ..crossing(0, false) }]);
+        assert_eq!(last_word(&story), (false, loss));
+    }
+}
+
+#[test]
+fn a_ledger_that_begins_during_a_redo_knows_what_was_revoked() {
+    let (mut story, hash) = (inheriting(Included { revisions: 1, ..crossing(0, true) }), transaction(0).hash);
 
     let revoked = Losses { receipts: 2, home: Some(HOME), revoked_on: ChainSet::first(2) };
     assert_eq!(story.ledger.losses(&hash), revoked);

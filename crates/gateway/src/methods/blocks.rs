@@ -202,7 +202,7 @@ impl Api {
         // Clients take the last one for what a new transaction must offer.
         base_fees.push(U64::from(match self.mirror.header(newest + 1).await? {
             Some(next) if next.stage != Stage::Open => network.settings_in(&next.record.env).base_fee,
-            _ => self.mirror.gas_price()?,
+            _ => self.mirror.gas_price().await?,
         }));
         let render = move || {
             let rewards = vec![U64::ZERO; percentiles.len()];

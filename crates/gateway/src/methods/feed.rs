@@ -46,6 +46,8 @@ pub struct Changes {
     pub is_complete: bool,
     /// The cursor was on the current branch at some time during the poll.
     pub is_on_branch: bool,
+    /// What the reply holds beside them.
+    taken: usize,
     bytes: usize,
 }
 
@@ -171,12 +173,12 @@ impl Feed {
         Ok(Some(items))
     }
 
-    /// Gives what fits one reply, up to the slot `last`. An error moves nothing.
+    /// Gives what fits one reply beside the bytes that are `taken`, up to the slot `last`. An error moves nothing.
     ///
     /// It ends between slots, unless one alone overfills the reply. A stock client that has lost its filter goes on
     /// from the block after its last log, so it would skip the rest of one that it had in part.
-    pub async fn poll(&mut self, api: &Api, last: Slot) -> Result<Changes, RpcError> {
-        let (mut changes, start) = (Changes::default(), self.cursor);
+    pub async fn poll(&mut self, api: &Api, last: Slot, taken: usize) -> Result<Changes, RpcError> {
+        let (mut changes, start) = (Changes { taken, ..Changes::default() }, self.cursor);
         match self.add_changes(api, last, &mut changes).await {
             Err(error) if self.cursor == start => Err(error),
             _ => Ok(changes),
@@ -211,8 +213,8 @@ impl Feed {
         let (mut ahead, mut taken, mut items) = (self.clone(), self.cursor, Vec::new());
         while let Some(page) = ahead.page(api, step).await? {
             changes.bytes += page.json_bytes();
-            if changes.bytes > limits::POLL_REPLY_BYTES {
-                if !changes.slots.is_empty() {
+            if changes.taken + changes.bytes > limits::POLL_REPLY_BYTES {
+                if !changes.slots.is_empty() || changes.taken > limits::POLL_REPLY_BYTES / 2 {
                     return Ok(false);
                 } else if !items.is_empty() {
                     break;

@@ -11,8 +11,13 @@ use alloy_consensus::{SignableTransaction, TxEnvelope, TxType};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
 use alloy_rpc_types_eth::{TransactionInput, TransactionRequest};
-use flotilla_protocol::{Chain, MAX_TX_BYTES, Refusal};
+use flotilla_protocol::{Chain, MAX_TX_BYTES, Refusal, TX_GAS_CAP};
 use serde_json::json;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Where there are fewer tips than this to choose from, the gas limit varies too.
+const FEW_TIPS: u128 = 1 << 16;
+const GAS_LIMITS: u128 = 1 << 10;
 
 impl Client {
     /// It makes the reads that a wallet would, so it counts this gateway's pending sends.
@@ -26,7 +31,9 @@ impl Client {
         let (mut request, _charge) = self.request_in(params)?;
         super::calls::validate(&request, chain.id(self.api.chain_ids()))?;
         let kind = type_of(&request)?;
-        fill_defaults(&mut request, kind, self.api.mirror.gas_price()?.into())?;
+        let may_vary = request.gas_price.or(request.max_priority_fee_per_gas).is_none();
+        let may_vary_gas = request.gas.is_none() && request.max_fee_per_gas.is_none();
+        fill_defaults(&mut request, kind, self.api.mirror.gas_price().await?.into())?;
         request.chain_id = Some(chain.id(self.api.chain_ids()));
         if request.gas.is_none() {
             let call = Json::of(&[&request]).to_string();
@@ -36,6 +43,9 @@ impl Client {
             let from = request.from.unwrap_or_default();
             let account = format!(r#"["{from}","pending"]"#);
             request.nonce = Some(quantity_in(&self.next_nonce(chain, from, Some(&account), polling).await?)?);
+            if may_vary {
+                vary(&mut request, self.api.fills.fetch_add(1, Relaxed).into(), may_vary_gas);
+            }
         }
         let unsigned = request.clone().build_typed_tx().or(Err(Refusal::UnsupportedType))?;
         let blank = Signature::new(U256::ZERO, U256::ZERO, false);
@@ -52,6 +62,16 @@ impl Client {
         charge.try_grow(params.map_or(0, parsed_bytes))?;
         let params = Params::parse(params)?;
         Ok((params.at_most(1).and(params.required(0))?, charge))
+    }
+}
+
+/// Equal calls that get one nonce would be the same bytes, and each would take the one receipt for its own. So they
+/// differ in what is never charged.
+fn vary(request: &mut TransactionRequest, serial: u128, may_vary_gas: bool) {
+    let tips = request.max_fee_per_gas.map_or(1, |cap| cap.saturating_add(1));
+    request.max_priority_fee_per_gas = request.max_fee_per_gas.map(|_| serial % tips);
+    if may_vary_gas && tips < FEW_TIPS {
+        request.gas = request.gas.map(|gas| TX_GAS_CAP.min(gas + (serial / tips % GAS_LIMITS) as u64));
     }
 }
 

@@ -115,7 +115,7 @@ impl Api {
         let mut cursor = filter.cursor.lock().await;
         let mut feed =
             Feed { watch: filter.watch.clone(), chains: ChainSet::only(filter.chain), cursor: *cursor };
-        let changes = feed.poll(self, Slot::MAX).await?;
+        let changes = feed.poll(self, Slot::MAX, params.or_default(1)?).await?;
         *cursor = feed.cursor;
         Ok(Json::array(changes.into_items()))
     }

@@ -58,7 +58,7 @@ impl Api {
         let watch = Watch::Logs(LogQuery::extended(filter.select(token.first..))?, Reach::Sealed);
         let (logs, has_more) = loop {
             let mut feed = Feed { watch: watch.clone(), chains, cursor: token.cursor };
-            match feed.poll(self, heights.slot_of(to)).await {
+            match feed.poll(self, heights.slot_of(to), 0).await {
                 Err(RpcError::BranchLost) => match self.leave_branch(&mut token).await? {
                     Some(removals) if removals.is_empty() && token.cursor != feed.cursor => {}
                     removals => break (removals, true),

@@ -54,7 +54,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc, LazyLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -78,6 +78,8 @@ pub struct Api {
     reads: Arc<turns::Shared>,
     reads_total: metrics::Counter,
     overloaded_total: metrics::Counter,
+    /// Numbers filled transactions. It starts at random, so that gateways differ.
+    fills: AtomicU64,
     suspended: calls::suspend::Suspended,
     filters: filters::Filters,
     polls: polls::Polls,
@@ -206,13 +208,18 @@ impl Client {
                 Box::pin(api.send(&self.connection, chain, &params()?, self.spend(Use::Send, || 1).err()))
                     .await
             }
+            // ethers asks these beside each send, and throws their refusal as the send's. They hold no memory to speak of.
+            ("eth_chainId" | "eth_blockNumber", _) => {
+                api.reads_total.increment(1);
+                Box::pin(api.read(chain, method, &params()?)).await
+            }
             _ if method != "eth_unsubscribe"
                 && let Err(refusal) = self.spend(Use::Read, || reads::weight(method, raw_params)) =>
             {
                 Err(refusal.into())
             }
             ("eth_getFilterChanges", _) => {
-                Box::pin(self.poll_filter(chain, raw_params, polling, delivery)).await
+                Box::pin(self.poll_filter(chain, raw_params, call.polled, polling, delivery)).await
             }
             ("eth_subscribe" | "eth_unsubscribe", Some(open)) => match api.upstream() {
                 Some(upstream) if !open.is_about_reorgs(method, &params()?) => {
@@ -285,6 +292,7 @@ impl Api {
             reads: Arc::default(),
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             overloaded_total: errors_total(&RpcError::OVERLOADED),
+            fills: rand::random::<u64>().into(),
             suspended: calls::suspend::Suspended::default(),
             filters: filters::Filters::default(),
             polls: polls::Polls::default(),

@@ -16,7 +16,7 @@ use crate::{
     upstream::{self, Links, SETTLE_POLL},
 };
 use alloy_primitives::U128;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, Rules};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::collections::hash_map::Entry;
@@ -68,11 +68,17 @@ impl Client {
         &self,
         chain: Option<Chain>,
         params: Option<&str>,
+        polled: usize,
         polling: Polling,
         delivery: &mut Option<Delivery>,
     ) -> Reply {
         let asked = Params::parse(params)?;
-        let filter = asked.at_most(1).and(asked.required(0))?;
+        // Between gateways, a second argument says how much of the client's reply is taken.
+        let arity = if matches!(self.origin, Origin::Gateway) { 2 } else { 1 };
+        let filter = asked.at_most(arity).and(asked.required(0))?;
+        let shares_reply = polled > 0 && self.api.upstream().is_none_or(|it| it.understands(Rules::V5));
+        let with_polled = shares_reply.then(|| Json::of(&(filter, polled)).to_string());
+        let params = with_polled.as_deref().or(params);
         // On a socket, nothing shows that a client has given a poll up.
         let (is_on_socket, deadline) = (self.subscriptions.is_some(), Instant::now() + limits::POLL_PATIENCE);
         if is_on_socket

@@ -71,7 +71,8 @@ pub(super) fn arity(method: &str) -> Option<usize> {
         "eth_getBlockReceipts" | "eth_getTransactionByHash" | "eth_getTransactionReceipt" => 1,
         "eth_getRawTransactionByHash" | "debug_getRawTransaction" | "web3_sha3" => 1,
         "eth_getLogs" | "eth_newFilter" | "eth_newPendingTransactionFilter" => 1,
-        "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_uninstallFilter" => 1,
+        "eth_getFilterChanges" => 2,
+        "eth_getFilterLogs" | "eth_uninstallFilter" => 1,
         "flotilla_getSlot" | "flotilla_getTransactionStatus" | "flotilla_getJournal" => 1,
         "eth_blockNumber" | "eth_gasPrice" | "eth_newBlockFilter" | "flotilla_getGenesis" => 0,
         "web3_clientVersion" | "net_version" | "net_listening" | "net_peerCount" | "eth_chainId" => 0,
@@ -83,15 +84,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
 
 /// Whether a gateway that only sends answers it itself. It keeps no state, and serves no transactions.
 fn needs_no_frames(method: &str) -> bool {
-    matches!(
-        method,
-        "flotilla_getStatus"
-            | "eth_blockNumber"
-            | "eth_chainId"
-            | "eth_gasPrice"
-            | "eth_maxPriorityFeePerGas"
-            | "net_version"
-    )
+    matches!(method, "flotilla_getStatus" | "eth_gasPrice" | "eth_maxPriorityFeePerGas" | "net_version")
 }
 
 impl Client {
@@ -287,7 +280,7 @@ impl Client {
 }
 
 impl Api {
-    async fn read(&self, url: Option<Chain>, method: &str, params: &Params<'_>) -> Reply {
+    pub(super) async fn read(&self, url: Option<Chain>, method: &str, params: &Params<'_>) -> Reply {
         let chain = url.ok_or(RpcError::NoChain);
         arity(method).map_or(Ok(()), |count| params.at_most(count))?;
         match method {
@@ -304,11 +297,14 @@ impl Api {
                 .and(self.mirror.source.check_current())
                 .map(|()| Json::of(&false)),
             "eth_mining" => Ok(Json::of(&false)),
-            "eth_coinbase" => Ok(Json::of(&self.mirror.params.coinbase_in(self.mirror.ledger()?.open_env()))),
+            "eth_coinbase" => {
+                self.mirror.catch_up().await?;
+                Ok(Json::of(&self.mirror.params.coinbase_in(self.mirror.ledger()?.open_env())))
+            }
             "eth_accounts" => Ok(Json::array([])),
             "eth_sendTransaction" | "eth_signTransaction" | "eth_sign" => Err(RpcError::NoKeys),
 
-            "eth_gasPrice" | "eth_baseFee" => Ok(Json::quantity(self.mirror.gas_price()?)),
+            "eth_gasPrice" | "eth_baseFee" => Ok(Json::quantity(self.mirror.gas_price().await?)),
             "eth_blobBaseFee" => Ok(Json::quantity(1u8)),
             "eth_feeHistory" => self.fee_history(chain?, params).await,
 

@@ -119,9 +119,11 @@ impl Api {
                 Some(later) => made_up.get(later as usize).map(evm_hash).unwrap_or_default(),
             });
             let (shared, mut ran) = (Arc::new(env.clone()), Vec::new());
+            let mut room = env.gas_limit;
             for call in calls {
                 let one;
-                (one, state) = self.simulate_call(chain, shared.clone(), state, call, options).await?;
+                (one, state) = self.simulate_call(chain, shared.clone(), state, call, room, options).await?;
+                room = room.saturating_sub(one.outcome.executed.gas_used);
                 gas_left = gas_left
                     .checked_sub(one.outcome.gas_spent)
                     .ok_or_else(|| beyond_limit(MOST_GAS, "gas"))?;
@@ -135,17 +137,23 @@ impl Api {
             .await
     }
 
+    /// `room` is the gas that its block has left.
     async fn simulate_call(
         &self,
         url: Chain,
         env: Arc<Env>,
         mut state: State,
         request: TransactionRequest,
+        room: u64,
         Options { validates, traces_transfers }: Options,
     ) -> Result<(Ran, State), RpcError> {
         let home = request.chain_id.map_or(Ok(url), |id| self.chain_with_id(U64::from(id)))?;
         let claimed = request.nonce;
+        if request.gas > Some(room) {
+            return Err(RpcError::Simulation(-38015, format!("block gas limit reached: {room} gas is left")));
+        }
         let mut call = unsigned(home, request, &env)?;
+        call.gas = call.gas.min(room);
         let nonce = state.account(home, call.from).await?.nonce;
         if validates {
             call.access_list.get_or_insert_default();

@@ -265,9 +265,10 @@ impl Mirror {
     }
 
     /// Enough for a new transaction in the open slot, and in the next that has the operator's newest settings.
-    pub fn gas_price(&self) -> Result<u64, RpcError> {
+    pub async fn gas_price(&self) -> Result<u64, RpcError> {
+        self.catch_up().await?;
         let open = self.params.settings_in(self.ledger()?.open_env()).base_fee;
-        Ok(open.max(self.params.settings(self.head.read().settings).base_fee))
+        Ok(self.head.read().settings.map_or(open, |newest| open.max(newest.base_fee)))
     }
 
     /// Waits while `slot` is the open one.

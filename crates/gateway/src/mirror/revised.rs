@@ -8,24 +8,26 @@ use crate::{
     limits,
 };
 use alloy_primitives::{TxHash, map::B256Map};
+use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// One request waits for each transaction. Any more are answered from the ledger, as if none did.
+type Awaited = Shared<oneshot::Receiver<Placed>>;
+
+/// All requests for one transaction share a place.
 #[derive(Default)]
-pub struct Revised(Mutex<B256Map<oneshot::Sender<Placed>>>);
+pub struct Revised(Mutex<B256Map<(oneshot::Sender<Placed>, Awaited)>>);
 
 impl Revised {
     /// Gives the transaction's next entry at home, and fails if the redo drops it. `None` if there is no room.
-    pub fn watch(&self, hash: TxHash) -> Option<oneshot::Receiver<Placed>> {
+    pub fn watch(&self, hash: TxHash) -> Option<Awaited> {
         let mut watched = self.0.lock();
-        let has_room =
-            watched.get(&hash).map_or(watched.len() < limits::AWAITED_REDOS, oneshot::Sender::is_closed);
-        has_room.then(|| {
+        let open = || {
             let (waiter, entry) = oneshot::channel();
-            watched.insert(hash, waiter);
-            entry
-        })
+            (waiter, entry.shared())
+        };
+        let has_room = watched.len() < limits::AWAITED_REDOS || watched.contains_key(&hash);
+        has_room.then(|| watched.entry(hash).or_insert_with(open).1.clone())
     }
 
     /// Follows a frame that the ledger has.
@@ -44,7 +46,7 @@ impl Revised {
         };
         metrics::counter!("flotilla_gateway_awaited_redos_total").increment(waiters.len() as u64);
         for entry in PlacedPart::receipts(parts, |hash| waiters.contains_key(hash)) {
-            if let Some(waiter) = waiters.remove(&entry.hash()) {
+            if let Some((waiter, _)) = waiters.remove(&entry.hash()) {
                 _ = waiter.send(entry);
             }
         }
@@ -61,15 +63,13 @@ mod tests {
     use super::*;
     use crate::fixtures::{Story, crossing};
     use flotilla_protocol::Batch;
-    use oneshot::error::TryRecvError;
 
     #[test]
-    fn a_waiter_gets_its_own_entry_at_home_or_learns_that_there_is_none() {
+    fn each_waiter_gets_its_own_entry_at_home_or_learns_that_there_is_none() {
         let (mut story, revised) = (Story::new(0), Revised::default());
         let [redone, dropped, later, unasked] = [0, 1, 2, 3].map(|nonce| crossing(nonce, true));
-        let [mut first, mut second, mut third] =
-            [&redone, &dropped, &later].map(|one| revised.watch(one.transaction.hash).unwrap());
-        assert!(revised.watch(later.transaction.hash).is_none(), "one is waiting already");
+        let [first, copy, second, third] =
+            [&redone, &redone, &dropped, &later].map(|one| revised.watch(one.transaction.hash).unwrap());
 
         let (hash, dropped) =
             (redone.transaction.hash, vec![(dropped.transaction.home, dropped.transaction.hash)]);
@@ -78,14 +78,15 @@ mod tests {
             dropped,
             ..Batch::default()
         }));
-        let entry = first.try_recv().unwrap();
-        assert_eq!((entry.hash(), entry.is_home(), entry.place().index), (hash, true, 1));
-        assert_eq!(second.try_recv().err(), Some(TryRecvError::Closed));
-        assert_eq!(third.try_recv().err(), Some(TryRecvError::Empty));
+        for waiter in [first, copy] {
+            let entry = waiter.now_or_never().unwrap().unwrap();
+            assert_eq!((entry.hash(), entry.is_home(), entry.place().index), (hash, true, 1));
+        }
+        assert!(second.now_or_never().unwrap().is_err());
+        assert!(third.now_or_never().is_none());
 
-        drop(third);
-        let mut again = revised.watch(later.transaction.hash).expect("the first has given up");
+        let again = revised.watch(later.transaction.hash).unwrap();
         revised.clear();
-        assert_eq!(again.try_recv().err(), Some(TryRecvError::Closed));
+        assert!(again.now_or_never().unwrap().is_err());
     }
 }

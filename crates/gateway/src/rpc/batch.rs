@@ -43,9 +43,9 @@ impl Class {
     }
 }
 
-pub async fn answer(
+pub async fn answer<'a>(
     client: &Client,
-    calls: Vec<&str>,
+    calls: Vec<&'a str>,
     polling: Polling,
 ) -> Option<(Json, Kind, Vec<Delivery>)> {
     let mut charge = client.connection.charge(0);
@@ -53,12 +53,13 @@ pub async fn answer(
         return refuse(calls).map(|replies| (replies, Kind::Error, Vec::new()));
     }
     let mut replies = vec![None; calls.len()];
-    let (is_full, polls) = ([(); 2].map(|()| CancellationToken::new()), Mutex::new(()));
+    let (is_full, polls) = ([(); 2].map(|()| CancellationToken::new()), Mutex::new(0));
     let room_of = |class| usize::from(class == Class::SyncSend);
-    let run = async |index, call| {
+    let run = async |index, mut call: Call<'a>| {
         let (class, mut delivery) = (Class::of(&call), None);
         let is_full = &is_full[room_of(class)];
         let turn = if class == Class::Poll { Some(polls.lock().await) } else { None };
+        call.polled = turn.as_deref().copied().unwrap_or(0);
         let result = match class {
             Class::Poll if is_full.is_cancelled() => None,
             Class::Poll | Class::Short => Some(client.call(&call, polling, &mut delivery).await),
@@ -83,7 +84,7 @@ pub async fn answer(
             tokio::task::yield_now().await;
             turn_began = Instant::now();
         }
-        let Some((index, result, call, delivery, _turn)) = running.next().await else { break };
+        let Some((index, result, call, delivery, turn)) = running.next().await else { break };
         kind = if Client::is_send(&call) { Kind::Receipt } else { kind };
         let (Some(id), class) = (call.id, Class::of(&call)) else { continue };
         let (bytes, is_full) = (&mut bytes[room_of(class)], &is_full[room_of(class)]);
@@ -100,6 +101,7 @@ pub async fn answer(
             _ => reply(id, Err(RpcError::Limit("response too large".into()))),
         });
         *bytes += text.len();
+        turn.into_iter().for_each(|mut polled| *polled += text.len());
         charge.resize(charge.bytes() + text.len());
         deliveries.extend(delivery);
         replies[index] = Some(text);

@@ -15,7 +15,7 @@ use crate::{block::Placed, error::RpcError, limits};
 use alloy_primitives::TxHash;
 use flotilla_net::{Network, Node, Peer};
 use flotilla_protocol::{
-    Chain,
+    Chain, Rules,
     cluster::{NodeSpec, Role},
     rpc::Request,
 };
@@ -115,6 +115,10 @@ impl Upstream {
     /// Whether the chosen gateway reached the log and every shard when it was last asked.
     pub fn is_well(&self) -> bool {
         self.is_well.load(Relaxed)
+    }
+
+    pub fn understands(&self, version: Rules) -> bool {
+        self.net.version.has_reached(version)
     }
 
     async fn survey(&self) -> Vec<(Peer, Health)> {

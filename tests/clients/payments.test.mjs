@@ -1,0 +1,106 @@
+// Stock clients with their default settings report as many payments as they make.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { appendFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { JsonRpcProvider, Wallet } from "ethers";
+import { fallback, http } from "viem";
+import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+await useOwnCluster("--chains", "1", "--gateways", "3", "--slot-ms", "500");
+const { ask, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { follow } = await import("./tools/follower.mjs");
+const { paused, restart, setFee, skip, urlAt } = await import("./tools/operator.mjs");
+
+/** @typedef {Awaited<ReturnType<typeof newUser>>} User */
+/** @typedef {(user: User, to: import("viem").Address) => Promise<number>} Payer It gives the successes that it saw. */
+
+const AT_ONCE = 3;
+
+/** @param {() => Promise<unknown>} pay */
+const successes = async (pay) => (await Promise.allSettled(Array.from({ length: AT_ONCE }, pay))).filter(({ status }) => status === "fulfilled").length;
+
+/** @param {() => import("viem").Transport} transport @param {any} [type] @returns {Payer} */
+const withViem = (transport, type) => ({ account }, to) => successes(() => connect(1, account, transport()).sendTransactionSync({ to, value: 1n, type }));
+
+/** @type {Record<string, Payer>} */
+const PAYERS = {
+  viem: withViem(() => http(urlAt(0, 1))),
+  "viem with a legacy type": withViem(() => http(urlAt(0, 1)), "legacy"),
+  "viem with a fallback": withViem(() => fallback([2, 1].map((gateway) => http(urlAt(gateway, 1))))),
+  async ethers({ key }, to) {
+    const provider = new JsonRpcProvider(urlAt(2, 1));
+    return successes(async () => (await new Wallet(key, provider).sendTransaction({ to, value: 1n })).wait()).finally(() => provider.destroy());
+  },
+  async "web3.py"({ key }, to) {
+    const [python, script] = [".venv/bin/python", "web3_payments.py"].map((path) => join(import.meta.dirname, path));
+    return Number((await promisify(execFile)(python, [script, urlAt(1, 1), key, to, `${AT_ONCE}`])).stdout);
+  },
+};
+
+for (const fee of [1_000_000, 1, 0, 3_000_000]) {
+  test(`equal payments at once, at a base fee of ${fee}`, { skip }, async () => {
+    await setFee(fee);
+    await reached("latest", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+    for (const [name, pay] of Object.entries(PAYERS)) {
+      const to = privateKeyToAddress(generatePrivateKey());
+      const [reported, made] = [await pay(await newUser(1), to), Number(await rpc(1, "eth_getBalance", to, "latest"))];
+      assert.ok(made > 0 && reported === made, `${name} reported ${reported} payments, and made ${made}`);
+    }
+  });
+}
+
+test("a follower quotes a fee that was cut, and a gateway that cannot reach the log quotes none", { skip }, async (t) => {
+  await setFee(1_000);
+  const { base } = await follow(t, "fees");
+  await eventually(async () => Number((await ask(`${base}/chain/1`, "eth_gasPrice")).result) === 1_000);
+  const quotes = () => [0, 2].flatMap((gateway) => [
+    ask(urlAt(gateway, 1), "eth_gasPrice"),
+    ask(urlAt(gateway, 1), "eth_fillTransaction", { gas: "0x1", nonce: "0x0" }),
+  ]);
+  assert.deepEqual((await paused("log", () => Promise.all(quotes()))).map(({ error }) => error?.code), Array(4).fill(-32002));
+});
+
+test("ethers broadcasts though its quota of reads is used up", { skip }, async (t) => {
+  appendFileSync(`${process.env.FLOTILLA_DIR}/config.toml`, "\n[quotas]\nreads_per_second = 1\n");
+  for (const gateway of [1, 2]) {
+    t.after(await restart(`gateway-${gateway}`));
+    const [url, { sign }] = [urlAt(gateway, 1), await eventually(() => newUser(1).catch(() => undefined))];
+    const first = await sign(0);
+    await eventually(() => ask(url, "eth_sendRawTransactionSync", first).then(({ result }) => result, () => {}));
+    await ask(url, "flotilla_getGenesis");
+    assert.equal((await ask(url, "eth_gasPrice")).error?.data.reason, "quota");
+    const provider = new JsonRpcProvider(url);
+    t.after(() => provider.destroy());
+    const { hash } = await provider.broadcastTransaction(await sign(1));
+    assert.equal((await rpc(1, "eth_getTransactionReceipt", hash)).status, "0x1");
+  }
+});
+
+if (!skip) {
+  known("N544", "viem counts equal payments rightly though their caller sets the gas and the fees", async () => {
+    const { client, address: to } = await newUser(1);
+    const pay = () => client.sendTransactionSync({ to, nonce: 0, gas: 21_000n, gasPrice: 10n ** 9n });
+    assert.equal(await successes(pay), Number(await rpc(1, "eth_getTransactionCount", to, "latest")), "N544: each took the one receipt");
+  });
+
+  known("U11", "one gateway does not refuse what waits on another", async (t) => {
+    appendFileSync(`${process.env.FLOTILLA_DIR}/config.toml`, "sends_per_second = 1\n");
+    t.after(await restart("gateway-1"));
+    const { sign } = await newUser(1);
+    const [first, early] = [await sign(0), await Promise.all(Array.from({ length: 20 }, (_, nth) => sign(2 + nth)))];
+    await eventually(() => ask(urlAt(1, 1), "eth_sendRawTransactionSync", first).then(({ result }) => result, () => {}));
+    const body = JSON.stringify(early.map((raw, id) => ({ id, method: "eth_sendRawTransactionSync", params: [raw, 500] })));
+    /** @param {number} gateway @returns {Promise<string>} */
+    const offer = async (gateway) => (await fetch(urlAt(gateway, 1), { method: "POST", body })).text();
+    for (let round = 0; round < 10; round++) {
+      await offer(0);
+      assert.doesNotMatch(await offer(1), /quota/, "U11: it was refused");
+    }
+  });
+}
