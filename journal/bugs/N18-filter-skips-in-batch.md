@@ -30,3 +30,6 @@ pass…".
 **What no server can fix.** A reply may be lost after it was written, in a proxy or in the client's own buffers. Take two clients, of which one reads the
 reply and the other drops it. Both send the gateway the same packets, and then the same poll, since a poll names only its filter. One needs the changes
 again and the other must not have them, so any answer is wrong for one. That client has seen its request fail, and the manual tells it to make a new filter.
+
+**A batch's polls share one reply's 10 MB,** since viem discards a larger batch whole. Each is told what the earlier ones took. Ending the filter that does not fit was rejected, because ethers batches and never makes a new one.
+"polls that overfill a batch…" checks the size.

@@ -1,5 +1,9 @@
-# N612: `eth_simulateV1` overfills a block (open)
+# N612: `eth_simulateV1` overfilled a block
 
-**Found by** a model tester of clients. With validation on and a gas limit of 30,000, three transfers made a block of 63,000 gas, twice of twice.
+**Found by** a model tester of clients. With a gas limit of 30,000, three transfers made a block of 63,000 gas.
 
-**Cause,** from reading. Each call is capped by the block's whole limit, not by what is left. There is no fix or test yet.
+**Cause.** Each call was capped by the block's whole limit, not by what is left.
+
+**Fix.** A call gets what is left, or -38015 if it asks for more.
+
+**Test.** "a block's calls share its gas limit".

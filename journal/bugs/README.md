@@ -342,10 +342,20 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N532: under a read quota, one large record stopped a follower](N532-quota-stops-follower.md)
 - [N540: the log cursor skipped and repeated final logs](N540-log-cursor-skips.md)
 - [N541: the package called an aborted send refused](N541-aborted-send-called-refused.md)
+- [N542: a resend of a final payment was refused (fixed in part)](N542-final-payment-refused.md)
+- [N543: a gateway refused what a redo ran](N543-redone-payment-refused.md)
+- [N544: viem reported two successes for one payment (fixed in part)](N544-equal-payments-in-viem.md)
+- [N545: ethers reported -32005 for payments that executed](N545-ethers-told-overloaded.md)
 - [N546: one send over `fallback` asked two wallets](N546-wallet-asked-twice.md)
 - [N547: `UnknownOutcomeError` could lack `raw`](N547-unknown-outcome-without-raw.md)
 - [N548: a damaged or copied follower was ready with wrong answers](N548-follower-store-has-holes.md)
 - [N549: a follower removed logs with no reorg](N549-follower-removes-standing-logs.md)
+- [N555: `pause` succeeded before it held](N555-pause-succeeds-early.md)
+- [N556: a gateway that started during a redo announced false drops](N556-false-drop-on-a-far-chain.md)
+- [N557: only one request waited for a revoked receipt](N557-one-request-waits.md)
+- [N558: an old fee was quoted](N558-old-fee-quoted.md)
+- [N559: an expired send kept its nonce](N559-expired-send-keeps-nonce.md)
+- [N560: a lookup gave `null` just after `already known`](N560-null-after-already-known.md)
 - [N561: the upgrade's gauge reached 0 too early](N561-gauge-misses-recent-index.md)
 - [N570: adding or dropping zones refused every send](N570-editing-zones.md)
 - [N571: moved nodes were ready, and nobody reached them](N571-moved-nodes-unreachable.md)
@@ -364,7 +374,10 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N590: looking for sums took gigabytes](N590-sums-without-a-budget.md)
 - [N600: a follower that was killed at its first start never started again](N600-follower-killed-at-first-start.md)
 - [N610: a stop could leave a gap in the archive](N610-stop-leaves-a-gap.md)
-- [N611: a wallet's sweep reverts or runs code (open)](N611-wallet-sweep.md)
-- [N612: `eth_simulateV1` overfills a block (open)](N612-simulation-overfills-a-block.md)
+- [N611: a wallet's sweep reverted or ran code](N611-wallet-sweep.md)
+- [N612: `eth_simulateV1` overfilled a block](N612-simulation-overfills-a-block.md)
 - [N613: two processes with one voter's key fork final history (open)](N613-two-processes-one-voter.md)
 - [U8: copies of one directory passed as shared](U8-copies-pass-as-shared.md)
+- [U10: the package's equal payments could be the same bytes](U10-equal-payments-in-the-package.md)
+- [U11: one gateway refuses what waits on another (fixed in part)](U11-refused-here-waiting-there.md)
+- [U26: anyone with the bytes could run an expired send (fixed in part)](U26-unsigned-expiry.md)

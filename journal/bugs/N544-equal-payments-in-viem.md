@@ -1,0 +1,11 @@
+# N544: viem reported two successes for one payment (fixed in part)
+
+**Found by** a model tester of the clients. Equal `sendTransactionSync` calls at once reported 40 payments, and made 20.
+
+**Cause.** `eth_fillTransaction` gave both the same fields, so they were the same bytes, and a resend gets the receipt.
+
+**Fix.** A fill that chooses the nonce takes its tip from a counter, under the unchanged fee cap. With a legacy type or a low fee the gas varies too. A fill that is given its nonce stays as it was, so that a retry is still the same bytes. A random tip was rejected: at a fee of 1 wei half would be equal.
+
+**Left.** A caller that sets those fields leaves nothing to vary. Two gateways' counters meet once in a million at the default fee, and once in 1,024 with a legacy type or no fee.
+
+**Test.** `payments.test.mjs`, with viem, ethers and web3.py at four fees.

@@ -1,0 +1,9 @@
+# N559: an expired send kept its nonce
+
+**Found by** model testers of the clients and of their records, behind an early nonce and behind a redo.
+
+**Cause.** The builder looked at an expiry only when the sender had a turn.
+
+**Fix.** The pool keeps its expiries in order, and removes each transaction when it is due, whatever that waits for.
+
+**Test.** `an_expired_transaction_frees_its_nonce_whatever_its_sender_waits_for`.
