@@ -124,7 +124,7 @@ test("a wallet sweeps a proxy as a key does, and `throughProxy` pays one that no
   await sdk.send(client, await sdk.throughProxy(client, { chainId: chainId(2), to: payee, value: 5n }));
   assert.equal(await balance(2, payee), 5);
 
-  const system = { address: SYSTEM, abi: sdk.systemAbi, args: [BigInt(chainId(2)), counter] };
+  const system = { address: sdk.systemAddress, abi: sdk.systemAbi, args: [BigInt(chainId(2)), counter] };
   const proxy = await signer.readContract({ ...system, functionName: "proxyOf" });
   await sdk.send(client, { to: proxy, value: 7n });
   await sdk.write(client, { ...system, functionName: "open" });

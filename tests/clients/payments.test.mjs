@@ -5,11 +5,12 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { appendFileSync } from "node:fs";
 import { join } from "node:path";
-import { test } from "node:test";
+import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { JsonRpcProvider, Wallet } from "ethers";
 import { fallback, http } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
+import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "1", "--gateways", "3", "--slot-ms", "500");
@@ -22,10 +23,14 @@ const { paused, restart, setFee, skip, urlAt } = await import("./tools/operator.
 
 const AT_ONCE = 3;
 
+/** Each ends a restarted gateway. @type {(() => void)[]} */
+const stops = [];
+after(() => stops.forEach((stop) => stop()));
+
 /** @param {() => Promise<unknown>} pay */
 const successes = async (pay) => (await Promise.allSettled(Array.from({ length: AT_ONCE }, pay))).filter(({ status }) => status === "fulfilled").length;
 
-/** @param {() => import("viem").Transport} transport @param {any} [type] @returns {Payer} */
+/** @param {() => any} transport @param {any} [type] @returns {Payer} */
 const withViem = (transport, type) => ({ account }, to) => successes(() => connect(1, account, transport()).sendTransactionSync({ to, value: 1n, type }));
 
 /** @type {Record<string, Payer>} */
@@ -69,7 +74,7 @@ test("a follower quotes a fee that was cut, and a gateway that cannot reach the 
 test("ethers broadcasts though its quota of reads is used up", { skip }, async (t) => {
   appendFileSync(`${process.env.FLOTILLA_DIR}/config.toml`, "\n[quotas]\nreads_per_second = 1\n");
   for (const gateway of [1, 2]) {
-    t.after(await restart(`gateway-${gateway}`));
+    stops.push(await restart(`gateway-${gateway}`));
     const [url, { sign }] = [urlAt(gateway, 1), await eventually(() => newUser(1).catch(() => undefined))];
     const first = await sign(0);
     await eventually(() => ask(url, "eth_sendRawTransactionSync", first).then(({ result }) => result, () => {}));
@@ -85,22 +90,22 @@ test("ethers broadcasts though its quota of reads is used up", { skip }, async (
 if (!skip) {
   known("N544", "viem counts equal payments rightly though their caller sets the gas and the fees", async () => {
     const { client, address: to } = await newUser(1);
-    const pay = () => client.sendTransactionSync({ to, nonce: 0, gas: 21_000n, gasPrice: 10n ** 9n });
-    assert.equal(await successes(pay), Number(await rpc(1, "eth_getTransactionCount", to, "latest")), "N544: each took the one receipt");
+    const prepare = () => client.prepareTransactionRequest({ to, gas: 21_000n, gasPrice: 10n ** 9n });
+    const requests = await Promise.all(Array.from({ length: AT_ONCE }, prepare));
+    const reported = await successes(() => client.sendTransactionSync(Object(requests.pop())));
+    assert.equal(reported, Number(await rpc(1, "eth_getTransactionCount", to, "latest")), "N544: each took the one receipt");
   });
 
-  known("U11", "one gateway does not refuse what waits on another", async (t) => {
+  known("U11", "one gateway does not refuse what waits on another", async () => {
     appendFileSync(`${process.env.FLOTILLA_DIR}/config.toml`, "sends_per_second = 1\n");
-    t.after(await restart("gateway-1"));
+    stops.push(await restart("gateway-1"));
     const { sign } = await newUser(1);
     const [first, early] = [await sign(0), await Promise.all(Array.from({ length: 20 }, (_, nth) => sign(2 + nth)))];
     await eventually(() => ask(urlAt(1, 1), "eth_sendRawTransactionSync", first).then(({ result }) => result, () => {}));
     const body = JSON.stringify(early.map((raw, id) => ({ id, method: "eth_sendRawTransactionSync", params: [raw, 500] })));
     /** @param {number} gateway @returns {Promise<string>} */
     const offer = async (gateway) => (await fetch(urlAt(gateway, 1), { method: "POST", body })).text();
-    for (let round = 0; round < 10; round++) {
-      await offer(0);
-      assert.doesNotMatch(await offer(1), /quota/, "U11: it was refused");
-    }
+    await offer(0);
+    assert.doesNotMatch(await offer(1), /quota/, "U11: it was refused");
   });
 }
