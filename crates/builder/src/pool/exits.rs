@@ -22,6 +22,7 @@ impl Pool {
         let mut transactions = self.unseat(Ticket { number: queue.ticket, sender }).expect("it is seated");
         self.bytes = self.bytes + newcomer.bytes() - transactions[place].bytes();
         let loser = std::mem::replace(&mut transactions[place], newcomer);
+        self.expiries.remove(&loser);
         let (ticket, line) = self.line_up(sender, transactions);
         line.fresh.push_back(ticket);
         loser

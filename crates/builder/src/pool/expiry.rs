@@ -64,10 +64,23 @@ impl Pool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::pending;
+    use crate::testing::{pending, sign_exit};
+    use alloy_primitives::U256;
     use flotilla_engine::LeftOut;
-    use flotilla_protocol::{Overload, Refusal};
+    use flotilla_machine::exit::Form;
+    use flotilla_protocol::{Overload, Params, Refusal};
     use std::time::Duration;
+
+    #[test]
+    fn an_exit_does_not_inherit_the_expiry_of_what_it_replaces() {
+        let (now, mut pool) = (Instant::now(), Pool::default());
+        let mut expiring = pending(1, 0, 0, now);
+        expiring.expires_at_ms = 1;
+        pool.insert(expiring).unwrap();
+        let exit = Pending::new(sign_exit(1, 0, U256::from(1)), 0, now);
+        assert_eq!(pool.contest(exit, Form::of(&Params::default())).expires_at_ms, 1);
+        assert!(pool.evict_expired(now).is_empty());
+    }
 
     #[test]
     fn an_expired_transaction_frees_its_nonce_whatever_its_sender_waits_for() {
