@@ -12,4 +12,4 @@
 
 **Rejected by reasoning.** Always taking every unconfirmed copy is simpler. But after a full stop with one node dead, every node would copy all of that node's frames.
 
-**A wrong turn.** The test first stopped the verifiers, to keep frames unfinal while the voters changed. The simulation's model builder then never acknowledged the change, so that variant was dropped. The rule for unfinal frames has no test of its own.
+**A wrong turn.** The test first stopped the verifiers, to keep frames unfinal while the voters changed. The simulation's model builder then never acknowledged the change, so that variant was dropped. `with_no_verifiers_an_emptied_stand_in_is_ready_only_once_its_unfinal_copies_are_made_up` covers unfinal frames instead, with a holder that dies and nodes that only join.

@@ -21,7 +21,7 @@ async fn copy_config(world: &mut World) {
     nodes.impose_on(Arc::make_mut(&mut world.cluster));
 }
 
-fn lose_disk(world: &mut World, name: &Name) {
+pub fn lose_disk(world: &mut World, name: &Name) {
     world.cut_power(name);
     world.disks[name].lock().files = Default::default();
 }

@@ -1,7 +1,7 @@
 //! Scripted cases in which only a node's own audit can give it a copy.
 
-use crate::{cut, dice::Dice, for_seeds, network::Name, seeds, world::World};
-use std::time::Duration;
+use crate::{cut, dice::Dice, for_seeds, members::lose_disk, network::Name, seeds, world::World};
+use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// `None` if it has an archive, which would take final frames off the log.
@@ -77,6 +77,81 @@ fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in
             timeout(Duration::from_secs(30), ready.wait()).await.expect("a refill");
         }
         world.settle().await;
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
+/// For each of the first transactions, the log nodes whose disks have it.
+fn holders(world: &World, transactions: u64) -> Vec<Vec<&Name>> {
+    let stored = Vec::from_iter(world.disks.keys().map(|name| (name, world.stored_on(name))));
+    let with = |id: String| stored.iter().filter(|(_, ids)| ids.contains(&id)).map(|it| it.0).collect();
+    (1..=transactions).map(|number| with(number.to_string())).collect()
+}
+
+#[test]
+fn with_no_verifiers_an_emptied_stand_in_is_ready_only_once_its_unfinal_copies_are_made_up() {
+    for_seeds(seeds(0..12), async |dice| {
+        let mut world = World::new(dice, 3, 4);
+        world.oracle.lock().careful = true;
+        // A final frame would keep a node from being ready for longer than the others need.
+        (0..3).for_each(|number| world.cut_power(&format!("verifier-{number}").into()));
+        world.wait_for("sealed slots", |status| status.sealed > 3).await;
+        let made = world.oracle.lock().transactions_made;
+        world.wait_for("their commit", |status| status.sealed > 6).await;
+        let has_copies = |world: &World| holders(world, made).iter().all(|names| names.len() >= 3);
+        let logs = Vec::from_iter(world.disks.keys().cloned());
+        // Beside a dead node, an emptied one first expects its copies of others.
+        lose_disk(&mut world, &logs[2]);
+        sleep(Duration::from_secs(8)).await;
+        // The first takes every copy, and each later one changes whose turn that would be.
+        for name in &logs[3..] {
+            world.start(name);
+            world.wait_for("three copies", |_| world.ready[name].get() && has_copies(&world)).await;
+        }
+        for name in &logs[3..] {
+            lose_disk(&mut world, name);
+            world.start(name);
+            let status = world.wait_for("a refill", |_| world.ready[name].get()).await;
+            assert!(has_copies(&world), "{name} is ready without its copies");
+            assert_eq!(status.finalized, 0);
+        }
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_node_in_a_new_zone_is_ready_only_once_its_frames_have_a_copy_in_another() {
+    async fn relabel(world: &mut World, number: usize, zone: usize) -> Name {
+        let node = &mut Arc::make_mut(&mut world.cluster).nodes[number];
+        node.zone = Some(zone.to_string());
+        let name = Name::from(node.name.as_str());
+        world.stop(&name).await;
+        world.start(&name);
+        name
+    }
+    let runs = for_seeds(seeds(0..24), async |dice| {
+        let mut world = calm_world(dice.clone(), 3).await?;
+        for number in 0..6 {
+            let name = relabel(&mut world, number, number % 3).await;
+            world.wait_for("a restart", |_| world.ready[&name].get()).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        let made = world.oracle.lock().transactions_made;
+        // For a while, no node that stays outside the zone can take a copy.
+        if dice.chance(0.5) {
+            world.disks["log-1"].lock().nearly_full = true;
+            world.net.weather.lock().muted = Some(("log-2".into(), "log.body"));
+        }
+        sleep(Duration::from_secs(5)).await;
+        let moved = [relabel(&mut world, 4, 0).await, relabel(&mut world, 5, 0).await];
+        let are_ready = || moved.iter().all(|name| world.ready[name].get());
+        _ = timeout(Duration::from_secs(15), world.wait_for("a restart", |_| are_ready())).await;
+        world.calm();
+        world.wait_for("a restart", |_| are_ready()).await;
+        let is_outside = |name: &&Name| ["log-1", "log-2"].contains(&&***name);
+        let exposed = holders(&world, made).iter().filter(|names| !names.iter().any(is_outside)).count();
+        assert_eq!(exposed, 0, "transactions are in one zone alone");
         Some(())
     });
     assert!(runs.iter().any(Option::is_some));

@@ -1,13 +1,13 @@
 //! Nobody assigns copies. From the holders that do have a frame and the list of live nodes, each node works out for itself
 //! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
-//! final ones that are not yet archived at its start and whenever a node dies, returns, fills or gains room.
+//! final ones that are not yet archived at its start and whenever a node dies, returns, moves, fills or gains room.
 //! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node. A copy that is
 //! another node's to make is checked again until that [confirms](crate::server::debts) it.
 
 use super::{AUDIT_INTERVAL, Keeper, REPORT_INTERVAL, readiness::Refill};
 use crate::{
     COPIES,
-    messages::{Duties, Found, ListUnfinal, Lookup},
+    messages::{Duties, Found, ListUnfinal, Lookup, StoreInfo},
     server::{
         Error,
         debts::{Debt, Debts},
@@ -87,10 +87,13 @@ impl Keeper {
         let (mut unconfirmed, mut debts) = (BTreeSet::new(), Debts::default());
         loop {
             let duties = self.last_duties().await;
-            // All that `keepers` asks of the nodes. With none to spare, a death gives no other a new duty.
+            // Any change may give a node a new duty, except a vote, or a death with no node to spare.
             let has_spares = duties.stores.len() > COPIES;
-            let roster =
-                Vec::from_iter(duties.stores.iter().map(|store| (store.alive && has_spares, store.has_room)));
+            let roster = Vec::from_iter(duties.stores.iter().map(|store| StoreInfo {
+                alive: store.alive && has_spares,
+                votes: false,
+                ..store.clone()
+            }));
             if roster != last_roster {
                 (audited, last_roster) = (0, roster);
                 unconfirmed.clear();

@@ -22,13 +22,20 @@ impl Keeper {
         duties: &Duties,
         debts: &Debts,
     ) -> (Vec<&'a FrameRef>, Vec<Debt>) {
-        let lacked = frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash));
+        let (held, lacked): (Vec<_>, Vec<_>) =
+            frames.iter().partition(|frame| self.shelves.store.has_body(&frame.hash));
         let (mut missing, mut others): (Vec<_>, Vec<_>) =
-            lacked.partition(|frame| frame.holders.contains(&duties.you));
+            lacked.into_iter().partition(|frame| frame.holders.contains(&duties.you));
         let safety = Safety::of(&LogNodes { version: 0, change: None, stores: duties.stores.clone() });
         let is_refilling = !matches!(*self.refill.borrow(), Refill::Done);
+        // It may have started in the zone of the other holders, and then its own copy is not enough.
+        let is_apart = |id| is_in_another_zone(id, duties);
+        if is_refilling && (0..duties.stores.len() as StoreId).any(is_apart) {
+            others.extend(held.into_iter().filter(|frame| !frame.holders.iter().copied().any(is_apart)));
+        }
         let debtors = |frame: &FrameRef, copies: &HashSet<_>| {
-            let has_it = |id| copies.contains(&(id, frame.hash));
+            let is_held = self.shelves.store.has_body(&frame.hash);
+            let has_it = |id| if id == duties.you { is_held } else { copies.contains(&(id, frame.hash)) };
             let keepers = keepers(frame, duties, &safety, debts, is_refilling, has_it);
             Vec::from_iter(keepers.into_iter().filter(|&id| !has_it(id)))
         };
@@ -69,11 +76,18 @@ impl Keeper {
     }
 }
 
+/// Whether a node is alive, and known not to share this one's zone.
+fn is_in_another_zone(id: StoreId, duties: &Duties) -> bool {
+    let [own, other] = [duties.you, id].map(|id| &duties.stores[usize::from(id)]);
+    other.alive && own.zone.is_some() && other.zone.is_some() && own.zone != other.zone
+}
+
 /// The [`COPIES`] nodes that are furthest apart, on which a body belongs as well as on its holders. Those that have it
 /// come first, and then the live nodes that have room and are not late, from a point that its hash picks.
 ///
 /// A node that `is_refilling` cannot know for which bodies it stood in. Unless a dead node explains a missing copy, it
-/// takes that as its own loss. So it does if no other node can, even though it has no room.
+/// takes that as its own loss. So it does if no other node can, even though it has no room. It waits for a late node
+/// rather than leave every copy in its own zone.
 fn keepers(
     frame: &FrameRef,
     duties: &Duties,
@@ -88,7 +102,7 @@ fn keepers(
         (start..start + count).map(|id| (id % count) as StoreId).filter(|id| !frame.holders.contains(id));
     let confirmed = frame.holders.iter().copied().chain(others.clone()).filter(|&id| has_it(id));
     let may_stand_in = |&id: &_| !has_it(id) && store(id).alive && store(id).has_room && !debts.is_late(id);
-    let mut stand_ins = Vec::from_iter(others.filter(may_stand_in));
+    let mut stand_ins = Vec::from_iter(others.clone().filter(may_stand_in));
     if is_refilling && duties.stores.iter().all(|store| store.alive || store.is_retired) {
         stand_ins.sort_by_key(|&id| id != duties.you);
     }
@@ -101,6 +115,11 @@ fn keepers(
     }
     if is_refilling && chosen.len() < COPIES && store(duties.you).alive && !chosen.contains(&duties.you) {
         chosen.push(duties.you);
+    }
+    if is_refilling && !chosen.iter().any(|&id| is_in_another_zone(id, duties)) {
+        chosen.extend(
+            others.filter(|&id| is_in_another_zone(id, duties) && store(id).has_room && debts.is_late(id)),
+        );
     }
     chosen
 }
