@@ -22,7 +22,8 @@ pub enum Error {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(
-        "cannot read the archived record of slot {0}, which may be needed. Run this again once it can be read: {1}"
+        "cannot read the archived record of slot {0}, which may be needed. Run this again once it can be read, or \
+         move it away if it never can: {1}"
     )]
     Unreadable(Slot, String),
     #[error(

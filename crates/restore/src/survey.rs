@@ -31,6 +31,8 @@ pub struct Survey<'a> {
     listed: Vec<BTreeSet<Slot>>,
     /// By slot and archive, the objects that are out of reach, as in cold storage.
     pub unreadable: BTreeMap<(Slot, usize), ArchiveError>,
+    /// The slot and archive of each object whose header was read, and was damaged.
+    damaged: Vec<(Slot, usize)>,
     /// The oldest slot of a header that an archive gave, or that a disk has as its newest final one.
     oldest_seen: Slot,
     /// The headers that had to be made again.
@@ -55,6 +57,7 @@ impl<'a> Survey<'a> {
             highest_branch: 0,
             listed: Vec::new(),
             unreadable,
+            damaged: Vec::new(),
             oldest_seen,
             reheaded,
         };
@@ -101,8 +104,11 @@ impl<'a> Survey<'a> {
                     known.push(info);
                 }
                 Err(error) => match error.finding() {
-                    Finding::Absent | Finding::Damaged => {}
-                    Finding::Unknown | Finding::BadSector => _ = self.unreadable.insert((slot, index), error),
+                    Finding::Damaged => self.damaged.push((slot, index)),
+                    // It has just been listed, so either answer may be wrong.
+                    Finding::Absent | Finding::Unknown | Finding::BadSector => {
+                        _ = self.unreadable.insert((slot, index), error)
+                    }
                 },
             }
         }
@@ -192,7 +198,19 @@ impl<'a> Survey<'a> {
         let path = self.evidence.tree.path(choice.end);
         let needed = stream::iter(choice.bases.needed_from..=choice.end.slot);
         needed.map(|slot| self.check(&path, slot)).buffered(RECORDS_AT_ONCE).try_collect::<()>().await?;
+        self.confirm_damage().await?;
         Ok(choice)
+    }
+
+    /// Fails unless what was damaged still is, since an answer may have been garbled on its way.
+    async fn confirm_damage(&self) -> Result<()> {
+        let archives = self.round.archive.copies();
+        let confirm = async |&(slot, index): &(Slot, usize)| match archives[index].info(slot).await {
+            Err(error) if error.finding() == Finding::Damaged => Ok(()),
+            Err(error) => Err(Error::Unreadable(slot, error.to_string())),
+            Ok(_) => Err(Error::Unreadable(slot, "the archive gave it damaged, and then whole".into())),
+        };
+        stream::iter(&self.damaged).map(confirm).buffered(HEADERS_AT_ONCE).try_collect().await
     }
 
     /// Fails if a record that could not be read is needed, or leaves a gap after anything that was read. Such a gap
@@ -223,8 +241,10 @@ impl<'a> Survey<'a> {
         }
         let Some(error) = failures.into_iter().min_by_key(ArchiveError::finding) else { return Ok(()) };
         Err(match error.finding() {
-            Finding::Absent | Finding::Damaged => Error::Damaged(error),
-            Finding::Unknown | Finding::BadSector => Error::Unreadable(slot, error.to_string()),
+            Finding::Damaged => Error::Damaged(error),
+            Finding::Absent | Finding::Unknown | Finding::BadSector => {
+                Error::Unreadable(slot, error.to_string())
+            }
         })
     }
 

@@ -90,3 +90,31 @@ fn nothing_is_set_aside_because_later_records_cannot_be_read() {
     network.restore_all(&[]);
     assert_eq!(changed(&older), 0);
 }
+
+#[test]
+fn nothing_is_set_aside_for_one_wrong_answer() {
+    let network = with_a_snapshot();
+    fs::remove_dir_all(network.path("data")).unwrap();
+    let whole = network.records(5..6);
+    fs::remove_file(network.record(1)).unwrap();
+    mknodat(CWD, network.record(1), FileType::Fifo, Mode::RWXU, 0).unwrap();
+    // That pipe holds the scan up, once it has read the first few records, until the archive has changed.
+    let refuses_at = |slot: u64, change: Box<dyn FnOnce() + Send>| {
+        let (watcher, pipe) = (inotify::init(inotify::CreateFlags::CLOEXEC).unwrap(), network.record(1));
+        inotify::add_watch(&watcher, network.record(5), inotify::WatchFlags::CLOSE_NOWRITE).unwrap();
+        let changing = std::thread::spawn(move || {
+            inotify::Reader::new(&watcher, &mut [MaybeUninit::uninit(); 4096]).next().unwrap();
+            change();
+            fs::File::options().read(true).write(true).open(pipe).unwrap()
+        });
+        let refusal = network.restore(1, &[]);
+        assert!(refusal.contains(&format!("cannot read the archived record of slot {slot},")), "{refusal}");
+        changing.join().unwrap();
+    };
+
+    fs::write(network.record(5), []).unwrap();
+    let (mended, listed) = (whole.clone(), network.record(50));
+    refuses_at(5, Box::new(move || put_back(&mended)));
+    refuses_at(50, Box::new(|| fs::remove_file(listed).unwrap()));
+    assert_eq!(changed(&whole), 0);
+}
