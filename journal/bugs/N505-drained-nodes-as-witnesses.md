@@ -4,7 +4,7 @@
 
 **Cause.** After a full stop the voters asked the chain nodes of their old log and old config. Those had been drained, and answered slot 0. That passed as evidence that nothing newer existed.
 
-**Fix.** A holder with no shards is no witness, and each shard needs one. A starting chain node also tells the voters how far its disk has come, so one that they do not know holds them back too. That word only ever counts against the log, and a vouch overrides it.
+**Fix.** A holder with no shards is no witness, and each shard needs one. A starting chain node also tells the voters how far its disk has come, so one that they do not know holds them back too. That word only ever counts against the log. A vouch overrode it, which was [N620](N620-vouch-overrides-running-holder.md).
 
 A log that has verified no slot since genesis or a restore needs no such witness, because its chain nodes may still be building their shards. Backups from that time are caught only by the archive or by a running chain node.
 

@@ -30,7 +30,10 @@ pub enum Error {
     OtherShards,
     #[error("its store is another cluster's, or `params` in config.toml have changed")]
     OtherCluster,
-    #[error("this node stops; empty its data directory if it does so again")]
+    #[error(
+        "this node stops. Keep its data, which may be the last copy of final slots. If it stops again, put the voters' \
+         newest disks back or run `flotilla restore`, or give its history up by moving its data directory aside"
+    )]
     OtherHistory(#[from] flotilla_log::OtherHistory),
     #[error("the leaves given for {0} repeat a key, are out of order or belong to another shard")]
     BadLeaves(Shard),

@@ -7,6 +7,7 @@ use crate::{
 use std::{
     fs,
     os::unix::fs::symlink,
+    path::Path,
     process::{Command, Stdio},
 };
 
@@ -23,8 +24,11 @@ fn keep_first_config(cluster: &Cluster, added: &[&str]) {
 }
 
 fn start(cluster: &Cluster, names: &[&str]) -> Vec<Restarted> {
+    start_in(&cluster.dir.path().join(if names == VOTERS { "first" } else { "" }), names)
+}
+
+pub fn start_in(dir: &Path, names: &[&str]) -> Vec<Restarted> {
     let start = |name: &&str| {
-        let dir = cluster.dir.path().join(if VOTERS.contains(name) { "first" } else { "" });
         Restarted(
             flotilla(&["node", "--name", name, "--dir"]).arg(dir).stderr(Stdio::null()).spawn().unwrap(),
         )
@@ -32,7 +36,7 @@ fn start(cluster: &Cluster, names: &[&str]) -> Vec<Restarted> {
     names.iter().map(start).collect()
 }
 
-fn assert_waits_for(cluster: &Cluster, what: &str) {
+pub fn assert_waits_for(cluster: &Cluster, what: &str) {
     until(&format!("a voter waits for {what}"), || {
         let status = cluster.command(&["status"]).output().unwrap();
         assert!(!status.status.success(), "the log serves");
@@ -73,10 +77,17 @@ fn voters_from_backups_wait_for_the_nodes_that_shards_have_moved_to() {
         fs::rename(folder.with_extension("old"), folder).unwrap();
     }
 
-    let _first = [start(&cluster, &VOTERS), start(&cluster, &["chain-0", "chain-1"])];
+    let (mut voters, _drained) = (start(&cluster, &VOTERS), start(&cluster, &["chain-0", "chain-1"]));
     assert_waits_for(&cluster, "a chain node that has shard");
-    let _added = start(&cluster, &added);
-    assert_waits_for(&cluster, "which chain-2 saw sealed");
+    let holders = start(&cluster, &added);
+    for Restarted(voter) in &mut voters {
+        let ended = until("the voter stops, so that nobody can vouch", || voter.try_wait().unwrap());
+        assert_eq!(ended.code(), Some(1));
+    }
+
+    drop(holders);
+    let _voters = start(&cluster, &VOTERS);
+    assert_waits_for(&cluster, "a chain node that has shard");
     exits(0, &mut cluster.command(&["vouch"]));
 }
 

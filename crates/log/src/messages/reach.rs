@@ -25,6 +25,9 @@ pub struct Reach {
     pub branch: flotilla_protocol::Branch,
     /// `None` in a restored log that has yet to serve, since the restore decided what becomes of sealed slots.
     pub sealed: Option<Slot>,
+    /// The lowest on which the log's history seals, or 0 if that is not known. 0.4.0 does not say.
+    #[serde(default)]
+    pub first_branch: flotilla_protocol::Branch,
     pub finalized: Slot,
     /// Of those asked for, the newest final slot and the oldest that is not archived, the ones that the leader has.
     pub records: BTreeMap<Slot, RecordHash>,

@@ -254,7 +254,7 @@ impl<'a> Guard<'a> {
             let (heard, is_in_doubt) = (news.borrow_and_update().clone(), self.is_in_doubt());
             let has_listened = started.elapsed() > HEARING;
             let mut unlisted = trust.chain_nodes();
-            unlisted.retain(|name, _| holders.iter().all(|holder| holder.name != *name));
+            unlisted.retain(|name, _| !heard.chain_nodes.contains_key(name));
             let all = heard.chain_nodes.values().chain(unlisted.values());
             let request = GetReach {
                 slots: all.map(|progress| progress.newest_final.0).collect(),
@@ -274,10 +274,11 @@ impl<'a> Guard<'a> {
                 unlisted.retain(|name, _| !reach.retired.contains(name));
                 missing.extend(self.silent_newcomers(&reach, &heard, &unlisted).await);
                 for (name, progress) in &unlisted {
+                    reach.check_covers(progress.newest_final.0, name)?;
                     missing.extend(self.objection(name, progress, &reach).await);
                 }
                 let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
-                if is_emptied && reach.has_served() && !self.has_disks_back(doubts) {
+                if is_emptied && !reach.is_new && !self.has_disks_back(doubts) {
                     missing.extend(self.unheard_builders(&request, &reach));
                 }
                 let is_vouched = trust.get().vouched && heard.archive.is_some();
@@ -362,10 +363,10 @@ impl<'a> Guard<'a> {
         if slot > 0 && self.is_other(slot, hash, reach).await {
             return Some(format!("{name} to have the log's slot {slot}, and not another"));
         }
-        (slot > reach.finalized || reach.lacks_sealed(progress)).then(|| {
+        reach.lacks_sealed(progress).then(|| {
             format!(
                 "the voters' disks that have slot {}, which {name} saw sealed (`flotilla restore` can bring it back)",
-                slot.max(progress.sealed.1)
+                progress.sealed.1
             )
         })
     }
@@ -506,7 +507,11 @@ impl Reach {
 
     /// A new log that should not be is refused as a [second genesis](Error::SecondGenesis).
     fn lacks_sealed(&self, node: &Progress) -> bool {
-        !self.is_new && self.sealed.is_some_and(|sealed| node.sealed > (self.branch, sealed))
+        match self.sealed {
+            Some(sealed) => !self.is_new && node.sealed > (self.branch, sealed),
+            // The restore has dealt with the seals of earlier histories.
+            None => (1..=node.sealed.0).contains(&self.first_branch),
+        }
     }
 
     fn check_covers(&self, slot: Slot, holder: &str) -> Result<(), Error> {

@@ -66,6 +66,7 @@ async fn of_feed(
     Reach {
         branch: status.branch,
         sealed: (!feed.read(Ledger::awaits_branch)).then_some(status.sealed),
+        first_branch: feed.read(|ledger| ledger.history().branch),
         finalized: status.finalized,
         archived: status.archived,
         anchor,

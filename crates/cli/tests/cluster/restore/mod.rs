@@ -1,6 +1,7 @@
 //! What is final stays so, whatever happens to the disks.
 
 mod damage;
+mod first_start;
 mod histories;
 mod lost_disks;
 mod machines;
