@@ -10,4 +10,4 @@
 
 **Tests.** Four in `alloc/tests.rs`, from `storage_that_could_be_decimal_is_refused_unless_a_root_confirms_it` on.
 
-**Limits.** Only the ten accounts that anvil funds by default are known to be public. Networks that exist are not checked again.
+**Limits.** Only the ten accounts that anvil funds by default are known to be public, so a model tester of the fix could still fund those of Besu's `dev.json`. Networks that exist are not checked again.

@@ -16,4 +16,4 @@
 
 **Cost.** About 40 bytes in each Raft append.
 
-**Limits.** A process of 0.4.0 is not shut out. If every other voter restarts while the old process lives, none remembers its number, and only the machines' clocks order the two starts. Two processes that are both restarted automatically take turns.
+**Limits.** A model tester of the fix found no fork, unless the leader or either of the two processes ran 0.4.0. If every other voter restarts while the old process lives, none remembers its number, and only the machines' clocks order the two starts. Two processes that are both restarted automatically take turns.

@@ -103,9 +103,7 @@ impl Spelt {
     /// A word that would be another number in decimal. One of 64 digits is plainly hex.
     fn ambiguous(&self) -> Option<&String> {
         let mut words = self.storage.iter().flatten().flat_map(|(slot, word)| [slot, word]);
-        words.find(|word| {
-            word.len() != 64 && U256::from_str_radix(word, 10).is_ok_and(|it| it >= U256::from(10))
-        })
+        words.find(|word| word.len() != 64 && word.parse::<f64>().is_ok_and(|it| it >= 10.0))
     }
 }
 

@@ -26,7 +26,7 @@ fn without_a_prefix_storage_is_hex_and_a_balance_is_decimal() {
 
 #[test]
 fn storage_that_could_be_decimal_is_refused_unless_a_root_confirms_it() {
-    for storage in [json!({"10": "0x1"}), json!({"0x1": "1000000"})] {
+    for storage in [json!({"10": "0x1"}), json!({"0x1": "1000000"}), json!({"0x1": "1e18"})] {
         let error = account(json!({"nonce": 1, "storage": storage})).unwrap_err().to_string();
         assert!(error.contains(&format!("{HOLDER}.storage")) && error.contains("decimal or hex"), "{error}");
     }
