@@ -129,6 +129,7 @@ contract Invariants is Fixture {
     }
 
     function stepPost() external step {
+        if (hasNoRelayer()) return;
         bool isOverdue = bridge.delivered() < sentAt.length && block.timestamp >= sentAt[bridge.delivered()] + 1 days;
         bool isDue = !wasFrozen && !portal.paused() && hasWaited(posted.length - 1) && !isOverdue;
         if (attempt(address(this), posting(nextCheckpoint()), isDue)) remember();
@@ -191,9 +192,7 @@ contract Invariants is Fixture {
         uint256 i = draw(seed, "holding", last().balances.length);
         address holder = holderOf(i);
         (Portal.Holding memory it, Portal.Holding memory account) = holdingOf(i, last().balances[i], last().stateRoots);
-        // No state has a word of zero.
-        if (it.token != COIN && it.amount == 0) return;
-        bool isDue = wasFrozen && posted.length > 1 && !hasEscaped[i];
+        bool isDue = wasFrozen && posted.length > 1 && !hasEscaped[i] && isBridged(it.token);
         bytes memory recovery = abi.encodeCall(portal.recover, (holder, it, account, holder.code));
         if (settle(TRUSTEE, recovery, isDue && holder == pool && isTrustee(TRUSTEE), Withdrawal(it.token, TRUSTEE, it.amount))) hasEscaped[i] = true;
         if (settle(holder, escaping(it, 1 + (i % HOLDERS)), isDue && holder != pool, Withdrawal(it.token, holder, it.amount))) hasEscaped[i] = true;
@@ -276,6 +275,11 @@ contract Invariants is Fixture {
         releasedOn[token][day] += amount;
     }
 
+    function isBridged(address token) private view returns (bool) {
+        for (uint256 i; i < last().delivered; i++) if (messages[i].token == token) return true;
+        return token == COIN;
+    }
+
     function isTrustee(address account) private view returns (bool) {
         uint256 count;
         for (uint256 i; i < votes.length; i++) count += votes[i] ? 1 : 0;
@@ -300,6 +304,10 @@ contract Invariants is Fixture {
         while (tokens[i] != token) i++;
     }
 
+    function hasNoRelayer() internal pure virtual returns (bool) {
+        return false;
+    }
+
     function last() private view returns (Posted storage) {
         return posted[posted.length - 1];
     }
@@ -310,5 +318,13 @@ contract Invariants is Fixture {
 
     function draw(uint256 seed, string memory purpose, uint256 bound) private pure returns (uint256) {
         return uint256(keccak256(abi.encode(seed, purpose))) % bound;
+    }
+}
+
+/// Other runs almost always get a checkpoint before they freeze.
+/// forge-config: default.invariant.runs = 8
+contract InvariantsWithNoCheckpoint is Invariants {
+    function hasNoRelayer() internal pure override returns (bool) {
+        return true;
     }
 }
