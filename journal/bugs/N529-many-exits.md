@@ -3,5 +3,5 @@
 - **Found by:** a model tester of the bridge.
 - **Showed:** every request timed out.
 - **Cause:** each judged them all again, beside the earlier requests.
-- **Fix:** one request works at a time, and keeps how far it got. That counts only for the same or a later slot, since an exit may have run in between.
+- **Fix:** one request works at a time, and keeps how far it got. That counts only for the same or a later slot, since an exit may have run in between. That alone left the case failing, because the relayer looked at every exit before each try. It now sends exits on another thread.
 - **Test:** those in `crates/bridge/src/owed.rs`.

@@ -14,7 +14,7 @@ use alloy_primitives::{B256, Bytes, TxHash};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::{Slot, TX_GAS_CAP};
 use serde_json::json;
-use std::{collections::BTreeSet, ops::Range, thread, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::mpsc, thread, time::Duration};
 
 /// So many fit in one transaction, even if each uses all the gas that the bridge allows it.
 const BATCH: u64 = 6;
@@ -31,7 +31,12 @@ pub fn relay(deployment: &Deployment, key: &Key) -> ! {
                 did("deliver", relayer.deliver()) || did("pay a credit", credits.pay_next(deployment, key))
             })
         });
-        repeat(|| did("post a checkpoint", relayer.checkpoint()))
+        // No checkpoint waits for this, since there can be any number of exits.
+        let (exits_due, turns) = mpsc::sync_channel(1);
+        scope.spawn(move || {
+            turns.iter().for_each(|()| _ = did("send exits", relayer.send_exits().map(|()| true)))
+        });
+        repeat(|| did("post a checkpoint", relayer.checkpoint(&exits_due)))
     })
 }
 
@@ -85,17 +90,14 @@ impl Relayer<'_> {
         Ok(())
     }
 
-    fn checkpoint(&self) -> Result<bool> {
+    fn checkpoint(&self, exits_due: &mpsc::SyncSender<()>) -> Result<bool> {
         let deployment = self.deployment;
         if !deployment
             .portal(Portal::isPayableCall { number: deployment.portal(Portal::lastCheckpointCall {})? })?
         {
             return Ok(false);
         }
-        // Withdrawals that are already final need no gateway.
-        if let Err(error) = self.send_exits() {
-            tracing::warn!(%error, "cannot send exits");
-        }
+        _ = exits_due.try_send(());
         let post = self.newest_attested()?;
         let slot = post.next.slot;
         deployment.send_to_portal(self.key, post)?;
