@@ -43,9 +43,11 @@ Both were rejected by reasoning, and not built.
 - **Calling a node back before enrolling it.** That shows only that the leader reaches it. Builders ask the gateways instead, and chain nodes the voters.
 - **Not waiting for a silent chain node whose twin answers (U32).** A zone that comes back from snapshots has old voters and an old twin. The silent node may be the only witness.
 
-## A mistake on the way
+## Mistakes on the way
 
 `remove` retires a builder before it drains. The standby then saw no rival on the roster, and did not take over. An existing test of stopping caught it.
+
+A search for the leader read the roster only in its first second. A gateway's probes overlap and kept one search going, so an emptied gateway that got its hints later never became ready. Seed 4 of the seeded test found it, and `a_search_for_the_leader_takes_in_voters_that_are_heard_of_late` shows it.
 
 ## Cost
 

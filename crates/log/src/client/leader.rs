@@ -23,8 +23,8 @@ use tokio::{
 const PATIENCE: Duration = Duration::from_millis(150);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// After this long a search also asks the log nodes that are not known to vote.
-const WIDEN_AFTER: Duration = Duration::from_secs(1);
+/// This often a search takes in every log node that the roster has by then. Calls that overlap can keep one going for ever.
+const WIDEN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a call goes on trying.
 pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
@@ -139,33 +139,34 @@ impl Finder {
             }
         };
         let (mut asked, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
-        let (mut more, mut widening) = (self.contacts.candidates(), Some(Instant::now() + WIDEN_AFTER));
+        let (mut more, mut widening) = (self.contacts.candidates(), Instant::now() + WIDEN_INTERVAL);
         let leader = loop {
             for node in more.drain(..).filter(|node| asked.insert(node.name.clone())) {
                 answers.push(ask(self.contacts.peer(&node), None));
             }
             tokio::select! {
-                biased;
-                Some((answer, node)) = answers.next() => {
-                    match answer {
-                        Ok(Ok(nodes)) => {
-                            self.contacts.adopt(&nodes);
-                            break node;
-                        }
-                        // A caller whose key is revoked, or whose release is too old, goes to any voter that will tell it so.
-                        Err(CallError::Refused(Refusal::Revoked | Refusal::Outdated { .. })) => break node,
-                        Ok(Err(others)) => {
-                            self.contacts.hear_of(others.clone());
-                            more = others;
-                        }
-                        Err(_) => {}
-                    }
-                    answers.push(ask(node, Some(2 * RETRY_PAUSE)));
-                }
-                Some(()) = OptionFuture::from(widening.map(sleep_until)) => {
-                    (more, widening) = (self.contacts.listed(), None);
-                }
-            }
+                           biased;
+                           Some((answer, node)) = answers.next() => {
+                               match answer {
+                                   Ok(Ok(nodes)) => {
+                                       self.contacts.adopt(&nodes);
+                                       break node;
+                                   }
+                                   // A caller whose key is revoked, or whose release is too old, goes to any voter that will tell it so.
+                                   Err(CallError::Refused(Refusal::Revoked | Refusal::Outdated { .. })) => break node,
+                                   Ok(Err(others)) => {
+                                       self.contacts.hear_of(others.clone());
+                                       more = others;
+                                   }
+                                   Err(_) => {}
+                               }
+                               answers.push(ask(node, Some(2 * RETRY_PAUSE)));
+                           }
+                           () = sleep_until(widening) => {
+                               more = [self.contacts.candidates(), self.contacts.listed()].concat();
+            widening = Instant::now() + WIDEN_INTERVAL;
+                           }
+                       }
         };
         self.known.send_replace(leader.clone());
         leader

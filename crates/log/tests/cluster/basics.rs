@@ -194,3 +194,20 @@ async fn a_voters_key_cannot_revoke_another() {
     let answer = log.client("log-0").revoke(revocations).await;
     assert_eq!(answer, Err(LogError::Refused(Rejection::Forbidden)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_for_the_leader_takes_in_voters_that_are_heard_of_late() {
+    let log = start(config(3)).await;
+    let (mut outdated, net) = ((*log.nodes.cluster).clone(), log.nodes.operator());
+    outdated.nodes.retain(|node| node.name == "gateway-0");
+    (outdated.nodes[0].role, outdated.nodes[0].voter) = (flotilla_protocol::cluster::Role::Log, true);
+    let client = flotilla_log::LogClient::new(&net, outdated.into());
+    let ask = || eventually("an answer", async || client.status().await.ok());
+    // The calls overlap, so they keep one search going.
+    let later = async {
+        tokio::time::sleep(std::time::Duration::from_millis(2500)).await;
+        net.roster.merge(log.nodes.node("log-0").net.roster.hints());
+        ask().await
+    };
+    tokio::join!(ask(), later);
+}
