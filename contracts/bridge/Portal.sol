@@ -218,7 +218,9 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     /// The same, but the caller gets what the recipient refuses. It is for the withdrawal's signer, or the trustee if it has none.
     function reclaim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof) external nonReentrant {
         require(proof.length > 0, BadProof());
-        require(proof[0] == 0 ? isTrustee(msg.sender) : uint256(proof[0]) == uint160(msg.sender), NotAllowed());
+        // A signer with code could call from within the recipient, which may refuse only because of that.
+        bool isSigner = uint256(proof[0]) == uint160(msg.sender) && msg.sender.code.length == 0;
+        require(proof[0] == 0 ? isTrustee(msg.sender) : isSigner, NotAllowed());
         _claim(number, index, withdrawal, proof, true);
     }
 
@@ -267,8 +269,8 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
 
     /// Pays a contract's balance to the trustee. `account` is its coin on that chain, which with `code` shows that it has no key.
     function recover(address holder, Holding calldata it, Holding calldata account, bytes calldata code) external nonReentrant whenFrozen {
-        // Nothing backs the bridge's reserve. Only an EIP-7702 delegation starts with 0xef.
-        require(isTrustee(msg.sender) && holder != BRIDGE && code.length > 0 && code[0] != 0xef, NotAllowed());
+        // Nothing backs the bridge's reserve. Only an EIP-7702 delegation starts with 0xef01.
+        require(isTrustee(msg.sender) && holder != BRIDGE && code.length > 0 && bytes2(code) != 0xef01, NotAllowed());
         require(account.token == COIN && account.chain == it.chain && account.codeHash == keccak256(code), BadProof());
         _requireHolding(holder, account);
         _escape(holder, it, msg.sender);

@@ -223,6 +223,39 @@ contract Rules is Fixture {
         fails(PORTAL, abi.encodeCall(portal.offer, (COIN, user, 1)), Vault.NotAllowed.selector);
     }
 
+    function test_aSignerWithADelegateTakesNothingBack() external {
+        bridgeAndWithdraw(COIN);
+        wait(DELAY);
+        bytes memory data = claiming(portal.reclaim.selector, 1, 0);
+        vm.etch(user, abi.encodePacked(hex"ef0100", pool));
+        vm.prank(user, user);
+        fails(PORTAL, data, Vault.NotAllowed.selector);
+    }
+
+    function test_theTrusteeCollectsWhatAProxyHolds() external {
+        bytes memory code = abi.encodePacked(hex"eff1", uint64(2), pool);
+        Portal.Holding memory it = holdings()[0];
+        (it.chain, it.amount, it.nonce, it.codeHash) = (1, 1, 1, keccak256(code));
+        it.stateRoots[0] = StateProof.rootOfAccount(address(0xbeef), 1, 1, it.codeHash, it.siblings);
+        Checkpoint memory next = nextCheckpoint();
+        next.stateRoots = keccak256(abi.encodePacked(it.stateRoots));
+        succeeds(PORTAL, posting(next));
+        wait(7 days);
+        for (uint256 i; i < 3; i++) nominate(i, PAYEE);
+        vm.prank(PAYEE, PAYEE);
+        portal.recover(address(0xbeef), it, it, code);
+        assert(PAYEE.balance == 1);
+    }
+
+    /// An expected failure: the key should have its coin, since no exit can force a credit's payment.
+    function test_knownN628_aKeyWithADelegateIsLeftWithACredit() external {
+        vm.etch(PAYEE, abi.encodePacked(hex"ef0100", address(0xbeef)));
+        vm.etch(address(0xbeef), hex"00");
+        deposit(COIN, 5, 1, PAYEE);
+        succeeds(BRIDGE, delivery(1));
+        require(PAYEE.balance == 0, "N628 is fixed");
+    }
+
     function test_theTrusteeGetsARefundThatItsDepositorRefuses() external {
         vm.deal(pool, 5);
         vm.prank(pool, user);

@@ -5,8 +5,8 @@ use alloy_eips::BlockNumberOrTag::{Finalized, Latest};
 use alloy_primitives::U256;
 use std::collections::VecDeque;
 
-/// It leaves the recipient over 250,000.
-const GAS: u64 = 400_000;
+/// It leaves the recipient over 250,000, after declaring 64 chains.
+const GAS: u64 = 520_000;
 /// Deliveries wait for no more than this many looks, and one payment.
 const LOOKS_AT_ONCE: usize = 256;
 

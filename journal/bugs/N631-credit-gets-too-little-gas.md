@@ -1,0 +1,7 @@
+# N631: on 64 chains a credit's recipient got too little gas
+
+**Found by** a model reviewer of the bridge's contracts. It got 179,000 to 217,000, which is about 18,000 less than in 0.4.0.
+
+**Cause.** Declaring 64 chains takes about 120,000 of the relayer's 400,000.
+
+**Fix.** The relayer gives that much more. There is no test but the finder's script.
