@@ -1,4 +1,4 @@
-// Known issues with an archive on S3.
+// Reads while an archive on S3 is slow, or has stalled.
 // @ts-check
 
 import assert from "node:assert/strict";
@@ -7,6 +7,7 @@ import { once } from "node:events";
 import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
+import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { toHex } from "viem";
 import { known } from "./known.mjs";
@@ -15,6 +16,8 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 /** @type {Map<string, Buffer>} */
 const objects = new Map();
 let delayMs = 0;
+/** While this is set, reads wait in it. @type {((_?: unknown) => void)[] | undefined} */
+let stalled;
 const s3 = createServer(async (request, response) => {
   const { pathname, searchParams } = new URL(request.url ?? "", "http://s3");
   const [body, found] = [await buffer(request).catch(() => undefined), objects.get(pathname)];
@@ -30,6 +33,7 @@ const s3 = createServer(async (request, response) => {
   }
   if (searchParams.has("list-type")) return reply(200, Buffer.from("<ListBucketResult></ListBucketResult>"));
   await sleep(delayMs);
+  if (stalled && request.headers.range) await new Promise((resume) => stalled?.push(resume));
   if (!found) return reply(404);
   const range = /bytes=(\d+)-(\d+)/.exec(request.headers.range ?? "");
   if (!range) return reply(200, found);
@@ -41,15 +45,21 @@ await once(s3.listen(0, "127.0.0.1").unref(), "listening");
 Object.assign(process.env, { AWS_ACCESS_KEY_ID: "none", AWS_SECRET_ACCESS_KEY: "none" });
 const endpoint = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (s3.address()).port}`;
 await useOwnCluster("--chains", "2", "--chain-nodes", "2", "--slot-ms", "100", "--archive", `s3://bucket/net?endpoint=${endpoint}&region=us-east-1`);
-const { ask, eventually, httpUrl, newUser, reached, rpc } = await import("./support.mjs");
+const { ask, chainId, eventually, httpUrl, newUser, reached, rpc } = await import("./support.mjs");
 const { restart, skip } = await import("./tools/operator.mjs");
 
 if (!skip) {
-  known("N174", "a log query of a few hundred empty blocks is answered from a slow archive", async (t) => {
+  /** @type {(() => void)[]} */
+  const restarted = [];
+  after(() => restarted.forEach((end) => end()));
+  let archived = "";
+
+  before(async () => {
     const { sign } = await newUser(1);
+    archived = (await rpc(1, "eth_sendRawTransactionSync", await (await newUser(1)).sign(0))).blockNumber;
     const config = `${process.env.FLOTILLA_DIR}/config.toml`;
     writeFileSync(config, readFileSync(config, "utf8").replaceAll('role = "chain"\n', 'role = "chain"\nblocks_mib = 1\n'));
-    for (const node of ["chain-0", "chain-1"]) t.after(await restart(node));
+    for (const node of ["chain-0", "chain-1"]) restarted.push(await restart(node));
     for (let slot = 20n; slot <= 300n; slot += 20n) await reached("finalized", slot);
     // These push the earlier blocks out of the chain nodes, and out of the log's segments of 64 MiB.
     const segments = () => [0, 1, 2].map((node) => readdirSync(`${process.env.FLOTILLA_DIR}/data/log-${node}/log`).filter((name) => name.startsWith("bodies-")));
@@ -61,6 +71,28 @@ if (!skip) {
     }
     await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 60n);
     await eventually(async () => segments().every((names, node) => !names.some((name) => first[node].includes(name))));
+  });
+
+  test("a stalled read of the archive holds up no piece of a block that the gateway or the log has", async (t) => {
+    const piece = (/** @type {string} */ slot) => ask(httpUrl(1), "flotilla_getRecordPiece", slot, toHex(chainId(1)), "0x0");
+    const { sign } = await newUser(1);
+    const { blockNumber: logged } = await rpc(1, "eth_sendRawTransactionSync", await sign(0));
+    // A gateway holds at most 16 final slots itself.
+    await reached("finalized", BigInt(logged) + 18n);
+    await rpc(1, "flotilla_getSlot", archived);
+    const waiting = (stalled = /** @type {NonNullable<typeof stalled>} */ ([]));
+    const resume = () => ((stalled = undefined), waiting.forEach((read) => read()));
+    t.after(resume);
+    let isAnswered = false;
+    const old = piece(archived).finally(() => (isAnswered = true));
+    await eventually(() => waiting.length);
+    for (const slot of ["latest", logged]) assert.equal((await piece(slot)).error, undefined, slot);
+    assert.ok(!isAnswered, "they came only once the stalled read had ended");
+    resume();
+    assert.equal((await old).error, undefined);
+  });
+
+  known("N174", "a log query of a few hundred empty blocks is answered from a slow archive", async () => {
     delayMs = 200;
     const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
     assert.ok(result || [-32002, -32005].includes(error?.code ?? 0), error?.message);

@@ -1,19 +1,26 @@
 //! `flotilla_getRecordPiece`: a block of any size, at a bounded cost to the client's share of memory.
 //!
-//! Only a whole block can be checked against its header. So the gateway fetches it whole, one at a time and in memory
-//! of its own, and keeps it for the next pieces.
+//! Only a whole block can be checked against its header. So the gateway fetches it whole, in memory of its own, and
+//! keeps it for the next pieces. It fetches one at a time from each [`Tier`], so a slow tier holds up no other.
 
 use super::{Api, Reply};
 use crate::{
-    block::SlotHeader, clients::hold, error::RpcError, limits, message::Params, mirror::Mirror, render::Json,
+    block::SlotHeader,
+    clients::hold,
+    error::RpcError,
+    limits,
+    message::Params,
+    mirror::{Mirror, Source},
+    render::Json,
 };
 use alloy_primitives::U64;
 use bytes::Bytes;
 use flotilla_protocol::{
-    Chain, ChainSet, MAX_BLOCK_BYTES, RECORD_PIECE_BYTES, RecordHash, codec,
+    Chain, ChainSet, MAX_BLOCK_BYTES, RECORD_PIECE_BYTES, Record, RecordHash, codec,
     rpc::shard::{PIECE_BYTES, Piece},
 };
 use flotilla_view::{SizedCache, sized_cache};
+use futures::TryFutureExt;
 use tokio::{
     sync::Semaphore,
     task::spawn_blocking,
@@ -30,15 +37,25 @@ const _: () = {
     assert!(PIECE_BYTES <= RECORD_PIECE_BYTES);
 };
 
+/// Where a block is read from.
+#[derive(Clone, Copy)]
+enum Tier {
+    Ledger,
+    Log,
+    /// On a follower, its own store.
+    Archive,
+}
+
 /// Encoded records that have one chain's block.
 pub struct RecordFiles {
     cached: SizedCache<(RecordHash, Chain), Bytes>,
-    turn: Semaphore,
+    /// By [`Tier`].
+    turns: [Semaphore; 3],
 }
 
 impl Default for RecordFiles {
     fn default() -> Self {
-        Self { cached: sized_cache(CACHED_BYTES), turn: Semaphore::new(1) }
+        Self { cached: sized_cache(CACHED_BYTES), turns: [1; 3].map(Semaphore::new) }
     }
 }
 
@@ -51,21 +68,43 @@ impl RecordFiles {
         number: usize,
     ) -> Result<Piece, RpcError> {
         let latest_start = Instant::now() + limits::READ_TIMEOUT;
+        let (slot, chains) = (header.slot(), ChainSet::only(chain));
+        let anywhere = async {
+            let found = mirror.record_within(slot, chains, |_| Ok(())).await?;
+            Ok(found.filter(|(it, _)| it.header.hash() == header.hash).ok_or(RpcError::Superseded)?.0)
+        };
         let fetch = async {
-            let turn = timeout_at(latest_start, self.turn.acquire()).await;
-            let _turn = turn.ok().filter(|_| Instant::now() < latest_start).ok_or(RpcError::OVERLOADED)?;
-            let found = mirror.record_within(header.slot(), ChainSet::only(chain), |_| Ok(())).await?;
-            let (record, _) =
-                found.filter(|(it, _)| it.header.hash() == header.hash).ok_or(RpcError::Superseded)?;
-            let file = spawn_blocking(move || codec::encode(&record).into_boxed_slice()).await?;
-            let bytes = file.len();
-            Ok::<_, RpcError>((file.into(), bytes))
+            if slot > mirror.ledger()?.stored_through() {
+                return self.encode(Tier::Ledger, latest_start, anywhere).await;
+            }
+            if let Source::Cluster(log, _) = &mirror.source {
+                let on_log = log.read_from_log(&header.record, chains).map_err(RpcError::unavailable);
+                if let Ok(file) = self.encode(Tier::Log, latest_start, on_log).await {
+                    return Ok(file);
+                }
+            }
+            self.encode(Tier::Archive, latest_start, anywhere).await
         };
         let (file, _) = self.cached.get_or_insert_async(&(header.hash, chain), fetch).await?;
         let mut pieces = file.chunks(RECORD_PIECE_BYTES);
         let count = pieces.len();
         // A slice would keep the whole file in memory.
         Ok(Piece { bytes: Bytes::copy_from_slice(pieces.nth(number).ok_or_else(no_such_piece)?), count })
+    }
+
+    /// Runs `read` in the tier's turn. Gives its file, and the size of that.
+    async fn encode(
+        &self,
+        tier: Tier,
+        latest_start: Instant,
+        read: impl Future<Output = Result<Record, RpcError>>,
+    ) -> Result<(Bytes, usize), RpcError> {
+        let turn = timeout_at(latest_start, self.turns[tier as usize].acquire()).await;
+        let _turn = turn.ok().filter(|_| Instant::now() < latest_start).ok_or(RpcError::OVERLOADED)?;
+        let record = read.await?;
+        let file = spawn_blocking(move || codec::encode(&record).into_boxed_slice()).await?;
+        let bytes = file.len();
+        Ok((file.into(), bytes))
     }
 }
 

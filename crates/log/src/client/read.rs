@@ -78,6 +78,19 @@ impl LogClient {
         self.read_found(self.lookup(lookup).await?, hash, chains).await
     }
 
+    /// Like [`Self::read_record`], but it fails if only the archive has the blocks.
+    pub async fn read_from_log(
+        &self,
+        header: &Arc<RecordHeader>,
+        chains: ChainSet,
+    ) -> Result<Record, LogError> {
+        let found = self.lookup(Lookup { slot: header.slot(), with_frames: true }).await?;
+        let (Found::OnLog(listing) | Found::InArchive(listing)) = found else {
+            return Err(LogError::NotFound);
+        };
+        self.read_striped(header, &listing.frames, chains, PartsByFrame::new()).await
+    }
+
     /// A record's hash vouches for any voter's answer, so readers spread over them and spare the leader.
     pub(super) fn nearby_voter(&self, slot: Slot) -> Peer {
         let voters = self.0.contacts.voters();
