@@ -205,6 +205,9 @@ test("a follower says only what it knows", { skip }, async (t) => {
     const age = Date.now() - Number(timestamp) * 1000;
     const { sealedAgoMs, stall, follows } = (await own("flotilla_getStatus")).result;
     assert.deepEqual([sealedAgoMs >= age, stall.cause, follows], [true, "this follower has not caught up with its gateway", [chainId(1)]]);
+    const ends = [{}, { toBlock: "finalized" }, { fromBlock: "0x0", toBlock: await rpc(1, "eth_blockNumber") }, { fromBlock: "0x0", toBlock: "0x1" }, { fromBlock: "0x0", toBlock: "finalized" }];
+    const pages = await Promise.all(ends.map((filter) => own("flotilla_getLogsAfter", filter)));
+    assert.deepEqual(pages.map(({ error }) => error?.code), [-32002, -32002, -32002, undefined, undefined]);
     isCut = false;
     await eventually(async () => (await own("eth_blockNumber")).result);
   });

@@ -22,7 +22,7 @@ const PIECE_BYTES = 16 << 20;
 /** A gateway holds at most 16 final slots itself. */
 const PAST_MEMORY = 18n;
 const addressOf = (/** @type {number} */ number) => toHex(number, { size: 20 });
-const [WATCHED, OTHER, NOISE, READER] = [0x1001, 0x1002, 0x1003, 0x1004].map(addressOf);
+const [WATCHED, OTHER, NOISE, READER, CARRIED] = [0x1001, 0x1002, 0x1003, 0x1004, 0x1005].map(addressOf);
 /** Emits as many empty logs as its input says. */
 const LOGGER = { code: "0x5f355b5f5fa060019003806002570000" };
 const alloc = {
@@ -30,6 +30,8 @@ const alloc = {
   [OTHER]: LOGGER,
   // Logs 1 MiB of hashes, which follow from its input.
   [NOISE]: { code: "0x5f355f525f5b60208120906020019081528062100000116005575fa0" },
+  // The same with 960 KiB, which a cursor has just room for.
+  [CARRIED]: { code: "0x5f355f525f5b602081209060200190815280620f0000116005575fa0" },
   // Reads the code of the next 400.
   [READER]: { code: "0x6101905b80612000013b506001900380600357" },
   ...Object.fromEntries(Array.from({ length: 400 }, (_, nth) => [addressOf(0x2001 + nth), { code: concat(["0x00", toHex(randomBytes(24_000))]) }])),
@@ -42,7 +44,7 @@ await useOwnCluster("--chains", "2", "--shards", "2", "--slot-ms", "1000", "--al
 const { call, declaring, leg, system } = await import("./contracts.mjs");
 const { chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { follow } = await import("./tools/follower.mjs");
-const { restart, skip, urlAt } = await import("./tools/operator.mjs");
+const { paused, restart, skip, urlAt } = await import("./tools/operator.mjs");
 
 /** Compressing these replies would take most of the time. @param {string} url @param {string} method @param {unknown[]} params @returns {Promise<import("./support.mjs").Reply>} */
 const ask = async (url, method, ...params) =>
@@ -136,6 +138,21 @@ test("large slots", { skip }, async (t) => {
     const { error } = await ask(nodes[0], AFTER, filter, asFromRelease040(page.cursor));
     assert.equal(error?.data?.fromBlock, page.logs[0].blockNumber, error?.message);
     await readsAll(nodes[0], follower, error?.data.cursor);
+  });
+
+  await t.test("a page and its cursor together fit viem's limit on a reply", async () => {
+    const { sign: signNew } = await newUser(1);
+    await paused("verifier", async () => {
+      const fromBlock = await rpc(1, "eth_blockNumber");
+      for (let nth = 0; nth < 5; nth++) await reached("latest", (await land(await signNew(nth, { to: CARRIED, gas: 16_000_000n }))).blockNumber);
+      let [page, logs] = [{ cursor: null, hasMore: true, logs: [] }, 0];
+      while (page.hasMore) {
+        page = await result(nodes[0], AFTER, { address: CARRIED, fromBlock }, page.cursor);
+        assert.ok(JSON.stringify(page).length < 10 << 20, `${JSON.stringify(page).length} bytes`);
+        logs += page.logs.length;
+      }
+      assert.equal(logs, 5);
+    });
   });
 
   await t.test("a follower says that a cursor is ahead of it, until it gets there", async () => {

@@ -2,6 +2,7 @@
 
 use super::{
     Api,
+    logs_after::CARRIED_BYTES,
     watch::{Items, Watch},
 };
 use crate::{
@@ -46,9 +47,37 @@ pub struct Changes {
     pub is_complete: bool,
     /// The cursor was on the current branch at some time during the poll.
     pub is_on_branch: bool,
-    /// What the reply holds beside them.
-    taken: usize,
-    bytes: usize,
+    size: ReplySize,
+}
+
+/// A bound on the size of a poll's reply, whose cursor may carry some logs again.
+#[derive(Clone, Copy, Default)]
+pub struct ReplySize {
+    items: usize,
+    /// `None` if it has no cursor.
+    carried: Option<usize>,
+}
+
+impl ReplySize {
+    /// A batch's other replies have `taken` these bytes.
+    pub fn beside(taken: usize) -> Self {
+        Self { items: taken, carried: None }
+    }
+
+    pub fn carrying(bytes: usize) -> Self {
+        Self { items: 0, carried: Some(bytes) }
+    }
+
+    /// A cursor carries a step whole, or not at all.
+    fn with_step(self, bytes: usize) -> Self {
+        let more = if bytes < CARRIED_BYTES { bytes } else { 0 };
+        Self { items: self.items + bytes, carried: self.carried.map(|it| CARRIED_BYTES.min(it + more)) }
+    }
+
+    /// A cursor is in hex.
+    fn fits(self) -> bool {
+        self.items + 2 * self.carried.unwrap_or(0) <= limits::POLL_REPLY_BYTES
+    }
 }
 
 /// One step's items, of which there are some.
@@ -173,12 +202,12 @@ impl Feed {
         Ok(Some(items))
     }
 
-    /// Gives what fits one reply beside the bytes that are `taken`, up to the slot `last`. An error moves nothing.
+    /// Gives what fits a reply that starts at `size`, up to the slot `last`. An error moves nothing.
     ///
     /// It ends between slots, unless one alone overfills the reply. A stock client that has lost its filter goes on
     /// from the block after its last log, so it would skip the rest of one that it had in part.
-    pub async fn poll(&mut self, api: &Api, last: Slot, taken: usize) -> Result<Changes, RpcError> {
-        let (mut changes, start) = (Changes { taken, ..Changes::default() }, self.cursor);
+    pub async fn poll(&mut self, api: &Api, last: Slot, size: ReplySize) -> Result<Changes, RpcError> {
+        let (mut changes, start) = (Changes { size, ..Changes::default() }, self.cursor);
         match self.add_changes(api, last, &mut changes).await {
             Err(error) if self.cursor == start => Err(error),
             _ => Ok(changes),
@@ -211,10 +240,11 @@ impl Feed {
         changes: &mut Changes,
     ) -> Result<bool, RpcError> {
         let (mut ahead, mut taken, mut items) = (self.clone(), self.cursor, Vec::new());
+        let mut bytes = 0;
         while let Some(page) = ahead.page(api, step).await? {
-            changes.bytes += page.json_bytes();
-            if changes.taken + changes.bytes > limits::POLL_REPLY_BYTES {
-                if !changes.slots.is_empty() || changes.taken > limits::POLL_REPLY_BYTES / 2 {
+            bytes += page.json_bytes();
+            if !changes.size.with_step(bytes).fits() {
+                if !changes.slots.is_empty() || changes.size.items > limits::POLL_REPLY_BYTES / 2 {
                     return Ok(false);
                 } else if !items.is_empty() {
                     break;
@@ -224,6 +254,7 @@ impl Feed {
             items.extend(page.list);
             taken = ahead.cursor;
         }
+        changes.size = changes.size.with_step(bytes);
         (self.cursor, changes.is_on_branch) = (taken, !step.removed);
         if !items.is_empty() {
             changes.slots.push(SlotChanges { from: step.from, removed: step.removed, items });

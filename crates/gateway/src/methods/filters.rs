@@ -1,6 +1,11 @@
 //! Polled filters. They live in one gateway's memory.
 
-use super::{Api, Reply, feed::Feed, logs::ends, watch::Watch};
+use super::{
+    Api, Reply,
+    feed::{Feed, ReplySize},
+    logs::ends,
+    watch::Watch,
+};
 use crate::{
     clients::{ClientId, Connection, heaviest},
     error::RpcError,
@@ -115,7 +120,7 @@ impl Api {
         let mut cursor = filter.cursor.lock().await;
         let mut feed =
             Feed { watch: filter.watch.clone(), chains: ChainSet::only(filter.chain), cursor: *cursor };
-        let changes = feed.poll(self, Slot::MAX, params.or_default(1)?).await?;
+        let changes = feed.poll(self, Slot::MAX, ReplySize::beside(params.or_default(1)?)).await?;
         *cursor = feed.cursor;
         Ok(Json::array(changes.into_items()))
     }

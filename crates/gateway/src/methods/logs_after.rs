@@ -2,9 +2,11 @@
 
 mod token;
 
+pub(super) use token::CARRIED_BYTES;
+
 use super::{
     Api, Reply,
-    feed::Feed,
+    feed::{Feed, ReplySize},
     log_pages::LogQuery,
     logs::{ends, reversed_range},
     watch::Watch,
@@ -12,6 +14,7 @@ use super::{
 use crate::{
     error::RpcError,
     ledger::{Cursor, Offset, Reach},
+    limits,
     message::Params,
     render::Json,
 };
@@ -33,11 +36,16 @@ impl Api {
         let scope = Scope::new(chains, &filter);
         let given = params.optional::<Bytes>(1)?.map(|bytes| Token::decode(scope, &bytes)).transpose()?;
         self.mirror.catch_up().await?;
-        let heights = self.mirror.ledger()?.heights();
+        let (heights, source) = (self.mirror.ledger()?.heights(), &self.mirror.source);
+        // A stale follower cannot tell whether there is more beyond its newest block.
+        if heights.slot_of(source.meant_by(to)?) > heights.finalized {
+            source.check_current()?;
+        }
         let final_before = |cursor: Cursor| self.cursor_before(cursor.slot.min(heights.finalized + 1));
         let mut token = match given {
             Some(token) => token,
             None => {
+                let from = source.meant_by(from)?;
                 let cursor = self.cursor_before(heights.slot_of(from)).await?;
                 Token::new(heights.slot_of(from), cursor, final_before(cursor).await?)
             }
@@ -49,7 +57,7 @@ impl Api {
         }
         // Only a node that has caught up with the log can tell that a block which it lacks was abandoned.
         let last_read = if offset == Offset::START { slot.saturating_sub(1) } else { slot };
-        if self.mirror.source.view().is_none() && last_read > heights.finalized {
+        if source.view().is_none() && last_read > heights.finalized {
             return Err(RpcError::unavailable(format!(
                 "the cursor is ahead: this follower has not reached block {last_read} yet"
             )));
@@ -58,7 +66,7 @@ impl Api {
         let watch = Watch::Logs(LogQuery::extended(filter.select(token.first..))?, Reach::Sealed);
         let (logs, has_more) = loop {
             let mut feed = Feed { watch: watch.clone(), chains, cursor: token.cursor };
-            match feed.poll(self, heights.slot_of(to), 0).await {
+            match feed.poll(self, heights.slot_of(to), ReplySize::carrying(token.carried_bytes())).await {
                 Err(RpcError::BranchLost) => match self.leave_branch(&mut token).await? {
                     Some(removals) if removals.is_empty() && token.cursor != feed.cursor => {}
                     removals => break (removals, true),

@@ -55,7 +55,9 @@ impl Source {
             Self::Local(local)
                 if local.0.current_at().is_none_or(|at| at.elapsed() > limits::HISTORY_LAG) =>
             {
-                Err(RpcError::unavailable(format!("{STALE}: ask for `finalized`, or a block's number")))
+                Err(RpcError::unavailable(format!(
+                    "{STALE}: ask for `finalized`, or the number of a block that it has"
+                )))
             }
             _ => Ok(()),
         }

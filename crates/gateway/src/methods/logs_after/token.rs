@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use std::collections::BTreeSet;
 
 /// The JSON that a token carries at most. Compressed and in hex, it must fit a request.
-const CARRIED_BYTES: usize = 2 << 20;
+pub const CARRIED_BYTES: usize = 2 << 20;
 const CHECK_BYTES: usize = 8;
 
 /// The chains, addresses and topics that a token was made for. With any others it would remove the wrong logs.
@@ -113,7 +113,7 @@ impl Token {
         }
     }
 
-    fn carried_bytes(&self) -> usize {
+    pub fn carried_bytes(&self) -> usize {
         self.unfinal.iter().flat_map(|given| &given.runs).map(|run| run.json_bytes as usize).sum()
     }
 
