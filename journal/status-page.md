@@ -13,8 +13,8 @@ These share a cause: the page drew whatever it had last heard, and nothing had a
 | **The gateway times the log's events that it follows anyway** | Chosen. It costs one clock reading a frame, and no message. It names the role that is overdue, and `flotilla status` names the node. |
 
 The page draws its health on a timer of its own, so no hung request can keep figures looking live. A lookup always draws all of its result. Reasons come from `revertReason` and
-the journal, so they no longer need a trace, which expired with the state. The subscription to reorgs is gone, since `flotilla_getStatus` lists the last 16.
+the journal, so only those that records lack need a trace, which expires with the state. The subscription to reorgs is gone, since `flotilla_getStatus` lists the last 16.
 
-**Limit.** A gateway that has just started counts ages from then, so it calls a stalled network healthy for 2 s, or a slot and 2 s, and lists no earlier reorg.
+**Limit.** A gateway that has just started counts ages from then, so it says that the health is [not known yet](bugs/N563-status-page.md), and lists no earlier reorg.
 
-The tests are in `tests/clients/page.test.mjs`, and run in Chromium.
+The tests are in `tests/clients/page.test.mjs` and `page-health.test.mjs`, and run in Chromium.

@@ -357,6 +357,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N559: an expired send kept its nonce](N559-expired-send-keeps-nonce.md)
 - [N560: a lookup gave `null` just after `already known`](N560-null-after-already-known.md)
 - [N561: the upgrade's gauge reached 0 too early](N561-gauge-misses-recent-index.md)
+- [N563: the status page gave false causes, and a false "Healthy"](N563-status-page.md)
 - [N570: adding or dropping zones refused every send](N570-editing-zones.md)
 - [N571: moved nodes were ready, and nobody reached them](N571-moved-nodes-unreachable.md)
 - [N572: `plan --add` gave a revoked node a working key](N572-revoked-node-gets-a-key.md)
@@ -377,6 +378,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N611: a wallet's sweep reverted or ran code](N611-wallet-sweep.md)
 - [N612: `eth_simulateV1` overfilled a block](N612-simulation-overfills-a-block.md)
 - [N613: two processes with one voter's key fork final history (open)](N613-two-processes-one-voter.md)
+- [N621: one stalled read of the archive stopped every live follower](N621-stalled-archive-stops-live-followers.md)
+- [N622: a page of logs and its cursor were too large for viem](N622-page-and-cursor-exceed-viem.md)
+- [A stale follower said that there were no more logs](stale-follower-has-no-more-logs.md)
 - [U8: copies of one directory passed as shared](U8-copies-pass-as-shared.md)
 - [U10: the package's equal payments could be the same bytes](U10-equal-payments-in-the-package.md)
 - [U11: one gateway refuses what waits on another (fixed in part)](U11-refused-here-waiting-there.md)

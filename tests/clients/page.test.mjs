@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeErrorResult, encodeFunctionData, keccak256, parseAbi, toHex } from "viem";
-import { GATEWAY, SYSTEM, calldata, chainId, newCounter, newUser, rpc } from "./support.mjs";
+import { call, leg, system } from "./contracts.mjs";
+import { FAUCET, GATEWAY, SYSTEM, calldata, chainId, newCounter, newUser, rpc } from "./support.mjs";
 import { paused, reorg, skip as noOperator } from "./tools/operator.mjs";
 import { open, skip } from "./tools/status-page.mjs";
 
@@ -63,6 +64,56 @@ test("it marks only the calls that failed, each with its reason as text", { skip
     assert.match(result, farResult);
     assert.equal((await leg.getAttribute("class")) === "failed", result.startsWith("failed"));
   }
+});
+
+test("each leg has a numbered row, and the one that failed has its reason", { skip }, async (t) => {
+  const { page, follow } = await open(t, GATEWAY);
+  const [near, far, { sign }] = [await newCounter(1), await newCounter(3), await newUser(1)];
+  const add = (/** @type {number} */ chain, amount = 1n) => leg(chain, { to: chain === 1 ? near : far, data: calldata("add", amount) });
+  const overpay = (/** @type {number} */ chain) => leg(chain, { to: FAUCET.address, value: 10n ** 19n });
+  const undone = "worked, but undone by a caller";
+  const [poor, maybePoor] = ["failed: insufficient balance for transfer", "failed: no reason given; the sender may have lacked its 10,000,000,000,000,000,000 wei"];
+  /** Legs, their results, and those once there is no trace. @type {[ReturnType<typeof leg>[], string[], string[]?][]} */
+  const cases = [
+    [[add(1), add(3)], ["succeeded", "succeeded"]],
+    [[add(3), add(1, 13n)], [undone, "failed: unlucky"]],
+    [[add(1, 13n), add(3)], ["failed: unlucky", "not reached"]],
+    [[add(1), add(1, 13n)], [undone, "failed: unlucky"], Array(2).fill("one of legs 1 to 2 failed: unlucky")],
+    [[add(1), overpay(3)], [undone, poor], [undone, maybePoor]],
+    [[add(1), overpay(1), add(1)], [undone, poor, "not reached"], [undone, maybePoor, "not reached"]],
+    [[add(1), leg(3, { to: far, data: calldata("nest", 0n) })], [undone, "failed: out of gas"], [undone, "failed: it used up its gas"]],
+  ];
+  let hasTraces = true;
+  await page.route("**/any", (route) => (!hasTraces && route.request().postData()?.includes("debug_") ? route.abort() : route.continue()));
+  for (const [nonce, [legs, results, laterResults = results]] of cases.entries()) {
+    const { transactionHash } = await rpc(1, "eth_sendRawTransactionSync", await sign(nonce, call(system, "run", legs)));
+    for (hasTraces of [true, false]) {
+      await follow(transactionHash);
+      const result = (/** @type {unknown} */ _, /** @type {number} */ index) =>
+        page.getByRole("row", { name: new RegExp(`^chain 1( → 3)?, leg ${index + 1} `) }).getByRole("cell").last().textContent();
+      assert.deepEqual(await Promise.all(legs.map(result)), hasTraces ? results : laterResults);
+    }
+  }
+});
+
+test("it ignores spaces around a hash, and a mistyped one leaves nothing of the last", { skip }, async (t) => {
+  const { page, follow } = await open(t, GATEWAY);
+  const { transactionHash } = await rpc(1, "eth_sendRawTransactionSync", await (await newUser(1)).sign(0));
+  await follow(` ${transactionHash} `);
+  await page.getByRole("row", { name: /^the transaction .* succeeded/ }).waitFor();
+  await follow(transactionHash.slice(0, -1));
+  await page.getByRole("status").getByText(/neither a transaction hash nor an address/).waitFor();
+  assert.equal(await page.locator("#path tr").count(), 0);
+});
+
+test("a phone shows large slot numbers whole", { skip }, async (t) => {
+  const { page } = await open(t, GATEWAY);
+  await page.setViewportSize({ width: 320, height: 640 });
+  const result = { ...(await rpc(1, "flotilla_getSlot", "latest")), slot: toHex(123_456_789) };
+  await page.route("**/any", (route) => (route.request().postData()?.includes("flotilla_getSlot") ? route.fulfill({ json: { result } }) : route.continue()));
+  await page.reload();
+  const label = page.getByText(/^123,?456,?789$/).last();
+  assert.ok(await label.evaluate((it) => it.scrollWidth <= it.clientWidth && it.getBoundingClientRect().right <= 320));
 });
 
 test("a lookup that fails leaves nothing of the last one", { skip }, async (t) => {

@@ -5,7 +5,7 @@ use alloy_primitives::{Bytes, TxHash, U64};
 use alloy_sol_types::{Panic, Revert, SolError};
 use flotilla_machine::IChains;
 use flotilla_protocol::{Chain, Overload, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
-use flotilla_view::FetchError;
+use flotilla_view::{Distrust, FetchError};
 use serde::Serialize;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -217,6 +217,12 @@ impl From<FetchError> for RpcError {
     fn from(error: FetchError) -> Self {
         match error {
             FetchError::Refused { error: ShardError::Pruned { oldest }, .. } => Self::Pruned { oldest },
+            // These causes can have an internal address, which is not for clients.
+            FetchError::Unreachable { node, cause }
+            | FetchError::Distrusted { node, cause: Distrust::Unknown(cause) } => {
+                tracing::debug!(node, cause, "a read failed");
+                Self::Unavailable(format!("chain node {node} gave no usable answer"))
+            }
             error => Self::unavailable(error),
         }
     }

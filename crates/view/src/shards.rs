@@ -245,6 +245,14 @@ impl Shards {
         self.shared.were_all_reached.load(Relaxed)
     }
 
+    /// The first shard of which no copy answered its last poll.
+    pub fn first_silent(&self) -> Option<Shard> {
+        let replicas = self.newest().replicas;
+        let is_silent =
+            |shard: &Shard| replicas.holders(*shard).iter().all(|id| replicas.nodes[*id].is_down());
+        replicas.placement.holders.iter().flat_map(|holder| &holder.shards).copied().find(is_silent)
+    }
+
     /// The shards whose every copy has just been slow or failed.
     pub fn failing(&self) -> Vec<Shard> {
         let (replicas, now) = (self.newest().replicas, tokio::time::Instant::now());

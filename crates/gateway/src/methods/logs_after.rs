@@ -14,7 +14,6 @@ use super::{
 use crate::{
     error::RpcError,
     ledger::{Cursor, Offset, Reach},
-    limits,
     message::Params,
     render::Json,
 };

@@ -40,6 +40,7 @@ impl Api {
             }
             Source::Cluster(..) => None,
         };
+        let silent = source.view().and_then(|view| view.shards().first_silent());
         let ledger = self.mirror.ledger()?;
         let (heights, open) = (ledger.heights(), ledger.open_env());
         let mut status = json!({
@@ -58,7 +59,8 @@ impl Api {
             "sealedAgoMs": (now - progress.sealed_at).as_millis(),
             "redoing": ledger.is_redoing(),
             "paused": open.settings.is_some_and(|settings| settings.paused),
-            "stall": progress.stall(params, heights, now),
+            "stall": progress.stall(params, heights, silent, now),
+            "progressSeen": progress.has_seen_progress,
             "reorgs": Vec::from_iter(reorgs),
         });
         if let Some(newest) = newest {

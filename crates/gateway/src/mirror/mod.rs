@@ -147,7 +147,7 @@ impl Mirror {
     pub fn advance(&self, newest: Arc<RecordHeader>) {
         let mut head = self.head.write();
         head.ledger.restart(newest.clone(), newest.child(newest.env.branch, 0));
-        head.progress = Progress::new(Instant::now());
+        head.progress.advance(self.source.check_current().is_ok(), Instant::now());
         head.caught_up = true;
         drop(head);
         self.position.set(Some(0));

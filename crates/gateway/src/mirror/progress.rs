@@ -2,7 +2,7 @@
 
 use super::source::STALE;
 use crate::ledger::Heights;
-use flotilla_protocol::{Event, FINALITY_DEPTH, Params, Slot, cluster::Role};
+use flotilla_protocol::{Event, FINALITY_DEPTH, Params, Shard, Slot, cluster::Role};
 use serde::Serialize;
 use std::{
     collections::VecDeque,
@@ -18,6 +18,10 @@ pub struct Progress {
     builder_heard: Instant,
     pub sealed_at: Instant,
     verified_at: Instant,
+    /// Since it caught up.
+    has_seen_seal: bool,
+    /// Whether a verdict has followed that. Replayed events seem new, so until then the network may have long stood still.
+    pub has_seen_progress: bool,
     /// Newest first.
     pub reorgs: VecDeque<SeenReorg>,
 }
@@ -40,7 +44,14 @@ pub struct Stall {
 
 impl Progress {
     pub fn new(now: Instant) -> Self {
-        Self { builder_heard: now, sealed_at: now, verified_at: now, reorgs: VecDeque::new() }
+        Self {
+            builder_heard: now,
+            sealed_at: now,
+            verified_at: now,
+            has_seen_seal: false,
+            has_seen_progress: false,
+            reorgs: VecDeque::new(),
+        }
     }
 
     pub fn heard_builder(&mut self, now: Instant) {
@@ -50,10 +61,19 @@ impl Progress {
     pub fn observe(&mut self, event: &Event, now: Instant) {
         match event {
             Event::Heartbeat | Event::Epoch(_) => self.heard_builder(now),
-            Event::Sealed { .. } => (self.builder_heard, self.sealed_at) = (now, now),
-            Event::Verified { .. } => self.verified_at = now,
+            Event::Sealed { .. } => {
+                (self.builder_heard, self.sealed_at, self.has_seen_seal) = (now, now, true)
+            }
+            Event::Verified { .. } => (self.verified_at, self.has_seen_progress) = (now, self.has_seen_seal),
+            Event::CaughtUp { .. } => (self.has_seen_seal, self.has_seen_progress) = (false, false),
             _ => {}
         }
+    }
+
+    /// A follower has a new final slot. The first that finds it current may be the last of its backlog.
+    pub fn advance(&mut self, is_current: bool, now: Instant) {
+        let has_seen_progress = is_current && self.has_seen_seal;
+        *self = Self { has_seen_seal: is_current, has_seen_progress, ..Self::new(now) };
     }
 
     pub fn add_reorg(&mut self, reorg: SeenReorg) {
@@ -61,22 +81,30 @@ impl Progress {
         self.reorgs.truncate(KEPT_REORGS);
     }
 
-    pub fn stall(&self, params: &Params, heights: Heights, now: Instant) -> Option<Stall> {
+    /// No copy of the `silent` shard answers.
+    pub fn stall(
+        &self,
+        params: &Params,
+        heights: Heights,
+        silent: Option<Shard>,
+        now: Instant,
+    ) -> Option<Stall> {
         let overdue = |since: Instant, allowed: Duration, role, cause| {
             let age = now.duration_since(since);
             (age > allowed).then_some(Stall { role, cause, seconds: age.as_secs() })
         };
         let a_slot = Duration::from_millis(params.slot_ms) + GRACE;
         let unverified = || {
-            let mut cause = format!(
-                "finality waits for slot {}, which needs a verifier and a copy of every shard",
-                heights.verified + 1
-            );
+            let (role, why) = match silent {
+                Some(shard) => (Role::Chain, format!("no copy of {shard} answers this gateway")),
+                None => (Role::Verifier, "every shard answers, but the verifiers have not passed it".into()),
+            };
+            let mut cause = format!("finality waits for slot {}: {why}", heights.verified + 1);
             if heights.sealed - heights.finalized >= params.max_unfinal_slots {
                 cause += ", and new transactions are refused";
             }
-            overdue(self.verified_at, a_slot, Role::Verifier, cause)
-                .filter(|_| heights.sealed - heights.verified > FINALITY_DEPTH)
+            overdue(self.verified_at, a_slot, role, cause)
+                .filter(|_| silent.is_some() || heights.sealed - heights.verified > FINALITY_DEPTH)
         };
         let unsealed = format!("the builder does not seal slot {}", heights.sealed + 1);
         overdue(self.builder_heard, GRACE, Role::Builder, "no builder is active".into())
@@ -102,7 +130,7 @@ impl Progress {
             return Some(stall(STALE, age));
         }
         let allowed = Duration::from_millis(params.slot_ms * FINALITY_DEPTH) + GRACE;
-        (waited > allowed).then(|| stall("this follower's gateway has no new final slot", waited))
+        (waited > allowed).then(|| stall("this follower has had no new final slot from its gateway", waited))
     }
 
     pub fn hears_builder(&self, now: Instant) -> bool {
@@ -113,6 +141,17 @@ impl Progress {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backlog_is_no_sign_of_progress() {
+        let now = Instant::now();
+        let mut progress = Progress::new(now);
+        let seen = [false, true, true, false].map(|is_current| {
+            progress.advance(is_current, now);
+            progress.has_seen_progress
+        });
+        assert_eq!(seen, [false, false, true, false]);
+    }
 
     #[test]
     fn a_stall_names_the_first_role_that_is_overdue() {
@@ -126,13 +165,15 @@ mod tests {
                 ..Progress::new(start)
             };
             let heights = Heights { sealed: 10 + unverified, verified: 10, finalized: 6 };
-            progress.stall(&Params::default(), heights, at(60)).map(|stall| (stall.seconds, stall.cause))
+            progress
+                .stall(&Params::default(), heights, None, at(60))
+                .map(|stall| (stall.seconds, stall.cause))
         };
         assert_eq!(cause([59, 57, 56], 1), None);
         assert_eq!(cause([60, 60, 59], 8), None, "verifiers that lag still move finality");
         assert_eq!(cause([50, 50, 50], 1), Some((10, "no builder is active".into())));
         assert_eq!(cause([60, 50, 50], 0), Some((10, "the builder does not seal slot 11".into())));
-        let waiting = "finality waits for slot 11, which needs a verifier and a copy of every shard";
+        let waiting = "finality waits for slot 11: every shard answers, but the verifiers have not passed it";
         assert_eq!(cause([60, 60, 40], 8), Some((20, waiting.into())));
         assert_eq!(
             cause([60, 50, 0], 28),

@@ -1,0 +1,76 @@
+// What the status page of a gateway or a follower says under faults, at the default slot length.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { keccak256 } from "viem";
+import { useOwnCluster } from "./tools/cluster.mjs";
+import { open, skip as noBrowser } from "./tools/status-page.mjs";
+
+await useOwnCluster("--chains", "3", "--chain-nodes", "2");
+const { GATEWAY, ask, eventually, newUser, reached } = await import("./support.mjs");
+const { follow } = await import("./tools/follower.mjs");
+const { paused, restart, skip: noOperator, urlAt } = await import("./tools/operator.mjs");
+
+test("the status page", { skip: noBrowser || noOperator }, async (t) => {
+  const { address } = await newUser(3);
+  await reached("finalized", 2n);
+  const follower = await open(t, (await follow(t, "some", GATEWAY, "--chains", "1,2")).base);
+  const gateway = await open(t, GATEWAY);
+
+  await t.test("of a follower is healthy from one slot to the next", async () => {
+    await follower.health(/^Healthy/);
+    for (const end = Date.now() + 8_000; Date.now() < end; await sleep(100)) {
+      assert.deepEqual(await follower.page.locator("#health, #builder").allTextContents(), ["Healthy.", "–"]);
+    }
+  });
+
+  await t.test("of a follower says which chains it has searched", async () => {
+    await follower.follow(address);
+    await follower.page.getByRole("status").getByText("no transactions on the chains held here (1, 2) up to slot").waitFor();
+    await follower.follow(keccak256("0x"));
+    await follower.page.getByRole("status").getByText("this follower does not hold chain 3").waitFor();
+  });
+
+  await t.test("of a follower is stale without its gateway, and gives its true age", async () => {
+    await paused("gateway-0", async () => {
+      await follower.health(/^Stale: this follower has not caught up/);
+      assert.match(`${await follower.page.locator("#age").textContent()}`, /^Figures from \d\d s ago/);
+      assert.equal(await follower.page.locator("main.stale").count(), 1);
+    });
+    await follower.health(/^Healthy/);
+  });
+
+  await t.test("is never healthy on a node that starts during a stall, and names the verifiers", async (inner) => {
+    await paused("verifier", async () => {
+      await gateway.health(/^Stalled .* every shard answers, but the verifiers have not passed it/);
+      const { page, health } = await open(inner, new URL(urlAt(1, 1)).origin);
+      /** @param {RegExp} end */
+      const isUnsureUntil = (end) =>
+        eventually(async () => {
+          const text = `${await page.getByRole("alert").textContent()}`;
+          assert.doesNotMatch(text, /Healthy/);
+          return end.test(text);
+        });
+      t.after(await restart("gateway-1", () => health(/^Unknown/)));
+      await isUnsureUntil(/^Stalled for at least \d+ s: finality waits/);
+      await page.goto((await follow(inner, "late")).base);
+      await isUnsureUntil(/^Stale: this follower has had no new final slot/);
+    });
+    await gateway.health(/^Healthy/);
+  });
+
+  await t.test("names a shard that has no copy, and no node's address", async () => {
+    const whileDown = async () => {
+      await gateway.follow(keccak256("0x"));
+      const fate = await gateway.page.getByRole("status").getByText(/^the lookup failed.*chain node/).textContent();
+      const { error } = await ask(urlAt(0, 1), "eth_getBalance", `0x${"c0".repeat(20)}`);
+      assert.equal(error?.code, -32002);
+      assert.doesNotMatch(`${fate} ${error?.message}`, /127\.0\.0\.1|localhost/);
+      await gateway.health(/^Stalled .* no copy of shard \d+ of \d+ of chain \d answers/);
+    };
+    t.after(await restart("chain-0", async () => t.after(await restart("chain-1", whileDown))));
+    await gateway.health(/^Healthy/);
+  });
+});
