@@ -9,3 +9,5 @@
 **Test.** `a_disk_as_the_restore_left_it_does_not_show_that_the_log_never_served` tries each rule alone.
 
 **Cost.** A restore that was applied to a minority of the voters waits for the rest, or for a vouch.
+
+**Tests that changed.** Five of the log's tests restored one voter of three as their set-up, and now restore all. A sixth expected that voter to take two empty ones along, which is this bug. It now expects the wait, and vouches.

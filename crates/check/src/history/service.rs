@@ -86,7 +86,7 @@ fn check_recovery(case: Case<'_>) {
     let Case { history, tally, conditions, .. } = case;
     let last = |length| history.duration.saturating_sub(length)..history.duration;
     let judged = match conditions.rigour(&last(WINDOW + TAKEOVER_LIMIT)) {
-        _ if conditions.is_paused(&last(TAKEOVER_LIMIT)) => 0..NEVER,
+        _ if conditions.meets_pause(history.duration.saturating_sub(1)) => 0..NEVER,
         _ if !conditions.is_disturbed(&last(TAKEOVER_LIMIT)) => last(TAKEOVER_LIMIT),
         Rigour::Strict | Rigour::Widened => last(WINDOW + TAKEOVER_LIMIT),
         // An outage may excuse the ending, but not the whole run.

@@ -1,6 +1,6 @@
 //! Archives that hold whole records of another history.
 
-use crate::{archive::restore_voter, support::*};
+use crate::{archive::restore_all, support::*};
 use flotilla_archive::Archive;
 use flotilla_log::{
     LogClient,
@@ -45,7 +45,7 @@ async fn overlaid<const N: usize>(
         stream::iter(1..=SLOTS).for_each_concurrent(16, |slot| write(copy, held(slot))).await;
     }
     log.archive = Some(archive);
-    restore_voter(&log, "log-0", own[SLOTS as usize].clone()).await;
+    restore_all(&log, own[SLOTS as usize].clone()).await;
     log.start_all().await;
     (log, own, dirs)
 }

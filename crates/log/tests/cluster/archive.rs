@@ -339,7 +339,7 @@ async fn a_log_serves_but_writes_to_no_archive_whose_end_no_hashes_reach() {
     let record =
         Record { header: Arc::clone(&of_copy.header), blocks: ALL.iter().map(|it| (it, vec![])).collect() };
     archive.write(of_copy, record).await.unwrap();
-    restore_voter(&log, "log-0", empty_slot(300, 1)).await;
+    restore_all(&log, empty_slot(300, 1)).await;
     log.start_all().await;
     let mut builder = Builder::take_over(log.client("builder-0")).await;
     builder.verified_slots(&log, 6).await;
@@ -367,7 +367,7 @@ async fn stops_at_a_shorter_history(branch: u64) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_voter_takes_empty_ones_along_but_never_replaces_an_unrestored_log() {
+async fn a_restored_voter_takes_empty_ones_along_after_a_vouch_but_never_replaces_an_unrestored_log() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = stopped_with_archive(dir.path(), config(3));
     log.start_all().await;
@@ -383,7 +383,15 @@ async fn a_restored_voter_takes_empty_ones_along_but_never_replaces_an_unrestore
 
     wipe(&mut log, "log-0").await;
     wipe(&mut log, "log-1").await;
-    log.start_all().await;
+    ["log-0", "log-1", "log-2"].iter().for_each(|voter| log.start_node(voter));
+    assert_eq!(
+        log.operator().status().await,
+        Err(LogError::Unavailable),
+        "the empty ones may have served since"
+    );
+    let restored = log.nodes.operator().peer(log.nodes.cluster.node("log-2").unwrap());
+    restored.call(&Vouch, Duration::from_secs(30)).await.unwrap();
+    log.leader().await;
     let mut next = Builder::take_over(log.client("builder-1")).await;
     let after = next.log.status().await.unwrap();
     assert_eq!((after.sealed, after.finalized), (archived, archived));
@@ -413,9 +421,15 @@ async fn an_archived_block_may_be_larger_than_a_message() {
     let record = Record { header: tip.seal(0).into(), blocks };
     let info = SlotInfo { header: record.header.clone(), roots: None, is_final: true };
     log.archive.as_ref().unwrap().write(info.clone(), record.clone()).await.unwrap();
-    restore_voter(&log, "log-0", info).await;
+    restore_all(&log, info).await;
     log.start_all().await;
     assert!(log.client("gateway-0").read_record(1, record.header.hash(), ALL).await.unwrap() == record);
+}
+
+pub async fn restore_all(log: &TestLog, newest: SlotInfo) {
+    for voter in ["log-0", "log-1", "log-2"] {
+        restore_voter(log, voter, newest.clone()).await;
+    }
 }
 
 pub async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
