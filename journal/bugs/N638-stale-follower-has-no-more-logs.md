@@ -1,4 +1,4 @@
-# A stale follower said that there were no more logs
+# N638: a stale follower said that there were no more logs
 
 **Found by** a model tester, as a lead.
 

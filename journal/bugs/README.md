@@ -6,14 +6,15 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
 - [K2: old disks served a fork](K2-old-disks-fork.md)
 - [K3: a receipt rested on two copies](K3-two-copies.md)
+- [A restore refused chain nodes that had stopped at different slots](K4-chain-nodes-at-different-slots.md)
 - [K7: a sending gateway passed on the builder's receipts unchecked](K7-unchecked-receipts.md)
 - [K9: a gateway gave a receipt that a reorg had already revoked](K9-receipt-already-revoked.md)
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
-- [K12: two wrong voter clocks moved time ahead for good](K12-two-wrong-clocks.md)
+- [K12: two wrong voter clocks moved time ahead for good (fixed in part)](K12-two-wrong-clocks.md)
 - [K13: a restarted gateway forgets its pending and refused sends](K13-forgotten-sends.md)
 - [K14: a block's `stateRoot` changes under its hash](K14-state-root.md)
 - [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
-- [K17 and K27: a redo has no bound in time (K17 is open)](K17-redo-has-no-bound.md)
+- [K17 and K27: a redo has no bound in time (open)](K17-redo-has-no-bound.md)
 - [K18: a valid slot could need more memory than a verifier has](K18-verifier-memory.md)
 - [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K20: the archive grows for ever (open)](K20-growth.md)
@@ -91,7 +92,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N57: 64 waiting proofs shut out all other reads](N57-waiting-proofs-block-reads.md)
 - [N58: `shards replace` waited for finality, which waited for it](N58-replace-two-dead.md)
 - [N59: a holder with a disk from before a split waited for finality](N59-old-disk-after-split.md)
-- [N60: a revoked voter's new key needed the log](N60-revoked-voter-locks-log.md)
+- [N60: a revoked voter's new key needed the log, which waited for that voter](N60-revoked-voter-locks-log.md)
 - [N61: a new authority's keys could be born revoked](N61-born-revoked.md)
 - [N62: `up` did not resume once a node was revoked](N62-up-after-revoke.md)
 - [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
@@ -105,13 +106,13 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N71: `verify --gateway` failed with a large genesis](N71-large-genesis.md)
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
+- [N73: a chain node's task could die unseen](N73-chain-tasks.md)
 - [N73: a gateway's or a verifier's task could die unseen](N73-gateway-tasks.md)
 - [N73: a log node's writer could die unseen](N73-log-tasks.md)
-- [N73: a chain node's task could die unseen](N73-chain-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
 - [N76: a nonce that an authorization had made next waited 5 s](N76-nonce-used-by-authorization.md)
 - [N77 and N241: work that gas did not bound](N77-recompiling-stalls.md)
-- [N78: a send that had its hash got three deadlines](N78-three-deadlines.md)
+- [N78: a send that had its hash got three deadlines, and two refusals left later nonces waiting](N78-three-deadlines.md)
 - [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
 - [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
 - [N81: `restore` trusted a snapshot by its name](N81-restore-trusts-snapshot-names.md)
@@ -184,7 +185,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N155: a log leader with a hung disk stopped the network](N155-hung-leader.md)
 - [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
 - [N157: with one slow disk, the log never elected a leader](N157-slow-disks-elect-nobody.md)
-- [N158: a stuck verifier slowed finality with short slots](N158-stuck-verifier.md)
+- [N158: a stuck verifier slowed finality with short slots (fixed in part)](N158-stuck-verifier.md)
 - [N159 and K30: coins at a proxy were lost for good](N159-coins-at-a-proxy.md)
 - [N160: a busy block cannot be traced whole (fixed in part)](N160-block-too-large-to-trace.md)
 - [N161: a planned cluster's archive was rewritten to `./archive`](N161-archive-url-rewritten.md)
@@ -196,17 +197,17 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N167: suspended calls took all client memory, and evicted a connection](N167-suspended-calls-evict.md)
 - [N168: an estimate called a valid `run` reverted if its gas depended on the price](N168-estimate-and-gas-price.md)
 - [N169: a gateway that could not reach the builder stayed ready](N169-ready-without-a-builder.md)
-- [N170: `eth_call`s with large outputs took a gateway past 8 GiB](N170-uncounted-call-outputs.md)
+- [N170: `eth_call`s with large outputs took a gateway past 8 GiB, and starved its sends](N170-uncounted-call-outputs.md)
 - [N171: batches of `eth_feeHistory` took 3.3 GiB, and made sends late](N171-fee-history.md)
 - [N172: stock Ponder could not backfill a busy contract](N172-ponder-cannot-narrow.md)
-- [N173: a silent new connection was kept for 120 s](N173-silent-connection.md)
+- [N173: a silent new connection was kept for 120 s, not 10 s](N173-silent-connection.md)
 - [N174: `eth_getLogs` times out on a slow archive (open)](N174-logs-from-a-slow-archive.md)
 - [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
 - [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
 - [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)
 - [N180: after a vouch, a later change of leader made a reorg](N180-vouch-reorgs-again.md)
 - [N181: `restore` put back a voter's log from before an earlier restore](N181-log-from-before-a-restore.md)
-- [N182: `restore` brought back slots that a reorg had dropped](N182-restore-undoes-a-reorg.md)
+- [N182: `restore` brought back slots that a reorg had dropped, and skipped the redo](N182-restore-undoes-a-reorg.md)
 - [N183: after `restore --force`, old blocks came from a history that was given up](N183-given-up-records-before-a-gap.md)
 - [N190: with full disks a lone builder retook its epoch again and again](N190-epoch-loop.md)
 - [N191: with syncs of 800 ms or more an election took over 10 s](N191-slow-election.md)
@@ -247,7 +248,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N245: a node that reached no holder of some shard grew without bound](N245-view-grows-without-a-shard.md)
 - [N246: a change of shards waited for more state than the node kept](N246-change-waits-for-another-window.md)
 - [N250: a gateway that only sends closed connections for large replies](N250-relayed-replies-evict.md)
-- [N251, N280 to N282: a gateway that fell far behind freed a dropped send's nonce](N251-drop-missed-when-far-behind.md)
+- [N251: a gateway that fell far behind freed a dropped send's nonce](N251-drop-missed-when-far-behind.md)
 - [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)
 - [N257: two wrong clocks of four or five moved time ahead while others were silent](N257-half-of-the-clocks.md)
 - [N265: long competing transactions take a takeover past 2 s (open)](N265-competing-calls-delay-a-takeover.md)
@@ -275,11 +276,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N312: a paused gateway gave receipts that a reorg had revoked seconds before](N312-stale-confirmation.md)
 - [N313 to N315: a log leader that is badly placed, but alive, keeps its office](N313-bad-links-to-the-leader.md)
 - [N316, N320: a send that had its hash was refused while it waited for an earlier nonce](N316-hashed-send-lost.md)
+- [N321, N322: what testers of the log's leader left open](N317-costs-of-the-deadline.md)
 - [N317: a call of over 600 ms that read a busy word was refused at every resend (fixed in part)](N317-long-call-on-a-busy-word.md)
 - [N318: a new account's first send had no outcome until a slow redo ended](N318-first-send-waits-for-a-redo.md)
 - [N319: payments to a delegated account were refused while a redo owed it a send](N319-payments-to-a-delegated-account.md)
 - [N321: a handover to a distant voter never succeeded](N321-distant-heir.md)
-- [N321, N322: what testers of the log's leader left open](N317-costs-of-the-deadline.md)
 - [N323 to N327 and N336: small faults in what clients are told](N323-small-faults-for-clients.md)
 - [N328: `restore` could not make an old slot's header after four reorgs there](N328-header-search-ends-early.md)
 - [N329: replacing every log machine while finality waited stopped the network for good](N329-archived-slots-said-to-be-on-the-log.md)
@@ -289,41 +290,39 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N334: in a redo, the `pending` nonce left out a revoked CREATE](N334-pending-nonce-and-a-revoked-create.md)
 - [N335: the manual's proof checker accepted a false proof](N335-proof-checker-accepts-false.md)
 - [N337: the network stopped while its clocks were half corrected](N337-disputed-clocks-stop-seals.md)
-- [N338: a minority of clocks that drifted moved time ahead](N338-drifting-clocks.md)
-- [N339: `restore` took another cluster's chain disk for its own](N339-foreign-chain-disk.md)
+- [N338: a minority of clocks that drifted moved time ahead (fixed in part)](N338-drifting-clocks.md)
+- [N339: `restore` took another cluster's chain disk for its own (fixed in part)](N339-foreign-chain-disk.md)
 - [N349: a proof at `safe` failed with a definite error at a reorg](N349-proof-at-safe-in-a-reorg.md)
 - [N360: a far leader handed over to a voter that its callers did not reach](N360-heir-that-nobody-reaches.md)
 - [N361: a log node that was cut off was ready without the bodies that it had missed](N361-ready-after-a-cut.md)
 - [N370 to N375: the judge and the tests excused more than the promises allow](N370-tests-grown-loose.md)
 - [N380: the order book's bot missed its own trades](N380-maker-misses-own-trades.md)
 - [N382: a cold builder refused at the deadline, not on arrival](N382-misses-counted-as-service.md)
-- [N383 and N385: a call to a delegated account took coin that its revoked send needed](N383-coin-owed-on-another-chain.md)
+- [N383 and N385: a call to a delegated account took coin that its revoked send needed (N385 is fixed in part)](N383-coin-owed-on-another-chain.md)
 - [N384, N386, N387, N414 to N416 and N422: what testers of the gateway's further offers found](N384-gateway-follow-ups.md)
-- [N388 and N389: two more faults of `restore` at damaged records](N332-damaged-records-in-a-restore.md#what-a-model-tester-of-this-fix-found)
 - [N390: a bad block in a chain node's journal still lost its index in silence](N390-cut-journal-loses-index.md)
 - [N391: a cancelled split kept its nodes from taking new shards](N391-cancelled-split-blocks-repair.md)
 - [N392: `shards replace` waited for finality beside a copy that was cut off from the log](N392-replace-beside-stuck-copy.md)
 - [N400: `restore` filled a long gap from a history that was given up](N400-given-up-records-in-a-long-gap.md)
 - [N401: mending a run of damaged records took a quadratic number of requests](N401-mending-was-quadratic.md)
 - [N402: an old record that could not be read still stopped `restore`](N402-unreadable-old-record.md)
-- [N403: `restore` went back to a given-up history that had a snapshot](N403-given-up-snapshot.md)
-- [N404: after two restores by 0.2.0, the given-up history can be taken for the live one](N404-two-restores-by-0-2-0.md)
+- [N403: `restore` went back to a given-up history that had a snapshot (fixed in part)](N403-given-up-snapshot.md)
+- [N404: after two restores by 0.2.0, the given-up history can be taken for the live one (open)](N404-two-restores-by-0-2-0.md)
 - [N405: a replaced chain node copied blocks without their headers](N405-copied-blocks-lack-headers.md)
 - [N410: after a gateway's restart in a redo, `flotilla_revisions` called a final deposit dropped](N410-false-drop-after-a-restart.md)
 - [N411, N412 and N420: stock viem lost a filter's logs when it gave up a poll](N411-polls-that-viem-gives-up.md)
 - [N413: a revoked transaction's receipt was `null` at once](N413-null-before-the-redo.md)
-- [N417: in a redo, one sweep of a delegated account shuts out all payments to it (now by design)](N417-sweep-shuts-out-payments.md)
-- [N418: `--alloc` dropped a genesis file's `chainAlloc`](N288-trailing-json.md)
-- [N421: `--alloc` refused an empty `chainAlloc`](N288-trailing-json.md)
-- [N423: a long S3 read was not made again](N216-unanswered-upload.md)
+- [N417: in a redo, one sweep of a delegated account shuts out all payments to it](N417-sweep-shuts-out-payments.md)
 - [N424: just after a burst of final slots, a sound log was "not answering"](N424-header-lost-in-a-burst.md)
-- [N425: a flipped bit in a list of tables lost a chain node's index](N390-cut-journal-loses-index.md)
-- [N426 and N427: `restore --force` can keep records that were given up](N400-given-up-records-in-a-long-gap.md)
-- [N428: `shards replace` waits beside a copy that verifiers cannot reach](N392-replace-beside-stuck-copy.md)
 - [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time](N429-found-by-the-last-checks.md)
-- [N431: with a fee recipient, every send waited for a redo](N431-fee-recipient-blocks-passing.md)
+- [N431: with a fee recipient, every send waited for a redo (fixed)](N431-fee-recipient-blocks-passing.md)
 - [N432: needless repairs held up the one that finality needed](N432-repairs-wait-for-builders.md)
-- [A restore refused chain nodes that had stopped at different slots](K4-chain-nodes-at-different-slots.md)
+- [N501: replacing log disks in turn by `/ready` destroyed final records](N501-ready-on-copies-that-others-owed.md)
+- [N502: strangers' traffic failed confirmed calls in a redo](N502-strangers-fail-a-revoked-call.md)
+- [N503: the reorg after a rejected record failed honest long calls](N503-checked-redo-loses-times.md)
+- [N504: after a second reorg, a later send overtook the redo](N504-second-reorg-loses-reads.md)
+- [N505: voters from backups forked final history once shards had moved](N505-drained-nodes-as-witnesses.md)
+- [N506: two empty disks of three served once the builders had been replaced](N506-no-builders-left-to-ask.md)
 - [N507: an outage made `restore` set old records aside](N507-unreadable-records-strand-older-ones.md)
 - [N508: the manual's clean-up broke later restores](N508-tidying-breaks-restore.md)
 - [N509: an unfilled archive looked complete](N509-unfilled-archive-looks-complete.md)
@@ -336,10 +335,17 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N516: one damaged record kept the network down](N516-damaged-record-blocks-restart.md)
 - [N517: formats and damage were taken for each other](N517-formats-and-damage-confused.md)
 - [N520: one large block stopped every follower and attester](N520-large-block-stops-followers.md)
+- [The fix of N521 gave a credit to an account that runs no code](N521-a-delegated-account-got-a-credit.md)
 - [N521: one deposit stopped the queue](N521-one-deposit-stops-all.md)
 - [N522: one failed poll stranded the genesis ETH](N522-deploy-strands-genesis-coin.md)
+- [N522: a portal with no checkpoint kept its genesis coin](N522-genesis-coin-with-no-checkpoint.md)
 - [N523: `restore` believed a syncing Ethereum node](N523-restore-believes-a-lagging-node.md)
+- [N528: a user kept their own exit owed](N528-held-nonce.md)
+- [N529: 40,000 exits stopped checkpoints](N529-many-exits.md)
+- [N530: anyone could undo `--excuse`](N530-excused-exit-comes-back.md)
+- [N531: one user could take every day's cap](N531-one-user-takes-the-cap.md)
 - [N532: under a read quota, one large record stopped a follower](N532-quota-stops-follower.md)
+- [N533: a second forced withdrawal was void](N533-second-forced-withdrawal.md)
 - [N540: the log cursor skipped and repeated final logs](N540-log-cursor-skips.md)
 - [N541: the package called an aborted send refused](N541-aborted-send-called-refused.md)
 - [N542: a resend of a final payment was refused (fixed in part)](N542-final-payment-refused.md)
@@ -350,6 +356,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N547: `UnknownOutcomeError` could lack `raw`](N547-unknown-outcome-without-raw.md)
 - [N548: a damaged or copied follower was ready with wrong answers](N548-follower-store-has-holes.md)
 - [N549: a follower removed logs with no reorg](N549-follower-removes-standing-logs.md)
+- [N550 and U12: a stale follower passed for fresh](N550-stale-follower-says-fresh.md)
+- [N551: a follower ran `latest` calls in a block that it lacked](N551-follower-latest-is-made-up.md)
+- [N552: a follower kept a garbled record, and stayed up on another network](N552-follower-on-another-network.md)
+- [N553: an address's list missed payments](N553-address-list-misses-payments.md)
+- [N554: `plan` made mistakes in a genesis file permanent](N554-genesis-mistakes.md)
 - [N555: `pause` succeeded before it held](N555-pause-succeeds-early.md)
 - [N556: a gateway that started during a redo announced false drops](N556-false-drop-on-a-far-chain.md)
 - [N557: only one request waited for a revoked receipt](N557-one-request-waits.md)
@@ -357,6 +368,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N559: an expired send kept its nonce](N559-expired-send-keeps-nonce.md)
 - [N560: a lookup gave `null` just after `already known`](N560-null-after-already-known.md)
 - [N561: the upgrade's gauge reached 0 too early](N561-gauge-misses-recent-index.md)
+- [N562: a follower's feeds and traces failed](N562-follower-feeds-and-traces.md)
 - [N563: the status page gave false causes, and a false "Healthy"](N563-status-page.md)
 - [N570: adding or dropping zones refused every send](N570-editing-zones.md)
 - [N571: moved nodes were ready, and nobody reached them](N571-moved-nodes-unreachable.md)
@@ -373,15 +385,41 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N582: `--rules` on an added node stopped holding while it was down](N582-added-node-does-not-hold-rules.md)
 - [N583: a gateway that was made full got no reads, and added gateways got another port](N583-promoted-gateway-and-ports.md)
 - [N590: looking for sums took gigabytes](N590-sums-without-a-budget.md)
+- [N593: no send passed the redo of a busy slot](N593-busy-slots-redo-stops-sends.md)
 - [N600: a follower that was killed at its first start never started again](N600-follower-killed-at-first-start.md)
 - [N610: a stop could leave a gap in the archive](N610-stop-leaves-a-gap.md)
 - [N611: a wallet's sweep reverted or ran code](N611-wallet-sweep.md)
 - [N612: `eth_simulateV1` overfilled a block](N612-simulation-overfills-a-block.md)
-- [N613: two processes with one voter's key fork final history (open)](N613-two-processes-one-voter.md)
+- [N613: two processes with one voter's key forked final history](N613-two-processes-one-voter.md)
+- [N614: the package called a final payment dropped](N614-package-calls-final-payment-dropped.md)
+- [N615: the live feed still skipped logs](N615-live-feed-skips-beside-another.md)
+- [N616: a damaged follower was ready without most of its headers](N616-follower-ready-without-headers.md)
+- [N617: after zones were relabelled, losing one destroyed final records](N617-relabelled-zones.md)
+- [N618: a moment of 404s made `restore` set whole records aside](N618-one-wrong-answer-strands-records.md)
+- [N619: two empty disks of three served beside one that a restore had left](N619-empty-disks-after-a-restore.md)
+- [N620: a vouch gave up final slots that a running chain node had](N620-vouch-overrides-running-holder.md)
 - [N621: one stalled read of the archive stopped every live follower](N621-stalled-archive-stops-live-followers.md)
 - [N622: a page of logs and its cursor were too large for viem](N622-page-and-cursor-exceed-viem.md)
-- [A stale follower said that there were no more logs](stale-follower-has-no-more-logs.md)
+- [N623: 0.4.0's commands work just after the move to rules 5 (open)](N623-old-commands-after-the-move.md)
+- [N624: sends that passed a redo turned a success into a final revert](N624-passing-sends-crowd-out-a-redo.md)
+- [N625: no large send passed the redo of a slot that read much code](N625-code-heavy-redo-stops-sends.md)
+- [N626: takeovers in a redo let a slot exceed its budget for code (open)](N626-takeovers-overfill-a-redone-slot.md)
+- [N627: a reorg across a change of rules can change results (open)](N627-reorg-across-a-change-of-rules.md)
+- [N628: a network can ignore a key that has a delegate (open)](N628-credit-cannot-be-forced.md)
+- [N629: a freeze still lost what a contract held on another chain](N629-proxy-holdings-lost.md)
+- [N630: a signer could take back a withdrawal that its recipient accepts](N630-take-back-from-within-the-recipient.md)
+- [N631: on 64 chains a credit's recipient got too little gas](N631-credit-gets-too-little-gas.md)
+- [N636: the archive falls behind a slow store (open)](N636-archive-falls-behind.md)
+- [N637: three moves still need the new config on other machines (open)](N637-moves-that-need-the-config.md)
+- [N638: a stale follower said that there were no more logs](N638-stale-follower-has-no-more-logs.md)
+- [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
+- [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
+- [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)
+- [U6: a token's shortfall fell on whoever came last](U6-token-shortfall.md)
 - [U8: copies of one directory passed as shared](U8-copies-pass-as-shared.md)
 - [U10: the package's equal payments could be the same bytes](U10-equal-payments-in-the-package.md)
 - [U11: one gateway refuses what waits on another (fixed in part)](U11-refused-here-waiting-there.md)
+- [U21: genesis could plant money that nothing backs](U21-unbacked-genesis.md)
 - [U26: anyone with the bytes could run an expired send (fixed in part)](U26-unsigned-expiry.md)
+- [U29: a high base fee let anyone freeze the portal](U29-base-fee-bars-exits.md)
+- [U30: an honest reorg left an exit owed](U30-reorg-fails-an-exit.md)
