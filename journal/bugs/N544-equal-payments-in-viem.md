@@ -8,4 +8,6 @@
 
 **Left.** A caller that sets those fields leaves nothing to vary. Two gateways' counters meet once in a million at the default fee, and once in 1,024 with a legacy type or no fee.
 
+With viem's defaults it also remains when a fill fails, as a model tester of the fixes to sends found. After -32002 or -32005 viem silently prepares the call from single reads, which do not vary. A log that stalled for 6 s gave 7 reported payments for 4, and a spent read quota 19 for 16. Stalls of 1 and 3 s failed no fill, and counted rightly. Untried: vary `eth_maxPriorityFeePerGas` too, or make a fill wait. No test covers this path.
+
 **Test.** `payments.test.mjs`, with viem, ethers and web3.py at four fees.

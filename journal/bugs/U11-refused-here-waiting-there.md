@@ -6,6 +6,8 @@
 
 **Fix.** The package remembers its refused calls. An equal call takes the same nonce, or else looks for the refused bytes' receipt and gives that. Forcing the old nonce on the next send was rejected: that may be another payment. Calls with `onSigned` are left out, since a `resend` may have claimed the receipt.
 
-**Left.** The refusal itself, and other clients.
+**Failed attempt.** The first fix took a missing receipt to mean that another transaction had the nonce. But the `pending` nonce also counts a copy that still waits, so the retry signed the next one. A model tester of the fixes to sends stalled the builders, and paid 200 for 100. Now a missing receipt counts only after the same node has executed that nonce. Until then the retry waits, and an abort forgets nothing. Resending the old bytes was rejected: if they have expired and the nonce stays free, the outcome stays unknown.
 
-**Test.** "a retry pays nothing more if a proxy's hidden copy of the refused send has executed".
+**Left.** The refusal itself, and other clients. By reading, if the account also sends from elsewhere and that earlier send is refused, the retry can take a nonce below the hidden copy's, and both execute.
+
+**Tests.** The three in `sdk/test/scripted.test.mjs` that name a hidden copy.

@@ -6,7 +6,7 @@ import { deliver } from "./deliver.mjs";
 import { RefusedError } from "./errors.mjs";
 import { read } from "./gateway.mjs";
 import { claimExecuted, idOf, noteRefused } from "./refused.mjs";
-import { defaultSignal, unlessAborted } from "./waits.mjs";
+import { abortError, defaultSignal, sleep, unlessAborted } from "./waits.mjs";
 
 /** @import { Address, Client, Hex, LocalAccount, TransactionSerializable } from "viem" */
 /** @import { DeclaredCall } from "./declare.mjs" */
@@ -14,6 +14,7 @@ import { defaultSignal, unlessAborted } from "./waits.mjs";
 
 const ACCESS_LIST_ADDRESS_GAS = 2400n;
 const ACCESS_LIST_KEY_GAS = 1900n;
+const TX_GAS_CAP = 2n ** 24n;
 const EXPIRY_ADDRESS = "0x000000000000000000000000000000000000f109";
 /** Under this fee, tips are too few to tell transactions apart. */
 const LOW_FEE = 2n ** 20n;
@@ -29,14 +30,20 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
   const sender = `${chainId} ${signer.address.toLowerCase()}`;
   // A caller that numbers or stores its transactions retries with the same nonce by itself.
   const id = nonce === undefined && !onSigned ? idOf(sender, call) : undefined;
+  const pendingNonce = () => read(client, "eth_getTransactionCount", [signer.address, "pending"], signal).then(Number);
   async function signAndDeliver() {
-    const [declared, next, fee] = await Promise.all([
+    let [declared, next, fee] = await Promise.all([
       declareChains(client, { ...call, signal }),
-      nonce ?? read(client, "eth_getTransactionCount", [signer.address, "pending"], signal).then(Number),
+      nonce ?? pendingNonce(),
       maxFeePerGas ?? read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n)),
     ]);
-    const earlier = id && (await claimExecuted(client, id, next, signal));
-    if (earlier) return earlier;
+    for (;;) {
+      const earlier = id && (await claimExecuted(client, { id, signer: signer.address, nextNonce: next }, signal));
+      if (!earlier) break;
+      if (earlier !== "pending") return earlier;
+      if (!(await sleep(client.pollingInterval, signal))) throw abortError(signal);
+      next = await pendingNonce();
+    }
     const expiring = expiresAtMs === undefined ? declared : listing(declared, EXPIRY_ADDRESS, [toHex(expiresAtMs, { size: 32 })]);
     const transaction = { ...unique(expiring, fee), chainId, nonce: next, maxFeePerGas: fee };
     const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ (transaction));
@@ -69,8 +76,14 @@ const unique = (call, maxFeePerGas) => ({
 const listing = (call, address, storageKeys) => ({
   ...call,
   accessList: [...(call.accessList ?? []), { address, storageKeys }],
-  gas: call.gas + ACCESS_LIST_ADDRESS_GAS + ACCESS_LIST_KEY_GAS * BigInt(storageKeys.length),
+  gas: raised(call.gas, ACCESS_LIST_ADDRESS_GAS + ACCESS_LIST_KEY_GAS * BigInt(storageKeys.length)),
 });
+
+/** Adds what the cap allows. Gas that is already over it is left for the gateway to refuse. @param {bigint} gas @param {bigint} more */
+function raised(gas, more) {
+  if (gas > TX_GAS_CAP) return gas;
+  return gas + more < TX_GAS_CAP ? gas + more : TX_GAS_CAP;
+}
 
 /** @template T @param {string} key @param {AbortSignal} signal @param {() => Promise<T>} work */
 function inTurn(key, signal, work) {

@@ -3,9 +3,9 @@
 // A refusal speaks for one send. A proxy that repeats sends may have left another copy with another gateway.
 
 import { keccak256, stringify, toHex } from "viem";
-import { findReceipt } from "./gateway.mjs";
+import { findReceipt, nodesOf, read } from "./gateway.mjs";
 
-/** @import { Client, Hash, Hex } from "viem" */
+/** @import { Address, Client, Hash, Hex } from "viem" */
 /** @import { Call } from "./declare.mjs" */
 /** @typedef {{ id: Hash, nonce: number, raw: Hex }} Refused */
 
@@ -27,13 +27,32 @@ export function noteRefused(send) {
 /**
  * A refused send of this call that has executed after all. Each is given once.
  * One whose nonce is still free can do no harm, because the retry takes that same nonce.
- * @param {Client} client @param {Hash} id @param {number} nextNonce @param {AbortSignal} signal
+ * It gives "pending" while a send waits with one's nonce, since that may be the hidden copy.
+ * @param {Client} client @param {{ id: Hash, signer: Address, nextNonce: number }} retry @param {AbortSignal} signal
  */
-export async function claimExecuted(client, id, nextNonce, signal) {
+export async function claimExecuted(client, { id, signer, nextNonce }, signal) {
   for (const send of refused) {
     if (send.id !== id || send.nonce >= nextNonce) continue;
-    const receipt = await findReceipt(client, keccak256(send.raw), signal);
+    const fate = await fateOf(client, signer, send, signal);
+    if (fate === "pending") return fate;
     refused.delete(send);
-    if (receipt) return { raw: send.raw, receipt };
+    if (fate !== "dropped") return { raw: send.raw, receipt: fate };
   }
+}
+
+/**
+ * A missing receipt counts only if the same node has already executed that nonce.
+ * @param {Client} client @param {Address} signer @param {Refused} send @param {AbortSignal} signal
+ */
+async function fateOf(client, signer, { nonce, raw }, signal) {
+  let failure;
+  for (const node of nodesOf(client)) {
+    try {
+      if (Number(await read(node, "eth_getTransactionCount", [signer, "latest"], signal)) <= nonce) return "pending";
+      return (await findReceipt(node, keccak256(raw), signal)) ?? "dropped";
+    } catch (error) {
+      failure = error;
+    }
+  }
+  throw failure;
 }

@@ -180,6 +180,47 @@ test("a retry pays nothing more if a proxy's hidden copy of the refused send has
   }
 });
 
+test("a retry signs no later nonce while a hidden copy of the refused send may be waiting", async () => {
+  // What waits with nonce 7 is the copy, or another transaction, or is refused in the end.
+  for (const [count, isCopy, nonces] of [["0x8", true, [7]], ["0x8", false, [7, 8]], ["0x7", false, [7, 7]]]) {
+    const [signal, abortAt] = abortable();
+    let polls = 0;
+    const isWaiting = () => polls < 4;
+    function countAt([, tag]) {
+      if (tag === "latest" && ++polls === 2) return abortAt(result("0x7"))();
+      return { result: !isWaiting() ? count : tag === "pending" && asked(SEND).length ? "0x8" : "0x7" };
+    }
+    const { client, asked } = gateway({
+      [SEND]: [error(-32000, "replacement transaction underpriced"), executed],
+      eth_getTransactionCount: [countAt],
+      eth_getTransactionReceipt: [([transactionHash]) => ({ result: isCopy && !isWaiting() ? { transactionHash, status: "0x1" } : null })],
+    });
+    await assert.rejects(send(client, payment), { name: "RefusedError" });
+    await assert.rejects(send(client, { ...payment, signal }), { name: "AbortError" });
+    const { transactionHash } = await send(client, payment);
+    assert.deepEqual(asked(SEND).map(([raw]) => parseTransaction(raw).nonce), nonces);
+    assert.equal(transactionHash, keccak256(asked(SEND).at(-1)[0]));
+  }
+});
+
+test("a fallback's gateway and follower do not add up to a hidden copy that never executed", async () => {
+  const found = ([transactionHash]) => ({ result: { transactionHash, status: "0x1" } });
+  const ahead = gateway({ [SEND]: [tooLow, executed], eth_getTransactionCount: ["0x7", "0x8"].map(result), eth_getTransactionReceipt: [error(-32603, ""), found] });
+  const behind = gateway({ eth_getTransactionReceipt: [result(null)] });
+  const client = connect(fallback([ahead.transport, behind.transport]));
+  await assert.rejects(send(client, payment), { name: "RefusedError" });
+  assert.equal((await send(client, payment)).transactionHash, keccak256(ahead.asked(SEND)[0][0]));
+});
+
+test("what the package lists takes no call's gas over the cap", async () => {
+  const cap = 2n ** 24n;
+  for (const [options, added] of [[{ expiresAtMs: 9 }, 4300n], [{ maxFeePerGas: 1000n }, 2400n]]) {
+    const { client, asked } = gateway({ [SEND]: [executed] });
+    for (const gas of [21_000n, cap - 1n, cap, cap + 1n]) await send(client, { ...payment, ...options, gas });
+    assert.deepEqual(asked(SEND).map(([raw]) => parseTransaction(raw).gas), [21_000n + added, cap, cap, cap + 1n]);
+  }
+});
+
 test("a revert that a reorg turns into a success is not thrown", async () => {
   const { client, asked } = gateway({
     [SEND]: [reverted],

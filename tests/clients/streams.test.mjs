@@ -39,7 +39,9 @@ test("polls that overfill a batch leave the rest of their logs for the next", { 
   const emitted = await emit(...Array(3).fill(10_000));
   for (const gateway of GATEWAYS) {
     const seen = filters[gateway].map(() => /** @type {string[][]} */ ([]));
-    for (let hasMore = true; hasMore; ) {
+    // 30 times 3.6 MB of logs, two to a reply, and then an empty round.
+    for (let round = 1, hasMore = true; hasMore; round++) {
+      assert.ok(round <= 16, `gateway ${gateway} needs over 15 rounds for the logs`);
       const polls = filters[gateway].map((filter, id) => call("eth_getFilterChanges", [filter], id));
       const text = await (await post(urlAt(gateway, 1), polls)).text();
       assert.ok(text.length < 10 << 20, `viem would discard ${text.length} bytes`);
