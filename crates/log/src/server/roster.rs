@@ -3,7 +3,7 @@
 //! Release 0.4.0 could not read the entries that record it. So until the network has moved to rules 5, the leader goes
 //! by its own copy, which every node keeps too.
 
-use super::{Voter, routes::propose};
+use super::{Voter, attendance::JUDGES, routes::propose};
 use crate::{
     ledger::{Command, MembersCommand},
     messages::NotLeader,
@@ -25,6 +25,18 @@ impl Voter {
 
     pub fn with_role(&self, role: Role) -> Vec<NodeSpec> {
         self.log.roster().with_role_in(&self.roll(), role)
+    }
+
+    /// The nodes that a change of rules waits for, even while they are down.
+    ///
+    /// A restore forgets who was removed, and hints bring those back into a roll that is not recorded. They are known
+    /// by having a revoked key and no place in the config.
+    pub fn judges(&self) -> Vec<String> {
+        let (is_recorded, revoked) =
+            self.feed.read(|ledger| (ledger.roster().is_some(), ledger.revocations().clone()));
+        let planned = self.log.roster().planned();
+        let names = JUDGES.into_iter().flat_map(|role| self.with_role(role)).map(|node| node.name);
+        names.filter(|name| is_recorded || planned.contains(name) || revoked.of(name).0.is_empty()).collect()
     }
 
     /// Wakes those that wait for a change.

@@ -8,7 +8,7 @@ use crate::{
     messages::{Duties, HasBodies, LogNodes},
     server::debts::{Debt, Debts},
 };
-use flotilla_protocol::FrameHash;
+use flotilla_protocol::{FrameHash, Rules};
 use futures::future::join_all;
 use std::{collections::HashSet, time::Duration};
 
@@ -33,10 +33,14 @@ impl Keeper {
         if is_refilling && (0..duties.stores.len() as StoreId).any(is_apart) {
             others.extend(held.into_iter().filter(|frame| !frame.holders.iter().copied().any(is_apart)));
         }
+        let awaited = if is_refilling { self.awaited_though_late(duties, debts).await } else { Vec::new() };
         let debtors = |frame: &FrameRef, copies: &HashSet<_>| {
             let is_held = self.shelves.store.has_body(&frame.hash);
             let has_it = |id| if id == duties.you { is_held } else { copies.contains(&(id, frame.hash)) };
-            let keepers = keepers(frame, duties, &safety, debts, is_refilling, has_it);
+            let mut keepers = keepers(frame, duties, &safety, debts, is_refilling, has_it);
+            if !keepers.iter().copied().any(is_apart) {
+                keepers.extend(awaited.iter().filter(|id| !frame.holders.contains(id)));
+            }
             Vec::from_iter(keepers.into_iter().filter(|&id| !has_it(id)))
         };
         // A holder is named before it has synced, and its disk may then have hung or filled.
@@ -52,6 +56,18 @@ impl Keeper {
             }
         }
         (missing, owed)
+    }
+
+    /// The late nodes that a refilling one waits for, rather than leave every copy in its own zone. None before rules 5,
+    /// since release 0.4.0 does not audit again when a zone changes, and would never make the copy.
+    async fn awaited_though_late(&self, duties: &Duties, debts: &Debts) -> Vec<StoreId> {
+        let with_room = (0..).zip(&duties.stores).filter(|(_, store)| store.has_room).map(|(id, _)| id);
+        let mut late =
+            Vec::from_iter(with_room.filter(|&id| is_in_another_zone(id, duties) && debts.is_late(id)));
+        if !late.is_empty() && self.log.releases().await.is_ok_and(|network| network.rules < Rules::V5) {
+            late.clear();
+        }
+        late
     }
 
     /// Asks each live node which it has of the frames that it `may_have`.
@@ -86,8 +102,7 @@ fn is_in_another_zone(id: StoreId, duties: &Duties) -> bool {
 /// come first, and then the live nodes that have room and are not late, from a point that its hash picks.
 ///
 /// A node that `is_refilling` cannot know for which bodies it stood in. Unless a dead node explains a missing copy, it
-/// takes that as its own loss. So it does if no other node can, even though it has no room. It waits for a late node
-/// rather than leave every copy in its own zone.
+/// takes that as its own loss. So it does if no other node can, even though it has no room.
 fn keepers(
     frame: &FrameRef,
     duties: &Duties,
@@ -102,7 +117,7 @@ fn keepers(
         (start..start + count).map(|id| (id % count) as StoreId).filter(|id| !frame.holders.contains(id));
     let confirmed = frame.holders.iter().copied().chain(others.clone()).filter(|&id| has_it(id));
     let may_stand_in = |&id: &_| !has_it(id) && store(id).alive && store(id).has_room && !debts.is_late(id);
-    let mut stand_ins = Vec::from_iter(others.clone().filter(may_stand_in));
+    let mut stand_ins = Vec::from_iter(others.filter(may_stand_in));
     if is_refilling && duties.stores.iter().all(|store| store.alive || store.is_retired) {
         stand_ins.sort_by_key(|&id| id != duties.you);
     }
@@ -115,11 +130,6 @@ fn keepers(
     }
     if is_refilling && chosen.len() < COPIES && store(duties.you).alive && !chosen.contains(&duties.you) {
         chosen.push(duties.you);
-    }
-    if is_refilling && !chosen.iter().any(|&id| is_in_another_zone(id, duties)) {
-        chosen.extend(
-            others.filter(|&id| is_in_another_zone(id, duties) && store(id).has_room && debts.is_late(id)),
-        );
     }
     chosen
 }

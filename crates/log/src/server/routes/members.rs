@@ -1,10 +1,7 @@
 //! Tells every node the roster, the placement, the rules and the revoked keys.
 
 use super::Routes;
-use crate::{
-    messages::*,
-    server::{Voter, attendance::JUDGES},
-};
+use crate::{messages::*, server::Voter};
 use alloy_primitives::B256;
 use flotilla_net::{Caller, Revocations, Roll, Router};
 use flotilla_protocol::{Placement, Rules, codec};
@@ -20,8 +17,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             voter.read_confirmed(|ledger| ledger.revocations().clone()).await
         })
         .add(None, |voter, _, GetReleases| async move {
-            let judges = JUDGES.into_iter().flat_map(|role| voter.with_role(role));
-            let expected = Vec::from_iter(judges.map(|node| node.name));
+            let expected = voter.judges();
             let rules = voter.feed.read(|ledger| ledger.rules());
             voter.lead(|presence, _| presence.attendance.releases(rules, &expected))
         })
