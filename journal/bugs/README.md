@@ -327,7 +327,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N508: the manual's clean-up broke later restores](N508-tidying-breaks-restore.md)
 - [N509: an unfilled archive looked complete](N509-unfilled-archive-looks-complete.md)
 - [N510: a replaced lone archive never got a snapshot](N510-replaced-archive-gets-no-snapshot.md)
-- [N511: a restore's gap used up nonces](N511-restore-burns-nonces.md)
+- [N511: a restore's gap used up nonces (fixed in part)](N511-restore-burns-nonces.md)
 - [N512: a second restore ignored a disk that came back](N512-second-restore-ignores-a-disk.md)
 - [N513: `restore` kept a seal that was never committed](N513-restore-keeps-uncommitted-seal.md)
 - [N514: a forced restore undid a pause and a change of fees](N514-forced-restore-undoes-pause.md)
@@ -409,6 +409,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N629: a freeze still lost what a contract held on another chain](N629-proxy-holdings-lost.md)
 - [N630: a signer could take back a withdrawal that its recipient accepts](N630-take-back-from-within-the-recipient.md)
 - [N631: on 64 chains a credit's recipient got too little gas](N631-credit-gets-too-little-gas.md)
+- [N632: new sends overtook a restore's redo](N632-sends-overtake-a-restores-redo.md)
 - [N636: the archive falls behind a slow store (open)](N636-archive-falls-behind.md)
 - [N637: three moves still need the new config on other machines (open)](N637-moves-that-need-the-config.md)
 - [N638: a stale follower said that there were no more logs](N638-stale-follower-has-no-more-logs.md)

@@ -36,8 +36,8 @@ const REVIEW_TIME: Duration = Duration::from_millis(25);
 
 pub struct RedoQueue {
     total: u64,
-    /// How many competing transactions lead the branch. Nothing passes those.
-    leading: u64,
+    /// The place after the last competing transaction. A restore or a further reorg can put some after abandoned frames.
+    competing_until: u64,
     /// How many places are yet to be loaded, and the place after the last that is.
     unloaded: u64,
     loaded_to: u64,
@@ -79,10 +79,10 @@ pub struct Progress {
 
 impl RedoQueue {
     pub fn new(start: &RedoStart, budget: Duration, now: Instant) -> Self {
-        let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
+        let competing = start.redo.placed().filter(|(_, source)| matches!(source, RedoSource::Competing(_)));
         Self {
             total: start.redo.transactions(),
-            leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
+            competing_until: competing.last().map_or(0, |(places, _)| places.end),
             unloaded: start.sources().map(|(_, source)| source.transactions()).sum(),
             loaded_to: start.cursor,
             issued_to: start.cursor,
@@ -108,8 +108,9 @@ impl RedoQueue {
         self.items.is_empty() && self.unloaded == 0
     }
 
-    pub fn is_leading(&self) -> bool {
-        self.cursor() < self.leading
+    /// Nothing passes a competing transaction, since no frame lists its keys.
+    pub fn owes_competing(&self) -> bool {
+        self.cursor() < self.competing_until
     }
 
     /// Whether a frame can be attempted, given the log's cursor.

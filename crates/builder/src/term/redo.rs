@@ -136,7 +136,7 @@ impl Term {
 
     /// Whether every new transaction waits for the redo: for its keys to be known, or for its competing transactions.
     pub(super) fn is_blocked_by_redo(&self) -> bool {
-        self.run.redo.as_ref().is_some_and(|redo| self.pool.owed().is_none() || redo.queue.is_leading())
+        self.run.redo.as_ref().is_some_and(|redo| self.pool.owed().is_none() || redo.queue.owes_competing())
     }
 
     /// What new transactions must leave in the open slot for the redo's to fit there again, and the most gas that one of

@@ -87,6 +87,29 @@ fn a_successor_knows_of_reads_that_only_a_redone_frame_lists() {
     assert_eq!(bench.executed[1..], [stranger.hash]);
 }
 
+/// A restore makes such a redo of what follows a lost frame.
+#[test]
+fn nothing_passes_competing_transactions_that_follow_an_abandoned_frame() {
+    let [first, last] = [0, 8].map(|user| sign(user, 0, address(user), 1));
+    let [second, third, new] = [2, 6, 10].map(|user| sign_call(user, 0, ORACLE, bytes!("01")));
+    let mut bench = idle();
+    let [before, after] = [&first, &last].map(|it| {
+        let frame = frame_of(&[(it.clone(), 21_000)]);
+        bench.abandoned.push(frame.clone());
+        RedoSource::Abandoned { frame: frame.header.hash(), skip: 0, count: 1 }
+    });
+    let competing = |it: &Transaction| RedoSource::Competing(it.raw.clone());
+    bench.reorg_with(vec![before, competing(&second), competing(&third), after]);
+    bench.read_owed_keys();
+    bench.submit([&new]);
+    for source in 0..4 {
+        bench.run_for(0.1);
+        bench.load_sources(source..source + 1);
+    }
+    bench.run_for(0.3);
+    assert_eq!(bench.executed, [first, second, third, new, last].map(|it| it.hash));
+}
+
 /// Payments, deployments, factories, delegations and contracts that share state, among few users.
 pub fn anything(rng: &mut StdRng, bench: &Bench) -> Arc<Transaction> {
     let [user, other] = [(); 2].map(|()| 2 * rng.random_range(0..60));
