@@ -286,6 +286,43 @@ fn a_lost_frame_costs_no_nonce_and_later_transactions_that_can_run_are_redone() 
 }
 
 #[test]
+#[should_panic(expected = "N511:")]
+fn known_n511_a_call_that_needed_a_lost_one_can_be_sent_again() {
+    let mut network =
+        Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };
+    let sign = |unsigned: Unsigned, from: usize| {
+        unsigned.sign(dev_accounts()[from], 0, &mut Signer::new(from), ChainIds::TEST)
+    };
+    // It counts its calls, and reverts unless the input is as long as that count.
+    let code = alloy_primitives::hex!("71" "365f5414600a575f5ffd5b5f546001015f55" "5f526012600ef3");
+    let created = network.cluster.gateway(0).send(&sign(Unsigned::create(SWAP_ON, code.into(), 500_000), 0));
+    let counter: Address = serde_json::from_value(created["contractAddress"].clone()).unwrap();
+    let call = |from| sign(Unsigned::new(SWAP_ON, counter, 0, vec![0; from - 1], 200_000), from);
+    let calls = Vec::from_iter((1..dev_accounts().len()).map(call));
+    network.await_final(slot_of(&created));
+    network.kill("verifier");
+    calls.iter().for_each(|signed| drop(network.cluster.gateway(0).send(signed)));
+    stop_once_finality_has(&mut network.cluster);
+    network.lose(&CHAIN_NODES);
+    network.save("saved");
+    let voters = ["log-0", "log-1", "log-2", "log-3", "log-4"];
+    for kept in voters {
+        network.load("saved");
+        network.lose(&Vec::from_iter(voters.into_iter().filter(|voter| *voter != kept)));
+        if !network.restore(0, &["--replace-log"]).contains("cannot be redone") {
+            continue;
+        }
+        network.cluster.resume(&[]);
+        network.await_final(network.cluster.status()["sealed_slot"].as_u64().unwrap() + 1);
+        for signed in &calls {
+            let receipt = network.cluster.gateway(0).outcome(signed);
+            assert_eq!(receipt["status"], "0x1", "N511: it reverted in the redo, and used its nonce");
+        }
+        assert!(network.cluster.stop());
+    }
+}
+
+#[test]
 fn a_restore_whose_log_never_served_makes_way_for_disks_that_turn_up() {
     let flags = ["--chains", "7", "--slot-ms", "1000", "--builders", "1"];
     let mut network = Network { cluster: Cluster::up(&flags), told: Vec::new() };
