@@ -24,3 +24,5 @@ to run on for up to 78 ms after `SIGSTOP`, which is time to give the receipt bef
 **"A proof gives the values and the root of its own slot" failed on a busy machine.** Three tests before it rebuild state from genesis, and together outlasted the 48 slots that are kept. It now runs before them.
 
 **A race in `a_drain_that_is_called_off_fails`,** seen once on a busy machine. A new cluster's drain has no old state to wait for, so it could end before `cancel` ran. The test now gives it a window that takes minutes to fill. Its assertions are the same.
+
+**Two failures beside other builds and clusters.** `tests/gateway-bound` served 49% where it needs 50%. A full gateway's refusal now also looks among recent hashes (N542), which may have narrowed the margin. In `tests/hosts`, a disk gave I/O errors after its power cut, and the kernel had logged no unmount. Probably another test's mount namespace, made meanwhile, kept the dead file system alive.

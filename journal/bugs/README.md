@@ -410,6 +410,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N630: a signer could take back a withdrawal that its recipient accepts](N630-take-back-from-within-the-recipient.md)
 - [N631: on 64 chains a credit's recipient got too little gas](N631-credit-gets-too-little-gas.md)
 - [N632: new sends overtook a restore's redo](N632-sends-overtake-a-restores-redo.md)
+- [N633: N617's fix stalled the upgrade of a network with relabelled zones](N633-upgrade-stalled-after-relabelled-zones.md)
+- [N634: after a restore under rules 4, the upgrade waited for removed nodes](N634-upgrade-waited-for-removed-nodes.md)
+- [N635: the package took a call's gas over the cap (fixed)](N635-package-exceeds-the-gas-cap.md)
 - [N636: the archive falls behind a slow store (open)](N636-archive-falls-behind.md)
 - [N637: three moves still need the new config on other machines (open)](N637-moves-that-need-the-config.md)
 - [N638: a stale follower said that there were no more logs](N638-stale-follower-has-no-more-logs.md)
