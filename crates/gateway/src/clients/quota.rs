@@ -47,7 +47,7 @@ impl Quotas {
         let named = header
             .and_then(|list| list.as_bytes().rsplit(|byte| *byte == b',').next())
             .map(<[u8]>::trim_ascii);
-        let address = named.map_or(Some(peer), |name| str::from_utf8(name).ok()?.parse().ok());
+        let address = named.map_or(Some(peer), |name| address_in(str::from_utf8(name).ok()?));
         Payer(match address.map(|address| address.to_canonical()) {
             Some(IpAddr::V4(address)) => self.hasher.hash_one(address),
             // One customer usually has a whole /64.
@@ -83,6 +83,12 @@ impl Quotas {
     }
 }
 
+/// Some proxies add the client's port, which differs for each of its connections.
+fn address_in(name: &str) -> Option<IpAddr> {
+    let parse = |host: &str| host.trim_matches(['[', ']']).parse().ok();
+    parse(name).or_else(|| parse(name.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok())?.0))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -111,6 +117,10 @@ mod tests {
         let proxied = &Quotas::new(Config { client_header, ..Default::default() });
         assert_eq!(payer(proxied, &["a", "b, 10.0.0.2"], "10.0.0.1"), payer(proxied, &[], "10.0.0.2"));
         assert_ne!(payer(proxied, &["a"], "10.0.0.1"), payer(proxied, &["b"], "10.0.0.1"));
+        assert_eq!(payer(proxied, &["10.0.0.2:51234"], "10.0.0.1"), payer(proxied, &[], "10.0.0.2"));
+        for name in ["[fd00::2]:51234", "[fd00::2]", "fd00::2:51234"] {
+            assert_eq!(payer(proxied, &[name], "10.0.0.1"), payer(proxied, &[], "fd00::2"), "{name}");
+        }
         let direct = &Quotas::new(Default::default());
         assert_eq!(payer(direct, &["a"], "fd00::1"), payer(direct, &["b"], "fd00::2"));
         assert_ne!(payer(direct, &[], "::ffff:10.0.0.1"), payer(direct, &[], "::ffff:10.0.0.2"));
