@@ -19,6 +19,7 @@ pub const PING_INTERVAL: Duration = Duration::from_secs(30);
 pub const TUNNEL_BEAT: Duration = Duration::from_secs(2);
 pub const HEADER_BYTES: usize = 64 << 10;
 /// Connections past the limit which are being told so, and for how long. Any more are closed without a word.
+/// A listener with few places has one for every 32 of them.
 pub const REFUSED_CONNECTIONS: usize = 1_024;
 pub const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 /// One HTTP body or WebSocket message.
@@ -73,8 +74,6 @@ pub const CONCURRENT_READS: usize = 16_384;
 pub const CLIENT_READS: usize = 1_024;
 /// Those of them that may be with the workers at once.
 pub const CLIENT_JOBS: usize = 16;
-/// How many of its calls may be suspended at once. There is memory for fifteen, so some is left for other connections.
-pub const CLIENT_SUSPENDED: usize = 12;
 /// Searches of the history that one connection's sends may have under way.
 pub const CLIENT_LOOKUPS: usize = 512;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(20);

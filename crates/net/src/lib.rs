@@ -40,6 +40,6 @@ pub use push::{Pushes, Subscription};
 pub use revocation::{Generation, Revocations, Revoked};
 pub use roster::{Address, Entries, Hints, Member, Roll, Roster};
 pub use router::{Refusal, Router};
-pub use server::{ServeError, listen_ip};
+pub use server::{ServeError, listen_ip, most_files};
 pub use tunnel::Tunnel;
 pub use wire::MAX_MESSAGE_BYTES;

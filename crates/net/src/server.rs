@@ -10,6 +10,7 @@ use crate::{
     wire::{self, Kind, MAX_IN_FLIGHT, Message},
 };
 use flotilla_protocol::cluster::NodeSpec;
+use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use std::{
     io,
@@ -33,7 +34,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 /// While a server is receiving or running a request, it shows that it is alive this often, unless an answer has.
 pub(crate) const BEAT_INTERVAL: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Bounds what callers can hold before they have proved who they are.
+/// Bounds what callers can hold before they have proved who they are. They also get only a sixteenth of the files.
 const MAX_HANDSHAKES: usize = 1024;
 /// A caller whose key is revoked is told so for this long, and then cut off.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -57,6 +58,11 @@ pub fn listen_ip(host: &str) -> IpAddr {
         _ if host == "localhost" => [127, 0, 0, 1].into(),
         _ => [0u8; 4].into(),
     }
+}
+
+/// How many files and sockets this process may have open.
+pub fn most_files() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize)
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -85,6 +91,9 @@ pub(crate) async fn serve(spec: &NodeSpec, network: &Network, router: Router) ->
         };
         while connections.try_join_next().is_some() {}
         let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
+        if MAX_HANDSHAKES - handshakes.available_permits() > most_files() / 16 {
+            continue;
+        }
         let (acceptor, router, isolation) = (acceptor.clone(), router.clone(), network.isolation.clone());
         let (revoked, version) = (network.revoked.clone(), network.version.clone());
         connections.spawn(async move {

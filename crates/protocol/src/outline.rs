@@ -73,6 +73,11 @@ impl Outline {
 }
 
 impl EncodedPart {
+    /// The number of its frame, without reading its entries.
+    pub fn frame(&self) -> Result<u32, DecodeError> {
+        Ok(Table::read(&decompress(&self.0)?)?.0.frame)
+    }
+
     /// Accepts exactly the parts that [`Self::decode`] does.
     pub fn outline(&self) -> Result<Outline, DecodeError> {
         self.outline_keeping(false)

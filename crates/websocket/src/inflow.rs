@@ -47,6 +47,15 @@ impl<S> Inflow<S> {
         let buffer = |length: u64| 2 * length.min(most as u64) as usize;
         buffer(self.frames.longest_frame) + buffer(self.frames.longest_in_fragments)
     }
+
+    pub fn is_between_messages(&self) -> bool {
+        self.frames.header.is_empty() && self.frames.payload == 0 && self.frames.message.is_none()
+    }
+
+    /// The library has been given new buffers.
+    pub fn forget_room(&mut self) {
+        (self.frames.longest_frame, self.frames.longest_in_fragments) = (0, 0);
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Inflow<S> {
@@ -81,7 +90,7 @@ struct Frames {
     /// What is yet to come of the last header's payload.
     payload: u64,
     /// The lengths so far of a message in fragments.
-    message: u64,
+    message: Option<u64>,
     longest_frame: u64,
     longest_in_fragments: u64,
 }
@@ -119,11 +128,11 @@ impl Frames {
     fn announce(&mut self, header: &FrameHeader, length: u64) {
         (self.payload, self.longest_frame) = (length, self.longest_frame.max(length));
         if matches!(header.opcode, OpCode::Data(_)) {
-            let total = self.message.saturating_add(length);
+            let total = self.message.unwrap_or(0).saturating_add(length);
             if !header.is_final || header.opcode == OpCode::Data(Data::Continue) {
                 self.longest_in_fragments = self.longest_in_fragments.max(total);
             }
-            self.message = if header.is_final { 0 } else { total };
+            self.message = (!header.is_final).then_some(total);
         }
     }
 }

@@ -14,6 +14,8 @@ use tokio::net::TcpListener;
 
 /// Histogram samples pile up until the recorder folds them in.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// Each takes one of the files that the role needs for its own work.
+const CONNECTIONS: usize = 128;
 
 /// Must come before the role starts, or the metrics that it registers first go nowhere.
 pub fn install_recorder(spec: &NodeSpec, release: &Release) -> Result<PrometheusHandle> {
@@ -58,7 +60,7 @@ pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
         }
     };
     tokio::select! {
-        served = axum::serve(listener, routes) => Ok(served?),
+        never = flotilla_gateway::serve_bounded(listener, CONNECTIONS, routes) => match never {},
         never = upkeep => never,
     }
 }

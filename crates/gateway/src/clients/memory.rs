@@ -129,6 +129,11 @@ impl Connection {
         self.share_left() > 0
     }
 
+    /// Whether so little is in use that what idle connections keep gets no read refused.
+    pub fn is_memory_plentiful(&self) -> bool {
+        self.0.clients.bytes.load(Relaxed) <= self.0.clients.capacity.bytes / 8
+    }
+
     fn share_left(&self) -> usize {
         let Open { clients, holdings, .. } = &*self.0;
         clients.capacity.bytes.saturating_sub(holdings.bytes.load(Relaxed) + clients.bytes.load(Relaxed))

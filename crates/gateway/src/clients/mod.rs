@@ -45,7 +45,7 @@ pub struct Capacity {
 }
 
 pub struct Clients {
-    capacity: Capacity,
+    pub capacity: Capacity,
     open: Mutex<HashMap<ClientId, Arc<Holdings>>>,
     crowds: Mutex<Crowds>,
     serials: AtomicU64,
@@ -99,7 +99,6 @@ struct Open {
     holdings: Arc<Holdings>,
     jobs: Semaphore,
     lookups: Semaphore,
-    suspended: Arc<Semaphore>,
     /// Numbers the HTTP request that it is serving, or the upgrade that made it a WebSocket.
     request: AtomicU64,
 }
@@ -133,7 +132,6 @@ impl Clients {
             holdings,
             jobs,
             lookups: Semaphore::new(crate::limits::CLIENT_LOOKUPS),
-            suspended: Semaphore::new(crate::limits::CLIENT_SUSPENDED).into(),
             request: id.connection.into(),
         })))
     }
@@ -197,11 +195,6 @@ impl Connection {
     /// Limits the searches that its sends have begun, and whose results they have yet to take.
     pub fn lookups(&self) -> &Semaphore {
         &self.0.lookups
-    }
-
-    /// Limits its calls that are suspended.
-    pub fn suspended(&self) -> Arc<Semaphore> {
-        self.0.suspended.clone()
     }
 
     /// Drives the connection's I/O, and drops it if the connection has to give way.

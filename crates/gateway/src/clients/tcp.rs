@@ -18,10 +18,13 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    time::sleep,
 };
 
 /// Longer than a round trip.
 const RESET_WAIT: Duration = Duration::from_secs(1);
+/// What the HTTP library starts with, which is part of what any connection takes.
+const FIRST_BUFFER_BYTES: usize = 8 << 10;
 
 #[derive(Clone)]
 pub struct Tcp(Arc<Mutex<State>>);
@@ -46,6 +49,20 @@ impl Tcp {
         self.0.lock().buffers = None;
     }
 
+    /// Whether it may wait for another request. Only closing frees its buffers, so grown ones stay only on a quiet gateway.
+    pub fn may_idle(&self) -> bool {
+        self.0.lock().buffers.as_ref().is_none_or(|it| it.bytes() == 0 || it.connection.is_memory_plentiful())
+    }
+
+    /// Ends once the client has given up a request that has just come. One that only half closes does so at once.
+    pub async fn abandoned(&self) {
+        sleep(RESET_WAIT).await;
+        let was_open = self.is_open();
+        while !self.0.lock().has_failed && self.is_open() == was_open {
+            sleep(RESET_WAIT).await;
+        }
+    }
+
     /// Confirms `delivery` once the result is confirmed, unless the client has left by then. A later reset proves
     /// nothing: some proxies read the whole reply, and send one in place of its acknowledgement.
     pub fn unless_abandoned(self, delivery: Delivery) -> Delivery {
@@ -54,7 +71,7 @@ impl Tcp {
             None => {}
             Some(true) => confirm(),
             Some(false) => drop(tokio::spawn(async move {
-                tokio::time::sleep(RESET_WAIT).await;
+                sleep(RESET_WAIT).await;
                 let state = self.0.lock();
                 (!state.has_failed && matches!(state.stream.take_error(), Ok(None))).then(confirm);
             })),
@@ -88,7 +105,7 @@ impl AsyncRead for Tcp {
         let read = self.with(|stream| stream.poll_read(cx, buffer));
         let State { unanswered, buffers, .. } = &mut *self.0.lock();
         *unanswered = limits::HEADER_BYTES.min(*unanswered + buffer.filled().len() - before);
-        if let Some(buffers) = buffers {
+        if let Some(buffers) = buffers.as_mut().filter(|_| *unanswered >= FIRST_BUFFER_BYTES) {
             // Its buffer doubles, and never shrinks.
             buffers.resize(buffers.bytes().max(2 * *unanswered));
         }

@@ -119,7 +119,7 @@ impl Cursor {
 }
 
 impl Step {
-    /// The rest of a sealed slot, from some of the blocks that it has on `chains`. For several chains it decodes each part.
+    /// The rest of a sealed slot, from some of the blocks that it has on `chains`. For several chains it decompresses each part.
     pub fn through(
         header: SlotHeader,
         offset: Offset,
@@ -130,7 +130,7 @@ impl Step {
         for Block { chain, parts, .. } in blocks {
             let block = header.block(chain);
             for (nth, stored) in (0..).zip(parts) {
-                let index = if only(chains).is_some() { nth } else { stored.part.outline()?.frame };
+                let index = if only(chains).is_some() { nth } else { stored.part.frame()? };
                 groups.entry(index).or_default().push(BlockPart { block, nth, stored });
             }
         }

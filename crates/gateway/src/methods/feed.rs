@@ -2,6 +2,7 @@
 
 use super::{
     Api,
+    logs::LOGS_AT_ONCE,
     logs_after::CARRIED_BYTES,
     watch::{Items, Watch},
 };
@@ -20,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
 use tokio::{sync::watch, time::Instant};
 
-/// Stored slots are fetched this many at a time, or as many as fit these bytes, and at least one.
+/// Stored slots are fetched this many at a time, or as many as fit these bytes and [`LOGS_AT_ONCE`], and at least one.
 const SLOTS_AT_ONCE: u64 = 64;
 const BYTES_AT_ONCE: u64 = 16 << 20;
 
@@ -163,16 +164,17 @@ impl Feed {
         let last = last.min(api.mirror.ledger()?.stored_through()).min(first + SLOTS_AT_ONCE - 1);
         let headers = stream::iter(first..=last).map(|slot| api.mirror.final_header(slot));
         let headers: Vec<SlotHeader> = headers.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_collect().await?;
-        let (mut slots, mut wanted, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut slots, mut wanted, mut bytes, mut logs) = (Vec::new(), Vec::new(), 0, 0);
         for header in headers {
             let is_needed =
                 |chain| self.watch.reads(&header, chain) && api.may_hold(&self.watch, chain, header.slot());
             for chain in chains.iter().filter(|chain| is_needed(*chain)) {
                 bytes += header.record.blocks[chain.index()].bytes;
+                logs += header.totals(chain).logs;
                 wanted.push((chain, header.slot()));
             }
             slots.push((header, Vec::new()));
-            if bytes >= BYTES_AT_ONCE {
+            if bytes >= BYTES_AT_ONCE || logs >= LOGS_AT_ONCE {
                 break;
             }
         }
@@ -204,8 +206,8 @@ impl Feed {
 
     /// Gives what fits a reply that starts at `size`, up to the slot `last`. An error moves nothing.
     ///
-    /// It ends between slots, unless one alone overfills the reply. A stock client that has lost its filter goes on
-    /// from the block after its last log, so it would skip the rest of one that it had in part.
+    /// It ends between slots, unless one alone overfills the reply or its time. A stock client that has lost its filter
+    /// goes on from the block after its last log, so it would skip the rest of one that it had in part.
     pub async fn poll(&mut self, api: &Api, last: Slot, size: ReplySize) -> Result<Changes, RpcError> {
         let (mut changes, start) = (Changes { size, ..Changes::default() }, self.cursor);
         match self.add_changes(api, last, &mut changes).await {
@@ -224,7 +226,7 @@ impl Feed {
                 break;
             }
             for step in &steps.list {
-                if !self.add_step(api, step, changes).await? {
+                if !self.add_step(api, step, changes, deadline).await? {
                     return Ok(());
                 }
             }
@@ -238,9 +240,11 @@ impl Feed {
         api: &Api,
         step: &Arc<Step>,
         changes: &mut Changes,
+        deadline: Instant,
     ) -> Result<bool, RpcError> {
         let (mut ahead, mut taken, mut items) = (self.clone(), self.cursor, Vec::new());
-        let mut bytes = 0;
+        // However long it took to fetch, it is given time to be worth that.
+        let (mut bytes, deadline) = (0, deadline.max(Instant::now() + limits::POLL_TIME / 2));
         while let Some(page) = ahead.page(api, step).await? {
             bytes += page.json_bytes();
             if !changes.size.with_step(bytes).fits() {
@@ -253,6 +257,12 @@ impl Feed {
             hold(page.json_bytes())?;
             items.extend(page.list);
             taken = ahead.cursor;
+            if taken != step.to && Instant::now() >= deadline {
+                if !changes.slots.is_empty() {
+                    return Ok(false);
+                }
+                break;
+            }
         }
         changes.size = changes.size.with_step(bytes);
         (self.cursor, changes.is_on_branch) = (taken, !step.removed);

@@ -3,7 +3,10 @@
 #[cfg(test)]
 mod tests;
 
-use super::watch::{Items, Page};
+use super::{
+    log_summary::LogSummary,
+    watch::{Items, Page},
+};
 use crate::{
     block::{BlockRef, LogPlace, PlacedPart},
     error::RpcError,
@@ -14,11 +17,48 @@ use crate::{
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterSet};
 use flotilla_protocol::{Chain, Log, codec::DecodeError};
-use flotilla_view::SizedCache;
+use flotilla_view::{SizedCache, sized_cache};
 use std::{hash::Hash, sync::Arc};
 
+/// A page ends with the frame that takes it past this many logs, however few of them match.
+pub const PAGE_LOGS: usize = 1 << 17;
+/// A part with this many logs is summarized.
+const MANY_LOGS: usize = 1 << 10;
+
 /// By block hash and [`BlockPart::nth`]. Every feed of a chain reads the same parts at about the same time.
-pub type PartLogs = SizedCache<(B256, u32), Arc<[RankedLog]>>;
+pub struct PartLogs {
+    logs: SizedCache<(B256, u32), Arc<[RankedLog]>>,
+    /// A slot's logs can fill that cache a hundred times. These spare all but the first search from unpacking them.
+    summaries: SizedCache<(B256, u32), LogSummary>,
+}
+
+impl PartLogs {
+    pub fn new(bytes: u64) -> Self {
+        Self { logs: sized_cache(bytes), summaries: sized_cache(bytes) }
+    }
+
+    /// `None` if its summary shows that it has nothing for the filter.
+    fn get(
+        &self,
+        part: &BlockPart,
+        filter: Option<&Filter>,
+    ) -> Result<Option<Arc<[RankedLog]>>, DecodeError> {
+        let key = (part.block.hash, part.nth);
+        if filter.is_some_and(|filter| self.summaries.get(&key).is_some_and(|(it, _)| !it.may_match(filter)))
+        {
+            return Ok(None);
+        }
+        let unpack = || {
+            let (logs, bytes) = logs_of(part)?;
+            if logs.len() >= MANY_LOGS && !self.summaries.contains_key(&key) {
+                let summary = LogSummary::of_logs(&logs);
+                self.summaries.insert(key, (summary.clone(), summary.bytes()));
+            }
+            Ok((logs, bytes))
+        };
+        self.logs.get_or_insert_with(&key, unpack).map(|(logs, _)| Some(logs))
+    }
+}
 
 pub struct RankedLog {
     /// Its transaction's frame and rank.
@@ -88,7 +128,7 @@ impl LogQuery {
         mut items: Items,
     ) -> Result<Page, RpcError> {
         let may_match = quick_test(&self.filter);
-        let rest = walk(cache, step, from, |log| {
+        let rest = walk(cache, step, from, Some(&self.filter), |log| {
             if may_match(&log.log) && self.matches(log) {
                 items.push(self.render(log, step.removed))?;
             }
@@ -99,18 +139,22 @@ impl LogQuery {
 }
 
 /// Shows `visit` a step's logs while it has room for more. Returns where the rest begin, if there are any.
+/// It may leave out those that do not match `filter`.
 pub fn walk(
     cache: &PartLogs,
     step: &Step,
     from: Offset,
+    filter: Option<&Filter>,
     mut visit: impl FnMut(&RankedLog) -> Result<bool, RpcError>,
 ) -> Result<Option<Offset>, RpcError> {
-    let mut has_room = true;
+    let (mut has_room, mut searched) = (true, 0);
     for group in step.groups_from(from) {
-        let cached =
-            |part: &BlockPart| cache.get_or_insert_with(&(part.block.hash, part.nth), || logs_of(part));
-        let parts = group.parts.iter().map(cached).collect::<Result<Vec<_>, _>>()?;
-        let mut logs = Vec::from_iter(parts.iter().flat_map(|(logs, _)| logs.iter()));
+        if searched >= PAGE_LOGS {
+            return Ok(Some(Offset::before(group.index + u32::from(step.removed))));
+        }
+        let parts = group.parts.iter().map(|part| cache.get(part, filter)).collect::<Result<Vec<_>, _>>()?;
+        let mut logs = Vec::from_iter(parts.iter().flatten().flat_map(|logs| logs.iter()));
+        searched += logs.len();
         logs.sort_by_key(|it| it.entry());
         let before = |entry| logs.partition_point(|it| Some(it.entry()) < entry);
         let whole = if step.removed { logs.len() } else { 0 };

@@ -1,6 +1,6 @@
-//! What a final block's logs mention, so that later searches skip the blocks in which they would find nothing. No I/O.
+//! What the logs of a final block, or of a part, mention, so that later searches skip those in which they would find nothing. No I/O.
 
-use super::log_pages::logs_of;
+use super::log_pages::{RankedLog, logs_of};
 use crate::{block::Block, ledger::BlockPart};
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::Filter;
@@ -23,18 +23,29 @@ fn key(field: usize, value: B256) -> u32 {
     FixedState::default().hash_one((field, value)) as u32
 }
 
+fn keys_of(RankedLog { log, .. }: &RankedLog) -> impl Iterator<Item = u32> {
+    let values = once(log.address.into_word()).chain(log.topics.iter().copied());
+    values.enumerate().map(|(field, value)| key(field, value))
+}
+
 impl LogSummary {
     pub fn of(block: &Block) -> Result<Self, DecodeError> {
         let (mut keys, reference) = (Vec::new(), block.header.block(block.chain));
         for (nth, stored) in (0..).zip(&block.parts) {
-            for ranked in logs_of(&BlockPart { block: reference, nth, stored: stored.clone() })?.0.iter() {
-                let values = once(ranked.log.address.into_word()).chain(ranked.log.topics.iter().copied());
-                keys.extend(values.enumerate().map(|(field, value)| key(field, value)));
-            }
+            let (logs, _) = logs_of(&BlockPart { block: reference, nth, stored: stored.clone() })?;
+            keys.extend(logs.iter().flat_map(keys_of));
         }
+        Ok(Self::of_keys(keys))
+    }
+
+    pub fn of_logs(logs: &[RankedLog]) -> Self {
+        Self::of_keys(logs.iter().flat_map(keys_of).collect())
+    }
+
+    fn of_keys(mut keys: Vec<u32>) -> Self {
         keys.sort_unstable();
         keys.dedup();
-        Ok(Self(keys.into()))
+        Self(keys.into())
     }
 
     pub fn bytes(&self) -> usize {

@@ -16,13 +16,16 @@ use flotilla_protocol::{Chain, ChainSet, Slot};
 use flotilla_view::SizedCache;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{pin::pin, sync::Arc};
-use tokio::time::Instant;
+use tokio::time::timeout;
 
 /// Final blocks that log queries fetched from the chain nodes. `None` for an empty one.
 pub type Fetched = SizedCache<(Chain, Slot), Option<Block>>;
 
 /// An upper estimate of the header that a block holds.
 pub(super) const HEADER_BYTES: usize = 32 << 10;
+
+/// The logs that a search may unpack before its first page, to summarize whole blocks. A slot with more is not summarized.
+pub(super) const LOGS_AT_ONCE: u64 = 1 << 21;
 
 /// Each end is `latest` unless it is given.
 pub(super) fn ends(filter: &Filter) -> Result<(BlockNumberOrTag, BlockNumberOrTag), RpcError> {
@@ -75,20 +78,22 @@ impl Api {
         let old = (first..=last.min(stored)).filter(|slot| self.may_hold(&watch, chain, *slot));
         let old = stream::iter(old).map(|slot| self.stored_block(chain, slot));
         let recent = recent.map_ok(|block| Some((block, Connection::current().charge(0))));
-        let (mut blocks, started) =
-            (pin!(old.buffered(limits::BLOCKS_FETCHED_AT_ONCE).chain(recent)), Instant::now());
+        let mut blocks = pin!(old.buffered(limits::BLOCKS_FETCHED_AT_ONCE).chain(recent));
+        let search = async |most| {
+            while let Some(block) = blocks.try_next().await? {
+                if let Some((block, _charge)) = block {
+                    self.add_logs(&watch, block, &mut logs, most).await?;
+                }
+            }
+            Ok(logs.finish())
+        };
         // A client cannot ask for less than one block.
-        let most = if first == last { usize::MAX } else { limits::LOG_REPLY_BYTES };
-        while let Some(block) = blocks.try_next().await? {
-            if first < last && started.elapsed() > limits::LOG_QUERY_TIME {
-                // Ponder halves its range on the first four words.
-                return Err(RpcError::Limit("block range too large to search in time: narrow it".into()));
-            }
-            if let Some((block, _charge)) = block {
-                self.add_logs(&watch, block, &mut logs, most).await?;
-            }
+        if first == last {
+            return search(usize::MAX).await;
         }
-        Ok(logs.finish())
+        // Ponder halves its range on the first four words.
+        let too_wide = |_| RpcError::Limit("block range too large to search in time: narrow it".into());
+        timeout(limits::LOG_QUERY_TIME, search(limits::LOG_REPLY_BYTES)).await.map_err(too_wide)?
     }
 
     /// False if an earlier search has shown that a final block has nothing for `watch`.
@@ -116,7 +121,9 @@ impl Api {
             };
             let (block, bytes) = fetched.get_or_insert_async(&(chain, slot), fetch).await?;
             charge.try_grow(bytes)?;
-            if let Some(block) = block.clone().filter(|_| !summaries.contains_key(&(chain, slot))) {
+            if let Some(block) = block.clone().filter(|_| !summaries.contains_key(&(chain, slot)))
+                && block.header.record.blocks.iter().map(|it| it.totals.logs).sum::<u64>() <= LOGS_AT_ONCE
+            {
                 let summary = workers.run(move || Ok(LogSummary::of(&block)?)).await?;
                 summaries.insert((chain, slot), (summary.clone(), summary.bytes()));
             }

@@ -119,9 +119,16 @@ pub enum Polling {
 impl Polling {
     /// For a WebSocket's message, before it is parsed. A wrong guess costs only time, or memory that is counted.
     pub fn of(message: &[u8]) -> Self {
-        let is_batch = message.trim_ascii_start().starts_with(b"[");
-        if is_batch || SEND.find(message).is_some() { Self::Pausable } else { Self::Steady }
+        if is_batch(message) || may_send(message) { Self::Pausable } else { Self::Steady }
     }
+}
+
+pub fn is_batch(message: &[u8]) -> bool {
+    message.trim_ascii_start().starts_with(b"[")
+}
+
+pub fn may_send(message: &[u8]) -> bool {
+    SEND.find(message).is_some()
 }
 
 pub enum Origin {
@@ -282,7 +289,7 @@ impl Api {
         for reason in [Overload::Quota, Overload::Paused] {
             refusals_total(reason).increment(0);
         }
-        let part_logs = Arc::new(sized_cache(PART_LOGS_BYTES));
+        let part_logs = Arc::new(log_pages::PartLogs::new(PART_LOGS_BYTES));
         Self {
             mirror,
             sender,

@@ -1,5 +1,6 @@
 //! Accepts connections, serves HTTP on those that have a place, and refuses the rest before reading their requests.
 
+use super::close_if;
 use crate::{
     clients::{Capacity, Clients, Connection, Tcp},
     error::RpcError,
@@ -22,7 +23,7 @@ use tokio::{
     sync::Semaphore,
     time::timeout,
 };
-use tower::Layer;
+use tower::{Layer, util::MapResponseLayer};
 
 /// Clients that send over HTTP open connections by the thousand.
 const BACKLOG: u32 = 4096;
@@ -36,7 +37,8 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Handlers get each request's [`Connection`], [`Links`] and [`Tcp`] as extensions.
 pub async fn serve(mut listener: TcpListener, clients: Arc<Clients>, router: Router) -> Infallible {
-    let refusals = Arc::new(Semaphore::new(limits::REFUSED_CONNECTIONS));
+    let refusals =
+        Arc::new(Semaphore::new(limits::REFUSED_CONNECTIONS.min(clients.capacity.connections.div_ceil(32))));
     loop {
         let (stream, peer) = Listener::accept(&mut listener).await;
         if let Some(connection) = clients.admit(peer.ip()) {
@@ -70,7 +72,9 @@ pub(super) async fn converse(stream: TcpStream, connection: &Connection, router:
     timeout(limits::FIRST_BYTE_WAIT, first_byte(&stream)).await??;
     let stream = Tcp::new(stream, Some(connection.charge(0)));
     let extensions = (Extension(connection.clone()), Extension(Links::default()), Extension(stream.clone()));
-    let service = TowerToHyperService::new(extensions.layer(router));
+    let tcp = stream.clone();
+    let closing = MapResponseLayer::new(move |response| close_if(!tcp.may_idle(), response));
+    let service = TowerToHyperService::new((closing, extensions).layer(router));
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits::HTTP_IDLE)

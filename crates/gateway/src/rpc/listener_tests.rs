@@ -1,9 +1,10 @@
 use super::{
+    backlog::Kind,
     listener,
     wire::{Ended, Wire},
 };
 use crate::{
-    clients::{Capacity, Clients},
+    clients::{Capacity, Clients, Tcp},
     limits,
 };
 use axum::{Router, routing::get};
@@ -11,6 +12,7 @@ use futures::{SinkExt, StreamExt};
 use std::{
     future::poll_fn,
     net::{Ipv4Addr, SocketAddr},
+    pin::pin,
     sync::Arc,
     task::Poll,
     time::Duration,
@@ -18,10 +20,22 @@ use std::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
     net::TcpStream,
-    task::JoinHandle,
+    task::{JoinHandle, yield_now},
     time::{Instant, sleep, timeout},
 };
-use tokio_tungstenite::{WebSocketStream, tungstenite::protocol::Role};
+use tokio_tungstenite::{
+    WebSocketStream,
+    tungstenite::{
+        Message,
+        protocol::{
+            Role,
+            frame::{
+                Frame,
+                coding::{Data, OpCode},
+            },
+        },
+    },
+};
 
 const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nhost: gateway\r\nconnection: close\r\n\r\n";
 
@@ -112,7 +126,7 @@ async fn accepted() -> (TcpStream, TcpStream) {
 /// The gateway's end of a socket on which it is asked nothing, and the client's.
 async fn idle_socket() -> (JoinHandle<Result<(), Ended>>, WebSocketStream<DuplexStream>) {
     let (ours, theirs) = tokio::io::duplex(1 << 10);
-    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), false).await;
+    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), false);
     let served = poll_fn(move |cx| {
         assert!(wire.poll_request(cx)?.is_pending());
         wire.write(cx)?;
@@ -141,8 +155,68 @@ async fn an_idle_socket_lasts_for_as_long_as_it_answers_pings() {
 #[tokio::test]
 async fn a_request_keeps_none_of_the_buffer_that_it_was_read_into() {
     let (ours, theirs) = tokio::io::duplex(1 << 10);
-    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), false).await;
+    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), false);
     let mut client = WebSocketStream::from_raw_socket(theirs, Role::Client, None).await;
     client.send("{}".into()).await.unwrap();
     assert!(poll_fn(|cx| wire.poll_request(cx)).await.is_ok_and(|request| request.is_unique()));
+}
+
+#[tokio::test]
+async fn an_idle_socket_holds_nothing_for_its_long_messages_and_loses_none() {
+    let clients = Clients::new(Capacity { connections: 2, bytes: 4 << 20, subscriptions: 0 });
+    let [connection, other] = [(); 2].map(|()| clients.admit(Ipv4Addr::LOCALHOST.into()).unwrap());
+    let (ours, theirs) = tokio::io::duplex(1_001);
+    let mut wire = Wire::open(ours, &connection, false);
+    tokio::spawn(poll_fn(move |cx| -> Poll<Result<(), Ended>> {
+        while let Poll::Ready(request) = wire.poll_request(cx)? {
+            wire.queue(connection.send(String::from_utf8(request.into()).unwrap().into()), Kind::Other);
+        }
+        wire.write(cx)?;
+        Poll::Pending
+    }));
+    let mut client = WebSocketStream::from_raw_socket(theirs, Role::Client, None).await;
+    for (length, first) in [(128_000, None), (9, None), (300_000, Some(0)), (70_000, Some(50_000)), (9, None)]
+    {
+        let text = "a".repeat(length);
+        if let Some(first) = first {
+            for (piece, kind) in [(&text[..first], Data::Text), (&text[first..], Data::Continue)] {
+                let frame = Frame::message(piece.to_owned(), OpCode::Data(kind), kind == Data::Continue);
+                client.send(Message::Frame(frame)).await.unwrap();
+                yield_now().await;
+            }
+        } else {
+            client.send(text.as_str().into()).await.unwrap();
+        }
+        assert!(client.next().await.unwrap().unwrap() == Message::from(text));
+        assert!(other.charge_if_spare(2 << 20).is_some(), "something is still held after {length} bytes");
+    }
+}
+
+#[tokio::test]
+async fn an_http_connection_whose_buffers_grew_is_kept_only_while_memory_is_plentiful() {
+    for (memory, header, is_kept) in [(1 << 20, 30_000, true), (1 << 17, 30_000, false), (1 << 10, 9, true)] {
+        let mut stream = TcpStream::connect(serve_within(memory)).await.unwrap();
+        let request = format!("GET / HTTP/1.1\r\nhost: gateway\r\nx: {:a<header$}\r\n\r\n", "");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let response = response(stream).await;
+        assert!(
+            response.ends_with("served") && response.contains("connection: close") != is_kept,
+            "{response}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_is_abandoned_by_a_later_close_but_not_by_a_half_close() {
+    for is_at_once in [true, false] {
+        let (ours, mut theirs) = accepted().await;
+        let tcp = Tcp::new(ours, None);
+        let mut abandoned = pin!(tcp.abandoned());
+        if !is_at_once {
+            assert!(timeout(limits::READ_TIMEOUT, &mut abandoned).await.is_err());
+        }
+        theirs.shutdown().await.unwrap();
+        assert_eq!(timeout(limits::READ_TIMEOUT, abandoned).await.is_err(), is_at_once);
+    }
 }

@@ -23,7 +23,7 @@ use crate::{
     error::RpcError,
     limits,
     message::{Message, rejection, reply},
-    methods::{Api, Client, Origin, Polling},
+    methods::{Api, Client, Origin, Polling, is_batch, may_send},
     upstream::{Links, tunnels},
 };
 use axum::{
@@ -40,20 +40,21 @@ use axum::{
 use backlog::Kind;
 use flotilla_protocol::{Chain, cluster::Role};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
-use rustix::process::{Resource, getrlimit};
 use std::{convert::Infallible, io, net::SocketAddr, sync::Arc};
 use tokio::{net::TcpListener, time::timeout};
 use tower::util::MapResponseLayer;
 use tower_http::{cors::CorsLayer, decompression::RequestDecompressionLayer};
 
 const INFLATER_BYTES: usize = 48 << 10;
+/// About thirty calls.
+const LONG_BATCH_BYTES: usize = 4 << 10;
 
 type Shared = State<Arc<Api>>;
 type ChainPath = Option<Path<String>>;
 
 /// The gateway's connections, of which there are none yet.
 pub fn clients() -> Arc<Clients> {
-    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    let files = flotilla_net::most_files();
     Clients::new(Capacity {
         // The rest are for other nodes, and for connections that are being refused.
         connections: limits::CONNECTIONS.min(files - files / 8),
@@ -109,8 +110,8 @@ pub async fn serve_on(
 }
 
 /// Has an HTTP client connect again for its next request, which a load balancer can then give to another gateway.
-fn close_if(is_stopping: bool, mut response: Response) -> Response {
-    if is_stopping {
+fn close_if(is_last: bool, mut response: Response) -> Response {
+    if is_last {
         response.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
     }
     response
@@ -139,9 +140,29 @@ async fn over_http(
     };
     connection.begin_request();
     let _request = connection.charge(body.capacity());
-    let client = Client::new(api, connection, Origin::Client(links, tcp, payer), chain, None);
-    let mut text =
-        answer(&client, &body, Polling::Steady).await.map(|answer| answer.text).unwrap_or_default();
+    let readers = is_batch_of_many_reads(&body).then(|| api.workers.readers.clone());
+    let client = Client::new(api, connection, Origin::Client(links, tcp.clone(), payer), chain, None);
+    let response = respond(client, tcp, body, accepts_encodings);
+    match readers {
+        Some(readers) => {
+            readers.spawn(response).await.or(Err(StatusCode::INTERNAL_SERVER_ERROR)).into_response()
+        }
+        None => response.await,
+    }
+}
+
+/// It would take a whole turn of its runtime each time, and sends would wait for every such turn.
+fn is_batch_of_many_reads(body: &[u8]) -> bool {
+    body.len() >= LONG_BATCH_BYTES && is_batch(body) && !may_send(body)
+}
+
+async fn respond(client: Client, tcp: Tcp, body: Vec<u8>, accepts_encodings: bool) -> Response {
+    let mut text = tokio::select! {
+        biased;
+        answer = answer(&client, &body, Polling::Steady) => answer.map(|answer| answer.text).unwrap_or_default(),
+        // A read would hold up its client's next try. A send goes on.
+        false = tcp.abandoned().map(|()| client.has_sent()) => return StatusCode::REQUEST_TIMEOUT.into_response(),
+    };
     let length = [(CONTENT_LENGTH, text.len())];
     let compressor =
         accepts_encodings.then(|| compression::charge_for(&client.connection, text.len())).flatten();

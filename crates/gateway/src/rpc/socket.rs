@@ -79,7 +79,7 @@ pub async fn serve(
     origin: Origin,
     chain: Option<Chain>,
 ) {
-    let wire = Wire::open(stream, &connection, compresses).await;
+    let wire = Wire::open(stream, &connection, compresses);
     let wire = if matches!(origin, Origin::Gateway) { wire.telling_lengths() } else { wire };
     let (pushes, queue) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let readers = api.workers.readers.clone();

@@ -10,7 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use flotilla_websocket::Inflow;
-use futures::{SinkExt, StreamExt};
+use futures::{FutureExt, SinkExt, StreamExt};
 use std::{
     task::{Context, Poll, ready},
     time::Duration,
@@ -38,6 +38,8 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 /// Longer replies go in fragments. The library copies a frame into a buffer that never shrinks, and moves the
 /// rest of it after every partial write.
 const FRAGMENT_BYTES: usize = 128 << 10;
+/// The library's buffers may grow by this much and be kept, as part of what any connection takes.
+const KEPT_BYTES: usize = 8 << 10;
 /// The library queues a pong for every ping. After this many, reading waits until they are written.
 const UNWRITTEN_PONGS: usize = 64;
 
@@ -55,7 +57,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 pub struct Wire {
     writer: Writer,
+    /// The library's, once they have outgrown [`KEPT_BYTES`].
     buffers: Charge,
+    /// The library has given every whole message that it has read.
+    is_drained: bool,
     /// Each message with whether a subscription pushed it.
     pub backlog: Backlog<(Out, bool)>,
     /// How many of those there are. The rest wait in their subscriptions.
@@ -72,8 +77,23 @@ pub enum Out {
     Control(Message),
 }
 
+type Socket = WebSocketStream<Inflow<Box<dyn Stream>>>;
+
+fn socket_over(stream: Inflow<Box<dyn Stream>>) -> Socket {
+    let config = WebSocketConfig::default()
+        .max_message_size(Some(limits::REQUEST_BYTES))
+        .max_frame_size(Some(limits::REQUEST_BYTES))
+        .read_buffer_size(READ_BUFFER_BYTES);
+    Socket::from_raw_socket(stream, Role::Server, Some(config)).now_or_never().expect("it does no I/O")
+}
+
 struct Writer {
-    socket: WebSocketStream<Inflow<Box<dyn Stream>>>,
+    socket: Socket,
+    /// The bytes that the library has been given since it last had none to write, and the most that this has been.
+    unflushed: usize,
+    most_unflushed: usize,
+    /// Either end has sent a close, which only this `socket` knows of.
+    is_closing: bool,
     compressor: Option<Compressor>,
     /// What is left of a reply in fragments. No other may come between those.
     rest: Unsent,
@@ -82,20 +102,32 @@ struct Writer {
 }
 
 impl Wire {
-    pub async fn open(stream: impl Stream + 'static, connection: &Connection, compresses: bool) -> Self {
-        let stream = Inflow::new(Box::new(stream) as _, compresses);
-        let config = WebSocketConfig::default()
-            .max_message_size(Some(limits::REQUEST_BYTES))
-            .max_frame_size(Some(limits::REQUEST_BYTES))
-            .read_buffer_size(READ_BUFFER_BYTES);
-        let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
+    pub fn open(stream: impl Stream + 'static, connection: &Connection, compresses: bool) -> Self {
+        let socket = socket_over(Inflow::new(Box::new(stream), compresses));
         let compressor = compresses.then(|| Compressor::new(connection.clone()));
         let buffers = connection.charge(0);
         let (writer, pings) = (
-            Writer { socket, compressor, rest: Unsent::default(), tells_lengths: false },
+            Writer {
+                socket,
+                unflushed: 0,
+                most_unflushed: 0,
+                is_closing: false,
+                compressor,
+                rest: Unsent::default(),
+                tells_lengths: false,
+            },
             every(limits::PING_INTERVAL),
         );
-        Self { writer, buffers, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0 }
+        Self {
+            writer,
+            buffers,
+            is_drained: false,
+            backlog: Backlog::new(),
+            pushed: 0,
+            pongs: 0,
+            pings,
+            quiet: 0,
+        }
     }
 
     /// Has it tell the length of each long message first, in a pong.
@@ -112,19 +144,20 @@ impl Wire {
                 self.pongs = 0;
             }
             let message = self.writer.socket.poll_next_unpin(cx);
-            let inflow = self.writer.socket.get_mut();
-            self.buffers.resize(inflow.room(limits::REQUEST_BYTES));
+            self.is_drained = message.is_pending();
+            self.count_buffers();
             let Poll::Ready(message) = message else { break };
             self.quiet = 0;
             match message.ok_or(Ended)?? {
                 // The library's bytes are a slice of its buffer, so a short call that waits would keep all of that.
                 request @ (Message::Text(_) | Message::Binary(_)) => {
                     let mut request = request.into_data();
-                    if inflow.was_compressed() {
+                    if self.writer.socket.get_mut().was_compressed() {
                         request = inflate_request(&request).or(Err(Ended))?.into();
                     }
                     return Poll::Ready(Ok(Bytes::copy_from_slice(&request)));
                 }
+                Message::Close(_) => self.writer.is_closing = true,
                 control => self.pongs += usize::from(control.is_ping()),
             }
         }
@@ -177,10 +210,30 @@ impl Wire {
                 matches!(room, Poll::Ready(Ok(())))
             });
         }
-        if room?.is_ready() {
-            _ = self.writer.socket.poll_flush_unpin(cx)?;
+        if room?.is_ready() && self.writer.socket.poll_flush_unpin(cx)?.is_ready() {
+            self.writer.unflushed = 0;
+            self.free_buffers(cx);
         }
+        self.count_buffers();
         Ok(written)
+    }
+
+    fn count_buffers(&mut self) {
+        self.buffers.resize(self.writer.grown_bytes());
+    }
+
+    /// The library's buffers never shrink, so it is made anew at a moment when it holds nothing of any message.
+    fn free_buffers(&mut self, cx: &mut Context) {
+        let Self { writer, is_drained, .. } = self;
+        let is_empty = *is_drained && writer.socket.get_ref().is_between_messages();
+        if is_empty && !writer.is_closing && writer.grown_bytes() > 0 {
+            let mut stream =
+                std::mem::replace(writer.socket.get_mut(), Inflow::new(Box::new(tokio::io::empty()), false));
+            stream.forget_room();
+            (writer.socket, writer.most_unflushed) = (socket_over(stream), 0);
+            // The new one has yet to wait for a request.
+            cx.waker().wake_by_ref();
+        }
     }
 }
 
@@ -191,9 +244,18 @@ fn every(period: Duration) -> Interval {
 }
 
 impl Writer {
+    /// What the library's buffers may take beyond [`KEPT_BYTES`]. It writes once it has a fragment's worth, and doubles.
+    fn grown_bytes(&self) -> usize {
+        let to_write = 2 * self.most_unflushed.min(2 * FRAGMENT_BYTES);
+        (self.socket.get_ref().room(limits::REQUEST_BYTES) + to_write).saturating_sub(KEPT_BYTES)
+    }
+
     fn start(&mut self, out: Out) -> tungstenite::Result<()> {
         match out {
-            Out::Control(message) => self.socket.start_send_unpin(message),
+            Out::Control(message) => {
+                self.is_closing |= message.is_close();
+                self.socket.start_send_unpin(message)
+            }
             Out::Text(text) => {
                 if self.tells_lengths && text.len() > FRAGMENT_BYTES {
                     let length = (text.len() as u64).to_be_bytes().to_vec();
@@ -229,6 +291,8 @@ impl Writer {
             Some(deflater) => deflater.deflate(&fragment, is_last).into(),
             None => fragment,
         };
+        self.unflushed += payload.len();
+        self.most_unflushed = self.most_unflushed.max(self.unflushed);
         let mut frame = Frame::message(payload, OpCode::Data(kind), is_last);
         frame.header_mut().rsv1 = is_marked;
         self.socket.start_send_unpin(Message::Frame(frame))

@@ -1,4 +1,4 @@
-//! A runtime for the sockets that only read.
+//! A runtime for the sockets and the long HTTP batches that only read.
 //!
 //! A task waits for a turn of every busy task on its runtime. So however many readers queue here, they hold up neither
 //! the sockets that send nor the gateway's own links to the log and the builder.

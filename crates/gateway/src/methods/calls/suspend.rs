@@ -4,7 +4,7 @@
 //! turns like any other job, and holds no worker during a fetch.
 
 use crate::{
-    clients::{Charge, Connection, hold},
+    clients::{Charge, ClientId, Connection, hold},
     error::RpcError,
     mirror::State,
     workers::Workers,
@@ -15,45 +15,62 @@ use flotilla_view::ChainKey;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::{panic::resume_unwind, sync::Arc, thread, time::Duration};
-use tokio::{
-    sync::{Notify, OwnedSemaphorePermit},
-    time::timeout,
-};
+use tokio::{sync::Notify, time::timeout};
 
 /// What such a call counts as: a machine, and the memory of all the frames that a transaction's gas can buy.
 const BYTES: usize = 32 << 20;
+/// There is memory for fifteen. Past this many, a call gets a room only if its connection has none.
+const FOR_ANY: usize = 12;
+/// Past this many, only if its address has none.
+const FOR_CONNECTIONS: usize = 14;
 
-/// The calls that are suspended. Each holds a clone, and notifies it as it ends.
 #[derive(Default)]
-pub struct Suspended(Arc<Notify>);
+pub struct Suspended(Arc<Rooms>);
+
+#[derive(Default)]
+struct Rooms {
+    /// One for each call that is suspended.
+    holders: Mutex<Vec<ClientId>>,
+    freed: Notify,
+}
 
 pub struct Room {
-    held: Option<(Charge, OwnedSemaphorePermit)>,
-    ended: Arc<Notify>,
+    charge: Charge,
+    rooms: Arc<Rooms>,
 }
 
 impl Suspended {
     /// If other suspended calls have the spare memory or its connection's share, a call waits for one to end, but no
     /// longer than it has `spent` running. If all such calls went on at full speed, they would leave the suspended ones no turns.
     pub async fn room(&self, spent: Duration) -> Option<Room> {
-        let connection = Connection::current();
-        let spare = || {
-            let share = connection.suspended().try_acquire_owned().ok()?;
-            Some((connection.charge_if_spare(BYTES)?, share))
-        };
-        let mut held = spare();
-        if held.is_none() && Arc::strong_count(&self.0) > 1 {
-            _ = timeout(spent, self.0.notified()).await;
-            held = spare();
+        let room = self.take();
+        if room.is_some() || self.0.holders.lock().is_empty() {
+            return room;
         }
-        Some(Room { held: Some(held?), ended: self.0.clone() })
+        _ = timeout(spent, self.0.freed.notified()).await;
+        self.take()
+    }
+
+    fn take(&self) -> Option<Room> {
+        let (connection, mut holders) = (Connection::current(), self.0.holders.lock());
+        let most = match connection.id() {
+            id if holders.contains(&id) => FOR_ANY,
+            id if holders.iter().any(|holder| holder.address == id.address) => FOR_CONNECTIONS,
+            _ => usize::MAX,
+        };
+        let charge = (holders.len() < most).then(|| connection.charge_if_spare(BYTES))??;
+        holders.push(connection.id());
+        Some(Room { charge, rooms: self.0.clone() })
     }
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.held = None;
-        self.ended.notify_one();
+        let mut holders = self.rooms.holders.lock();
+        let own = holders.iter().position(|id| *id == self.charge.connection.id());
+        holders.swap_remove(own.expect("every room has a holder"));
+        self.charge.resize(0);
+        self.rooms.freed.notify_one();
     }
 }
 
@@ -131,26 +148,18 @@ mod tests {
         connection.scope(check).await;
     }
 
-    /// Whether another address gets a room once this many connections have taken all that they can.
-    async fn has_room_beside(connections: usize) -> bool {
-        let (clients, suspended) = (crate::rpc::clients(), Suspended::default());
-        let connect = |host| clients.admit([10, 0, 0, host].into()).unwrap();
-        let (room, mut rooms) = (|| suspended.room(Duration::from_secs(1)), Vec::new());
-        for _ in 0..connections {
-            connect(1).scope(async { rooms.extend(iter::from_fn(|| room().now_or_never()?)) }).await;
+    #[tokio::test(start_paused = true)]
+    async fn walks_leave_room_for_another_connections_and_any_number_of_connections_for_another_address() {
+        for (connections, host) in [(1, 1), (1, 2), (2, 1), (2, 2), (99, 2)] {
+            let (clients, suspended) = (crate::rpc::clients(), Suspended::default());
+            let connect = |host| clients.admit([10, 0, 0, host].into()).unwrap();
+            let (room, mut rooms) = (|| suspended.room(Duration::from_secs(1)), Vec::new());
+            let _request = connect(host).charge(1);
+            for _ in 0..connections {
+                connect(1).scope(async { rooms.extend(iter::from_fn(|| room().now_or_never()?)) }).await;
+            }
+            assert!(rooms.len() >= FOR_ANY);
+            assert!(connect(host).scope(room()).await.is_some(), "host {host} beside {connections}");
         }
-        assert!(!rooms.is_empty());
-        connect(2).scope(room()).await.is_some()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn one_connections_walks_leave_room_for_anothers() {
-        assert!(has_room_beside(1).await);
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "N239:")]
-    async fn known_n239_two_connections_walks_leave_room_for_anothers() {
-        assert!(has_room_beside(2).await, "N239: it waited, and got none");
     }
 }

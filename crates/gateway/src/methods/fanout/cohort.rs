@@ -118,7 +118,7 @@ impl Cohort {
     pub fn pass(&mut self, cache: &PartLogs, step: &Step) -> Result<(), RpcError> {
         while self.cursor != step.to && !self.is_empty() {
             let (mut bytes, mut matched) = (0, Vec::new());
-            let rest = walk(cache, step, step.offset_of(self.cursor), |log| {
+            let rest = walk(cache, step, step.offset_of(self.cursor), None, |log| {
                 let mut rendered = None;
                 for id in self.index.candidates(&log.log) {
                     let member = &mut self.members[id];

@@ -5,7 +5,6 @@ use crate::{
 };
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::Filter;
-use flotilla_view::sized_cache;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -49,7 +48,7 @@ impl Reader {
 
 impl Scene {
     fn new(reach: Reach) -> Self {
-        let fanout = Fanout::new(reach, sized_cache(64 << 20).into());
+        let fanout = Fanout::new(reach, PartLogs::new(64 << 20).into());
         Self { story: Story::new(1 << 30), fanout, stages: Default::default(), nonce: 0 }
     }
 
@@ -92,7 +91,7 @@ impl Scene {
 
     fn go_on_alone(&self, reader: &mut Reader, mut cursor: Cursor) {
         while let Next::Step(step) = self.story.ledger.next(cursor, reader.chains, self.fanout.reach) {
-            walk(&self.fanout.cache, &step, step.offset_of(cursor), |log| {
+            walk(&self.fanout.cache, &step, step.offset_of(cursor), None, |log| {
                 if reader.query.matches(log) {
                     reader.take(reader.query.render(log, step.removed).to_string());
                 }

@@ -4,7 +4,6 @@ use crate::{
     ledger::{Next, Reach},
 };
 use flotilla_protocol::ChainSet;
-use flotilla_view::sized_cache;
 use rand::prelude::*;
 
 /// One sealed slot. Only the `matching` chains have logs of [`TARGET`].
@@ -36,7 +35,7 @@ fn page(step: &Step, from: Offset, mut room: usize, found: &mut Vec<(Chain, u64)
         }
         Ok(room > 0)
     };
-    walk(&sized_cache(1 << 20), step, from, visit).unwrap()
+    walk(&PartLogs::new(1 << 20), step, from, None, visit).unwrap()
 }
 
 #[test]
@@ -71,7 +70,7 @@ fn tiny_pages_from_nodes_that_fetch_different_chains_add_up_to_one_scan() {
             room -= 1;
             Ok(room > 0)
         };
-        if let Some(rest) = walk(&sized_cache(1 << 20), &nodes[0], Offset::START, visit).unwrap() {
+        if let Some(rest) = walk(&PartLogs::new(1 << 20), &nodes[0], Offset::START, None, visit).unwrap() {
             page(&nodes[2], rest, usize::MAX, &mut shared);
         }
         assert_eq!(shared, scan, "seed {seed}");
@@ -84,6 +83,45 @@ fn tiny_pages_from_nodes_that_fetch_different_chains_add_up_to_one_scan() {
                 rest = page(&back, at, dice.random_range(1..4), &mut removed);
             }
             assert!(removed.iter().rev().eq(&scan[..given]), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_page_ends_after_many_logs_that_do_not_match_and_a_later_search_skips_them() {
+    let mut story = Story::new(1 << 20);
+    for frame in 0..6 {
+        let (mut included, address) = (crossing(frame, true), if frame % 3 == 1 { TARGET } else { SIGNER });
+        let log = (HOME, Log { address, topics: Vec::new(), data: Default::default() });
+        included.executed.logs = vec![log; if address == TARGET { 1 } else { PAGE_LOGS / 2 }];
+        story.execute(vec![included]);
+    }
+    story.seal();
+    let (block, filter) = (story.ledger.block(HOME, 1).unwrap(), Filter::new().address(TARGET));
+    story.reorg(0);
+    for chains in [ChainSet::only(HOME), ChainSet::first(2)] {
+        let on = Step::through(block.header.clone(), Offset::START, chains, vec![block.clone()]).unwrap();
+        let mut expected = [PAGE_LOGS / 2, 3 * PAGE_LOGS / 2 + 1];
+        for step in [&on, &story.ledger.back(on.to, chains).unwrap()] {
+            let cache = PartLogs::new(1 << 20);
+            let logs_by_page = || {
+                let (mut rest, mut pages, mut found) = (Some(step.from.offset), Vec::new(), Vec::new());
+                while let Some(from) = rest {
+                    let mut seen = 0;
+                    let visit = |it: &RankedLog| {
+                        seen += 1;
+                        found.extend((it.log.address == TARGET).then_some(it.place.index as usize));
+                        Ok(true)
+                    };
+                    rest = walk(&cache, step, from, Some(&filter), visit).unwrap();
+                    pages.push(seen);
+                }
+                assert_eq!(found, expected);
+                pages
+            };
+            assert_eq!(logs_by_page(), [PAGE_LOGS + 1; 2]);
+            assert_eq!(logs_by_page(), [2]);
+            expected.reverse();
         }
     }
 }
