@@ -1,9 +1,11 @@
-# N174: `eth_getLogs` times out on a slow archive (open)
+# N174: `eth_getLogs` timed out on a slow archive
 
 **Found by** a model tester of the gateway. With S3 reads of 20 ms, a query of 1,400 archived blocks gave -32002 after 20 s, even on a chain whose blocks were empty. The limit is 10,000 blocks.
 
-**Cause.** A chain node fetches two blocks at a time, and each takes five reads in series: the header, and then the record's index again before its parts.
+**Cause.** A chain node fetched two blocks at a time, and each took five reads in series: the header, and then the record's index again before its parts.
 
-**Not tried.** Skipping a block whose header says that it is empty, keeping the index between the two requests, and bounding fetches by bytes instead of by count.
+**Fix.** It fetches 32 at a time, of which two may be over 1 MiB, and reads no record for a block whose header says that it is empty. A query's 8 s now also end it in the middle of a fetch or a block, so a range that is too wide always gets -32005 before viem gives up.
 
-**Test.** "known issue N174" in `tests/clients/known-archive.test.mjs`, which is expected to fail.
+**Test.** "A log query of a few hundred empty blocks…" in `known-archive.test.mjs`, which was an expected failure.
+
+**Cost.** Up to 30 MiB more of blocks in flight on a chain node.

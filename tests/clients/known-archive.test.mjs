@@ -10,7 +10,6 @@ import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { toHex } from "viem";
-import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 /** @type {Map<string, Buffer>} */
@@ -92,10 +91,9 @@ if (!skip) {
     assert.equal((await old).error, undefined);
   });
 
-  known("N174", "a log query of a few hundred empty blocks is answered from a slow archive", async () => {
+  test("a log query of a few hundred empty blocks is answered from a slow archive", async () => {
     delayMs = 200;
     const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
-    assert.ok(result || [-32002, -32005].includes(error?.code ?? 0), error?.message);
-    assert.ok(result, `N174: ${error?.message}`);
+    assert.deepEqual(result, [], error?.message);
   });
 }

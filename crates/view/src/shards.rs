@@ -51,8 +51,11 @@ pub(crate) struct Waits {
 
 pub(crate) const SMALL: Waits = Waits { hedge: None, give_up: Duration::from_secs(3) };
 const BLOCK: Waits = Waits { hedge: Some(Duration::from_millis(500)), give_up: Duration::from_secs(20) };
+/// A node that no longer keeps a block must fetch all of it to give one part.
+const PART: Waits = Waits { hedge: None, ..BLOCK };
 /// For each piece of a witness. The node may still be working on the first.
 const WITNESS: Waits = Waits { hedge: Some(Duration::from_millis(1500)), give_up: Duration::from_secs(20) };
+const BEHIND_RETRY: Duration = Duration::from_millis(100);
 
 /// Why no copy answered: a node's own reason if any gave one, or else the last failure.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -203,8 +206,16 @@ impl Shards {
         Ok(first.bytes.len() + first.count.saturating_sub(1).saturating_mul(PIECE_BYTES))
     }
 
+    /// The slot must be final. Its caller may know that before any copy has stored it, so it waits for one to.
     pub async fn prove(&self, request: &Prove) -> Result<bytes::Bytes, FetchError> {
-        Ok(self.newest().ask(request.shard, request, WITNESS, Vec::new()).await?.0)
+        let deadline = Instant::now() + WITNESS.give_up;
+        loop {
+            match self.newest().ask(request.shard, request, WITNESS, Vec::new()).await {
+                Err(FetchError::Refused { error: ShardError::Behind, .. }) if Instant::now() < deadline => {}
+                answer => return Ok(answer?.0),
+            }
+            sleep(BEHIND_RETRY).await;
+        }
     }
 
     pub fn of_chain(&self, chain: Chain) -> impl Iterator<Item = Shard> + use<> {
@@ -235,7 +246,7 @@ impl Shards {
     ) -> Result<Vec<StoredPart>, FetchError> {
         let shards = &self.newest();
         let shard = Shard::of_block(chain, shards.replicas.bits(chain), slot);
-        let waits = if frame.is_some() { SMALL } else { BLOCK };
+        let waits = if frame.is_some() { PART } else { BLOCK };
         let page = |request| async move { Ok(shards.ask(shard, &request, waits, Vec::new()).await?.0) };
         join_pages(Parts::of(chain, slot, frame), page).await
     }

@@ -8,7 +8,9 @@ use flotilla_net::{
 use flotilla_protocol::{
     Chain, Key, Params, Shard, StateReader, Value,
     cluster::Role,
-    rpc::shard::{PIECE_BYTES, Piece, Progress, Read, ShardError, Values, Witness, WitnessPiece},
+    rpc::shard::{
+        PIECE_BYTES, Page, Parts, Piece, Progress, Prove, Read, ShardError, Values, Witness, WitnessPiece,
+    },
 };
 use flotilla_view::{ChainKey, FetchError, LoadError, Shards, SharedView};
 use futures::{FutureExt, StreamExt, future::join_all};
@@ -86,12 +88,17 @@ impl Rig {
         for (reached, spec) in [9, 4, 3, 7].into_iter().zip(specs) {
             let (node, stand_in) = (cluster.node(&spec.name), Arc::<Mutex<StandIn>>::default());
             nodes.push(stand_in.clone());
-            let witness = stand_in.clone();
+            let (witness, prover) = (stand_in.clone(), stand_in.clone());
             let router = Router::new()
                 .route(move |request: Read| read(stand_in.clone(), spec.shards[0], request))
                 .route(move |WitnessPiece { number, .. }| {
                     std::future::ready(piece(&witness, &spec.name, number))
                 })
+                .route(move |_: Prove| {
+                    let has_slot = prover.lock().mood != Mood::Behind;
+                    std::future::ready(has_slot.then(|| "proof".into()).ok_or(ShardError::Behind))
+                })
+                .route(|_: Parts| tokio::time::sleep(Duration::from_secs(4)).map(|()| Ok(Page::default())))
                 .route(move |_: Progress| std::future::ready(Ok(reached)));
             tokio::spawn(async move { node.serve(router).await });
         }
@@ -218,4 +225,20 @@ async fn reads_of_code_are_cut_to_fit_a_piece() {
     let keys = Vec::from_iter(code.chain(keys()));
     let values = rig.shards.read_at(0, &keys).await.unwrap();
     assert!(values.into_iter().eq(keys.iter().map(|(_, key)| value_of(key))));
+}
+
+#[tokio::test]
+async fn a_proof_waits_for_a_copy_to_store_its_slot() {
+    let rig = Rig::start().await;
+    rig.nodes.iter().for_each(|node| node.lock().mood = Mood::Behind);
+    let request = Prove { shard: Shard { chain: CHAIN, bits: 1, index: 0 }, slot: 12, keys: Vec::new() };
+    let mut proof = rig.shards.prove(&request).boxed();
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut proof).await.is_err());
+    rig.nodes[1].lock().mood = Mood::Well;
+    assert_eq!(proof.await.unwrap(), "proof");
+}
+
+#[tokio::test]
+async fn one_part_may_take_as_long_as_fetching_its_whole_block() {
+    assert!(Rig::start().await.shards.parts(CHAIN, 1, Some(0)).await.is_ok());
 }
