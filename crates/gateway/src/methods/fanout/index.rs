@@ -11,6 +11,8 @@ use std::hash::BuildHasher;
 
 /// The address, and then the topics.
 const FIELDS: usize = 5;
+/// An event's arguments say most about it, and its signature least: most logs are a `Transfer`.
+const BY_RARITY: [usize; FIELDS] = [4, 3, 2, 0, 1];
 
 type Shape = [bool; FIELDS];
 
@@ -41,7 +43,7 @@ impl FilterIndex {
         }
     }
 
-    /// Every filter that matches, once. Others come too if they have several values in more than one field.
+    /// Every filter that matches, once. Others may come too if they have many values in more than one field.
     pub fn candidates(&self, log: &Log) -> impl Iterator<Item = usize> {
         let value = |field: usize| match field {
             0 => Some(log.address.into_word()),
@@ -54,14 +56,19 @@ impl FilterIndex {
         listed.flatten().copied()
     }
 
-    /// Of the fields with several values it takes only the last, so a filter has no more keys than terms.
+    /// A key for each combination of values, in as many fields as keep that within two for each term.
     fn keys(&self, filter: &Filter) -> (Shape, Vec<u64>) {
         let values: [Vec<B256>; FIELDS] = std::array::from_fn(|field| match field {
             0 => filter.address.iter().map(|address| address.into_word()).collect(),
             _ => filter.topics[field - 1].iter().copied().collect(),
         });
-        let several = values.iter().rposition(|values| values.len() > 1);
-        let shape = std::array::from_fn(|field| values[field].len() == 1 || Some(field) == several);
+        let (mut shape, mut count, most) =
+            ([false; FIELDS], 1, 2 * values.iter().map(Vec::len).sum::<usize>());
+        for field in BY_RARITY {
+            if (1..=most).contains(&(count * values[field].len())) {
+                (shape[field], count) = (true, count * values[field].len());
+            }
+        }
         let keys = (0..FIELDS).filter(|field| shape[*field]).fold(vec![0], |keys, field| {
             let with = |key| values[field].iter().map(move |value| self.extend(key, *value));
             keys.into_iter().flat_map(with).collect()
@@ -108,5 +115,20 @@ mod tests {
             }
         }
         assert!(index.shapes.is_empty());
+    }
+
+    #[test]
+    fn a_common_event_is_not_tried_on_those_who_follow_several_events_of_other_contracts() {
+        let (mut index, words) = (FilterIndex::default(), |count| (0..count).map(B256::with_last_byte));
+        for (id, count) in [2, 3, 100].into_iter().enumerate() {
+            let filter = Filter::new().address(Vec::from_iter(words(count).map(Address::from_word)));
+            index.insert(&filter.event_signature(Vec::from_iter(words(count))), id);
+        }
+        let log = |byte| Log {
+            address: Address::with_last_byte(byte),
+            topics: vec![B256::ZERO],
+            data: Default::default(),
+        };
+        assert_eq!([1, 200].map(|byte| index.candidates(&log(byte)).count()), [3, 0]);
     }
 }
