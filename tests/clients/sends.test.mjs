@@ -86,6 +86,16 @@ test("a pending nonce counts a waiting send's authorization only if its sender s
   }
 });
 
+test("a pending nonce counts all of a waiting send's authorizations, however many", { skip }, async () => {
+  const { account, address, sign } = await newUser(1);
+  const authorize = (/** @type {unknown} */ _, /** @type {number} */ nth) => account.signAuthorization({ chainId: chainId(1), address, nonce: nth + 1 });
+  const raw = await sign(0, { gas: 8_000_000n, authorizationList: await Promise.all(Array.from({ length: 300 }, authorize)) });
+  const nonce = () => rpc(1, "eth_getTransactionCount", address, "pending").then(Number);
+  const waiting = await paused("builder", () => sendSync(0, raw, 100).then(nonce));
+  await eventually(async () => (await sendSync(0, raw)).result);
+  assert.deepEqual([waiting, await nonce()], [301, 301]);
+});
+
 test("a pending nonce waits for a sponsor's send that carries its authorization, unless that cannot run yet", { skip }, async () => {
   /** Says whether the gateway held the send throughout. @param {number} gateway */
   const check = async (gateway) => {

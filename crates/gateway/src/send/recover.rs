@@ -15,6 +15,7 @@ use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_protocol::{Transaction, recover_signer};
 use flotilla_signatures::recover_signers;
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Instant};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -23,16 +24,33 @@ const CHUNK: usize = 64;
 /// So that a thread has work while the tasks that feed it wait for their turn.
 const CHUNKS_PER_THREAD: usize = 4;
 const NICENESS: i32 = 8;
-/// The most authorizations of each kind that are recovered in a transaction, since nobody has paid for that yet.
+/// The authorizations of each kind that are always recovered in a transaction. Nobody has paid for that yet.
 const MOST_AUTHORITIES: usize = 8;
+/// The further ones that all transactions share, which is about a tenth of a core. One can pay for 670.
+const SPARE_PER_SECOND: usize = 2_048;
 
 /// A transaction's hash, its signer, and its authorizations.
 type Recovered = (TxHash, Option<Address>, Authorizations);
+
+/// When the present second began, and how many of its spare recoveries are taken.
+#[derive(Default)]
+struct Spare(Mutex<Option<(Instant, usize)>>);
+
+impl Spare {
+    fn take(&self, now: Instant) -> bool {
+        let mut second = self.0.lock();
+        second.take_if(|(began, _)| now.saturating_duration_since(*began).as_secs() > 0);
+        let (_, taken) = second.get_or_insert((now, 0));
+        *taken += 1;
+        *taken <= SPARE_PER_SECOND
+    }
+}
 
 /// They are apart from the node's, because a thread cannot regain its priority.
 pub(super) struct Threads {
     count: usize,
     handle: Handle,
+    spare: Arc<Spare>,
     /// Only its blocking pool is used.
     runtime: Option<Runtime>,
 }
@@ -43,7 +61,7 @@ impl Threads {
         let mut threads = Builder::new_current_thread();
         threads.max_blocking_threads(count).thread_name("recover").on_thread_start(give_way);
         let runtime = threads.build().expect("it has no drivers to fail");
-        Self { count, handle: runtime.handle().clone(), runtime: Some(runtime) }
+        Self { count, handle: runtime.handle().clone(), spare: Arc::default(), runtime: Some(runtime) }
     }
 }
 
@@ -73,7 +91,8 @@ impl Recoverer {
         tokio::spawn(alarm.guard(async move {
             while let Some(chunk) = self.take() {
                 let began = tokio::time::Instant::now();
-                let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
+                let spare = self.0.recovery.spare.clone();
+                let recovered = self.0.recovery.handle.spawn_blocking(move || recover(chunk, &spare)).await;
                 let waiting =
                     self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
                 if waiting < CHUNK && self.0.is_busy() {
@@ -105,18 +124,24 @@ impl Recoverer {
     }
 }
 
-fn recover(chunk: Vec<Transaction>) -> Vec<Recovered> {
+fn recover(chunk: Vec<Transaction>, spare: &Spare) -> Vec<Recovered> {
     let recovered = |(transaction, signer): (&Transaction, Option<Address>)| {
         (
             transaction.hash,
             signer,
-            signer.map(|signer| authorizations(transaction, signer)).unwrap_or_default(),
+            signer
+                .map(|signer| authorizations(transaction, signer, || spare.take(Instant::now())))
+                .unwrap_or_default(),
         )
     };
     chunk.iter().zip(recover_signers(&chunk)).map(recovered).collect()
 }
 
-fn authorizations(transaction: &Transaction, signer: Address) -> Authorizations {
+fn authorizations(
+    transaction: &Transaction,
+    signer: Address,
+    take_spare: impl Fn() -> bool,
+) -> Authorizations {
     let (home, mut own, mut carried) = (transaction.home, 0, Vec::new());
     let listed = transaction.envelope.authorization_list().unwrap_or_default().iter();
     let for_home =
@@ -125,10 +150,12 @@ fn authorizations(transaction: &Transaction, signer: Address) -> Authorizations 
     let mut allowed = [MOST_AUTHORITIES; 2];
     for signed in for_home {
         let is_next = transaction.nonce().checked_add(1 + u64::from(own)) == Some(signed.nonce);
-        let Some(left) = allowed[usize::from(is_next)].checked_sub(1) else { continue };
-        allowed[usize::from(is_next)] = left;
+        match &mut allowed[usize::from(is_next)] {
+            0 if !take_spare() => continue,
+            left => *left = left.saturating_sub(1),
+        }
         match signed.signature().ok().and_then(|it| recover_signer(&it, signed.signature_hash())) {
-            Some(authority) if authority == signer => own += u8::from(is_next),
+            Some(authority) if authority == signer => own += u16::from(is_next),
             Some(authority) => carried.push(Nonce { home, signer: authority, nonce: signed.nonce }),
             None => {}
         }

@@ -50,7 +50,7 @@ pub struct Nonce {
 #[derive(Default, PartialEq, Eq)]
 pub struct Authorizations {
     /// How many of its signer's, after its own.
-    pub own: u8,
+    pub own: u16,
     pub carried: Box<[Nonce]>,
 }
 
