@@ -8,7 +8,7 @@
 as a notification, did the same.
 
 **Fix.** A batch runs its polls one at a time, gives one up only before it begins, and keeps the reply of every one that has. For every other loss, a
-reply with changes carries a `Delivery`, which is confirmed when its last piece goes to the transport. Dropping it ends the filter. Until then other
+reply with changes carries a `Delivery`, which is confirmed when its last piece goes to the transport. Dropping it ended the filter, and now [takes the poll back](U9-filters-end.md). Until then other
 polls of that filter get `[]`, so none passes the lost changes.
 
 The first version missed a client that times out, closes its connection and retries: the write succeeds all the same. The second waited 1 s for a reset if

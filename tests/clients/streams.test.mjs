@@ -33,6 +33,18 @@ async function listen(t, gateway, agent) {
   return { socket, messages };
 }
 
+/** Polls until a filter has given exactly these logs. @param {number} gateway @param {string} id @param {string[]} expected */
+async function gives(gateway, id, expected) {
+  /** @type {string[]} */
+  let seen = [];
+  await eventually(async () => {
+    const { result, error } = await ask(urlAt(gateway, 1), "eth_getFilterChanges", id);
+    seen = seen.concat(result?.map(place) ?? assert.fail(error?.message));
+    return seen.length >= expected.length;
+  });
+  assert.ok(seen.join() === expected.join(), "it skipped or repeated logs");
+}
+
 test("polls that overfill a batch leave the rest of their logs for the next", { skip }, async () => {
   const { emit, filter } = await newLogger();
   const filters = await Promise.all(GATEWAYS.map((gateway) => Promise.all(Array.from({ length: 10 }, () => filter(gateway)))));
@@ -69,18 +81,17 @@ test("a poll stops within a block that does not fit a reply that viem takes", { 
   assert.deepEqual([seen.length, new Set(seen).size], [240_000, 240_000]);
 });
 
-test("a filter ends if its connection closes before the reply is written", { skip }, async () => {
+test("a filter gives its changes again if its connection closes before the reply is written", { skip }, async () => {
   const { emit, filter } = await newLogger();
   const filters = await Promise.all(GATEWAYS.map(filter));
-  await emit(...Array(6).fill(10_000));
+  const emitted = await emit(...Array(6).fill(10_000));
   for (const gateway of GATEWAYS) {
     const poll = request(urlAt(gateway, 1), { method: "POST", agent: new Agent() }).on("error", () => {});
     await once(poll.end(JSON.stringify(call("eth_getFilterChanges", [filters[gateway]]))), "response");
-    await emit(1);
+    emitted.push(...(await emit(1)));
     assert.deepEqual((await ask(urlAt(gateway, 1), "eth_getFilterChanges", filters[gateway])).result, [], "it passed an unwritten reply");
     poll.destroy();
-    const { message } = await eventually(async () => (await ask(urlAt(gateway, 1), "eth_getFilterChanges", filters[gateway])).error);
-    assert.equal(message, "filter not found");
+    await gives(gateway, filters[gateway], emitted);
   }
 });
 
@@ -153,13 +164,13 @@ test("a filter goes on if its client reads the whole reply and then resets, as p
 test("a full gateway lets no poll pass a reply that a sending one has yet to deliver", { skip }, async () => {
   const { emit, filter } = await newLogger();
   const id = await filter(1);
-  await emit(...Array(6).fill(10_000));
+  const emitted = await emit(...Array(6).fill(10_000));
   const poll = request(urlAt(1, 1), { method: "POST", agent: new Agent() }).on("error", () => {});
   await once(poll.end(JSON.stringify(call("eth_getFilterChanges", [id]))), "response");
-  await emit(1);
+  emitted.push(...(await emit(1)));
   assert.deepEqual((await ask(urlAt(0, 1), "eth_getFilterChanges", id)).result, []);
   poll.destroy();
-  assert.equal((await eventually(async () => (await ask(urlAt(0, 1), "eth_getFilterChanges", id)).error)).message, "filter not found");
+  await gives(0, id, emitted);
 });
 
 test("a filter goes on from one connection and gateway to the next", { skip }, async (t) => {

@@ -22,7 +22,10 @@ use parking_lot::Mutex;
 use std::{
     collections::HashMap,
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -33,9 +36,21 @@ pub type Filters = Mutex<Table<Arc<Installed>>>;
 pub struct Installed {
     chain: Chain,
     watch: Watch,
-    cursor: tokio::sync::Mutex<Cursor>,
+    /// What its last poll passed. The next goes on from the end, unless that reply `is_unwritten`.
+    passed: tokio::sync::Mutex<Range<Cursor>>,
+    is_unwritten: AtomicBool,
     /// Where it starts, and where the sealed blocks ended when it was made.
     backlog: Range<Cursor>,
+}
+
+impl Installed {
+    async fn passed(&self) -> tokio::sync::MutexGuard<'_, Range<Cursor>> {
+        let mut passed = self.passed.lock().await;
+        if self.is_unwritten.swap(false, Relaxed) {
+            passed.end = passed.start;
+        }
+        passed
+    }
 }
 
 /// Places for filters are shared by push-out, among the sockets and the HTTP requests that made them.
@@ -109,7 +124,8 @@ impl Api {
         let from = if let Watch::Logs(query, _) = &watch { ends(&query.filter)?.0 } else { Latest };
         let backlog = self.first_cursor(from).await?..self.cursor_before(Slot::MAX).await?;
         let (owner, bytes) = (Connection::current().requester(), watch.bytes());
-        let filter = Arc::new(Installed { chain, watch, cursor: backlog.start.into(), backlog });
+        let passed = (backlog.start..backlog.start).into();
+        let filter = Arc::new(Installed { chain, watch, passed, is_unwritten: false.into(), backlog });
         Ok(Json::of(&self.filters.lock().install(owner, filter, bytes, Instant::now())?))
     }
 
@@ -117,12 +133,19 @@ impl Api {
     pub(super) async fn filter_changes(&self, params: &Params<'_>) -> Reply {
         let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
         self.mirror.catch_up().await?;
-        let mut cursor = filter.cursor.lock().await;
+        let mut passed = filter.passed().await;
         let mut feed =
-            Feed { watch: filter.watch.clone(), chains: ChainSet::only(filter.chain), cursor: *cursor };
+            Feed { watch: filter.watch.clone(), chains: ChainSet::only(filter.chain), cursor: passed.end };
         let changes = feed.poll(self, Slot::MAX, ReplySize::beside(params.or_default(1)?)).await?;
-        *cursor = feed.cursor;
+        *passed = passed.end..feed.cursor;
         Ok(Json::array(changes.into_items()))
+    }
+
+    /// Has the next poll give the last one's changes again. No other may have begun since.
+    pub(super) fn take_poll_back(&self, id: U128) {
+        if let Ok(filter) = self.filters.lock().touch(id, Instant::now()) {
+            filter.is_unwritten.store(true, Relaxed);
+        }
     }
 
     /// A client that calls this before its first poll expects polls to give only what was sealed after it made the filter.
@@ -130,9 +153,9 @@ impl Api {
         let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
         let Watch::Logs(query, _) = &filter.watch else { return Err(RpcError::UnknownFilter) };
         let logs = self.logs(filter.chain, query.filter.clone()).await?;
-        let mut cursor = filter.cursor.lock().await;
-        if *cursor == filter.backlog.start && !ends(&query.filter)?.0.is_latest() {
-            *cursor = filter.backlog.end;
+        let mut passed = filter.passed().await;
+        if passed.end == filter.backlog.start && !ends(&query.filter)?.0.is_latest() {
+            passed.end = filter.backlog.end;
         }
         Ok(logs)
     }

@@ -1,14 +1,11 @@
 //! `eth_getFilterChanges`, on the gateway that the client is connected to.
 //!
-//! A poll moves its filter on. So if the reply is then lost the filter ends, and until that is known no other poll
-//! may pass it. A reply counts as delivered once it is written to a client that has not left. A gateway that only sends
-//! passes that word on to the full one, which holds the filter.
-//!
-//! A stock client then makes a new filter from the block after its last log, and so gets the lost changes.
+//! A poll moves its filter on, so no other may pass it until the [`Fate`] of its reply is known. A gateway that only
+//! sends passes that word on to the full one, which holds the filter.
 
-use super::{Client, Origin, Polling, Reply};
+use super::{Api, Client, Origin, Polling, Reply};
 use crate::{
-    clients::Delivery,
+    clients::{Delivery, Tcp},
     error::RpcError,
     limits,
     message::Params,
@@ -19,7 +16,7 @@ use alloy_primitives::U128;
 use flotilla_protocol::{Chain, Rules};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use std::collections::hash_map::Entry;
+use std::{collections::hash_map::Entry, sync::Arc};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -28,7 +25,54 @@ use tokio_util::sync::CancellationToken;
 pub struct Polls(Mutex<HashMap<U128, Open>>);
 
 /// The polls that wait for [`SETTLE_POLL`], by filter. If their tunnel closes first, they are lost.
-pub type Relayed = Mutex<HashMap<U128, Delivery>>;
+pub type Relayed = Mutex<HashMap<U128, Poll>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    /// The reply had no changes, or was written to a client that had not left. The filter goes on.
+    Stands,
+    /// The reply's end was never written, so the filter gives its changes again.
+    Unwritten,
+    /// The filter ends, since it could only skip the changes or repeat them.
+    Unknown,
+}
+
+type Relay = Box<dyn FnOnce(Fate) + Send + Sync>;
+
+/// An open poll. It meets its `fate` when it is dropped.
+pub struct Poll {
+    api: Arc<Api>,
+    filter: U128,
+    fate: Fate,
+    relay: Option<Relay>,
+}
+
+impl Poll {
+    fn settle(mut self, fate: Fate) {
+        self.fate = fate;
+    }
+
+    fn once_written(self, tcp: Tcp) -> Delivery {
+        let settle = move |has_it| self.settle(if has_it { Fate::Stands } else { Fate::Unknown });
+        Delivery::new(move |is_written| {
+            if is_written {
+                tcp.unless_abandoned(Delivery::new(settle)).confirm();
+            }
+        })
+    }
+}
+
+impl Drop for Poll {
+    fn drop(&mut self) {
+        match self.fate {
+            Fate::Stands => {}
+            Fate::Unwritten => self.api.take_poll_back(self.filter),
+            Fate::Unknown => _ = self.api.filters.lock().remove(self.filter),
+        }
+        self.api.polls.close(self.filter);
+        self.relay.take().into_iter().for_each(|relay| relay(self.fate));
+    }
+}
 
 #[derive(Default)]
 struct Open {
@@ -89,7 +133,14 @@ impl Client {
         if !self.api.polls.open(filter).await {
             return Ok(Json::array([]));
         }
-        let moved = self.end_unless_delivered(filter);
+        // Only a read that runs apart or elsewhere can move the filter after this call has been dropped.
+        let runs_here = polling == Polling::Steady && self.api.upstream().is_none();
+        let mut poll = Poll {
+            api: self.api.clone(),
+            filter,
+            fate: if runs_here { Fate::Stands } else { Fate::Unknown },
+            relay: None,
+        };
         let read = self.read(chain, "eth_getFilterChanges", params, polling);
         let reply = if is_on_socket && self.api.upstream().is_none() {
             match timeout_at(deadline, read).await {
@@ -103,54 +154,46 @@ impl Client {
         } else {
             read.await
         };
+        poll.fate = Fate::Unknown;
         match &reply {
             Ok(changes) if changes.len() > "[]".len() => match &self.origin {
-                Origin::Gateway => _ = self.relayed_polls.lock().insert(filter, moved),
+                Origin::Gateway => _ = self.relayed_polls.lock().insert(filter, poll),
                 Origin::Client(links, tcp, _) => {
-                    *delivery = Some(tcp.clone().unless_abandoned(self.also_upstream(links, filter, moved)));
+                    (poll.fate, poll.relay) = (Fate::Unwritten, self.relay_of_fate(links, filter));
+                    *delivery = Some(poll.once_written(tcp.clone()));
                 }
             },
-            Err(RpcError::UnknownFilter) if self.api.upstream().is_some() => drop(moved),
-            _ => moved.confirm(),
+            Err(RpcError::UnknownFilter) if self.api.upstream().is_some() => drop(poll),
+            _ => poll.settle(Fate::Stands),
         }
         reply
     }
 
     pub(super) fn settle_poll(&self, params: &Params) -> Reply {
-        let moved = self.relayed_polls.lock().remove(&params.required::<U128>(0)?);
-        if let (Some(moved), true) = (moved, params.required(1)?) {
-            moved.confirm();
+        let poll = self.relayed_polls.lock().remove(&params.required::<U128>(0)?);
+        match poll {
+            Some(poll) if params.required(1)? => poll.settle(Fate::Stands),
+            Some(poll) if params.or_default(2)? => poll.settle(Fate::Unwritten),
+            _ => {}
         }
         Ok(Json::null())
     }
 
-    fn end_unless_delivered(&self, filter: U128) -> Delivery {
-        let api = self.api.clone();
-        Delivery::new(move |is_delivered| {
-            if !is_delivered {
-                api.filters.lock().remove(filter);
-            }
-            api.polls.close(filter);
-        })
-    }
-
-    /// Also tells the full gateway, if the filter is there. Other gateways may be asked for it too.
-    fn also_upstream(&self, links: &Links, filter: U128, moved: Delivery) -> Delivery {
-        let Some(upstream) = self.api.upstream().cloned() else { return moved };
+    /// Tells the full gateway, if the filter is there. Other gateways may be asked for it too.
+    fn relay_of_fate(&self, links: &Links, filter: U128) -> Option<Relay> {
+        let upstream = self.api.upstream()?.clone();
         let (links, connection) = (links.clone(), self.connection.clone());
         let pushes = self.subscriptions.as_ref().map(|open| open.socket.clone());
         let runtime = tokio::runtime::Handle::current();
-        Delivery::new(move |is_delivered| {
-            if is_delivered {
-                moved.confirm();
-            }
+        Some(Box::new(move |fate| {
             // Waiting for the answer keeps the tunnel open, though the client may have left.
             runtime.spawn(async move {
-                let params = Json::of(&(filter, is_delivered)).to_string();
+                // 0.4.0 ignores the last, and ends the filter.
+                let params = Json::of(&(filter, fate == Fate::Stands, fate == Fate::Unwritten)).to_string();
                 let (connection, pushes, params) = (&connection, pushes.as_ref(), Some(&*params));
                 let call = upstream::Call { connection, pushes, chain: None, method: SETTLE_POLL, params };
                 _ = links.ask(&upstream, call).await;
             });
-        })
+        }))
     }
 }
