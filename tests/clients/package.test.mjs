@@ -11,6 +11,7 @@ import { promisify } from "node:util";
 import { parseTransaction, toHex, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 import { formatAbiItem } from "viem/utils";
+import { balances, call, chainIds, declaring, deploy, leg, send, system } from "./contracts.mjs";
 import { Counter, GATEWAY, SYSTEM, ask, calldata, chainId, compileFile, eventually, httpUrl, newCounter, newUser, reached, rpc, socketUrl } from "./support.mjs";
 import { reorg, skip } from "./tools/operator.mjs";
 
@@ -200,4 +201,32 @@ test("finality gives the receipt from after a reorg, or says that a rival took t
     if (isRevoked) await assert.rejects(sdk.resend(client, { raw }), { name: "DroppedError" });
     return isRevoked;
   });
+});
+
+test("getCoinPayments gives each payment once, however it was made, and they add up to the balance", async () => {
+  const [payer, to] = [await deploy([1, 2], compileFile("contracts/Payer.sol").Payer), newAddress()];
+  /** @param {string} name @param {bigint} value */
+  const paying = (name, value) => ({ ...call(payer, name, to), value });
+  const blocks = new Set();
+  for (const request of [
+    { to, value: 8n },
+    paying("pay", 7n),
+    paying("payNoisily", 16n),
+    { ...call(system, "callOn", ...chainIds(2), to, "0x"), value: 64n, accessList: declaring(2) },
+    call(system, "run", [leg(1, { to, value: 128n }), leg(2, { to, value: 256n }), leg(2, paying("pay", 7n))]),
+  ]) blocks.add((await send(1, request)).blockNumber);
+  const last = [...blocks].at(-1);
+  /** @param {number} chain @param {string[]} exclude */
+  const client = (chain, exclude = []) => viem.createClient({ chain: network.chain(chain), transport: viem.http(undefined, { methods: { exclude }, retryCount: 0 }) });
+  await assert.rejects(sdk.getCoinPayments(client(1), { blockNumber: last + 999n }), /not final/);
+  await reached("finalized", last);
+
+  for (const [chain, values] of /** @type {const} */ ([[1, [8n, 1n, 2n, 16n, 128n]], [2, [64n, 256n, 1n, 2n]]])) {
+    /** @param {string[]} exclude @returns {Promise<{ to: string, value: bigint }[]>} */
+    const find = async (...exclude) => (await Promise.all([...blocks].map((blockNumber) => sdk.getCoinPayments(client(chain, exclude), { blockNumber })))).flat();
+    const found = await find();
+    assert.deepEqual(found.filter((payment) => viem.isAddressEqual(payment.to, to)).map(({ value }) => value), values);
+    assert.deepEqual(await balances([chain], to), [[...values].reduce((sum, value) => sum + value, 0n)]);
+    assert.deepEqual([await find("debug_traceBlockByNumber"), await find("debug_traceTransaction")], [found, found]);
+  }
 });

@@ -85,6 +85,11 @@ impl Tracing {
 impl Api {
     pub(super) async fn trace_call(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (tracing, overrides) = params.or_default::<Options>(2)?.for_call()?;
+        if tracing.config.only_payments {
+            return Err(RpcError::invalid_params(
+                "onlyPayments is for the trace of a block or a transaction",
+            ));
+        }
         let (call, env, state) = self.prepare(chain, params, overrides).await?;
         let trace = self.simulate(state, move |machine, state| {
             Ok(tree::render(
@@ -137,7 +142,11 @@ impl Api {
             }
         };
 
-        let shown = if only.is_some() { env.chains } else { ChainSet::only(block.chain) };
+        let shown = match only {
+            _ if tracing.config.only_payments => ChainSet::EMPTY,
+            Some(_) => env.chains,
+            None => ChainSet::only(block.chain),
+        };
         let (mut traces, charge) = (Vec::new(), Arc::new(Mutex::new(Connection::current().charge(0))));
         for frame in frames {
             let only = only.map(|(_, hash)| hash);
@@ -157,6 +166,9 @@ impl Api {
                         };
                         if only.is_none() {
                             tree::confine(&mut root, block.chain);
+                        }
+                        if tracing.config.only_payments {
+                            tree::keep_payments(&mut root);
                         }
                         let trace = tree::render(&root, tracing.config, &next.earlier_logs, env.chain_ids);
                         match trace

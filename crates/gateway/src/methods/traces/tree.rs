@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 pub struct TracerConfig {
     only_top_call: bool,
     with_log: bool,
+    /// No input or output is kept, so no transaction can make such a trace too large.
+    pub only_payments: bool,
 }
 
 #[derive(Serialize)]
@@ -63,6 +65,14 @@ pub fn confine(frame: &mut CallFrame, chain: Chain) -> bool {
     (frame.chain, frame.scheme, frame.from, frame.to) = (chain, Scheme::Call, SYSTEM_ADDRESS, SYSTEM_ADDRESS);
     (frame.value, frame.input, frame.output, frame.logs) = Default::default();
     !frame.calls.is_empty()
+}
+
+/// Leaves only the calls that moved coin and succeeded, and those that lead to them. Says whether there are any.
+pub fn keep_payments(frame: &mut CallFrame) -> bool {
+    frame.calls.retain_mut(keep_payments);
+    (frame.input, frame.output) = Default::default();
+    let pays = !frame.value.is_zero() && !matches!(frame.scheme, Scheme::DelegateCall | Scheme::CallCode);
+    frame.status == Status::Success && (pays || !frame.calls.is_empty())
 }
 
 /// Logs are numbered on from `earlier_logs`, as in each chain's block.
