@@ -1,9 +1,10 @@
-# Prometheus rules for one cluster, whose nodes are scraped as the job "flotilla".
+# Prometheus rules for one cluster, whose nodes are scraped as the job "flotilla", and whose bridge's attesters as
+# the job "flotilla-attester".
 groups:
   - name: flotilla
     rules:
       - alert: FlotillaNodeDown
-        expr: up{job="flotilla"} == 0
+        expr: up{job=~"flotilla|flotilla-attester"} == 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
@@ -21,6 +22,16 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No builder is active."}
+      - alert: FlotillaNoGateway
+        expr: (sum(flotilla_node_ready and on (instance) flotilla_node_info{role="gateway"}) or vector(0)) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway is ready, so every send fails. `flotilla status` names the cause."}
+      - alert: FlotillaSendsFail
+        expr: sum(irate(flotilla_gateway_overloaded_total{reason=~"no_builder|halted|log_full|shard_unavailable|redo_stalled|forwarding|gateway_behind|execution|verification"}[1m])) > 0 unless sum(irate(flotilla_builder_transactions_total[1m])) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Sends are refused, and none executes. See flotilla_gateway_overloaded_total."}
       - alert: FlotillaNoLogLeader
         expr: (sum(flotilla_log_leading) or vector(0)) == 0
         for: 30s
@@ -96,3 +107,28 @@ groups:
         for: 1d
         labels: {severity: warning}
         annotations: {summary: "Nodes have differed in their version or rules for a day."}
+  - name: flotilla-bridge
+    rules:
+      - alert: FlotillaCheckpointOverdue
+        expr: max(flotilla_bridge_checkpoint_age_seconds - flotilla_bridge_checkpoint_delay_seconds) > 3 * 3600
+        labels: {severity: critical}
+        annotations: {summary: "A checkpoint is {{ $value | humanizeDuration }} overdue. Seven days without one freeze the portal for good. The relayer's log names the cause."}
+      - alert: FlotillaFalseCheckpoint
+        expr: flotilla_bridge_differing_checkpoint > 0
+        labels: {severity: critical}
+        annotations: {summary: "Checkpoint {{ $value }} differs from the history of {{ $labels.instance }}. The owner must pause the portal within its delay."}
+      - alert: FlotillaUnknownCheckpoint
+        expr: flotilla_bridge_unknown_checkpoint > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Checkpoint {{ $value }} is of a slot that {{ $labels.instance }} lacks. Unless that attester is behind, the owner must pause the portal within its delay."}
+      - alert: FlotillaAttesterBlind
+        expr: flotilla_bridge_unwatched_seconds > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot compare the portal with its history. Its log names the cause."}
+      - alert: FlotillaPortalUnwatched
+        expr: count(up{job="flotilla-attester"}) unless count(flotilla_bridge_unwatched_seconds <= 300)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No attester watches the portal, so nothing would report a false or overdue checkpoint."}

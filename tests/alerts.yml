@@ -1,11 +1,14 @@
 # promtool test rules tests/alerts.yml
 rule_files: [../deploy/alerts.yml]
+evaluation_interval: 15s
 tests:
   - name: a healthy cluster is quiet, and then finality stops at a rejected record
     interval: 1m
     input_series:
       - {series: 'flotilla_builder_active{instance="b0"}', values: 1x20}
       - {series: 'flotilla_builder_active{instance="b1"}', values: 0x20}
+      - {series: 'flotilla_node_info{instance="g0", role="gateway"}', values: 1x20}
+      - {series: 'flotilla_node_ready{instance="g0"}', values: 1x20}
       - {series: 'flotilla_log_leading{instance="l0"}', values: 1x20}
       - {series: 'flotilla_log_final_slot{instance="l0"}', values: 0+24x10 240x9}
       - {series: 'flotilla_verifier_rejections_total{instance="v0"}', values: 0x10 1x9}
@@ -25,6 +28,7 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="FlotillaNoBuilder"}', value: 1}
+          - {labels: '{alertname="FlotillaNoGateway"}', value: 1}
           - {labels: '{alertname="FlotillaNoLogLeader"}', value: 1}
           - {labels: '{alertname="FlotillaNodeDown"}', value: 1}
   - name: quotas and a pause are not overload
@@ -40,3 +44,72 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"Flotilla(Paused|Overloaded)"})
         eval_time: 40m
         exp_samples: [{labels: '{alertname="FlotillaOverloaded"}', value: 1}]
+  - name: one gateway loses the builder, and then the other
+    interval: 15s
+    input_series:
+      - {series: 'flotilla_node_info{instance="g0", role="gateway"}', values: 1x20}
+      - {series: 'flotilla_node_info{instance="g1", role="gateway"}', values: 1x20}
+      - {series: 'flotilla_node_info{instance="b0", role="builder"}', values: 1x20}
+      - {series: 'flotilla_node_ready{instance="g0"}', values: 0x20}
+      - {series: 'flotilla_node_ready{instance="g1"}', values: 1x8 0x11}
+      - {series: 'flotilla_node_ready{instance="b0"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"FlotillaNoGateway"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"FlotillaNoGateway"})
+        eval_time: 2m30s
+        exp_samples: [{labels: '{alertname="FlotillaNoGateway"}', value: 1}]
+  - name: ready gateways refuse some sends, and then all
+    interval: 15s
+    input_series:
+      - {series: 'flotilla_gateway_overloaded_total{reason="shard_unavailable"}', values: 0+50x20}
+      - {series: 'flotilla_builder_transactions_total{instance="b0"}', values: 0+100x8 800x11}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"FlotillaSendsFail"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"FlotillaSendsFail"})
+        eval_time: 2m30s
+        exp_samples: [{labels: '{alertname="FlotillaSendsFail"}', value: 1}]
+  - name: checkpoints stop
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_bridge_checkpoint_age_seconds{instance="a0"}', values: 0+60x250}
+      - {series: 'flotilla_bridge_checkpoint_delay_seconds{instance="a0"}', values: 3600x250}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
+        eval_time: 3h
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
+        eval_time: 4h5m
+        exp_samples: [{labels: '{alertname="FlotillaCheckpointOverdue"}', value: 1}]
+  - name: one attester disowns a checkpoint, and another lacks its slot
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_bridge_differing_checkpoint{instance="a0"}', values: 0x20}
+      - {series: 'flotilla_bridge_differing_checkpoint{instance="a1"}', values: 0x5 7x14}
+      - {series: 'flotilla_bridge_unknown_checkpoint{instance="a2"}', values: 0x3 6 6 0 7x13}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="FlotillaFalseCheckpoint"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="FlotillaFalseCheckpoint"}', value: 1}, {labels: '{alertname="FlotillaUnknownCheckpoint"}', value: 1}]
+  - name: one attester is down, and the other loses Ethereum
+    interval: 1m
+    input_series:
+      - {series: 'up{job="flotilla-attester", instance="a0"}', values: 0x20}
+      - {series: 'up{job="flotilla-attester", instance="a1"}', values: 1x20}
+      - {series: 'flotilla_bridge_unwatched_seconds{instance="a1"}', values: 0+60x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"FlotillaPortalUnwatched"})
+        eval_time: 8m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"FlotillaPortalUnwatched"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="FlotillaPortalUnwatched"}', value: 1}]

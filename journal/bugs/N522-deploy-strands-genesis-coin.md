@@ -5,4 +5,4 @@
 - **Cause:** sending gave up at any error, and nothing was saved first.
 - **Fix:** `send.rs` is the one path. Commands sync each signed version to an outbox before it leaves, poll through errors, and resume. An entry ends with a receipt, or once a final block has used its nonce otherwise. A deployment's stays until `bridge.json` is written.
 - **Test:** "a command pays once", in `tests/clients/bridge/cases.mjs`.
-- **Cost and limits:** `--dir` must be writable. A fee rises only when the command is run again. The relayer saves nothing, since the contracts take nothing of its twice.
+- **Cost and limits:** `--dir` must be writable. The relayer saves nothing, since the contracts take nothing of its twice.

@@ -53,6 +53,9 @@ sol! {
         function queueHash(uint256 count) returns (bytes32);
         function lastCheckpoint() returns (uint256);
         function checkpoints(uint256 number) returns (Checkpoint);
+        function postedAt(uint256 number) returns (uint64);
+        function delay() returns (uint64);
+        function paused() returns (bool);
         function round() returns (uint256);
         function isPayable(uint256 number) returns (bool);
         function isFrozen() returns (bool);
@@ -86,6 +89,7 @@ sol! {
         function deliver(Message[] messages, bytes[3] signatures);
     }
 
+    function allowance(address owner, address spender) returns (uint256);
     function approve(address spender, uint256 amount);
 }
 
@@ -96,6 +100,11 @@ impl Message {
 }
 
 impl Checkpoint {
+    /// `None` for the empty one that a portal starts with.
+    pub fn record(&self) -> Option<(u64, B256)> {
+        (self.slot > 0).then_some((self.slot, self.record_hash))
+    }
+
     pub fn digest(&self, portal_id: B256, round: U256) -> B256 {
         keccak256(("flotilla.checkpoint", portal_id, round, self.clone()).abi_encode_params())
     }

@@ -3,18 +3,22 @@
 //! | GET | Reply |
 //! |---|---|
 //! | `/slot` | The newest final slot that it has verified |
+//! | `/record` | That slot, and its record's hash |
+//! | `/message/<hash>` | The message that led to this hash of the queue, after the hash before it, or null |
+//! | `/metrics` | What its [`Watch`] has seen |
 //! | `/queue/<count>` | An [`Attestation`] of the queue's hash after that many finalized messages |
 //! | `/checkpoint/<slot>` | An [`Attestation`] of that slot's checkpoint, for the portal's present round |
 
 use crate::{
     Backing, Deployment, Error, Key, Result,
-    abi::{Bridge::summaryReturn, Checkpoint, Portal, queue_digest},
+    abi::{Portal, queue_digest},
     owed::Progress,
     quorum::Attestation,
     turns::Turns,
+    watch::Watch,
 };
 use alloy_eips::BlockNumberOrTag::Finalized;
-use alloy_primitives::{B256, U256, keccak256};
+use alloy_primitives::B256;
 use alloy_sol_types::SolValue;
 use axum::{
     Extension, Router,
@@ -45,13 +49,24 @@ pub struct Attester {
 impl Attester {
     pub const CONNECTIONS: usize = 512;
 
-    /// Each request must have its client's [`IpAddr`] as an extension.
+    /// Starts its watch. Each request must have its client's [`IpAddr`] as an extension.
     pub fn routes(self) -> Router {
         let (attester, progress) = (Arc::new(self), Arc::<Mutex<Progress>>::default());
         let checkpoint = move |desk, client, Path(slot)| {
             answer(desk, client, move |it| it.checkpoint(&mut progress.lock(), slot))
         };
+        let watch = Arc::new(Watch::default());
+        let (watcher, seen) = (attester.clone(), watch.clone());
+        std::thread::spawn(move || watch.run(&watcher.deployment));
         Router::new()
+            .route("/metrics", get(move || std::future::ready(seen.metrics())))
+            .route("/record", get(|desk, client| answer(desk, client, Self::record)))
+            .route(
+                "/message/{hash}",
+                get(|desk, client, Path(hash)| {
+                    answer(desk, client, move |it| Ok(it.deployment.kept_link(hash)))
+                }),
+            )
             .route("/slot", get(|desk, client| answer(desk, client, Self::newest)))
             .with_state(Desk::new(&attester, THREADS))
             .route(
@@ -64,16 +79,16 @@ impl Attester {
     }
 
     fn newest(&self) -> Result<Slot> {
-        Ok(self.deployment.home.slot(Finalized)?.slot.to())
+        Ok(self.record()?.0)
     }
 
-    fn finalized_queue_hash(&self, count: u64) -> Result<B256> {
-        self.deployment.finalized_portal(Portal::queueHashCall { count: U256::from(count) })
+    fn record(&self) -> Result<(Slot, B256)> {
+        self.deployment.home.slot(Finalized).map(|record| (record.slot.to(), record.hash))
     }
 
     fn queue(&self, count: u64) -> Result<Attestation> {
         self.backing.check(&self.deployment)?;
-        let hash = self.finalized_queue_hash(count)?;
+        let hash = self.deployment.settled_queue_hash(count)?;
         Ok(Attestation::new(hash.into(), queue_digest(hash), &self.key))
     }
 
@@ -83,24 +98,18 @@ impl Attester {
         if self.newest()?.saturating_sub(slot) > RECENT_MS.div_ceil(self.params.slot_ms) {
             return Err(Error::OldSlot(slot));
         }
-        let record = deployment.home.slot(slot.into())?;
-        let summaryReturn { delivered, queue_hash, withdrawals, withdrawal_root } =
-            deployment.summary(slot.into())?;
-        if queue_hash != self.finalized_queue_hash(delivered)? {
+        let (mut checkpoint, head) = (deployment.checkpoint_of(slot)?, deployment.ethereum.head()?);
+        let delivered = checkpoint.delivered;
+        if checkpoint.queue_hash != deployment.queue_hash(head, delivered)? {
             return Err(Error::OtherQueue);
         }
-        // The round is read first, so the signature is void if the last checkpoint changes meanwhile.
-        let round = deployment.portal(Portal::roundCall {})?;
-        let checkpoint = Checkpoint {
-            slot,
-            delivered,
-            served: self.served(progress, deployment.last_checkpoint()?.served..delivered, slot)?,
-            withdrawals,
-            record_hash: record.hash,
-            state_roots: keccak256(record.state_roots().concat()),
-            queue_hash,
-            withdrawal_root,
-        };
+        // A restore relies on a pause to void all signatures, and one that is given now would outlast it.
+        if deployment.portal_at(head, Portal::pausedCall {})? {
+            return Err(Error::Paused);
+        }
+        let round = deployment.portal_at(head, Portal::roundCall {})?;
+        checkpoint.served =
+            self.served(progress, deployment.last_checkpoint_at(head)?.served..delivered, slot)?;
         Ok(Attestation::new(
             checkpoint.abi_encode().into(),
             checkpoint.digest(deployment.id()?, round),

@@ -1,22 +1,19 @@
 //! One portal and its network: deploying it, and reading both sides.
 
 use crate::{
-    BRIDGE, Config, Error, HOME, Key, Node, Result,
-    abi::{Bridge, Checkpoint, Message, Portal, declaration},
+    BRIDGE, Config, Error, HOME, Key, Network, Node, Result,
+    abi::{Bridge, Checkpoint, Portal, declaration},
+    head::Header,
     rpc::{Receipt, calling},
 };
 use alloy_consensus::TxEip1559;
-use alloy_eips::BlockNumberOrTag::{self, Finalized, Latest};
-use alloy_primitives::{Address, B256, Bytes, Log, TxKind, U64, U256};
-use alloy_sol_types::{SolCall, SolConstructor, SolEvent};
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::{Address, B256, Bytes, TxKind, U256, keccak256};
+use alloy_sol_types::{SolCall, SolConstructor};
 use flotilla_protocol::{Chain, Params, RecordHash, Slot};
 use serde::Deserialize;
 use serde_json::json;
-use std::{collections::BTreeMap, ops::Range, path::PathBuf};
-
-/// One request for logs stays within what hosted nodes allow.
-const BLOCKS_AT_ONCE: u64 = 500;
-const MESSAGES_AT_ONCE: u64 = 500;
+use std::path::PathBuf;
 
 /// What a portal is deployed with.
 pub struct Terms {
@@ -54,24 +51,32 @@ pub struct Deployment {
     pub(crate) config: Config,
     pub(crate) ethereum: Node,
     pub(crate) home: Node,
+    /// The folder that keeps the queue's messages.
+    pub(crate) kept: Option<PathBuf>,
 }
 
 fn connect(config: &Config, chain: Chain) -> Node {
-    Node::new("Flotilla", format!("{}/chain/{chain}", config.gateway.trim_end_matches('/')))
+    Node::new(Network::Flotilla, format!("{}/chain/{chain}", config.gateway.trim_end_matches('/')))
 }
 
 impl Deployment {
     pub fn new(config: Config) -> Self {
         Self {
-            ethereum: Node::new("Ethereum", config.ethereum.clone()),
+            ethereum: Node::new(Network::Ethereum, config.ethereum.clone()),
             home: connect(&config, HOME),
             config,
+            kept: None,
         }
     }
 
     /// For a user's transactions, which must not be made twice. See [`Node::with_outbox`].
     pub fn with_outbox(self, outbox: PathBuf) -> Self {
         Self { ethereum: self.ethereum.with_outbox(Some(outbox)), ..self }
+    }
+
+    /// For an attester, which must outlast its node's logs.
+    pub fn keeping_messages(self, folder: PathBuf) -> Self {
+        Self { kept: Some(folder), ..self }
     }
 
     /// The hash of the empty queue, which the bridge's storage has at genesis.
@@ -94,31 +99,53 @@ impl Deployment {
 
     /// Fails if Ethereum's node is behind.
     pub fn is_frozen(&self) -> Result<bool> {
-        self.ethereum.read(self.config.portal, &Portal::isFrozenCall {}, self.ethereum.present()?)
+        self.portal_at(self.ethereum.present()?, Portal::isFrozenCall {})
     }
 
-    /// Fails if Ethereum's node is behind. It names the block, so a balancer cannot pass the reads to one that is.
+    /// Fails if Ethereum's node is behind.
     pub fn checkpointed_record(&self) -> Result<Option<(Slot, RecordHash)>> {
-        let Checkpoint { slot, record_hash, .. } = self.last_checkpoint_at(self.ethereum.present()?)?;
-        Ok((slot > 0).then_some((slot, record_hash)))
+        Ok(self.last_checkpoint_at(self.ethereum.present()?)?.record())
     }
 
     /// It may be out of date, so it is only for what the portal checks again.
     pub(crate) fn last_checkpoint(&self) -> Result<Checkpoint> {
-        self.last_checkpoint_at(Latest)
+        self.last_checkpoint_at(self.ethereum.head()?)
     }
 
-    fn last_checkpoint_at(&self, at: BlockNumberOrTag) -> Result<Checkpoint> {
-        let number = self.ethereum.read(self.config.portal, &Portal::lastCheckpointCall {}, at)?;
-        self.ethereum.read(self.config.portal, &Portal::checkpointsCall { number }, at)
+    pub(crate) fn last_checkpoint_at(&self, at: Header) -> Result<Checkpoint> {
+        let number = self.portal_at(at, Portal::lastCheckpointCall {})?;
+        self.portal_at(at, Portal::checkpointsCall { number })
+    }
+
+    /// The time from which the portal counts to its freeze.
+    pub(crate) fn last_posted_at(&self, at: Header) -> Result<u64> {
+        let number = self.portal_at(at, Portal::lastCheckpointCall {})?;
+        self.portal_at(at, Portal::postedAtCall { number })
+    }
+
+    /// What a final slot's checkpoint is if no exit is owed.
+    pub(crate) fn checkpoint_of(&self, slot: Slot) -> Result<Checkpoint> {
+        let record = self.home.slot(slot.into())?;
+        let Bridge::summaryReturn { delivered, queue_hash, withdrawals, withdrawal_root } =
+            self.summary(slot.into())?;
+        Ok(Checkpoint {
+            slot,
+            delivered,
+            served: delivered,
+            withdrawals,
+            record_hash: record.hash,
+            state_roots: keccak256(record.state_roots().concat()),
+            queue_hash,
+            withdrawal_root,
+        })
     }
 
     pub(crate) fn portal<C: SolCall>(&self, call: C) -> Result<C::Return> {
-        self.ethereum.read(self.config.portal, &call, Latest)
+        self.portal_at(self.ethereum.head()?, call)
     }
 
-    pub(crate) fn finalized_portal<C: SolCall>(&self, call: C) -> Result<C::Return> {
-        self.ethereum.read(self.config.portal, &call, Finalized)
+    pub(crate) fn portal_at<C: SolCall>(&self, at: Header, call: C) -> Result<C::Return> {
+        self.ethereum.read_at(self.config.portal, &call, at)
     }
 
     pub(crate) fn send_to_portal(&self, key: &Key, call: impl SolCall) -> Result<Receipt> {
@@ -145,30 +172,9 @@ impl Deployment {
     /// Only a gateway gives them.
     pub(crate) fn params(&self) -> Result<Params> {
         #[derive(Deserialize)]
-        struct Network {
+        struct Genesis {
             params: Params,
         }
-        Ok(self.home.request::<Network>("flotilla_getGenesisBytes", json!(["0x0", "0x0"]))?.params)
-    }
-
-    pub(crate) fn messages(&self, Range { start, end }: Range<u64>) -> Result<Vec<Message>> {
-        let block_of =
-            |index| self.portal(Portal::queueCall { index: U256::from(index) }).map(|queued| queued.block);
-        let (mut messages, mut fetched) = (Vec::new(), BTreeMap::new());
-        for index in start..end {
-            if !fetched.contains_key(&U256::from(index)) {
-                let first = block_of(index)?;
-                let last = block_of(end.min(index + MESSAGES_AT_ONCE) - 1)?.min(first + BLOCKS_AT_ONCE - 1);
-                let filter = json!({
-                    "address": self.config.portal, "topics": [Portal::Enqueued::SIGNATURE_HASH],
-                    "fromBlock": U64::from(first), "toBlock": U64::from(last),
-                });
-                let logs: Vec<Log> = self.ethereum.request("eth_getLogs", json!([filter]))?;
-                let events = logs.iter().filter_map(|log| Portal::Enqueued::decode_log_data(log).ok());
-                fetched = events.map(|event| (event.index, event.message)).collect();
-            }
-            messages.push(fetched.remove(&U256::from(index)).ok_or(Error::NoMessage(index))?);
-        }
-        Ok(messages)
+        Ok(self.home.request::<Genesis>("flotilla_getGenesisBytes", json!(["0x0", "0x0"]))?.params)
     }
 }

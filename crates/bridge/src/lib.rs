@@ -8,10 +8,14 @@ mod credits;
 mod deployment;
 mod escape;
 mod exit;
+mod exposure;
+mod fees;
 mod force;
+mod head;
 mod key;
 mod outbox;
 mod owed;
+mod queue;
 mod quorum;
 mod recovery;
 mod relayer;
@@ -19,6 +23,7 @@ mod rpc;
 mod send;
 mod turns;
 mod user;
+mod watch;
 
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
 pub use attester::Attester;
@@ -26,9 +31,10 @@ pub use backing::Backing;
 pub use config::{Config, Version};
 pub use deployment::{Deployment, Terms, deploy};
 pub use exit::highest_base_fee;
+pub use exposure::Exposure;
 pub use key::Key;
 pub use relayer::relay;
-pub use rpc::Node;
+pub use rpc::{Network, Node};
 pub use user::Transfer;
 
 use alloy_primitives::TxHash;
@@ -39,15 +45,18 @@ type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// It names no URL, which may hold a password.
-    #[error("{node}, {request}: {cause}")]
-    Request { node: &'static str, request: String, cause: String },
+    #[error("{node:?}, {request}: {cause}")]
+    Request { node: Network, request: String, cause: String },
     #[error("the bridge has version {0}, and this release knows only 1 to {newest}", newest = Version::NEWEST as u64)]
     UnknownVersion(u64),
     #[error("transaction {0} reverted")]
     Reverted(TxHash),
     #[error("transaction {0} may still take effect: {1}")]
     UnknownOutcome(TxHash, String),
-    #[error("transaction {0} will never run, since another has used its nonce. It is safe to send it again")]
+    #[error(
+        "transaction {0} will never run, since its nonce is used and the node has no receipt for it. It is safe to send \
+         it again, unless the node has pruned the receipts of that time"
+    )]
     Displaced(TxHash),
     #[error(
         "an earlier deployment, transaction {0}, may have paid for a portal. Finish it, with the same key and \
@@ -63,15 +72,23 @@ pub enum Error {
          another in bridge.json"
     )]
     Behind(u64),
+    #[error("Ethereum's node is behind: it lacks block {0}")]
+    LacksBlock(u64),
+    #[error("Ethereum has not finalized {0} messages")]
+    NotFinalized(u64),
+    #[error("the portal is paused")]
+    Paused,
+    #[error("neither Ethereum's node nor an attester has message {0}. Name a node that keeps old logs")]
+    NoLog(u64),
     #[error("transaction {0} is not final: its state is {1}")]
     NotFinal(TxHash, String),
     #[error("transaction {0} sent nothing over the bridge")]
     NoEffect(TxHash),
     #[error("fewer than three attesters signed the same: {0}")]
     NoQuorum(String),
-    #[error("the bridge has taken messages that are not in the portal's finalized queue")]
+    #[error("the bridge has taken messages that are not in the portal's queue")]
     OtherQueue,
-    #[error("Ethereum's node has no log of message {0}")]
+    #[error("the portal has no message {0}")]
     NoMessage(u64),
     #[error("slot {0} is too old for a checkpoint")]
     OldSlot(Slot),

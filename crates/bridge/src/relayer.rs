@@ -70,7 +70,7 @@ impl Relayer<'_> {
 
     fn deliver(&self) -> Result<bool> {
         let next = self.deployment.summary(Latest)?.delivered;
-        let end = self.deployment.finalized_portal(Portal::queueLengthCall {})?.min(next + BATCH);
+        let (end, _) = self.deployment.settled(next..next + BATCH)?;
         if next < end {
             // A busy builder refuses slow transactions first, and a bridge of 0.4.0 runs recipients' code in a batch.
             self.deliver_batch(next..end).or_else(|error| match end - next {

@@ -1,6 +1,6 @@
 //! A JSON-RPC client, for Ethereum or one of Flotilla's chains.
 
-use crate::{Error, Result, abi::Portal::PortalErrors};
+use crate::{Error, Result, abi::Portal::PortalErrors, head::Header};
 use alloy_consensus::TxEip1559;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{Address, B256, Bytes, Log, TxHash, U64};
@@ -11,19 +11,37 @@ use serde_json::{Value, json};
 use std::{
     fmt::Display,
     path::PathBuf,
-    time::{Duration, UNIX_EPOCH},
+    sync::atomic::AtomicU64,
+    thread,
+    time::{Duration, Instant},
 };
 use ureq::tls::{RootCerts, TlsConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// Five of Ethereum's slots.
-const OLDEST_HEAD_S: u64 = 60;
+/// How long a request is tried again.
+const PATIENCE: Duration = Duration::from_secs(5);
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Network {
+    Ethereum,
+    Flotilla,
+}
 
 pub struct Node {
-    name: &'static str,
+    pub(crate) network: Network,
     url: String,
     agent: ureq::Agent,
     pub(crate) outbox: Option<PathBuf>,
+    /// The block of the last transaction that this process has sent.
+    pub(crate) newest_receipt: AtomicU64,
+}
+
+enum Failure {
+    Unanswered(String),
+    /// A JSON-RPC error.
+    Refused(Value),
 }
 
 #[derive(Deserialize)]
@@ -32,6 +50,8 @@ pub(crate) struct Receipt {
     pub transaction_hash: TxHash,
     pub contract_address: Option<Address>,
     pub status: U64,
+    pub block_number: U64,
+    pub block_hash: Option<B256>,
     logs: Vec<Log>,
 }
 
@@ -63,9 +83,24 @@ pub(crate) fn calling(contract: Address, call: &impl SolCall) -> TxEip1559 {
     TxEip1559 { to: contract.into(), input: call.abi_encode().into(), ..TxEip1559::default() }
 }
 
+pub(crate) fn retrying<T, E>(
+    patience: Duration,
+    attempt: impl Fn() -> Result<T, E>,
+    may_pass: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
+    loop {
+        match attempt() {
+            Err(error) if may_pass(&error) && began.elapsed() < patience => thread::sleep(backoff),
+            outcome => return outcome,
+        }
+        backoff = LONGEST_BACKOFF.min(2 * backoff);
+    }
+}
+
 impl Node {
-    pub fn new(name: &'static str, url: String) -> Self {
-        Self { name, url, agent: agent(), outbox: None }
+    pub fn new(network: Network, url: String) -> Self {
+        Self { network, url, agent: agent(), outbox: None, newest_receipt: AtomicU64::new(0) }
     }
 
     /// Keeps each transaction in this folder from before it leaves until its outcome is known.
@@ -74,22 +109,45 @@ impl Node {
     }
 
     fn failure(&self, request: &str, cause: impl Display) -> Error {
-        Error::Request { node: self.name, request: request.into(), cause: cause.to_string() }
+        Error::Request { node: self.network, request: request.into(), cause: cause.to_string() }
     }
 
+    /// It tries again for a while, so the request must be one that can be repeated.
     pub fn request<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
-        let ask = || -> Result<T, Box<dyn std::error::Error>> {
-            let body = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
-            let response = self.agent.post(&self.url).content_type("application/json").send(body)?;
-            let (status, body) = (response.status(), response.into_body().read_to_vec()?);
-            let reply: Value =
-                serde_json::from_slice(&body).or(Err(format!("HTTP {status}, and no JSON")))?;
-            match &reply["error"] {
-                Value::Null => Ok(T::deserialize(&reply["result"])?),
-                error => Err(explain(error).into()),
-            }
+        self.request_within(PATIENCE, method, params)
+    }
+
+    pub(crate) fn request_within<T: DeserializeOwned>(
+        &self,
+        patience: Duration,
+        method: &str,
+        params: Value,
+    ) -> Result<T> {
+        let body = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
+        let may_pass = |failure: &Failure| match failure {
+            Failure::Unanswered(_) => true,
+            // Providers share no codes for throttling, or for a block that one of their nodes lacks.
+            Failure::Refused(error) => self.network == Network::Ethereum && !is_revert(error),
         };
-        ask().map_err(|cause| self.failure(method, cause))
+        match retrying(patience, || self.post(&body), may_pass) {
+            Ok(result) => T::deserialize(result).map_err(|cause| self.failure(method, cause)),
+            Err(Failure::Unanswered(cause)) => Err(self.failure(method, cause)),
+            Err(Failure::Refused(error)) => Err(self.failure(method, explain(&error))),
+        }
+    }
+
+    fn post(&self, body: &str) -> Result<Value, Failure> {
+        let exchange = || -> Result<_, ureq::Error> {
+            let response = self.agent.post(&self.url).content_type("application/json").send(body)?;
+            Ok((response.status(), response.into_body().read_to_vec()?))
+        };
+        let (status, body) = exchange().map_err(|error| Failure::Unanswered(error.to_string()))?;
+        let mut reply: Value = serde_json::from_slice(&body).unwrap_or_default();
+        if !reply["error"].is_null() {
+            return Err(Failure::Refused(reply["error"].take()));
+        }
+        let result = reply.get_mut("result").map(Value::take);
+        result.ok_or_else(|| Failure::Unanswered(format!("HTTP {status}, and no JSON-RPC reply")))
     }
 
     pub(crate) fn number(&self, method: &str, params: Value) -> Result<u64> {
@@ -97,6 +155,15 @@ impl Node {
     }
 
     pub(crate) fn read<C: SolCall>(&self, to: Address, call: &C, at: BlockNumberOrTag) -> Result<C::Return> {
+        self.call(to, call, json!(at))
+    }
+
+    /// By hash, so that a node which lacks the block fails, and gives no other's state.
+    pub(crate) fn read_at<C: SolCall>(&self, to: Address, call: &C, at: Header) -> Result<C::Return> {
+        self.call(to, call, json!({"blockHash": at.hash}))
+    }
+
+    fn call<C: SolCall>(&self, to: Address, call: &C, at: Value) -> Result<C::Return> {
         let output: Bytes =
             self.request("eth_call", json!([{"to": to, "data": Bytes::from(call.abi_encode())}, at]))?;
         C::abi_decode_returns(&output)
@@ -112,21 +179,10 @@ impl Node {
     pub(crate) fn slot(&self, at: BlockNumberOrTag) -> Result<VerifiedSlot> {
         self.request("flotilla_getSlot", json!([at]))
     }
+}
 
-    /// The node's newest block, which is Ethereum's only if the node keeps up.
-    pub(crate) fn present(&self) -> Result<BlockNumberOrTag> {
-        #[derive(Deserialize)]
-        struct Head {
-            number: U64,
-            timestamp: U64,
-        }
-        if self.request::<Value>("eth_syncing", json!([]))? != false {
-            return Err(Error::Syncing);
-        }
-        let head: Head = self.request("eth_getBlockByNumber", json!(["latest", false]))?;
-        let age = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(head.timestamp.to());
-        if age > OLDEST_HEAD_S { Err(Error::Behind(age)) } else { Ok(head.number.to::<u64>().into()) }
-    }
+fn is_revert(error: &Value) -> bool {
+    error["code"] == 3 || error.to_string().to_lowercase().contains("revert")
 }
 
 /// The name of the portal's error, or else the node's message.

@@ -1,26 +1,54 @@
 //! The one way that a transaction is signed, saved, sent and awaited.
 
-use crate::{Error, Key, Node, Result, outbox::Entry, rpc::Receipt};
-use alloy_consensus::{SignableTransaction, TxEip1559};
-use alloy_eips::{BlockNumberOrTag::Finalized, Encodable2718};
+use crate::{
+    Error, Key, Network, Node, Result,
+    fees::{Market, Wait},
+    outbox::Entry,
+    rpc::Receipt,
+};
+use alloy_consensus::{SignableTransaction, Signed, TxEip1559};
+use alloy_eips::{
+    BlockNumberOrTag::{self, Finalized, Latest, Pending},
+    Encodable2718,
+};
 use alloy_primitives::{Address, Bytes, TxHash, U128, keccak256};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::recover_signer;
 use serde_json::{Value, json};
-use std::{thread, time::Duration};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    thread,
+    time::{Duration, Instant},
+};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Polls also slow down to this.
+const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
 /// A node can lose sight of a transaction for a few polls while it is mined.
-const MOST_MISSES: u32 = 12;
+const LONGEST_UNSEEN: Duration = Duration::from_secs(3);
 /// One behind a balancer may not see it for some blocks.
-const MOST_MISSES_IF_SAVED: u32 = 240;
+const LONGEST_UNSEEN_IF_SAVED: Duration = Duration::from_secs(60);
+/// Two of Ethereum's slots.
+const LONG_WAIT: Duration = Duration::from_secs(24);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Until {
+    Mined,
+    Finalized,
+}
 
 enum Progress {
-    Mined(Receipt),
+    Done(Receipt),
+    /// It is mined, and not yet finalized.
+    Confirming,
     Pending,
     Unseen,
     /// Another transaction has its nonce for good.
     Displaced,
+}
+
+fn newest(entry: &Entry) -> &Signed<TxEip1559> {
+    entry.versions().last().expect("one was signed")
 }
 
 impl Node {
@@ -30,22 +58,38 @@ impl Node {
         self.send_then(key, tx, Ok)
     }
 
-    /// The same, and it stays in the outbox until `record` has succeeded.
+    /// The same, and it waits until no reorg can change the receipt.
+    pub(crate) fn send_finally(&self, key: &Key, tx: TxEip1559) -> Result<Receipt> {
+        self.send_until(Until::Finalized, key, tx, Ok)
+    }
+
+    /// The same as [`Node::send`], and it stays in the outbox until `record` has succeeded.
     pub(crate) fn send_then<T, E: From<Error>>(
         &self,
+        key: &Key,
+        tx: TxEip1559,
+        record: impl FnOnce(Receipt) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.send_until(Until::Mined, key, tx, record)
+    }
+
+    fn send_until<T, E: From<Error>>(
+        &self,
+        until: Until,
         key: &Key,
         mut tx: TxEip1559,
         record: impl FnOnce(Receipt) -> Result<T, E>,
     ) -> Result<T, E> {
         let mut entry = self.entry(key, &mut tx)?;
         let next = match entry.versions().last() {
-            Some(saved) => self.outbid(saved.tx())?,
+            Some(saved) => self.market()?.outbid(saved.tx(), Wait::Short),
             None => Some(self.complete(key.address(), tx)?),
         };
         if let Some(next) = next {
             entry.add(key.signed(next))?;
         }
-        let outcome = match self.settle(key.address(), &entry)? {
+        let receipt = self.settle(until, key, &mut entry)?;
+        let outcome = match receipt.inspect(|it| self.newest_receipt.store(it.block_number.to(), Relaxed)) {
             Some(receipt) if receipt.status.is_zero() => Err(Error::Reverted(receipt.transaction_hash)),
             Some(receipt) => Ok(record(receipt)?),
             None => Err(Error::Displaced(*entry.versions()[0].hash())),
@@ -78,82 +122,127 @@ impl Node {
         Ok(entry)
     }
 
+    /// A relayer saves nothing, so what it left in Ethereum's pool is out of date, and must not hold up what follows.
+    fn replaces_pending(&self) -> bool {
+        self.network == Network::Ethereum && self.outbox.is_none()
+    }
+
     fn complete(&self, sender: Address, mut tx: TxEip1559) -> Result<TxEip1559> {
+        let at = match self.network {
+            Network::Ethereum => self.head()?.number.into(),
+            Network::Flotilla => Latest,
+        };
         if tx.gas_limit == 0 {
             let call = json!({
                 "from": sender, "to": tx.to, "value": tx.value, "data": tx.input, "accessList": tx.access_list,
             });
             // Another user's call may come first, and leave this one more slots to write.
-            tx.gas_limit = self.number("eth_estimateGas", json!([call]))?.saturating_mul(2);
+            tx.gas_limit = self.number("eth_estimateGas", json!([call, at]))?.saturating_mul(2);
         }
-        tx.nonce = self.next_nonce(sender)?;
-        self.priced(tx, self.fee("eth_gasPrice")?)
+        tx.nonce = self.nonce(sender, at)?;
+        if !self.replaces_pending() {
+            tx.nonce = tx.nonce.max(self.nonce(sender, Pending)?);
+        }
+        Ok(self.market()?.offer(tx))
     }
 
-    /// A version that replaces this one, if the price has risen above what it offers.
-    fn outbid(&self, saved: &TxEip1559) -> Result<Option<TxEip1559>> {
-        let (price, tip) = (self.fee("eth_gasPrice")?, saved.max_priority_fee_per_gas);
-        // Nodes want both fees raised by a tenth.
-        let raised = TxEip1559 { max_priority_fee_per_gas: tip.saturating_add(tip / 8 + 1), ..saved.clone() };
-        (price > saved.max_fee_per_gas).then(|| self.priced(raised, price)).transpose()
+    fn market(&self) -> Result<Market> {
+        let fee = |method| self.request::<U128>(method, json!([])).map(|fee| fee.to());
+        Ok(Market { price: fee("eth_gasPrice")?, tip: fee("eth_maxPriorityFeePerGas")? })
     }
 
-    fn priced(&self, tx: TxEip1559, price: u128) -> Result<TxEip1559> {
-        let (most, tip) = (price.saturating_mul(3), self.fee("eth_maxPriorityFeePerGas")?);
-        let max_priority_fee_per_gas = tip.max(tx.max_priority_fee_per_gas).min(most);
-        Ok(TxEip1559 { max_fee_per_gas: most, max_priority_fee_per_gas, ..tx })
+    fn nonce(&self, sender: Address, at: BlockNumberOrTag) -> Result<u64> {
+        self.number("eth_getTransactionCount", json!([sender, at]))
     }
 
-    fn fee(&self, method: &str) -> Result<u128> {
-        Ok(self.request::<U128>(method, json!([]))?.to())
+    fn broadcast(&self, entry: &Entry) -> Result<TxHash> {
+        let raw = Bytes::from(newest(entry).encoded_2718());
+        self.request_within(Duration::ZERO, "eth_sendRawTransaction", json!([raw]))
     }
 
-    fn next_nonce(&self, sender: Address) -> Result<u64> {
-        self.number("eth_getTransactionCount", json!([sender, "pending"]))
-    }
-
-    /// Sends the newest version, and waits for as long as it is pending. `None` if no version can ever run.
-    fn settle(&self, sender: Address, entry: &Entry) -> Result<Option<Receipt>> {
-        let newest = entry.versions().last().expect("one was signed");
-        let raw = Bytes::from(newest.encoded_2718());
-        let broadcast = || self.request::<TxHash>("eth_sendRawTransaction", json!([raw]));
-        let mut failure = broadcast().err();
-        // Without an outbox, the caller starts again from what the chain shows.
-        let mut misses_left = match (&self.outbox, &failure) {
-            (None, Some(_)) => 0,
-            (Some(_), None) => MOST_MISSES_IF_SAVED,
-            _ => MOST_MISSES,
+    /// Sends the newest version, replaces it while its fees hold it up, and waits for as long as it is pending. `None` if
+    /// no version can ever run.
+    fn settle(&self, until: Until, key: &Key, entry: &mut Entry) -> Result<Option<Receipt>> {
+        let unknown = |entry: &Entry, cause: Option<Error>| {
+            let cause = cause.map_or("it is no longer pending".into(), |error| error.to_string());
+            Err(Error::UnknownOutcome(*newest(entry).hash(), cause))
         };
-        while misses_left > 0 {
-            match self.progress(sender, entry) {
-                Ok(Progress::Mined(receipt)) => return Ok(Some(receipt)),
-                Ok(Progress::Displaced) => return Ok(None),
-                Ok(Progress::Pending) => {}
-                Ok(Progress::Unseen) => {
-                    misses_left -= 1;
-                    if self.outbox.is_some() && misses_left % MOST_MISSES == MOST_MISSES / 2 {
-                        failure = broadcast().err();
-                    }
-                }
-                Err(error) => (misses_left, failure) = (misses_left - 1, Some(error)),
-            }
-            thread::sleep(POLL_INTERVAL);
+        let mut refusal = self.broadcast(entry).err();
+        // Without an outbox, the caller starts again from what the chain shows.
+        if refusal.is_some() && self.outbox.is_none() && !self.replaces_pending() {
+            return unknown(entry, refusal);
         }
-        let cause = failure.map_or("it is no longer pending".into(), |error| error.to_string());
-        Err(Error::UnknownOutcome(*newest.hash(), cause))
+        let began = Instant::now();
+        let (mut seen, mut sent, mut warned, mut was_taken) = (began, began, began, false);
+        loop {
+            was_taken |= refusal.is_none();
+            // Each client has its own words for a replacement that offers too little.
+            let is_blocked = self.replaces_pending()
+                && refusal.as_ref().is_some_and(|it| it.to_string().to_lowercase().contains("replace"));
+            let patience =
+                if was_taken && self.outbox.is_some() { LONGEST_UNSEEN_IF_SAVED } else { LONGEST_UNSEEN };
+            let progress = match self.progress(until, key.address(), entry) {
+                Ok(Progress::Done(receipt)) => return Ok(Some(receipt)),
+                Ok(Progress::Displaced) => return Ok(None),
+                Ok(progress @ (Progress::Confirming | Progress::Pending)) => {
+                    (seen, was_taken) = (Instant::now(), true);
+                    progress
+                }
+                missed if !is_blocked && sent > seen + patience => {
+                    return unknown(entry, refusal.or(missed.err()));
+                }
+                _ => Progress::Unseen,
+            };
+            if !matches!(progress, Progress::Confirming) && sent.elapsed() >= RESEND_INTERVAL {
+                let wait = match began.elapsed() >= LONG_WAIT {
+                    false => Wait::Short,
+                    true if is_blocked => Wait::Blocked,
+                    true => Wait::Long,
+                };
+                if self.raise_fees(key, entry, wait)? || matches!(progress, Progress::Unseen) {
+                    refusal = self.broadcast(entry).err();
+                }
+                sent = Instant::now();
+                if warned.elapsed() >= LONG_WAIT {
+                    let (transaction, seconds) = (newest(entry).hash(), began.elapsed().as_secs());
+                    tracing::warn!(%transaction, seconds, "a transaction is not mined yet");
+                    warned = sent;
+                }
+            }
+            thread::sleep((began.elapsed() / 20).clamp(FIRST_POLL_INTERVAL, RESEND_INTERVAL));
+        }
     }
 
-    fn progress(&self, sender: Address, entry: &Entry) -> Result<Progress> {
+    /// Says whether it added a version. If the node gives no prices, the next try asks again.
+    fn raise_fees(&self, key: &Key, entry: &mut Entry, wait: Wait) -> Result<bool> {
+        let raised = self.market().ok().and_then(|market| market.outbid(newest(entry).tx(), wait));
+        let Some(raised) = raised else { return Ok(false) };
+        let (transaction, fee) = (newest(entry).hash(), raised.max_fee_per_gas);
+        tracing::warn!(%transaction, %fee, "replacing a transaction that offers too little");
+        entry.add(key.signed(raised)).map(|()| true)
+    }
+
+    fn progress(&self, until: Until, sender: Address, entry: &Entry) -> Result<Progress> {
+        let mined = |receipt: Receipt| {
+            let is_done = until == Until::Mined
+                || self.is_finalized(receipt.block_number, receipt.block_hash.unwrap_or_default())?;
+            Ok(if is_done { Progress::Done(receipt) } else { Progress::Confirming })
+        };
         if let Some(receipt) = self.receipt(entry)? {
-            return Ok(Progress::Mined(receipt));
+            return mined(receipt);
         }
-        let newest = entry.versions().last().expect("one was signed");
+        let newest = newest(entry);
         let TxEip1559 { nonce, to, .. } = *newest.tx();
         if !self.request::<Value>("eth_getTransactionByHash", json!([newest.hash()]))?.is_null() {
             // A reorg can leave a gap before its nonce.
-            return Ok(if self.next_nonce(sender)? > nonce { Progress::Pending } else { Progress::Unseen });
+            return Ok(if self.nonce(sender, Pending)? > nonce {
+                Progress::Pending
+            } else {
+                Progress::Unseen
+            });
         }
-        if self.number("eth_getTransactionCount", json!([sender, Finalized]))? <= nonce {
+        // Only what is saved needs a verdict, and that needs state which a node may have dropped.
+        if self.outbox.is_none() || self.nonce(sender, Finalized)? <= nonce {
             return Ok(Progress::Unseen);
         }
         // A node may have dropped an old receipt, but not the contract.
@@ -162,7 +251,7 @@ impl Node {
             return Ok(Progress::Unseen);
         }
         // It may have become final since the first look.
-        Ok(self.receipt(entry)?.map_or(Progress::Displaced, Progress::Mined))
+        self.receipt(entry)?.map_or(Ok(Progress::Displaced), mined)
     }
 
     fn receipt(&self, entry: &Entry) -> Result<Option<Receipt>> {

@@ -2,7 +2,7 @@
 
 use crate::{
     BRIDGE, COIN, Deployment, Error, Key, Result,
-    abi::{Bridge, Portal, approveCall},
+    abi::{Bridge, Portal, allowanceCall, approveCall},
     exit,
     rpc::{Receipt, calling},
 };
@@ -21,7 +21,7 @@ pub struct Transfer {
 }
 
 impl Deployment {
-    /// Gives the message's index.
+    /// Gives the message's index, once Ethereum has finalized it. Until then a reorg can change it, or drop the deposit.
     pub fn deposit(&self, key: &Key, transfer: Transfer) -> Result<U256> {
         let Transfer { chain, token, amount, to } = transfer;
         let portal = self.config.portal;
@@ -33,15 +33,35 @@ impl Deployment {
         if token == COIN {
             deposit.value = U256::from(amount);
         } else if !self.ethereum.has_saved(key, &deposit)? {
-            self.ethereum
-                .send(key, calling(token, &approveCall { spender: portal, amount: U256::from(amount) }))?;
+            self.allow(key, token, U256::from(amount))?;
         }
-        let receipt = self.ethereum.send(key, deposit)?;
+        let receipt = self.ethereum.send_finally(key, deposit)?;
         Ok(receipt
             .events::<Portal::Enqueued>(portal)
             .next()
             .ok_or(Error::NoEffect(receipt.transaction_hash))?
             .index)
+    }
+
+    /// Lets the portal take this much. Some tokens change an allowance only to or from zero.
+    fn allow(&self, key: &Key, token: Address, amount: U256) -> Result<()> {
+        let (ethereum, spender) = (&self.ethereum, self.config.portal);
+        let [reset, approval] =
+            [U256::ZERO, amount].map(|amount| calling(token, &approveCall { spender, amount }));
+        for earlier in [&reset, &approval] {
+            if ethereum.has_saved(key, earlier)? {
+                ethereum.send(key, earlier.clone())?;
+            }
+        }
+        let allowed =
+            ethereum.read_at(token, &allowanceCall { owner: key.address(), spender }, ethereum.head()?)?;
+        if allowed < amount {
+            if !allowed.is_zero() {
+                ethereum.send(key, reset)?;
+            }
+            ethereum.send(key, approval)?;
+        }
+        Ok(())
     }
 
     /// Gives the hash of its transaction.

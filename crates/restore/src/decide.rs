@@ -22,6 +22,17 @@ pub struct Consent {
     pub checkpoint: Option<Point>,
     /// How far after its parent the time of a slot is sought, if release 0.2.0 or an earlier one stored it.
     pub longest_stop_days: u16,
+    /// Nor these, the newest that the bridge's attesters may have signed.
+    pub attested: [Option<Point>; 5],
+    /// The bridge would pay for records that nobody has named, so nothing allows a restore.
+    pub has_unknown_signatures: bool,
+}
+
+impl Consent {
+    /// The records that the history must keep.
+    pub(crate) fn bridged(self) -> impl Iterator<Item = Point> {
+        self.checkpoint.into_iter().chain(self.attested.into_iter().flatten())
+    }
 }
 
 pub struct Snapshot {
@@ -35,7 +46,7 @@ pub struct Snapshot {
 
 pub struct Evidence {
     /// It has each disk's newest final record and each mark's base, and spans end just before each mark's `from`
-    /// and at the slots of [`Consent::to`] and [`Consent::checkpoint`].
+    /// and at the slots of [`Consent::to`] and [`Consent::bridged`].
     pub tree: Tree,
     pub disks: BTreeMap<String, Holdings>,
     /// Of the history that the last restore kept. Merged archives can have several.
@@ -104,6 +115,17 @@ pub enum Refusal {
          twice. Put back a disk or archive that has that record:{1}"
     )]
     LacksCheckpoint(Point, String),
+    #[error(
+        "the history to keep lacks {0}, which an attester has and may have signed, so its users could withdraw the same \
+         money twice. Put back a disk or archive that has that record. Or else stop the attesters, and have the portal's \
+         owner pause it:{1}"
+    )]
+    LacksAttested(Point, String),
+    #[error(
+        "not all five attesters say what they may have signed, so users could withdraw the same money twice. Start them \
+         with their data, or have the portal's owner pause it"
+    )]
+    UnknownSignatures,
 }
 
 impl Evidence {
@@ -120,6 +142,9 @@ impl Evidence {
         if let Some(lacked) = consent.checkpoint.filter(|it| !self.tree.path(choice.end).contains(*it)) {
             return Err(Refusal::LacksCheckpoint(lacked, list()));
         }
+        if let Some(lacked) = consent.bridged().find(|it| !self.tree.path(choice.end).contains(*it)) {
+            return Err(Refusal::LacksAttested(lacked, list()));
+        }
         if !choice.losses.is_empty() && !consent.force && consent.to != Some(choice.end) {
             return Err(Refusal::Loss(list()));
         }
@@ -127,6 +152,7 @@ impl Evidence {
             Some(voter) if is_sole && choice.misfits.is_empty() => {
                 Err(Refusal::NotBehind(voter, choice.end.slot))
             }
+            _ if consent.has_unknown_signatures => Err(Refusal::UnknownSignatures),
             _ => Ok(choice),
         }
     }

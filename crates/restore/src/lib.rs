@@ -52,9 +52,12 @@ pub async fn restore(
     let has_every_disk = storing_nodes(cluster).count() == disks.len();
     let is_due = |plan: &&Plan| !has_every_disk && plan.is_for(&disks, consent);
     if let Some(plan) = round.standing_plan().filter(is_due) {
-        match consent.checkpoint {
-            Some(checkpoint) if !plan.keeps(archive, checkpoint).await? => {}
-            _ => return plan.apply(archive, disks).await,
+        let mut is_safe = !consent.has_unknown_signatures;
+        for record in consent.bridged() {
+            is_safe = is_safe && plan.keeps(archive, record).await?;
+        }
+        if is_safe {
+            return plan.apply(archive, disks).await;
         }
     }
     round.gather(&disks, has_every_disk).await?;

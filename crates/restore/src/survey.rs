@@ -302,7 +302,7 @@ fn outline(
     slots.extend(restores.iter().filter_map(|mark| Some(mark.base?.slot)));
 
     let ends = disks.values().flat_map(|disk| &disk.marks).chain(&restores).map(|mark| mark.from - 1);
-    let named = consent.to.into_iter().chain(consent.checkpoint);
+    let named = consent.to.into_iter().chain(consent.bridged());
     let tree = Tree::new(&cluster.params, ends.chain(named.map(|it| it.slot)).collect());
     let chains = cluster.params.all_chains().iter();
     let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();

@@ -11,8 +11,15 @@ use flotilla_protocol::{Branch, Chain, Params, RecordHeader, Shard, Slot, SlotIn
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-const PLAIN: Consent =
-    Consent { to: None, force: false, replace_log: false, checkpoint: None, longest_stop_days: 1 };
+const PLAIN: Consent = Consent {
+    to: None,
+    force: false,
+    replace_log: false,
+    checkpoint: None,
+    longest_stop_days: 1,
+    attested: [None; 5],
+    has_unknown_signatures: false,
+};
 const FORCE: Consent = Consent { force: true, ..PLAIN };
 const LAST: Slot = 700;
 
@@ -348,4 +355,22 @@ fn no_consent_gives_up_the_last_checkpoint() {
     for lacked in [other.at(5), live.at(31)] {
         assert!(matches!(decide(lacked), Err(Refusal::LacksCheckpoint(..))));
     }
+}
+
+#[test]
+fn no_consent_gives_up_what_attesters_may_have_signed() {
+    let ((other, live), mut mix) = (given_up_and_live(), Mix::default());
+    mix.archive(0, &live, 1..=30).archive(1, &other, 1..=40);
+    let forced = Consent { checkpoint: Some(live.at(4)), force: true, ..live.to(30) };
+    let decide = |newest| {
+        mix.decide(Consent { attested: [Some(live.at(9)), None, Some(newest), None, None], ..forced })
+    };
+    assert_eq!(decide(live.at(30)).unwrap().end, live.at(30));
+    for lacked in [other.at(5), live.at(31)] {
+        assert!(matches!(decide(lacked), Err(Refusal::LacksAttested(..))));
+    }
+    assert!(matches!(
+        mix.decide(Consent { has_unknown_signatures: true, ..forced }),
+        Err(Refusal::UnknownSignatures)
+    ));
 }

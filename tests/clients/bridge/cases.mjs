@@ -269,6 +269,22 @@ test("when the network ends", async (t) => {
     await assert.rejects(restoreWith(other), /no node's data was changed/);
   });
 
+  await t.test("restore gives up no slot that attesters may have signed, unless the portal is paused", async (t) => {
+    // The copy lacks the last slots, and this node shows a portal where only the first checkpoint was posted.
+    const shown = new Map([[call(portal, "lastCheckpoint").data, toHex(1, { size: 32 })]]);
+    const [copy, node] = [join(DIR, "../copy"), await faultyNode(t, (_, [request]) => shown.get(request?.data))];
+    /** @param {string[]} attesters those that answer */
+    function restore(attesters) {
+      writeFileSync(join(copy, "bridge.json"), JSON.stringify({ ...config, ethereum: node, attesters }));
+      return flotilla("restore", "--dir", copy, "--force");
+    }
+    await assert.rejects(restore(config.attesters), /an attester has and may have signed/);
+    await assert.rejects(restore([]), /not all five attesters/);
+    shown.set(call(portal, "paused").data, toHex(1, { size: 32 }));
+    await assert.rejects(restore(config.attesters), /an attester has and may have signed/);
+    assert.match(await restore([]), /restored to slot/);
+  });
+
   const slots = await Promise.all(config.attesters.map(async (url) => (await fetch(`${url}/slot`)).json()));
   const newest = new URL(config.attesters[slots.indexOf(Math.max(...slots))]);
   const follower = ["--gateway", `http://127.0.0.1:${Number(newest.port) + 10}`];

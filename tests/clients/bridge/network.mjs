@@ -55,7 +55,7 @@ export async function faultyNode(t, rule) {
 }
 
 /** @param {Hex} hash */
-async function mined(hash) {
+export async function mined(hash) {
   const receipt = await eventually(() => anvil("eth_getTransactionReceipt", hash));
   assert.equal(receipt.status, "0x1");
   return receipt;

@@ -1,4 +1,4 @@
-//! `up --bridge`: an anvil with a portal, five attesters and a relayer, each in a process of its own.
+//! `up --bridge`: an anvil with a portal, five attesters, a relayer and a guard, each in a process of its own.
 
 use crate::{
     cluster_dir::ClusterDir,
@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_primitives::{B256, U64, U256};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_bridge::{Config, Deployment, Key, Node, Terms, Version};
+use flotilla_bridge::{Config, Deployment, Key, Network, Node, Terms, Version};
 use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
 use serde_json::json;
 use std::{
@@ -56,7 +56,7 @@ impl LocalBridge {
         super::built()?;
         let mut it = Self { dir: dir.clone(), port, processes: Processes::new(dir.clone()), _lock: lock };
         it.spawn("anvil", &["anvil", "--port", &(port + ANVIL_PORT).to_string()])?;
-        let anvil = Node::new("anvil", it.ethereum());
+        let anvil = Node::new(Network::Ethereum, it.ethereum());
         it.until(|| anvil.request::<U64>("eth_chainId", json!([])).is_ok()).await?;
 
         let attesters = ATTESTER_PORTS.map(|offset| it.url(offset)).into();
@@ -103,7 +103,7 @@ impl LocalBridge {
         self.url(ANVIL_PORT)
     }
 
-    /// Starts the attesters and the relayer, and lists them in `bridge/processes.json`.
+    /// Starts the attesters, the relayer and the guard, and lists them in `bridge/processes.json`.
     pub async fn serve(&mut self) -> Result<()> {
         let (mut listed, ports) = (Vec::new(), ATTESTER_PORTS.map(|offset| self.port + offset));
         for (number, port) in ports.into_iter().enumerate() {
@@ -115,6 +115,7 @@ impl LocalBridge {
         }
         self.until(|| ports.iter().all(|port| TcpStream::connect((LOOPBACK, *port)).is_ok())).await?;
         listed.push(self.spawn("relayer", &["relay", &self.key_flag("relayer")])?);
+        listed.push(self.spawn("guard", &["guard"])?);
         files::write_json(&own(&self.dir, "processes.json"), &listed)
     }
 

@@ -12,12 +12,12 @@ pub mod local;
 use crate::{cluster_dir::ClusterDir, files, well_known};
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Context, Result, anyhow, ensure};
-use flotilla_bridge::{BRIDGE, Backing, Config, Deployment, HOME, Key, Node, RESERVE, Terms};
+use flotilla_bridge::{BRIDGE, Backing, Config, Deployment, Exposure, HOME, Key, Node, RESERVE, Terms};
 use flotilla_protocol::{
     Params,
     genesis::{Genesis, GenesisAccount},
 };
-use flotilla_restore::Point;
+use flotilla_restore::{Consent, Point};
 use std::{
     env,
     fmt::Display,
@@ -142,13 +142,26 @@ fn check_serves(deployment: &Deployment, bridge: &GenesisAccount) -> Result<()> 
     Ok(())
 }
 
-/// The record of the last checkpoint, if the network has a bridge. Losing `bridge.json` alone does not hide one.
-pub fn last_checkpoint(dir: &ClusterDir) -> Result<Option<Point>> {
+/// The network's bridge, if it has one. Losing `bridge.json` alone does not hide it.
+pub fn own_deployment(dir: &ClusterDir) -> Result<Option<Deployment>> {
     let bridge = in_genesis(dir);
     if bridge.is_none() && !config_file(dir).exists() {
         return Ok(None);
     }
     let deployment = Deployment::new(config(dir)?);
     bridge.iter().try_for_each(|bridge| check_serves(&deployment, bridge))?;
-    Ok(deployment.checkpointed_record()?.map(|(slot, hash)| Point { slot, hash }))
+    Ok(Some(deployment))
+}
+
+/// Adds what the bridge allows no restore to give up.
+pub fn limit(dir: &ClusterDir, consent: Consent) -> Result<Consent> {
+    let Some(deployment) = own_deployment(dir)? else { return Ok(consent) };
+    let Exposure { checkpoint, attested, is_open_ended } = deployment.exposure()?;
+    let point = |record: Option<_>| record.map(|(slot, hash)| Point { slot, hash });
+    Ok(Consent {
+        checkpoint: point(checkpoint),
+        attested: attested.map(point),
+        has_unknown_signatures: is_open_ended,
+        ..consent
+    })
 }

@@ -7,17 +7,22 @@ use crate::{
     cluster_dir::ClusterDir,
     export_rpc::Gateway,
     local::{self, LOOPBACK},
+    operator::Operator,
 };
 use alloy_primitives::{Address, TxHash, U256};
 use anyhow::{Context, Result, ensure};
-use flotilla_bridge::{Attester, Backing, COIN, Config, Deployment, Key, Node, Terms, Version};
+use flotilla_bridge::{Attester, Backing, COIN, Config, Deployment, Key, Network, Node, Terms, Version};
 use flotilla_follower::{Follower, Scope, Store};
 use flotilla_protocol::{Chain, MAX_CHAINS};
 use std::{
     net::{IpAddr, SocketAddr},
     path::PathBuf,
     sync::Arc,
+    thread,
+    time::Duration,
 };
+
+const GUARD_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -27,7 +32,12 @@ pub enum Args {
     Attest(Attest),
     /// Carry deposits and checkpoints across. Anyone may
     Relay(Signer),
-    /// Send ETH or a listed token from Ethereum to a chain
+    /// Pause the network if the portal freezes, since all that it confirms is then void. This needs the operator's key
+    Guard {
+        #[command(flatten)]
+        dir: ClusterDir,
+    },
+    /// Send ETH or a listed token from Ethereum to a chain, and wait until Ethereum has finalized that
     Deposit(Transfer),
     /// Send coin or a bridged token from a chain to Ethereum, where `claim` collects it
     Withdraw {
@@ -197,10 +207,12 @@ fn dispatch(args: Args) -> Result<()> {
             super::node::start_logging();
             flotilla_bridge::relay(&deployment, &key)
         }
+        Args::Guard { dir } => guard(&dir)?,
         Args::Deposit(transfer) => {
             let (deployment, key) = transfer.asset.signer.open()?;
+            eprintln!("This waits until Ethereum has finalized the deposit, which takes about 15 minutes.");
             println!("{}", deployment.deposit(&key, transfer.by(&key))?);
-            eprintln!("That is its message's number. It arrives once Ethereum has finalized it.");
+            eprintln!("That is its message's number. A relayer now delivers it.");
         }
         Args::Withdraw { transfer, force } => {
             let signer = &transfer.asset.signer;
@@ -227,6 +239,29 @@ fn dispatch(args: Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// It pauses once, so the operator can still resume.
+fn guard(dir: &ClusterDir) -> Result<()> {
+    super::node::start_logging();
+    let deployment = Deployment::new(bridged::config(dir)?);
+    // A missing key must show now, and not at a freeze.
+    crate::block_on(async { Operator::open(dir).map(drop) })?;
+    let pause_if_frozen = || {
+        let is_frozen = deployment.is_frozen()?;
+        if is_frozen {
+            bridged::own_deployment(dir)?;
+            crate::block_on(super::params::set_paused(dir.clone(), true))?;
+        }
+        anyhow::Ok(is_frozen)
+    };
+    while !pause_if_frozen().inspect_err(|error| tracing::warn!("cannot guard: {error:#}")).unwrap_or(false) {
+        thread::sleep(GUARD_INTERVAL);
+    }
+    tracing::error!("the portal is frozen, so the network is now paused");
+    loop {
+        thread::park();
+    }
 }
 
 /// One withdrawal that fails does not hold up the others.
@@ -261,7 +296,7 @@ fn deploy(
     let (addresses, urls): (Vec<_>, Vec<_>) = attester.into_iter().unzip();
     let attesters = addresses.as_slice().try_into().ok().context("give --attester five times")?;
     let terms = Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin };
-    let node = Node::new("Ethereum", ethereum.clone()).with_outbox(Some(bridged::outbox(&signer.dir)));
+    let node = Node::new(Network::Ethereum, ethereum.clone()).with_outbox(Some(bridged::outbox(&signer.dir)));
     let place = |portal| Config { version: Version::NEWEST, portal, ethereum, gateway, attesters: urls };
     println!("{}", bridged::deploy(&signer.dir, &node, &read_hex(&signer.key)?, terms, place)?);
     eprintln!(
@@ -284,7 +319,8 @@ async fn attest(Attest { signer, data_dir, port, follower_port, host, excuse }: 
     let gateway =
         Gateway::new(std::mem::replace(&mut config.gateway, format!("http://{}", reads.local_addr()?)));
     let backing = Backing::of(&signer.dir.genesis()?, &params, signer.dir.population()?.is_some());
-    let attester = Attester { backing, deployment: Deployment::new(config), params, key, excused: excuse };
+    let deployment = Deployment::new(config).keeping_messages(data_dir.join("messages"));
+    let attester = Attester { backing, deployment, params, key, excused: excuse };
     tokio::select! {
         failed = super::follow::serve(reads, store, follower, gateway) => failed,
         never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},

@@ -84,9 +84,9 @@ pub async fn run(
         println!("gathered; once every machine is, run `flotilla restore` on each in turn");
         return Ok(());
     }
-    let checkpoint = bridged::last_checkpoint(&dir)
-        .context("no node's data was changed: cannot read the bridge's last checkpoint")?;
-    let consent = Consent { to, force, replace_log, checkpoint, longest_stop_days };
+    let consent =
+        bridged::limit(&dir, Consent { to, force, replace_log, longest_stop_days, ..Consent::default() })
+            .context("no node's data was changed: cannot read the bridge's last checkpoint")?;
     let report =
         flotilla_restore::restore(&cluster, &archive, disks, &without, consent).await.map_err(explain)?;
     if archiving != cluster {

@@ -89,7 +89,12 @@ fn a_fresh_cluster_has_every_series_that_alerts_name_and_every_metric_has_help()
         Vec::from_iter(cluster.nodes().into_iter().map(|node| (scrape(&cluster, &node.name), node)));
     let words = ALERTS.lines().filter_map(|line| line.trim().strip_prefix("expr: "));
     let words = words.flat_map(|expr| expr.split([' ', '(', ')', '[']));
-    let named = Vec::from_iter(words.filter(|word| word.starts_with("flotilla_")));
+    // A pattern or a role is no one series that every such node has.
+    let words = words.flat_map(|word| word.split("{reason=~")).flat_map(|word| word.split("{role="));
+    // The bridge's own test looks for those of attesters.
+    let named = Vec::from_iter(
+        words.filter(|word| word.starts_with("flotilla_") && !word.starts_with("flotilla_bridge_")),
+    );
     assert!(named.len() > 15, "{named:?}");
     for (text, node) in &scrapes {
         let has = |series: &str| {

@@ -1,0 +1,38 @@
+//! What a restore must keep, so that the portal pays for no history that was given up.
+
+use crate::{
+    Deployment, Result,
+    abi::Portal,
+    quorum::{QUORUM, ask},
+};
+use flotilla_protocol::{RecordHash, Slot};
+
+const ATTESTERS: usize = 5;
+
+/// The records that the portal pays for, or may come to.
+pub struct Exposure {
+    pub checkpoint: Option<(Slot, RecordHash)>,
+    /// The newest that each attester may have signed, if it says.
+    pub attested: [Option<(Slot, RecordHash)>; ATTESTERS],
+    /// Whether the portal would take signatures of records besides those.
+    pub is_open_ended: bool,
+}
+
+impl Deployment {
+    /// Fails if Ethereum's node is behind.
+    pub fn exposure(&self) -> Result<Exposure> {
+        // They may be slow, so the portal is read after them.
+        let answers =
+            Vec::from_iter(ask::<(Slot, RecordHash)>(&self.config.attesters, "record").into_iter().flatten());
+        let head = self.ethereum.present()?;
+        let last = self.last_checkpoint_at(head)?;
+        // One that has lost its data has forgotten what it signed. Three signed the checkpoint, so three must have it.
+        let have = |least: Slot| answers.iter().filter(|&&(slot, _)| slot >= least).count();
+        let are_all_known = have(1) >= ATTESTERS && have(last.slot) >= QUORUM;
+        let attested = std::array::from_fn(|place| answers.get(place).copied());
+        // A pause voids all signatures, and attesters give none while it lasts.
+        let is_shut =
+            self.portal_at(head, Portal::pausedCall {})? || self.portal_at(head, Portal::isFrozenCall {})?;
+        Ok(Exposure { checkpoint: last.record(), attested, is_open_ended: !is_shut && !are_all_known })
+    }
+}

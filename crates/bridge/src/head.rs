@@ -1,0 +1,63 @@
+//! Which of Ethereum's blocks to read at. A node may be behind, and each request may reach another node.
+
+use crate::{Error, Node, Result, rpc::retrying};
+use alloy_eips::BlockNumberOrTag::{self, Finalized, Latest};
+use alloy_primitives::{B256, U64};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// Five of Ethereum's slots.
+const MOST_LAG: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Deserialize)]
+pub(crate) struct Header {
+    pub number: U64,
+    pub hash: B256,
+    pub timestamp: U64,
+}
+
+pub(crate) fn unix_time() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+impl Node {
+    fn header(&self, at: BlockNumberOrTag) -> Result<Header> {
+        self.request("eth_getBlockByNumber", json!([at, false]))
+    }
+
+    /// The node's newest block, once that has all that this process has sent.
+    pub(crate) fn head(&self) -> Result<Header> {
+        let least = self.newest_receipt.load(Relaxed);
+        let look = || match self.header(Latest)? {
+            head if head.number < U64::from(least) => Err(Error::LacksBlock(least)),
+            head => Ok(head),
+        };
+        retrying(MOST_LAG, look, |error| matches!(error, Error::LacksBlock(_)))
+    }
+
+    /// The same, if the node keeps up with Ethereum.
+    pub(crate) fn present(&self) -> Result<Header> {
+        if self.request::<Value>("eth_syncing", json!([]))? != false {
+            return Err(Error::Syncing);
+        }
+        let head = self.head()?;
+        let age = unix_time().saturating_sub(head.timestamp.to());
+        if age > MOST_LAG.as_secs() { Err(Error::Behind(age)) } else { Ok(head) }
+    }
+
+    /// The number of the newest finalized block, and a head that is not behind it. While finality stalls, nodes drop that
+    /// block's state.
+    pub(crate) fn finality(&self) -> Result<(u64, Header)> {
+        let (finalized, head) = (self.header(Finalized)?, self.head()?);
+        let has_it = head.number > finalized.number || head.hash == finalized.hash;
+        if has_it { Ok((finalized.number.to(), head)) } else { Err(Error::LacksBlock(finalized.number.to())) }
+    }
+
+    pub(crate) fn is_finalized(&self, number: U64, hash: B256) -> Result<bool> {
+        Ok(self.header(Finalized)?.number >= number && self.header(number.into())?.hash == hash)
+    }
+}

@@ -1,0 +1,132 @@
+//! What an attester does unasked: it keeps the queue's messages, and holds the portal's checkpoints to its own history.
+
+use crate::{
+    Deployment, Result,
+    abi::{Checkpoint, Portal},
+    head::{Header, unix_time},
+};
+use alloy_eips::BlockNumberOrTag::Finalized;
+use alloy_primitives::{B256, U256};
+use alloy_sol_types::SolValue;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+const INTERVAL: Duration = Duration::from_secs(3);
+
+/// What it has seen. Times are in Unix seconds, so ages go on growing while it cannot look.
+#[derive(Default)]
+pub(crate) struct Watch {
+    looked_at: AtomicU64,
+    head_time: AtomicU64,
+    posted_at: AtomicU64,
+    delay: AtomicU64,
+    /// Numbers of checkpoints, or 0.
+    differing: AtomicU64,
+    ahead: AtomicU64,
+}
+
+impl Watch {
+    pub(crate) fn run(&self, deployment: &Deployment) -> ! {
+        let (mut kept, mut agreed) = (B256::ZERO, 0);
+        thread::scope(|scope| {
+            scope.spawn(|| repeat("keep the queue's messages", || keep_messages(deployment, &mut kept)));
+            repeat("check the portal's checkpoints", || self.look(deployment, &mut agreed))
+        })
+    }
+
+    /// A false checkpoint can pay for ever, so `agreed` never passes one.
+    fn look(&self, deployment: &Deployment, agreed: &mut u64) -> Result<()> {
+        let head = deployment.ethereum.present()?;
+        self.delay.store(deployment.portal_at(head, Portal::delayCall {})?, Relaxed);
+        self.posted_at.store(deployment.last_posted_at(head)?, Relaxed);
+        self.head_time.store(head.timestamp.to(), Relaxed);
+        let last = deployment.portal_at(head, Portal::lastCheckpointCall {})?.saturating_to();
+        let (mut differing, mut ahead) = (0, 0);
+        // A pause or a reorg may have replaced the newest that it has compared.
+        for number in (*agreed).min(last).max(1)..=last {
+            let posted = posted(deployment, head, number)?;
+            if posted.slot > deployment.home.slot(Finalized)?.slot.to() {
+                ahead = number;
+                break;
+            }
+            let own = Checkpoint { served: posted.served, ..deployment.checkpoint_of(posted.slot)? };
+            if own.abi_encode() != posted.abi_encode() {
+                tracing::error!(
+                    number,
+                    slot = posted.slot,
+                    "a checkpoint differs from this attester's history"
+                );
+                differing = number;
+                break;
+            }
+            *agreed = number;
+        }
+        self.differing.store(differing, Relaxed);
+        self.ahead.store(ahead, Relaxed);
+        self.looked_at.store(unix_time(), Relaxed);
+        Ok(())
+    }
+
+    /// In Prometheus's text format.
+    pub(crate) fn metrics(&self) -> String {
+        let (now, posted_at) = (unix_time(), self.posted_at.load(Relaxed));
+        let age = now.max(self.head_time.load(Relaxed)).saturating_sub(posted_at);
+        let gauges = [
+            (
+                "checkpoint_age_seconds",
+                "Time since the last checkpoint, or 0 until it is known. At seven days the portal freezes.",
+                if posted_at == 0 { 0 } else { age },
+            ),
+            ("checkpoint_delay_seconds", "The least time between checkpoints.", self.delay.load(Relaxed)),
+            (
+                "differing_checkpoint",
+                "The number of the first checkpoint that differs from this attester's history, or 0.",
+                self.differing.load(Relaxed),
+            ),
+            (
+                "unknown_checkpoint",
+                "The number of a checkpoint whose slot this attester has not reached, or 0.",
+                self.ahead.load(Relaxed),
+            ),
+            (
+                "unwatched_seconds",
+                "Time since this attester last compared the portal with its history.",
+                now.saturating_sub(self.looked_at.load(Relaxed)),
+            ),
+        ];
+        String::from_iter(gauges.map(|(name, help, value)| {
+            let name = format!("flotilla_bridge_{name}");
+            format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {value}\n")
+        }))
+    }
+}
+
+fn posted(deployment: &Deployment, at: Header, number: u64) -> Result<Checkpoint> {
+    deployment.portal_at(at, Portal::checkpointsCall { number: U256::from(number) })
+}
+
+/// Fetches all that a checkpoint or a refund may still need. `kept` is the queue's hash when it last had them all.
+fn keep_messages(deployment: &Deployment, kept: &mut B256) -> Result<()> {
+    let head = deployment.ethereum.head()?;
+    let count = deployment.portal_at(head, Portal::queueLengthCall {})?;
+    let hash = deployment.queue_hash(head, count)?;
+    if hash != *kept {
+        // A pause can drop the last checkpoint.
+        let last: u64 = deployment.portal_at(head, Portal::lastCheckpointCall {})?.saturating_to();
+        deployment.messages(posted(deployment, head, last.saturating_sub(1))?.served..count)?;
+        *kept = hash;
+    }
+    Ok(())
+}
+
+fn repeat(duty: &str, mut attempt: impl FnMut() -> Result<()>) -> ! {
+    loop {
+        if let Err(error) = attempt() {
+            tracing::warn!(%error, "cannot {duty}");
+        }
+        thread::sleep(INTERVAL);
+    }
+}

@@ -1,0 +1,8 @@
+# U20: nothing watched for a false checkpoint
+
+- **Found by:** a model reviewer of the known issues.
+- **Showed:** one that outlasted its delay could take everything.
+- **Cause:** comparing was left to the operator.
+- **Fix:** each attester compares every checkpoint with its own history, and a difference or an unknown slot raises a critical alert.
+- **Test:** "an attester reports a false checkpoint, even once true ones follow it", in `tests/clients/bridge/ethereum.mjs`. Also `tests/alerts.yml`.
+- **Cost and limits:** the owner must still pause in time. `served` is not compared, since attesters may excuse different exits.

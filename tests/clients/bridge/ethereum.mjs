@@ -1,0 +1,214 @@
+// Every program and command reads Ethereum through the provider. They run in order, and the last ends the network.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { decodeAbiParameters, encodeAbiParameters, keccak256, parseEther, toHex } from "viem";
+import { call } from "../contracts.mjs";
+import { FAUCET, GATEWAY, compile, eventually, rpc } from "../support.mjs";
+import { survivesFaults } from "./faults.mjs";
+import { COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, portal, without } from "./network.mjs";
+import { PROVIDER, linkTo, provider } from "./provider.mjs";
+
+const HOUR = 3600;
+const ATTESTERS = [0, 1, 2, 3, 4].map((number) => `attester-${number}`);
+
+const links = await Promise.all([PROVIDER, GATEWAY, ...config.attesters].map(linkTo));
+const [node, gateway, ...attesters] = links.map(({ url }) => url);
+await without([...ATTESTERS, "relayer", "guard"], async () => writeFileSync(join(DIR, "bridge.json"), JSON.stringify({ ...config, ethereum: node, gateway, attesters })));
+
+afterEach(() => void Object.assign(provider, { failing: 0, lags: () => false, outprices: () => false, stalledAt: Infinity }));
+
+const newestBlock = async () => Number(await anvil("eth_blockNumber"));
+
+/** @param {number} seconds */
+const pass = (seconds) => anvil("evm_increaseTime", seconds).then(() => anvil("evm_mine"));
+
+/** Waits for a new checkpoint that has served so many messages. */
+async function checkpointed(count = 0n) {
+  const before = await portal.read("lastCheckpoint");
+  await eventually(async () => {
+    const number = await portal.read("lastCheckpoint");
+    return number > before && (await portal.read("checkpoints", [number]))[2] >= count;
+  });
+}
+
+let pruned = 0n;
+/** Prunes each message's log as soon as three attesters have it, and says whether all are gone. */
+async function prune() {
+  for (const length = await portal.read("queueLength"); pruned < length; pruned++) {
+    const [hash, , block] = await portal.read("queue", [pruned]);
+    const copies = await Promise.all(config.attesters.map((url) => fetch(`${url}/message/${hash}`).then((reply) => reply.json()).catch(() => null)));
+    if (copies.filter(Boolean).length < 3 || block > (await newestBlock()) - 4) return false;
+    provider.prunedBelow = Number(block);
+  }
+  return true;
+}
+
+/** An attester's metric, which an alert must use. @param {string} name */
+async function metric(name) {
+  assert.ok(readFileSync(join(import.meta.dirname, "../../../deploy/alerts.yml"), "utf8").includes(`flotilla_bridge_${name}`));
+  const metrics = await (await fetch(`${config.attesters[4]}/metrics`)).text();
+  return Number(new RegExp(`^flotilla_bridge_${name} (\\d+)$`, "m").exec(metrics)?.[1] ?? assert.fail(`there is no ${name}`));
+}
+
+test("the portal's assets add up though its node fails, lags, prunes, throttles and raises fees, and links are cut", async () => {
+  let [isOver, sends] = [false, 0];
+  Object.assign(provider, { failing: 0.15, lags: () => Math.random() < 0.2, outprices: () => sends++ % 3 === 0 });
+  async function disturb() {
+    for (let turn = 0; !isOver; turn++) {
+      const victims = [turn, turn + 3].map((place) => links[place % links.length]);
+      for (const link of victims) link.cut();
+      await sleep(1500);
+      for (const link of victims) link.mend();
+      // A reorg may shorten the queue meanwhile.
+      await Promise.all([sleep(1000), prune().catch(() => {})]);
+    }
+  }
+  await Promise.all([survivesFaults().finally(() => (isOver = true)), disturb()]);
+  assert.ok(provider.replaced > 0 && provider.prunedBelow > 0);
+});
+
+test("a relayer replaces a checkpoint that fees have left behind, even one from before its restart", async () => {
+  for (const meanwhile of [async () => {}, () => without(["relayer"], async () => {})]) {
+    provider.outprices = () => true;
+    // The relayer may replace it before it is killed.
+    await eventually(async () => provider.pool.size > 0 && (await meanwhile(), provider.pool.size > 0));
+    provider.outprices = () => false;
+    await checkpointed();
+    assert.equal(provider.pool.size, 0);
+  }
+});
+
+test("exits are served though their logs lie far apart, or are pruned and two attesters have lost them", async () => {
+  const { address, flags } = await newKey();
+  await deposit(COIN, parseEther("1"), 2, address);
+  await allDelivered();
+  for (const isPruned of [false, true]) {
+    const [, , before] = await bridge.read("summary");
+    await without(["relayer"], async () => {
+      await flotilla("bridge", "withdraw", "--force", "--chain", 2, "--amount", 5, ...flags);
+      await anvil("anvil_mine", 10);
+      await deposit(COIN, 1n, 2, address);
+      if (!isPruned) return;
+      await eventually(prune);
+      provider.prunedBelow = await newestBlock();
+      await without(ATTESTERS, async () => ATTESTERS.slice(0, 2).forEach((name) => rmSync(join(DIR, "bridge", name, "messages"), { recursive: true })));
+    });
+    await checkpointed(await portal.read("queueLength"));
+    assert.equal((await bridge.read("summary"))[2], before + 1n);
+  }
+});
+
+test("a claim is reported paid though the next node lacks its block", async () => {
+  const { address, flags } = await newKey();
+  await deposit(COIN, parseEther("1"), 1, address);
+  await allDelivered();
+  const hash = await flotilla("bridge", "withdraw", "--chain", 1, "--amount", 5, ...flags);
+  let lagsUntil = 0;
+  provider.lags = (method) => {
+    if (method === "eth_getTransactionReceipt") lagsUntil = Date.now() + 500;
+    return method !== "eth_getTransactionReceipt" && Date.now() < lagsUntil;
+  };
+  const printed = await eventually(() => flotilla("bridge", "claim", hash, ...flags).catch(({ stderr }) => assert.match(stderr, /is not final|no checkpoint|TooEarly/)));
+  assert.match(`${printed}`, /is paid/);
+});
+
+test("a deposit that failed leaves no allowance in the way of the next", async () => {
+  const { address, flags } = await newKey();
+  const token = (await mined(await ethereum.deployContract({ ...compile("StrictToken"), args: [address] }))).contractAddress;
+  /** @param {number} amount */
+  const depositing = (amount) => flotilla("bridge", "deposit", "--chain", 2, "--token", token, "--amount", amount, ...flags);
+  await assert.rejects(depositing(10), /NotListed/);
+  await portal.write("list", [token, 1000n, "USD", 6]);
+  for (const amount of [7, 20]) await depositing(amount);
+  assert.equal(await balance(0, token, portal.address), 27n);
+});
+
+test("a deposit prints the number that it has after a reorg", async () => {
+  const [{ address, flags }, rival] = [await newKey(), await newKey()];
+  await without(["relayer"], async () => {
+    // So that the reorg does not undo the keys' balances.
+    await anvil("anvil_mine", 3);
+    const index = await portal.read("queueLength");
+    provider.stalledAt = await newestBlock();
+    const printed = flotilla("bridge", "deposit", "--chain", 2, "--amount", 5, ...flags);
+    await eventually(async () => (await portal.read("queueLength")) > index);
+    await Promise.race([printed, sleep(1000)]);
+    const first = await rival.account.signTransaction({ ...call(portal, "deposit", COIN, 1n, 2, rival.address), chainId: ethereum.chain.id, value: 1n, gas: 500_000n, maxFeePerGas: 10n ** 10n });
+    await anvil("anvil_reorg", (await newestBlock()) - provider.stalledAt + 1, [[first, 0]]);
+    provider.stalledAt = Infinity;
+    const number = Number(await printed);
+    assert.equal((await messages())[number].from, address);
+  });
+});
+
+test("a stall of Ethereum's finality does not freeze the portal", async () => {
+  await checkpointed(await portal.read("queueLength"));
+  provider.stalledAt = await newestBlock();
+  await anvil("anvil_mine", 130);
+  // The first may have been signed before.
+  await checkpointed();
+  await checkpointed();
+
+  await deposit(COIN, 1n, 2, FAUCET.address);
+  const count = await portal.read("queueLength");
+  await without(["relayer"], async () => {
+    await pass(70 * HOUR);
+    assert.match(await (await fetch(`${config.attesters[0]}/queue/${count}`)).text(), /has not finalized/);
+    await eventually(async () => (await metric("checkpoint_age_seconds")) >= 70 * HOUR);
+    await pass(3 * HOUR);
+    await deposit(COIN, 1n, 2, FAUCET.address);
+    assert.equal(await attested(`queue/${count + 1n}`), undefined);
+  });
+  await checkpointed(count);
+  await eventually(async () => (await metric("checkpoint_age_seconds")) < HOUR);
+});
+
+test("attesters sign no checkpoint while the portal is paused", async () => {
+  await portal.write("pause", []);
+  const slot = await (await fetch(`${config.attesters[0]}/slot`)).json();
+  const reply = await (await fetch(`${config.attesters[0]}/checkpoint/${slot}`)).text();
+  await portal.write("unpause", []);
+  assert.match(reply, /is paused/);
+});
+
+test("an attester reports a false checkpoint, even once true ones follow it", async () => {
+  await checkpointed(await portal.read("queueLength"));
+  assert.deepEqual([await metric("differing_checkpoint"), await metric("checkpoint_delay_seconds")], [0, 3]);
+  let number = 0;
+  await without(["relayer"], async () => {
+    const { openSlot } = await rpc(1, "flotilla_getStatus");
+    const { statement } = await eventually(() => attested(`checkpoint/${openSlot}`));
+    await pass(10);
+    const [type] = /** @type {any} */ (portal.abi.find((item) => item.type === "function" && item.name === "post")).inputs;
+    const forged = { .../** @type {object} */ (decodeAbiParameters([type], statement)[0]), withdrawalRoot: toHex(1, { size: 32 }) };
+    const signed = ["flotilla.checkpoint", await portal.read("id"), await portal.read("round"), forged];
+    const hash = keccak256(encodeAbiParameters([...["string", "bytes32", "uint256"].map((type) => ({ type })), type], signed));
+    const signers = ATTESTERS.slice(0, 3).map(accountOf).sort((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1));
+    await portal.write("post", [forged, await Promise.all(signers.map((signer) => signer.sign({ hash })))]);
+    number = Number(await portal.read("lastCheckpoint"));
+  });
+  await checkpointed();
+  await checkpointed();
+  await eventually(async () => (await metric("differing_checkpoint")) === number);
+  assert.ok((await metric("unknown_checkpoint")) === 0 && (await metric("unwatched_seconds")) < HOUR);
+});
+
+test("a freeze pauses the network, and a refund needs no log", async () => {
+  const { flags } = await newKey();
+  await without(["relayer"], async () => {
+    const number = await flotilla("bridge", "deposit", "--chain", 2, "--amount", 77, ...flags);
+    await eventually(prune);
+    provider.prunedBelow = await newestBlock();
+    assert.equal((await rpc(1, "flotilla_getStatus")).paused, false);
+    await pass(7 * 24 * HOUR);
+    await eventually(async () => (await rpc(1, "flotilla_getStatus")).paused);
+    const before = await balance(0, COIN, portal.address);
+    await flotilla("bridge", "refund", number, ...flags);
+    assert.equal(await balance(0, COIN, portal.address), before - 77n);
+  });
+});
