@@ -161,4 +161,3 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [What the ordered redo and the other fixes cost together](cost-of-right-answers.md)
 - [Shortening CI](ci.md)
 - [Checks that were put back](restored-checks.md)
-- [Fixes that are not applied](unapplied-fixes.md)

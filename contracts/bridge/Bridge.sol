@@ -10,10 +10,19 @@ import {MerkleLog} from "./MerkleLog.sol";
 import {Attested, COIN, EXIT, Message, Withdrawal, extend, leafOf} from "./Protocol.sol";
 import {CREATE2_FACTORY, Wrapped, wrappedAddress} from "./Wrapped.sol";
 
-/// Shows the bridge whether a payment to an account on another chain would run code.
+/// What the bridge needs on a recipient's chain, so as to run none of its code.
 contract CodeProbe {
     function hasCode(address account) external view returns (bool) {
         return Chains.hasCode(account);
+    }
+
+    /// Pays a key without calling its EIP-7702 delegate, by the init code `PUSH20 key SELFDESTRUCT`.
+    function payKey(address key) external payable {
+        require(key.code.length == 0 || bytes3(key.code) == 0xef0100);
+        bytes memory initCode = abi.encodePacked(hex"73", key, hex"ff");
+        assembly ("memory-safe") {
+            if iszero(create(callvalue(), add(initCode, 32), mload(initCode))) { revert(0, 0) }
+        }
     }
 }
 
@@ -61,10 +70,15 @@ contract Bridge is Attested, ReentrancyGuardTransient {
         queueHash = hash;
         for (uint256 i; i < messages.length; i++) {
             uint256 index = delivered++;
-            if (messages[i].chain == EXIT) continue;
+            bool isExit = messages[i].chain == EXIT;
+            if (isExit && messages[i].data.length != 32) continue;
             uint256 allowance = messages[i].token == COIN ? COIN_GAS : TOKEN_GAS;
             // Otherwise a relayer could make a good delivery fail.
             require(gasleft() >= (allowance * 64) / 63 + GAS_TO_CALL, TooLittleGas());
+            if (isExit) {
+                try this.demand{gas: allowance}(uint256(bytes32(messages[i].data)), messages[i].from) {} catch {}
+                continue;
+            }
             try this.pay{gas: allowance}(index, messages[i]) {}
             catch {
                 credits[index] = messages[i];
@@ -97,8 +111,14 @@ contract Bridge is Attested, ReentrancyGuardTransient {
     /// It is external only so that it can fail alone.
     function pay(uint256 index, Message calldata message) external {
         require(msg.sender == address(this), NotAllowed());
-        require(message.token != COIN || !_hasCode(Chains.id(message.chain), message.to), NotAllowed());
-        _pay(index, message);
+        if (message.token != COIN || !_hasCode(Chains.id(message.chain), message.to)) _pay(index, message);
+        else _payKey(index, message, message.from);
+    }
+
+    /// Serves an exit that is a credit's number. It too is external only so that it can fail alone.
+    function demand(uint256 index, address sender) external {
+        require(msg.sender == address(this), NotAllowed());
+        _payKey(index, _takeCredit(index), sender);
     }
 
     function wrapped(address token) public pure returns (address) {
@@ -139,15 +159,25 @@ contract Bridge is Attested, ReentrancyGuardTransient {
         emit Delivered(index);
     }
 
+    /// A key that the network ignores needs coin for its exits. Its delegate and its logs miss this, so the key must ask.
+    function _payKey(uint256 index, Message memory message, address asker) private {
+        require(message.token == COIN && asker == message.to, NotAllowed());
+        uint256 chainId = Chains.id(message.chain);
+        Chains.callOn(chainId, _probeOn(chainId), message.amount, abi.encodeCall(CodeProbe.payKey, (message.to)));
+        emit Delivered(index);
+    }
+
     function _hasCode(uint256 chainId, address account) private returns (bool) {
         if (chainId == block.chainid) return Chains.hasCode(account);
-        address probe = Create2.computeAddress(0, keccak256(type(CodeProbe).creationCode), CREATE2_FACTORY);
-        bytes memory question = abi.encodeCall(CodeProbe.hasCode, (account));
-        try Chains.SYSTEM.readOn(chainId, probe, question) returns (bytes memory answer) {
-            return abi.decode(answer, (bool));
-        } catch {
+        return abi.decode(Chains.readOn(chainId, _probeOn(chainId), abi.encodeCall(CodeProbe.hasCode, (account))), (bool));
+    }
+
+    function _probeOn(uint256 chainId) private returns (address probe) {
+        probe = Create2.computeAddress(0, keccak256(type(CodeProbe).creationCode), CREATE2_FACTORY);
+        if (chainId == block.chainid && probe.code.length > 0) return probe;
+        try Chains.SYSTEM.readOn(chainId, probe, abi.encodeCall(CodeProbe.hasCode, (probe))) {}
+        catch {
             Chains.callOn(chainId, CREATE2_FACTORY, 0, bytes.concat(bytes32(0), type(CodeProbe).creationCode));
-            return abi.decode(Chains.readOn(chainId, probe, question), (bool));
         }
     }
 

@@ -1,9 +1,8 @@
-# N628: a network can ignore a key that has a delegate (open)
+# N628: a network could ignore a key that has a delegate
 
-**Found by** a model reviewer of the bridge's contracts. Behind a censoring proxy, neither of two exits ran, and checkpoints went on for nine days. On 0.4.0 both ran.
-
-**Cause.** N521's fix makes coin for an account with code a credit, and no exit can force `retry` or `sendBack`. If that coin was the key's gas, its exits cannot pay, and so count as served.
-
-**Not tried yet.** Pay such a key without running its code, or let a message force `sendBack`. N521's fix stays, since without it any stranger can stop the whole bridge.
-
-**Test.** `test_knownN628_…`, which fails once the key is paid.
+- **Found by:** a model reviewer of the bridge's contracts.
+- **Showed:** behind a censoring proxy, neither of two exits ran, and checkpoints went on for nine days. On 0.4.0 both ran.
+- **Cause:** N521's fix made coin for an account with code a credit, and no exit could force `retry` or `sendBack`. If that coin was the key's gas, its exits could not pay, and so counted as served.
+- **Fix:** the bridge pays such a key by `SELFDESTRUCT`, which runs no code, when the key itself asks: by depositing, or by posting a credit's number as an exit. Paying every delegated key that way was rejected. It logs no transfer, so an exchange whose deposit addresses have a sweeper as their delegate would miss bridged deposits. Forcing only `sendBack` leaves the key's tokens without gas. The first form looked for its probe on chain 1 by a crossing, which always fails there, so only the first payment worked. The cluster test caught that.
+- **Test:** `test_aKeyWithADelegateGetsItsOwnDepositAndACreditThatItDemands`, the invariants, and "a key gets its own deposit and a credit that it demands" on a cluster.
+- **Cost:** one more crossing for each deposit of coin to another chain.

@@ -115,6 +115,12 @@ abstract contract Fixture {
         messages.push(Message(EXIT, COIN, address(this), address(0), 0, hex"02"));
     }
 
+    function demand(address sender, uint256 credit) internal {
+        vm.prank(sender, sender);
+        portal.exit(abi.encode(credit));
+        messages.push(Message(EXIT, COIN, sender, address(0), 0, abi.encode(credit)));
+    }
+
     /// The call that delivers the messages before `end`.
     function delivery(uint256 end) internal view returns (bytes memory) {
         Message[] memory batch = new Message[](end - bridge.delivered());

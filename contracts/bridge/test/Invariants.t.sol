@@ -28,6 +28,8 @@ contract Invariants is Fixture {
     }
 
     address private constant TRUSTEE = address(0x7005);
+    /// The key that has an EIP-7702 delegate during deliveries.
+    uint256 private constant DELEGATED = 2;
 
     Posted[] private posted;
     uint256[] private sentAt;
@@ -77,6 +79,7 @@ contract Invariants is Fixture {
     function stepEnqueue(uint256 seed) external step {
         if (wasFrozen) return;
         if (portal.paused() || draw(seed, "exit", 8) == 0) return exit();
+        if (draw(seed, "demand", 6) == 0) return demand(holderOf(draw(seed, "user", HOLDERS)), oldestCredit());
         address to = draw(seed, "refused", 4) == 0 ? address(refuser) : holderOf(draw(seed, "user", HOLDERS));
         address token = to == address(refuser) ? COIN : tokens[draw(seed, "token", tokens.length)];
         if (token == COIN && to == pool) to = address(refuser);
@@ -90,10 +93,14 @@ contract Invariants is Fixture {
     function stepDeliver(uint256 seed) external step {
         // It would take a payment, so it stays empty only if its code is not run.
         refuser.setOpen(true);
+        vm.etch(vm.addr(DELEGATED), abi.encodePacked(hex"ef0100", address(refuser)));
         succeeds(BRIDGE, delivery(Math.min(messages.length, bridge.delivered() + 1 + draw(seed, "count", 6))));
         require(address(refuser).balance == 0, "a delivery ran its recipient's code");
         refuser.setOpen(false);
-        for (uint256 i; i < messages.length; i++) assert(creditOf(i) == 0 || messages[i].to == address(refuser));
+        vm.etch(vm.addr(DELEGATED), "");
+        for (uint256 i; i < messages.length; i++) {
+            assert(creditOf(i) == 0 || messages[i].to == address(refuser) || (messages[i].to == vm.addr(DELEGATED) && messages[i].token == COIN));
+        }
     }
 
     function stepCredit(uint256 seed) external step {

@@ -247,13 +247,31 @@ contract Rules is Fixture {
         assert(PAYEE.balance == 1);
     }
 
-    /// An expected failure: the key should have its coin, since no exit can force a credit's payment.
-    function test_knownN628_aKeyWithADelegateIsLeftWithACredit() external {
-        vm.etch(PAYEE, abi.encodePacked(hex"ef0100", address(0xbeef)));
-        vm.etch(address(0xbeef), hex"00");
+    function test_aKeyWithADelegateGetsItsOwnDepositAndACreditThatItDemands() external {
+        vm.etch(PAYEE, abi.encodePacked(hex"ef0100", address(refuser)));
+        vm.deal(PAYEE, 5);
+        vm.prank(PAYEE, PAYEE);
         deposit(COIN, 5, 1, PAYEE);
-        succeeds(BRIDGE, delivery(1));
-        require(PAYEE.balance == 0, "N628 is fixed");
+        messages[0].from = PAYEE;
+        deposit(COIN, 6, 1, PAYEE);
+        demand(user, 1);
+        succeeds(BRIDGE, delivery(3));
+        assert(PAYEE.balance == 5 && creditOf(1) == 6);
+        demand(PAYEE, 1);
+        demand(PAYEE, 1);
+        demand(PAYEE, 0);
+        succeeds(BRIDGE, delivery(6));
+        assert(PAYEE.balance == 11 && creditOf(1) == 0 && BRIDGE.balance == RESERVE - 11);
+    }
+
+    function test_aContractIsNeverPaidWithoutItsCode() external {
+        vm.deal(pool, 5);
+        vm.prank(pool, user);
+        deposit(COIN, 5, 1, pool);
+        messages[0].from = pool;
+        demand(pool, 0);
+        succeeds(BRIDGE, delivery(2));
+        assert(pool.balance == 0 && creditOf(0) == 5);
     }
 
     function test_theTrusteeGetsARefundThatItsDepositorRefuses() external {

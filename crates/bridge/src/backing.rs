@@ -17,7 +17,7 @@ use std::{collections::HashSet, sync::OnceLock};
 /// The bridge's code as each release builds it, with zero for the portal's address.
 const BRIDGE_CODES: [B256; 2] = [
     b256!("0xc5f907a2df786b121cd18e7a345374dfb2db96bf9dc9ef7e354822518e45edab"),
-    b256!("0x8f56933a648081441edf9f2af9544931de1c0f92256f69ff8cc496e87723dcd4"),
+    b256!("0xa9186df9ea4cff08f76c2a8cd8537b2e0e90a77e919c0891f4eab9c4afbfa14f"),
 ];
 const QUEUE_HASH_SLOT: U256 = U256::from_limbs([2, 0, 0, 0]);
 const MAINNET: u64 = 1;

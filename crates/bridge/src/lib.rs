@@ -53,11 +53,13 @@ pub enum Error {
     Reverted(TxHash),
     #[error("transaction {0} may still take effect: {1}")]
     UnknownOutcome(TxHash, String),
-    #[error(
-        "transaction {0} will never run, since its nonce is used and the node has no receipt for it. It is safe to send \
-         it again, unless the node has pruned the receipts of that time"
-    )]
+    #[error("transaction {0} will never run, since another has its nonce. It is safe to send it again")]
     Displaced(TxHash),
+    #[error(
+        "transaction {0} may have run: its nonce is used, and this node shows neither its receipt nor what else used it. \
+         Run the same command with an archive node. If you know that it never ran, remove outbox/{1}"
+    )]
+    Untraced(TxHash, String),
     #[error(
         "an earlier deployment, transaction {0}, may have paid for a portal. Finish it, with the same key and \
          arguments. If you know that it can never run, remove outbox/deploy"

@@ -45,6 +45,11 @@ impl Entry {
         open().map_err(|cause| Error::Outbox(path.clone(), cause))
     }
 
+    pub fn name(&self) -> String {
+        let name = self.file.as_ref().and_then(|(path, _)| path.file_name());
+        name.unwrap_or_default().display().to_string()
+    }
+
     pub fn versions(&self) -> &[Signed<TxEip1559>] {
         &self.versions
     }

@@ -11,7 +11,7 @@ use alloy_eips::{
     BlockNumberOrTag::{self, Finalized, Latest, Pending},
     Encodable2718,
 };
-use alloy_primitives::{Address, Bytes, TxHash, U128, keccak256};
+use alloy_primitives::{Address, Bytes, TxHash, U64, U128, keccak256};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::recover_signer;
 use serde_json::{Value, json};
@@ -45,6 +45,8 @@ enum Progress {
     Unseen,
     /// Another transaction has its nonce for good.
     Displaced,
+    /// Its nonce is used for good, perhaps by itself.
+    Untraced,
 }
 
 fn newest(entry: &Entry) -> &Signed<TxEip1559> {
@@ -184,6 +186,7 @@ impl Node {
             let progress = match self.progress(until, key.address(), entry) {
                 Ok(Progress::Done(receipt)) => return Ok(Some(receipt)),
                 Ok(Progress::Displaced) => return Ok(None),
+                Ok(Progress::Untraced) => return Err(Error::Untraced(*newest(entry).hash(), entry.name())),
                 Ok(progress @ (Progress::Confirming | Progress::Pending)) => {
                     (seen, was_taken) = (Instant::now(), true);
                     progress
@@ -232,7 +235,7 @@ impl Node {
             return mined(receipt);
         }
         let newest = newest(entry);
-        let TxEip1559 { nonce, to, .. } = *newest.tx();
+        let nonce = newest.tx().nonce;
         if !self.request::<Value>("eth_getTransactionByHash", json!([newest.hash()]))?.is_null() {
             // A reorg can leave a gap before its nonce.
             return Ok(if self.nonce(sender, Pending)? > nonce {
@@ -245,13 +248,34 @@ impl Node {
         if self.outbox.is_none() || self.nonce(sender, Finalized)? <= nonce {
             return Ok(Progress::Unseen);
         }
-        // A node may have dropped an old receipt, but not the contract.
-        let created = json!([sender.create(nonce), Finalized]);
-        if to.is_create() && !self.request::<Bytes>("eth_getCode", created)?.is_empty() {
-            return Ok(Progress::Unseen);
-        }
         // It may have become final since the first look.
-        self.receipt(entry)?.map_or(Ok(Progress::Displaced), mined)
+        if let Some(receipt) = self.receipt(entry)? {
+            return mined(receipt);
+        }
+        // Ethereum's nodes drop old receipts, so there only a block can show that it never ran.
+        let lacks_it = |hashes: Vec<TxHash>| entry.versions().iter().all(|it| !hashes.contains(it.hash()));
+        let is_displaced =
+            self.network == Network::Flotilla || self.block_that_used(sender, nonce).is_ok_and(lacks_it);
+        Ok(if is_displaced { Progress::Displaced } else { Progress::Untraced })
+    }
+
+    /// The transactions of the finalized block that used this nonce. It looks back no further than twice what it must,
+    /// since a node may have only recent state.
+    fn block_that_used(&self, sender: Address, nonce: u64) -> Result<Vec<TxHash>> {
+        #[derive(serde::Deserialize)]
+        struct Block {
+            transactions: Vec<TxHash>,
+        }
+        let (mut unused, mut used, mut step) = (0u64, self.finality()?.0, 1u64);
+        if self.nonce(sender, used.into())? <= nonce {
+            return Err(Error::LacksBlock(used + 1));
+        }
+        while used - unused > 1 {
+            let number = used.saturating_sub(step).max(unused.midpoint(used));
+            *(if self.nonce(sender, number.into())? > nonce { &mut used } else { &mut unused }) = number;
+            step = step.saturating_mul(2);
+        }
+        Ok(self.request::<Block>("eth_getBlockByNumber", json!([U64::from(used), false]))?.transactions)
     }
 
     fn receipt(&self, entry: &Entry) -> Result<Option<Receipt>> {

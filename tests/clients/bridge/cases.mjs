@@ -12,7 +12,7 @@ import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { BINARY, COIN, DIR, Refuser, Token, accountOf, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, newKey, portal, without } from "./network.mjs";
+import { BINARY, COIN, DIR, Refuser, Token, accountOf, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, portal, without } from "./network.mjs";
 import { checkpoint, claim, wait } from "./waits.mjs";
 
 const ETHER = parseEther("1");
@@ -79,6 +79,23 @@ test("a delivery that fails is a credit, and blocks nobody", async () => {
     const [, , count] = await bridge.read("summary");
     await callBridge("sendBack", credit);
     assert.deepEqual(await bridge.read("withdrawals", [count]), [COIN, FAUCET.address, 3n]);
+  }
+});
+
+test("a key gets its own deposit and a credit that it demands, whatever its delegate does", needsNewContracts, async () => {
+  for (const chain of [1, 6]) {
+    const [{ account, address, flags }, client] = [await newKey(), connect(chain, FAUCET)];
+    const { contractAddress } = await client.sendTransactionSync({ data: Refuser.bytecode });
+    const authorization = await account.signAuthorization({ address: contractAddress ?? assert.fail(), chainId: chainId(chain), nonce: 0 });
+    await client.sendTransactionSync({ to: FAUCET.address, authorizationList: [authorization] });
+    const credit = await portal.read("queueLength");
+    await deposit(COIN, 3n, chain, address);
+    await flotilla("bridge", "deposit", "--chain", chain, "--amount", 4, ...flags);
+    await allDelivered();
+    assert.equal(await balance(chain, COIN, address), 4n);
+    await mined(await ethereum.sendTransaction({ ...call(portal, "exit", toHex(credit, { size: 32 })), account }));
+    await allDelivered();
+    assert.equal(await balance(chain, COIN, address), 7n);
   }
 });
 
@@ -216,6 +233,21 @@ test("a command pays once", async (t) => {
     await assert.rejects(flotilla(...depositing(config.ethereum)), /will never run/);
     await flotilla(...depositing(config.ethereum));
     assert.equal(await sent(), before + 3);
+  });
+
+  await t.test("though the node has pruned its receipt, or its state too", async (t) => {
+    const before = await sent();
+    await anvil("eth_sendRawTransaction", await killedAsItSends(t, depositing));
+    await eventually(async () => Number(await anvil("eth_getTransactionCount", address, "finalized")) === before + 1);
+    for (const hasState of [true, false]) {
+      const pruned = await faultyNode(t, (method, [, at]) => {
+        assert.ok(hasState || method !== "eth_getTransactionCount" || !at.startsWith("0x"));
+        return ["eth_getTransactionReceipt", "eth_getTransactionByHash"].includes(method) ? null : undefined;
+      });
+      await assert.rejects(flotilla(...depositing(pruned)), /may have run/);
+    }
+    await flotilla(...depositing(config.ethereum));
+    assert.equal(await sent(), before + 1);
   });
 });
 
