@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt};
 /// How many examples of each violation are kept by default.
 pub(crate) const EXAMPLES: usize = 3;
 const EXAMPLE_CHARS: usize = 2_000;
-/// The promise that goes beyond slot order, and so is reported apart.
+/// The promise that goes beyond slot order, and so is counted apart.
 const REAL_TIME_PROMISE: u8 = 15;
 /// The rule that applies to every send.
 pub(crate) const OUTCOME_RULE: &str = "outcome times";
@@ -179,9 +179,11 @@ pub struct Findings {
 
 impl Findings {
     pub fn verdict(&self) -> Result<(), Failure> {
-        let broken = self.found.iter().filter(|(violation, _)| violation.promise() != REAL_TIME_PROMISE);
-        let kinds: Vec<_> =
-            broken.map(|(violation, seen)| format!("{} ({})", violation.name(), seen.count)).collect();
+        let kinds: Vec<_> = self
+            .found
+            .iter()
+            .map(|(violation, seen)| format!("{} ({})", violation.name(), seen.count))
+            .collect();
         if !kinds.is_empty() {
             Err(Failure::Broken(kinds.join(", ")))
         } else if self.has_gaps {

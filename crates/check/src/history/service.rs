@@ -2,7 +2,7 @@
 //!
 //! Rates and waits are the report's business. These checks flag only what no choice of machine excuses.
 
-use super::{Case, SECOND};
+use super::{Case, SECOND, index::Send};
 use crate::findings::{Coverage, Rigour, report};
 use flotilla_load::history::{FaultNote, Micros, NEVER};
 use flotilla_protocol::Chain;
@@ -84,21 +84,29 @@ fn check_pauses(Case { history, tally, .. }: Case<'_>) {
 
 fn check_recovery(case: Case<'_>) {
     let Case { history, tally, conditions, .. } = case;
-    let last = |length| history.duration.saturating_sub(length)..history.duration;
+    let unpaused = || history.sends.iter().filter(|send| !conditions.meets_pause(send.sent));
+    // A run that ends in a pause is judged by what came before that.
+    let end = match conditions.meets_pause(history.duration.saturating_sub(1)) {
+        true => {
+            unpaused().map(|send| send.sent + 1).filter(|end| *end <= history.duration).max().unwrap_or(0)
+        }
+        false => history.duration,
+    };
+    let last = |length| end.saturating_sub(length)..end;
     let judged = match conditions.rigour(&last(WINDOW + TAKEOVER_LIMIT)) {
-        _ if conditions.meets_pause(history.duration.saturating_sub(1)) => 0..NEVER,
         _ if !conditions.is_disturbed(&last(TAKEOVER_LIMIT)) => last(TAKEOVER_LIMIT),
         Rigour::Strict | Rigour::Widened => last(WINDOW + TAKEOVER_LIMIT),
-        // An outage may excuse the ending, but not the whole run.
         Rigour::Unjudged => 0..NEVER,
     };
-    let sends =
-        history.sends.iter().filter(|send| judged.contains(&send.sent) && !conditions.meets_pause(send.sent));
-    let (offered, executed) =
-        sends.fold((0, false), |(count, any), send| (count + 1, any || send.fate().is_some()));
-    if offered > 0 && !executed {
+    // An outage or a pause may excuse the ending, but not the whole run.
+    let ending = count_if_none_ran(unpaused().filter(|send| judged.contains(&send.sent)));
+    if let Some(offered) = ending.or_else(|| count_if_none_ran(history.sends.iter())) {
         report!(tally, NoRecovery, "none of the last {offered} sends was executed");
     }
+}
+
+fn count_if_none_ran<'a>(mut sends: impl Iterator<Item = &'a Send>) -> Option<u64> {
+    sends.try_fold(0, |count, send| send.fate().is_none().then_some(count + 1)).filter(|count| *count > 0)
 }
 
 fn check_backlog(Case { history, tally, conditions, .. }: Case<'_>) -> Rigour {

@@ -416,7 +416,7 @@ fn a_transaction_run_as_another_account_whether_or_not_a_client_sent_it() {
 }
 
 #[test]
-fn time_that_runs_backwards_is_counted_apart() {
+fn time_that_runs_backwards_is_counted_apart_and_fails() {
     let overtaken = then(|run| {
         let (id, first) = run.send(0, Cross);
         let second = crate::run::count_on(&run.network, crate::network::Signer(1), &[1, 2]);
@@ -427,6 +427,7 @@ fn time_that_runs_backwards_is_counted_apart() {
     });
     assert_finds(&overtaken, &[Reordered]);
     assert_eq!((overtaken.violations(), overtaken.real_time_breaches()), (0, 1));
+    assert_eq!(overtaken.verdict(), Err(flotilla_check::Failure::Broken("reordered (1)".into())));
 
     assert_finds(&then(|run| run.read(Level::Latest, 3)), &[StaleRead]);
     assert_finds(&then(|run| run.read(Level::Finalized, 0)), &[StaleRead]);

@@ -41,6 +41,21 @@ fn a_run_that_executes_nothing_even_if_it_ends_in_a_fault() {
 }
 
 #[test]
+fn a_pause_excuses_neither_a_dead_run_nor_a_dead_ending_before_it() {
+    let mut run = Run::new();
+    run.fault("pause_sends", "");
+    run.refuse(Other);
+    assert_finds(&run.judge(), &[NoRecovery]);
+    for (served, expected) in [(1, &[][..]), (0, &[NoRecovery])] {
+        let mut run = run_of(&[&[(Other, 5, 0)], &[(Other, served, 5)]]);
+        run.now += 2 * SECOND;
+        run.fault("pause_sends", "");
+        run.refuse(Other);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
 fn a_hot_pool_that_takes_unrelated_traffic_down() {
     let calm: &[_] = &[(Hot, 10, 0), (Other, 100, 0)];
     assert_finds(&traffic(&[calm, &[(Hot, 50, 50), (Other, 100, 0)]]), &[]);

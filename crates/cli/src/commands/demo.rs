@@ -68,7 +68,7 @@ pub async fn run(Args { port }: Args) -> Result<()> {
 
     println!("\n5. An independent replay checked what every client was told\n{findings}\n");
     report::publish(&figures, None)?;
-    ensure!(findings.violations() == 0, "the cluster broke its promises");
+    ensure!(findings.found.is_empty(), "the cluster broke its promises");
     println!("\nNext: `flotilla up --dir net` keeps a cluster running for your own contracts.");
     Ok(())
 }
