@@ -347,6 +347,9 @@ impl FetchError {
     /// Whichever of two failures says more.
     pub(crate) fn or_later(self, later: Self) -> Self {
         match (&self, &later) {
+            // The copy that is away may go further back.
+            (Self::Refused { error: ShardError::Pruned { .. }, .. }, Self::Unreachable { .. }) => later,
+            (Self::Unreachable { .. }, Self::Refused { error: ShardError::Pruned { .. }, .. }) => self,
             (_, Self::NoCopy(_))
             | (Self::Refused { .. } | Self::Distrusted { .. }, Self::Unreachable { .. }) => self,
             _ => later,

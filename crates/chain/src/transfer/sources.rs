@@ -162,10 +162,15 @@ impl Sources {
         let slot = start(wanted.iter().filter_map(oldest).max()?..=slot);
 
         let mut pins = Vec::new();
-        for (place, Offer { peer, holding }) in offers.iter().enumerate() {
-            let sends =
-                |shard: &Shard| holding.has(*shard) && (failed.is_empty() || best(*shard) == Some(place));
-            pins.push((peer.clone(), Pin { slot, shards: wanted.iter().copied().filter(sends).collect() }));
+        for (place, offer) in offers.iter().enumerate() {
+            let sends = |shard: &Shard| {
+                oldest_in(offer, *shard).is_some_and(|oldest| oldest <= slot)
+                    && (failed.is_empty() || best(*shard) == Some(place))
+            };
+            pins.push((
+                offer.peer.clone(),
+                Pin { slot, shards: wanted.iter().copied().filter(sends).collect() },
+            ));
         }
         pins.retain(|(_, pin)| !pin.shards.is_empty());
         let pin = |(peer, pin): (Peer, Pin)| async move {

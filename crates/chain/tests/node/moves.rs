@@ -136,6 +136,19 @@ impl Rig {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_gets_the_whole_read_window_though_a_source_has_just_gained_shards() {
+    let (all, mut rig) = (all_shards(), Rig::started(&["whole", "left", "right"], 12).await);
+    rig.place(&[("right", &all)], false).await;
+    rig.advance_until_holds("right", &all).await;
+    rig.wipe("whole").await;
+    let slot = rig.wait_for_final("left").await.saturating_sub(flotilla_chain::READ_WINDOW).max(2);
+    rig.wait_for_final("right").await;
+    rig.start("whole", Filled(0)).await;
+    let old = Read { oldest: slot, newest: slot, keys: vec![(CHAINS[1].0, key(1))] };
+    rig.ask("whole", old).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn shards_leave_a_node_and_come_back_through_restarts_and_a_reorg() {
     let (all, mut rig) = (all_shards(), Rig::started(&["whole", "left", "right"], 8).await);
     rig.place(&[("whole", &all[..2])], true).await;
