@@ -2,7 +2,7 @@
 
 import { decodeFunctionData, formatTransactionRequest, isAddressEqual, zeroAddress } from "viem";
 import { parseAccount } from "viem/utils";
-import { RevertedError } from "./errors.mjs";
+import { RefusedError, RevertedError } from "./errors.mjs";
 import { read, replyOf } from "./gateway.mjs";
 import { isOpenProxy } from "./proxies.mjs";
 import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
@@ -17,9 +17,12 @@ import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
  * @property {readonly ChainId[]} [chainIds] The chains to declare. By default a simulation finds them.
  * @property {"accessList" | "run"} [declareBy] By default `run` for a wallet, which may drop an access list.
  * @property {bigint} [gas] Skips the estimate, and so its check for a revert.
+ * @property {bigint} [maxFeePerGas] By default just over twice the base fee, or the wallet's choice.
  * @property {Abi} [abi] Errors to decode, besides Flotilla's.
  * @property {AbortSignal} [signal]
  */
+
+const CANNOT_PAY = /^(insufficient funds|max fee per gas less than)/;
 
 /** @param {Client} client @param {Account | Address | null | undefined} account */
 export function signerOf({ chain, account: own }, account) {
@@ -37,7 +40,7 @@ export function signerOf({ chain, account: own }, account) {
  * @param {Client} client of the home chain @param {Call & DeclareOptions} parameters
  * @returns {Promise<DeclaredCall>}
  */
-export async function declareChains(client, { account, chainIds, declareBy, gas, abi, signal, to, data, value, authorizationList, ...rest }) {
+export async function declareChains(client, { account, chainIds, declareBy, gas, maxFeePerGas, abi, signal, to, data, value, authorizationList, ...rest }) {
   const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
   if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of this action`);
   if (!to && !data) throw new TypeError("a call needs `to`, or `data` to create a contract");
@@ -47,10 +50,15 @@ export async function declareChains(client, { account, chainIds, declareBy, gas,
   if (foreign !== undefined) throw new RangeError(`${foreign} is not a chain id of this network, as ${chain.id} is`);
 
   /** @param {string} method @param {Call} call */
-  const simulate = (method, call) =>
-    read(client, method, [formatTransactionRequest({ ...call, from: signer.address }), "latest"], signal).catch((cause) => {
-      throw replyOf(cause)?.code === 3 ? new RevertedError({ cause, abi }) : cause;
+  async function simulate(method, call) {
+    // With no fee, code would read a gas price of zero.
+    maxFeePerGas ??= BigInt(await read(client, "eth_gasPrice", [], signal));
+    return read(client, method, [formatTransactionRequest({ ...call, from: signer.address, maxFeePerGas }), "latest"], signal).catch((cause) => {
+      const reply = replyOf(cause);
+      if (reply?.code === 3) throw new RevertedError({ cause, abi });
+      throw CANNOT_PAY.test(reply?.details ?? "") ? new RefusedError({ cause }) : cause;
     });
+  }
 
   const call = { to, data, value, authorizationList };
   // A call that reverts has a list too. Its estimate then gives the reason.

@@ -45,7 +45,7 @@ export class UnknownOutcomeError extends BaseError {
   }
 }
 
-/** Every send of it was refused, or the wallet declined to sign. */
+/** Every send of it was refused, it cannot pay, or the wallet declined to sign. */
 export class RefusedError extends BaseError {
   /** @param {{ cause: unknown }} fields */
   constructor({ cause }) {

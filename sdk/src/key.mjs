@@ -31,12 +31,10 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
   // A caller that numbers or stores its transactions retries with the same nonce by itself.
   const id = nonce === undefined && !onSigned ? idOf(sender, call) : undefined;
   const pendingNonce = () => read(client, "eth_getTransactionCount", [signer.address, "pending"], signal).then(Number);
+  const usualFee = () => read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n));
   async function signAndDeliver() {
-    let [declared, next, fee] = await Promise.all([
-      declareChains(client, { ...call, signal }),
-      nonce ?? pendingNonce(),
-      maxFeePerGas ?? read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n)),
-    ]);
+    const fee = maxFeePerGas ?? (await usualFee());
+    let [declared, next] = await Promise.all([declareChains(client, { ...call, maxFeePerGas: fee, signal }), nonce ?? pendingNonce()]);
     for (;;) {
       const earlier = id && (await claimExecuted(client, { id, signer: signer.address, nextNonce: next }, signal));
       if (!earlier) break;

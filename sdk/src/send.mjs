@@ -13,7 +13,6 @@ import { sendWithWallet } from "./wallet.mjs";
  * @typedef {object} SigningOptions
  * @property {number} [chainId] Checked against the client's chain.
  * @property {number} [nonce] Without it, a local account's sends on one chain take turns.
- * @property {bigint} [maxFeePerGas] By default just over twice the base fee, or the wallet's choice.
  * @property {number} [expiresAtMs] The Unix time from which the builder refuses it.
  * @property {(signed: { raw: Hex, hash: Hash }) => unknown} [onSigned] Awaited before the first send, to store the bytes.
  */

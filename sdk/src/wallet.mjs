@@ -16,7 +16,7 @@ const UNSIGNED = [4001, 4100, 4200, 5000];
 /** @param {Client} client @param {number} chainId @param {Address} from @param {SendParameters} parameters */
 export async function sendWithWallet(client, chainId, from, { nonce, maxFeePerGas, expiresAtMs, onSigned, signal, ...call }) {
   if (onSigned || expiresAtMs !== undefined) throw new TypeError("onSigned and expiresAtMs need a local account: a wallet sends by itself");
-  const declared = await declareChains(client, { ...call, signal });
+  const declared = await declareChains(client, { ...call, maxFeePerGas, signal });
   const { request, current } = await unlessAborted(signal, firstToAnswer(membersOf(client)));
   if (current !== chainId) throw new RefusedError({ cause: new Error(`the wallet is on chain ${current}, not ${chainId}`) });
 

@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { http, keccak256, pad, parseTransaction, toHex } from "viem";
+import { known } from "./known.mjs";
 import { FAUCET, calldata, connect, eventually, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
 
 test("a stock viem send takes two requests, and fetches no block", async () => {
@@ -45,6 +46,31 @@ test("an estimate still suffices if the transaction lands in the next block", as
     return sealed === (await rpc(1, "eth_blockNumber")) && Number(estimate);
   });
   assert.ok(Number(gas) > 43_000, `${gas}`);
+});
+
+test("an estimate allows for a whole slot's time, and for the open block's hash", async () => {
+  const [to, { slotMs }] = [`0x${"77".repeat(20)}`, await rpc(1, "flotilla_getStatus")];
+  const now = () => rpc(1, "eth_call", { data: "0x435f524260205260405ff3" });
+  // The call's data is the open block's number and time. One stores that block's hash, and one whether a slot has passed.
+  for (const code of ["0x5f35405f55", `0x602035420360${toHex(Math.floor(slotMs / 1000), { size: 1 }).slice(2)}105f55`]) {
+    const gas = await eventually(async () => {
+      const data = await now();
+      const estimate = await rpc(1, "eth_estimateGas", { to, data }, "latest", { [to]: { code } });
+      return data === (await now()) && Number(estimate);
+    });
+    assert.ok(Number(gas) > 43_000, `${gas} for ${code}`);
+  }
+});
+
+known("N639", "viem's simulation with asset changes sees what has a receipt", async () => {
+  const failed = await eventually(async () => {
+    const [sealed, { account, client }] = [await rpc(1, "eth_blockNumber"), await newUser(1)];
+    const calls = [{ to: FAUCET.address, value: 1n }];
+    await client.simulateCalls({ account, calls, traceAssetChanges: true, blockTag: "pending" });
+    const outcome = await client.simulateCalls({ account, calls, traceAssetChanges: true }).then(() => "passed", String);
+    return sealed === (await rpc(1, "eth_blockNumber")) && outcome;
+  });
+  assert.doesNotMatch(`${failed}`, /insufficient funds/, "N639: it reads the newest sealed block");
 });
 
 test("headers and storage values agree with the older methods, and absent methods say why", async () => {

@@ -110,6 +110,21 @@ test("in wagmi a simulation passes and the write fails with 0xf09241d1, but `wri
   assert.equal(await farCount(), 7);
 });
 
+test("a call is estimated at the price that it will pay, and refused if it cannot pay", async () => {
+  const [{ wallet }, key, { client }] = [await newWagmi(), await newClient(), await newUser(1)];
+  // It stores the gas price.
+  const { contractAddress: to } = await client.sendTransactionSync({ data: "0x623a5f555f526003601df3" });
+  assert.ok((await sdk.declareChains(wallet, { to })).gas > 43_000n);
+  assert.equal((await sdk.send(key, { to })).status, "success");
+  await assert.rejects(sdk.send(key, { to, account: newAddress() }), sdk.RefusedError);
+  await assert.rejects(sdk.send(key, { to, maxFeePerGas: 1n }), sdk.RefusedError);
+});
+
+test("a wallet can make a standing declaration", async () => {
+  const call = { address: SYSTEM, abi: sdk.systemAbi, functionName: "declare", args: [[BigInt(chainId(2))]] };
+  assert.equal((await sdk.write((await newWagmi()).wallet, call)).status, "success");
+});
+
 test("a wallet's call keeps its sender and value, and is wrapped only if it crosses", async () => {
   const [{ address, wallet }, { addFar }, payee] = [await newWagmi(), await newCounters(), newAddress()];
   const { logs } = await sdk.write(wallet, addFar(1n));

@@ -159,13 +159,7 @@ impl Machine {
         call: &Unsigned,
     ) -> Result<Estimate, Error> {
         let mut tx = call.as_affordable_tx(env, state)?;
-        let outcome = match self.execute_sparing(env, state, &mut tx) {
-            // The sender's balance is what cut the gas, so let the full amount name the real problem.
-            Err(Error::Refused(Refusal::IntrinsicGas { .. })) => {
-                self.execute_tx(env, state, &call.as_tx(env))?
-            }
-            result => result?,
-        };
+        let outcome = self.execute_affordable(env, state, call, &mut tx)?;
         Ok(match outcome.status {
             Status::Success => {
                 let run = |tx: &Tx| self.execute_tx(env, state, tx);
@@ -189,7 +183,7 @@ impl Machine {
         let mut rounds_left = ACCESS_LIST_ROUNDS;
         loop {
             let mut tx = Tx { access_list: &list, also_declared: env.chains, ..affordable };
-            let outcome = self.execute_sparing(env, state, &mut tx)?;
+            let outcome = self.execute_affordable(env, state, call, &mut tx)?;
             rounds_left = rounds_left.saturating_sub(1);
             let chains = outcome.executed.touched().difference(implied);
             let touches = if rounds_left > 0 { &outcome.access.touches[..] } else { &[] };
@@ -206,6 +200,22 @@ impl Machine {
                 return Ok((list, outcome));
             }
             list = wider;
+        }
+    }
+
+    fn execute_affordable(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        call: &Unsigned,
+        tx: &mut Tx,
+    ) -> Result<Outcome, Error> {
+        match self.execute_sparing(env, state, tx) {
+            // The sender's balance is what cut the gas, so let the full amount name the real problem.
+            Err(Error::Refused(Refusal::IntrinsicGas { .. })) => {
+                self.execute_tx(env, state, &Tx { gas_limit: call.as_tx(env).gas_limit, ..*tx })
+            }
+            result => result,
         }
     }
 
@@ -277,6 +287,8 @@ impl Machine {
                 Key::Account(address) if !starts_warm(address) && !gains_code => {
                     items.entry(address).or_default();
                 }
+                // Its keys in a list are chains.
+                Key::Storage(SYSTEM_ADDRESS, _) => {}
                 Key::Storage(address, slot) => {
                     items.entry(address).or_default().insert(slot.into());
                 }

@@ -5,7 +5,7 @@ pub(super) mod suspend;
 
 use super::{Api, Reply};
 use crate::{clients::Connection, error::RpcError, limits, message::Params, mirror::State, render::Json};
-use alloy_primitives::{Bytes, TxKind, U64};
+use alloy_primitives::{Bytes, KECCAK256_EMPTY, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{CALL_GAS_CAP, Env, Error, Estimate, Machine, Status, Unsigned};
 use flotilla_protocol::{Chain, Slot, TX_GAS_CAP};
@@ -13,6 +13,7 @@ use overrides::Overrides;
 use serde::de::IgnoredAny;
 use serde_json::json;
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -41,15 +42,14 @@ impl Api {
             }
             Estimate::Fails { status, output, .. } => Err(failure(status, output)),
         };
-        let (slot, timestamp) = (env.slot.saturating_add(1), env.timestamp.saturating_add(1));
         let is_now = state.is_open && params.optional::<IgnoredAny>(3)?.is_none();
-        let next = is_now.then(|| Env { slot, timestamp, ..env.clone() });
+        let next = if is_now { next_blocks(&env, self.mirror.params.slot_ms) } else { Vec::new() };
         let estimate = move |machine: &mut Machine, state: &mut State| {
-            Ok(show(match (machine.estimate_gas(&env, state, &call)?, &next) {
-                (Estimate::Gas(gas), Some(next)) => {
-                    Estimate::Gas(enough_in(next, machine, state, &call, gas)?)
-                }
-                (estimate, _) => estimate,
+            Ok(show(match machine.estimate_gas(&env, state, &call)? {
+                Estimate::Gas(gas) => Estimate::Gas(
+                    next.iter().try_fold(gas, |gas, next| enough_in(next, machine, state, &call, gas))?,
+                ),
+                estimate => estimate,
             }))
         };
         self.simulate(state, estimate).await
@@ -164,6 +164,16 @@ impl Api {
             limits::FETCH_ROUNDS
         )))
     }
+}
+
+/// The block after the open one, at each time that a slot of this length can give it, and if it comes early.
+fn next_blocks(open: &Env, slot_ms: u64) -> Vec<Env> {
+    let (slot, known) = (open.slot, open.ancestor_hash.clone());
+    // A real hash is not zero, which is cheaper to store.
+    let hash = move |chain, number| if number == slot { KECCAK256_EMPTY } else { known(chain, number) };
+    let next = Env { slot: slot.saturating_add(1), ancestor_hash: Arc::new(hash), ..open.clone() };
+    let steps = BTreeSet::from([1, slot_ms / 1000, slot_ms / 1000 + 1]);
+    steps.iter().map(|step| Env { timestamp: open.timestamp.saturating_add(*step), ..next.clone() }).collect()
 }
 
 /// Raises an estimate if it would fall short in the `next` block. Uniswap's first swap in a block costs more than the rest.
