@@ -13,3 +13,21 @@ A model that compared 0.3.0 with 0.4.0 listed 19 places where a judge, test or l
 | Any failure counted as showing a known issue of size. | Each names its sign. They still need 128 cores, so CI runs none. |
 
 `tests/known-cases` runs the finders' reproductions of open bugs as expected failures. Its first form counted exit codes, and took six scripts that had crashed for six bugs. It now reads their verdicts too.
+
+The first exemption for pauses let a run pass that executed nothing, or that was dead until a last pause. The ending is now judged by what came before that pause, and no pause excuses a whole run.
+
+## Promises that 0.4.0 stopped stating
+
+These have a test that passes, and are stated again.
+
+| Promise | Test |
+|---|---|
+| Sends go on with no full gateway. | `it_reads_its_writes_while_one_full_gateway_is_left_and_sends_without_any` |
+| A revocation ends open connections. | `a_revoked_key_loses_its_open_calls_and_tunnels_at_either_end_and_opens_no_more` |
+| A missing share fails a check. | `a_share_that_is_missing_short_or_of_other_records_does_not_pass` |
+| Every violation is planted. | `every_violation_is_documented_and_planted` |
+| Alerts' series are there from the start. | `a_fresh_cluster_has_every_series_that_alerts_name_and_every_metric_has_help` |
+
+These were confirmed only by reading, and are stated again: a resend's same receipt, the other queues' sixth, a whole range of logs or an error, no slot rejected for size or time, and a stall after six slots and 5 s.
+
+The bound of 2^-128 for a false signature described batch checks, which recovery in blinded lanes has replaced.
