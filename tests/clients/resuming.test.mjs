@@ -65,6 +65,24 @@ async function newTraffic() {
   return { filter: { address: [near, far], fromBlock: toHex(await head()) }, tick };
 }
 
+test("a cursor from `latest` follows a reorg that goes below its start", { skip }, async () => {
+  const { address, emit } = await newLogger();
+  const [url, filter] = [urlAt(0, 1), { address }];
+  await eventually(async () => {
+    const block = toHex(parseInt((await emit(1))[0]));
+    const logsThere = () => rpc(1, "eth_getLogs", { address, fromBlock: block, toBlock: block });
+    await reached("latest", toHex(Number(block) + 1));
+    const [[before], { logs, cursor }] = [await logsThere(), await drain(url, filter)];
+    await reorgAll();
+    await reached("latest", block);
+    const after = await logsThere();
+    // It may have been final already.
+    if (after[0].blockHash === before.blockHash) return false;
+    assert.deepEqual(apply(logs, (await drain(url, filter, cursor)).logs).map(standard), after);
+    return true;
+  });
+});
+
 test("a filter and the fast feed start at `fromBlock`, however old, and in the one order", { skip }, async (t) => {
   const [{ filter, tick }, socket] = [await newTraffic(), await openSocket(urlAt(2, "any").replace("http", "ws"))];
   t.after(socket.close);

@@ -56,6 +56,7 @@ async function answer(method, asked) {
   const head = lags ? newest - 2 : newest;
   /** @type {Record<string, string>} */
   const tags = { finalized: toHex(Math.max(0, Math.min(head - 4, provider.stalledAt))), ...(lags && { latest: toHex(head), pending: toHex(head) }) };
+  /** @type {any[]} */
   const params = asked.map((param) => tags[param] ?? param);
   const [first, second] = params;
   switch (method) {

@@ -62,10 +62,24 @@ impl Api {
             )));
         }
 
-        let watch = Watch::Logs(LogQuery::extended(filter.select(token.first..))?, Reach::Sealed);
+        // "From now on" includes all of a new branch, though not the removals of what the client never had. So after a
+        // reorg below the start, it only goes back, and the next call starts lower.
+        let (is_from_now, mut only_goes_back) = (from.is_latest() || from.is_pending(), false);
         let (logs, has_more) = loop {
-            let mut feed = Feed { watch: watch.clone(), chains, cursor: token.cursor };
-            match feed.poll(self, heights.slot_of(to), ReplySize::carrying(token.carried_bytes())).await {
+            if is_from_now {
+                token.first = token.first.min(token.cursor.slot);
+            }
+            let watch = Watch::Logs(LogQuery::extended(filter.clone().select(token.first..))?, Reach::Sealed);
+            let mut feed = Feed { watch, chains, cursor: token.cursor };
+            let last = if only_goes_back { 0 } else { heights.slot_of(to) };
+            match feed.poll(self, last, ReplySize::carrying(token.carried_bytes())).await {
+                Ok(changes)
+                    if is_from_now
+                        && !only_goes_back
+                        && changes.oldest_left.is_some_and(|slot| slot < token.first) =>
+                {
+                    only_goes_back = true
+                }
                 Err(RpcError::BranchLost) => match self.leave_branch(&mut token).await? {
                     Some(removals) if removals.is_empty() && token.cursor != feed.cursor => {}
                     removals => break (removals, true),
@@ -74,7 +88,7 @@ impl Api {
                     let changes = changes?;
                     let anchor =
                         if changes.is_on_branch { final_before(feed.cursor).await? } else { token.anchor };
-                    let has_more = !changes.is_complete;
+                    let has_more = only_goes_back || !changes.is_complete;
                     let follow = move || {
                         token.follow(&changes.slots, feed.cursor, anchor);
                         Ok((token, changes.into_items().collect()))

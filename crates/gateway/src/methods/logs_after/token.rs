@@ -27,7 +27,7 @@ pub struct Scope(B256);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
-    /// What `fromBlock` was at the first call.
+    /// What `fromBlock` was at the first call. A reorg can lower that of a tag.
     pub first: Slot,
     pub cursor: Cursor,
     /// The start of a slot, at or before the cursor, that no reorg can undo.
