@@ -8,7 +8,7 @@ mod past;
 mod table;
 mod trail;
 
-pub use past::{Past, Writes};
+pub use past::Past;
 pub use table::{CellId, Table};
 pub use trail::{Shift, Trail};
 

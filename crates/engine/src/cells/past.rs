@@ -1,40 +1,40 @@
-//! The true state at an earlier point of a call, as a thread other than the committer rebuilds it.
+//! The cells as they were at earlier points of a call.
 
-use super::Cells;
-use crate::mark::Mark;
+use super::{CellId, Cells, table::Change};
+use crate::{mark::Mark, program::Field};
 use flotilla_protocol::Value;
-use hashbrown::HashTable;
 
-/// The new values of the keys that were written between two points.
-pub type Writes = Vec<(Mark, Value)>;
-
-impl Cells<'_> {
-    /// Those since it was last asked, or since the call began.
-    pub fn take_writes(&mut self) -> Writes {
-        let cells = self.table.take_written().into_iter();
-        cells.filter_map(|cell| Some((self.table.mark(cell), self.now(cell)?))).collect()
-    }
+pub struct Past<'c> {
+    pub cells: Cells<'c>,
+    changes: Vec<Change>,
+    /// Each change's [`rank`], ascending.
+    ranks: Vec<u128>,
 }
 
-#[derive(Default)]
-pub struct Past<'w> {
-    values: HashTable<&'w (Mark, Value)>,
-    /// How many lists of writes it has taken.
-    pub points: usize,
+fn rank(cell: CellId, field: Field, point: usize) -> u128 {
+    // A slot's word and an account's balance are one field of a cell.
+    let field = if field == Field::Balance { Field::Word } else { field };
+    u128::from(cell) << 72 | (field as u128) << 64 | point as u128
 }
 
-impl<'w> Past<'w> {
-    /// It must be given every list, in order.
-    pub fn advance(&mut self, writes: &'w Writes) {
-        for write @ (mark, _) in writes {
-            self.values.entry(mark.hash(), |(own, _)| own == mark, |(own, _)| own.hash()).insert(write);
-        }
-        self.points += 1;
+impl<'c> Past<'c> {
+    /// Later writes are not remembered.
+    pub fn of(mut cells: Cells<'c>) -> Self {
+        let changes = cells.table.take_changes();
+        let mut ranks =
+            Vec::from_iter(changes.iter().enumerate().map(|(at, it)| rank(it.cell, it.field, at)));
+        ranks.sort_unstable();
+        Self { cells, changes, ranks }
     }
 
-    /// An account's or a slot's value, if the call had written it.
-    #[inline]
-    pub fn get(&self, mark: Mark) -> Option<Value> {
-        self.values.find(mark.hash(), |(own, _)| *own == mark).map(|(_, value)| value.clone())
+    /// An account's or a slot's value at a [point](super::Table::point), if it has a cell.
+    pub fn get(&self, mark: Mark, point: usize) -> Option<Value> {
+        let (table, cell) = (&self.cells.table, self.cells.find(mark)?);
+        Some(self.cells.first(cell).value(|field| {
+            let (now, from) = (table.get(cell, field)?, rank(cell, field, point));
+            let next = self.ranks.get(self.ranks.partition_point(|rank| *rank < from));
+            next.filter(|next| *next >> 64 == from >> 64)
+                .map_or(Some(now), |next| self.changes[*next as usize].old)
+        }))
     }
 }

@@ -24,13 +24,20 @@ struct Cell {
     is_only_paid: bool,
 }
 
+/// A write, and what the field held if it had been written before.
+pub struct Change {
+    pub cell: CellId,
+    pub field: Field,
+    pub old: Option<U256>,
+}
+
 pub struct Table {
     index: HashTable<CellId>,
     cells: Vec<Cell>,
     /// Those that have been written, which is rare.
     code_hashes: HashMap<CellId, U256>,
-    /// The cells written since they were last [taken](Self::take_written), if they ever were.
-    changes: Option<Vec<CellId>>,
+    /// Those since the first [point](Self::point).
+    changes: Option<Vec<Change>>,
 }
 
 #[inline]
@@ -117,22 +124,25 @@ impl Table {
         })
     }
 
-    /// The cells that have been written since it was last asked, or since the call began.
-    pub(super) fn take_written(&mut self) -> Vec<CellId> {
-        let mut cells = match &mut self.changes {
-            Some(changes) => changes.split_off(0),
-            None => (0..self.len()).filter(|cell| self.is_written(*cell)).collect(),
-        };
-        self.changes.get_or_insert_default();
-        cells.sort_unstable();
-        cells.dedup();
-        cells
+    /// Names the present, so that it can be [read later](super::Past).
+    pub fn point(&mut self) -> usize {
+        self.changes.get_or_insert_default().len()
+    }
+
+    pub(super) fn take_changes(&mut self) -> Vec<Change> {
+        self.changes.take().unwrap_or_default()
+    }
+
+    #[inline(never)]
+    fn remember(&mut self, cell: CellId, field: Field) {
+        let old = self.get(cell, field);
+        self.changes.get_or_insert_default().push(Change { cell, field, old });
     }
 
     #[inline]
     pub fn set(&mut self, id: CellId, field: Field, value: U256) {
-        if let Some(changes) = &mut self.changes {
-            changes.push(id);
+        if self.changes.is_some() {
+            self.remember(id, field);
         }
         let cell = &mut self.cells[id as usize];
         cell.written |= bit(field);

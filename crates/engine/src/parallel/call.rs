@@ -3,7 +3,7 @@
 //! The calling thread is the committer, and guesses only while it has nothing to commit.
 //!
 //! A helper is woken to guess chunks. It builds their receipts as they are committed, since they are still in its cache.
-//! Helpers also do the reruns that the committer postpones, and share the [ending](super::ending).
+//! Helpers also share any postponed reruns, and the [ending](super::ending).
 
 use super::{
     commit::{Committer, Drafted, Notes, Verdicts},
@@ -14,12 +14,7 @@ use super::{
     postponed::Postponed,
     schedule::{Schedule, Steps},
 };
-use crate::{
-    cells::{Current, Past},
-    prefetch::prefetch,
-    program::Openings,
-    roll::Roll,
-};
+use crate::{cells::Current, prefetch::prefetch, program::Openings, roll::Roll};
 use alloy_consensus::Transaction as _;
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::Mutex;
@@ -44,7 +39,7 @@ const LEAD: usize = 16;
 const WORK_PER_THREAD: Duration = Duration::from_micros(1000);
 /// A helper does not wait to build so few chunks' receipts. The call would then have to wake it, which takes longer.
 const FEW_CHUNKS: usize = 2;
-const RERUNS_PER_THREAD: usize = 6;
+const RERUNS_PER_THREAD: usize = 12;
 /// What a chunk takes when programs cover it.
 const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
@@ -115,7 +110,7 @@ pub struct Call<'c, 'a, S> {
     /// Helpers that have gone before then, and the chunks whose receipts they have left to others.
     gone: AtomicUsize,
     left_behind: Mutex<Vec<usize>>,
-    postponed: &'c Postponed<'a>,
+    postponed: OnceLock<Postponed<'c, 'a>>,
     ending: OnceLock<Ending<'c>>,
 }
 
@@ -135,7 +130,6 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         chunks: &'c [Chunk<'a>],
         schedule: &'c Schedule<'a>,
         lines: &'c [Line],
-        postponed: &'c Postponed<'a>,
     ) -> Self {
         Self {
             setting,
@@ -153,7 +147,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             gone: AtomicUsize::new(0),
             left_behind: Mutex::default(),
             lines: (lines, AtomicBool::new(!lines.is_empty())),
-            postponed,
+            postponed: OnceLock::new(),
             ending: OnceLock::new(),
         }
     }
@@ -165,7 +159,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         mut committer: Committer<'c, 'a, S>,
     ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
         let (mut roll, notes) = self.pool.in_place_scope(|scope| {
-            let _release = Release(&self.ending);
+            let _release = (Release(&self.ending), Release(&self.postponed));
             let _set = self.all_committed.guard();
             let mut threads = 1;
             let mut recruit = |wanted: usize| {
@@ -188,13 +182,15 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 }
                 self.commit(number, &mut committer, scratch);
                 self.committed.store(number + 1, Ordering::Release);
-                recruit(1 + self.postponed.waiting() / RERUNS_PER_THREAD);
             }
-            let Committer { mut cells, mut roll, mut notes, .. } = committer;
-            if self.postponed.posted() > 0 {
+            let Committer { mut cells, mut roll, mut notes, postponed: jobs, .. } = committer;
+            if !jobs.is_empty() {
+                let threads = jobs.len().div_ceil(RERUNS_PER_THREAD);
+                let postponed = self.postponed.get_or_init(|| Postponed::new(cells, jobs));
                 self.all_committed.set();
-                self.postponed.help(&mut Past::default(), self.setting, scratch);
-                notes.postponed = self.postponed.settle(&mut cells, self.setting.state, &mut roll);
+                recruit(threads);
+                postponed.help(self.setting, scratch);
+                (cells, notes.postponed) = postponed.settle(self.setting.state, &mut roll);
             }
             roll.coinbase_used = cells.coinbase_used(self.setting.plain.env);
             let chains =
@@ -223,6 +219,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 chains,
                 next: AtomicUsize::new(0),
             });
+            self.postponed.get_or_init(Postponed::default);
             self.all_committed.set();
             recruit(ending.threads());
             self.finish(own, scratch);
@@ -293,16 +290,14 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         // In a scheduled call this only takes on their receipts.
         while self.schedule.len() > 0 && self.guess_next(thread, &mut own, scratch).is_some() {}
         self.schedule.help(self.setting, scratch);
-        let (mut is_guessing, mut past) = (true, Past::default());
+        let mut is_guessing = true;
         loop {
             let committed = self.committed.load(Ordering::Acquire);
             let has_lead = self.next.load(Ordering::Relaxed) > committed + LEAD;
-            let expects_reruns = self.postponed.posted() > 0 && committed + FEW_CHUNKS < self.chunks.len();
             match own.pop_front_if(|number| *number < committed && (has_lead || !is_guessing)) {
                 Some(number) => self.build_receipts(&self.chunks[number], scratch),
                 None if is_guessing => is_guessing = self.guess_next(thread, &mut own, scratch).is_some(),
-                None if self.postponed.waiting() > 0 => self.postponed.help(&mut past, self.setting, scratch),
-                None if own.len() <= FEW_CHUNKS && !expects_reruns => {
+                None if own.len() <= FEW_CHUNKS && self.postponed.get().is_none() => {
                     self.left_behind.lock().extend(own);
                     self.gone.fetch_add(1, Ordering::Relaxed);
                     return;
@@ -311,7 +306,6 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 None => {}
             }
         }
-        self.postponed.help(&mut past, self.setting, scratch);
         self.finish(own, scratch);
     }
 
@@ -389,6 +383,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
+        self.postponed.wait().help(self.setting, scratch);
         let Ending { cells: Some(cells), lines, deadline, chains, next } = self.ending.wait() else { return };
         let do_next = |scratch: &mut Scratch| {
             let task = next.fetch_add(1, Ordering::Relaxed);

@@ -44,7 +44,7 @@ use guess::{Scratch, Setting};
 use lessons::Lessons;
 use lookahead::Line;
 use parking_lot::Mutex;
-use postponed::{Postponed, Setbacks};
+use postponed::Setbacks;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use schedule::{Choice, Habits, Schedule, Timing};
 use shares::{Marked, Shares};
@@ -223,7 +223,7 @@ impl Parallel {
             isolate,
         };
         scratch.iter_mut().for_each(|scratch| scratch.get_mut().sums.clear());
-        let (notes, buffers, postponed) = (Notes::default(), Buffers::default(), Postponed::default());
+        let (notes, buffers) = (Notes::default(), Buffers::default());
         let (chunks, cells) =
             (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer {
@@ -238,10 +238,10 @@ impl Parallel {
             notes,
             buffers,
             offer: transactions,
-            postponed: &postponed,
+            postponed: Vec::new(),
         };
         let (changes, roll, notes) =
-            Call::new(&setting, pool, &chunks, &schedule, &self.lines, &postponed).run(scratch, committer);
+            Call::new(&setting, pool, &chunks, &schedule, &self.lines).run(scratch, committer);
         let others = Chunk::join(chunks, scratch);
         let (report, garbage) = schedule.finish();
         self.stats.postponed += notes.postponed.included.len() as u64;

@@ -1,8 +1,8 @@
 //! Takes reruns that nobody depends on off the committer.
 //!
 //! A run that reverts writes only its sender's account. So when a costly guess of that kind is stale, the committer keeps
-//! its place and goes on. It passes on what has been written so far, and a helper reruns the guess on that. At the end it is
-//! included in its place if it again wrote nothing else, and no other transaction of the call has used that account.
+//! its place and goes on. At the end, all threads rerun those side by side, each on the state at its own turn. One is
+//! included in that place if it again wrote nothing else, and no other transaction of the call has used that account.
 //! Otherwise it is left out, and the committer runs it when it is next offered.
 
 use super::{
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     LeftOut,
-    cells::{Cells, Past, Read, Trail, Writes},
+    cells::{Cells, Past, Read, Trail},
     roll::Roll,
 };
 use alloy_consensus::Transaction as _;
@@ -22,11 +22,8 @@ use flotilla_protocol::{Executed, Included, StateReader, Transaction};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use std::sync::{
-    Arc, OnceLock,
-    atomic::{
-        AtomicUsize,
-        Ordering::{Acquire, Relaxed, Release},
-    },
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 /// A target's transactions are not postponed for a while once a call has left out this many of them, and more than one for
@@ -37,10 +34,9 @@ const MAX_REMEMBERED: usize = 1 << 14;
 type Run = (Box<Outcome>, Trail);
 
 pub struct Job<'a> {
-    /// Its place in the offer.
+    /// Its place in the offer, and among the cells' changes.
     pub index: usize,
-    /// Those since the turn of the job before.
-    pub writes: Writes,
+    pub point: usize,
     pub transaction: &'a Arc<Transaction>,
     /// The stale guess, and then the rerun.
     pub run: Mutex<Result<Run, LeftOut>>,
@@ -102,55 +98,34 @@ impl Settled {
     }
 }
 
-/// The jobs that the committer has posted, in order.
+/// The default has nothing to do.
 #[derive(Default)]
-pub struct Postponed<'a> {
-    jobs: OnceLock<Vec<OnceLock<Box<Job<'a>>>>>,
-    posted: AtomicUsize,
-    started: AtomicUsize,
+pub struct Postponed<'c, 'a> {
     /// Each thread that is at work holds it.
-    at_work: RwLock<()>,
+    past: RwLock<Option<Past<'c>>>,
+    jobs: Vec<Job<'a>>,
+    next: AtomicUsize,
 }
 
-impl<'a> Postponed<'a> {
-    /// The call has this many transactions on offer.
-    pub fn post(&self, job: Job<'a>, offered: usize) {
-        let jobs = self.jobs.get_or_init(|| (0..offered).map(|_| OnceLock::new()).collect());
-        assert!(jobs[self.posted.load(Relaxed)].set(job.into()).is_ok(), "only the committer posts");
-        self.posted.fetch_add(1, Release);
+impl<'c, 'a> Postponed<'c, 'a> {
+    pub fn new(cells: Cells<'c>, jobs: Vec<Job<'a>>) -> Self {
+        Self { past: RwLock::new(Some(Past::of(cells))), jobs, next: AtomicUsize::new(0) }
     }
 
-    pub fn posted(&self) -> usize {
-        self.posted.load(Acquire)
-    }
-
-    /// How many no thread has started.
-    pub fn waiting(&self) -> usize {
-        self.posted().saturating_sub(self.started.load(Relaxed))
-    }
-
-    fn job(&self, number: usize) -> &Job<'a> {
-        self.jobs.get().and_then(|jobs| jobs[number].get()).expect("it has been posted")
-    }
-
-    /// Returns once no rerun is left to start. A thread keeps its `past` for the whole call.
-    pub fn help<'p, S: StateReader>(
-        &'p self,
-        past: &mut Past<'p>,
-        setting: &Setting<S>,
-        scratch: &mut Scratch,
-    ) {
-        let _at_work = self.at_work.read();
-        let one_more = |started| (started < self.posted()).then_some(started + 1);
-        while let Ok(number) = self.started.fetch_update(Relaxed, Relaxed, one_more) {
-            (past.points..=number).for_each(|earlier| past.advance(&self.job(earlier).writes));
-            let Job { transaction, run, .. } = self.job(number);
+    /// Returns once no rerun is left to start.
+    pub fn help<S: StateReader>(&self, setting: &Setting<S>, scratch: &mut Scratch) {
+        let Some(past) = &*self.past.read() else { return };
+        while let Some(Job { point, transaction, run, .. }) = self.jobs.get(self.next.fetch_add(1, Relaxed)) {
             let run = &mut *run.lock();
             let (_, stale) = std::mem::replace(run, Err(LeftOut::NoRoom)).expect("it has not been rerun");
             if setting.deadlines.is_overrun() {
                 continue;
             }
-            *run = match setting.along_trail((transaction, None), Mode::Past(past, stale.hints()), scratch) {
+            *run = match setting.along_trail(
+                (transaction, None),
+                Mode::Past(past, *point, stale.hints()),
+                scratch,
+            ) {
                 Ok(mut outcome) => {
                     let Scratch { calls, trail, .. } = scratch;
                     calls.receipts.complete(
@@ -168,9 +143,9 @@ impl<'a> Postponed<'a> {
     }
 
     /// Waits for the reruns, which must all have started, and includes or leaves out each.
-    pub fn settle(&self, cells: &mut Cells, state: &impl StateReader, roll: &mut Roll) -> Settled {
-        drop(self.at_work.write());
-        let mut settled = Settled::default();
+    pub fn settle(&self, state: &impl StateReader, roll: &mut Roll) -> (Cells<'c>, Settled) {
+        let (mut cells, mut settled) =
+            (self.past.write().take().expect("it is settled once").cells, Settled::default());
         let (known, mut reads) = (cells.table.len(), Vec::new());
         let mut include = |(outcome, trail): Run, roll: &mut Roll| -> Option<Executed> {
             reads.clear();
@@ -183,7 +158,7 @@ impl<'a> Postponed<'a> {
             roll.include(outcome.executed.gas_used, trail.weight, cells.load());
             Some(outcome.executed)
         };
-        for &Job { index, transaction, ref run, .. } in (0..self.posted()).map(|number| self.job(number)) {
+        for &Job { index, transaction, ref run, .. } in &self.jobs {
             roll.release(transaction.envelope.gas_limit());
             let run = std::mem::replace(&mut *run.lock(), Err(LeftOut::NoRoom));
             let culprit = run.is_ok().then(|| target(transaction));
@@ -198,7 +173,7 @@ impl<'a> Postponed<'a> {
             }
         }
         roll.left_out.sort_by_key(|(index, _)| *index);
-        settled
+        (cells, settled)
     }
 }
 

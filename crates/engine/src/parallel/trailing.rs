@@ -31,7 +31,7 @@ pub enum Mode<'v> {
     /// On the state from before the call, moved by the steps of earlier rehearsals.
     Forecast(&'v Sums),
     /// On the true state at a point of the call, and only on programs.
-    Past(&'v Past<'v>, Hints<'v>),
+    Past(&'v Past<'v>, usize, Hints<'v>),
 }
 
 /// Notes each read in a trail.
@@ -63,7 +63,7 @@ impl<S: StateReader> StateReader for Source<'_, S> {
                     .map_or((value, false), |it| (it, true))
             }
             Mode::Second(versions, index, first) => or_recalled(versions.get(mark, index).cloned(), first)?,
-            Mode::Past(past, first) => or_recalled(past.get(mark), first)?,
+            Mode::Past(past, point, first) => or_recalled(past.get(mark, point), first)?,
             Mode::Forecast(sums) => or_recalled(sums.foretell((mark, key), before), Hints::default())?,
         };
         let mut trail = self.trail.borrow_mut();

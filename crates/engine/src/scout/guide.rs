@@ -3,7 +3,6 @@
 use super::{
     Atlas, Scout, Sketch,
     counterparties::{Column, Counterparties},
-    rehearsal::Misses,
 };
 use crate::{
     LeftOut,
@@ -21,9 +20,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 const MAX_WANTED: usize = 256;
 /// For one target. The newest are kept.
 const MAX_COLUMNS: usize = 8;
-/// Of signposts, and of targets. Beyond this, each new one evicts the next to be reviewed.
+/// Of signposts, and of targets that have columns. Beyond this, each new one evicts the next to be reviewed.
 const MAX_ITEMS: usize = 1 << 16;
-const MAX_CODES: usize = 1 << 10;
 /// In each slot so many of them are compared with the state, in turn.
 const REVIEWED: usize = 256;
 /// A scout holds the atlas for tens of microseconds, unless it has lost its core. The news then waits for the next call.
@@ -33,14 +31,12 @@ enum News {
     Added(Fork, PathId, Box<Sketch>),
     Evicted(HashSet<PathId>),
     Column((Contract, Column)),
-    Rehearse(Contract),
 }
 
 /// What the atlas keeps apart from programs.
 enum Item {
     Signpost((Chain, Key)),
     Columns(Contract),
-    Rehearsed(Contract),
 }
 
 impl Item {
@@ -48,9 +44,7 @@ impl Item {
     fn refresh(&self, atlas: &mut Atlas, state: &impl StateReader) -> Option<()> {
         match *self {
             Self::Signpost((chain, key)) => _ = atlas.signposts.insert((chain, key), state.get(chain, &key)?),
-            Self::Columns((chain, target)) | Self::Rehearsed((chain, target)) => {
-                _ = state.get(chain, &Key::Account(target))?
-            }
+            Self::Columns((chain, target)) => _ = state.get(chain, &Key::Account(target))?,
         }
         Some(())
     }
@@ -59,7 +53,6 @@ impl Item {
         match self {
             Self::Signpost(place) => _ = atlas.signposts.remove(&place),
             Self::Columns(target) => _ = atlas.columns.remove(&target),
-            Self::Rehearsed(target) => _ = atlas.rehearsed.remove(&target),
         }
     }
 }
@@ -73,10 +66,7 @@ pub struct Guide {
     slot: Option<u64>,
     /// Each of the atlas's once, with the next to be reviewed first.
     items: VecDeque<Item>,
-    /// The signposts that are code, oldest first. They never change.
-    codes: VecDeque<Item>,
     counterparties: Counterparties,
-    misses: Misses,
 }
 
 impl Default for Guide {
@@ -89,9 +79,7 @@ impl Default for Guide {
             news: Vec::new(),
             slot: None,
             items: VecDeque::new(),
-            codes: VecDeque::new(),
             counterparties: Counterparties::default(),
-            misses: Misses::default(),
         }
     }
 }
@@ -118,7 +106,6 @@ impl Guide {
     ) {
         self.news
             .extend(self.counterparties.after_call(offer, left_out, entries).into_iter().map(News::Column));
-        self.news.extend(self.misses.after_call(offer, left_out).into_iter().map(News::Rehearse));
     }
 
     pub fn publish(&mut self, env: &Env, state: &impl StateReader) {
@@ -134,7 +121,7 @@ impl Guide {
                 }
             }
         }
-        let Atlas { env: known_env, routes, sketches, signposts, columns, rehearsed } = &mut *atlas;
+        let Atlas { env: known_env, routes, sketches, signposts, columns } = &mut *atlas;
         *known_env = Some(env.clone());
         for news in self.news.drain(..) {
             match news {
@@ -152,9 +139,6 @@ impl Guide {
                     own.insert(0, column);
                     own.truncate(MAX_COLUMNS);
                 }
-                News::Rehearse(target) => {
-                    self.items.extend(rehearsed.insert(target).then_some(Item::Rehearsed(target)))
-                }
                 News::Evicted(paths) => {
                     routes.retain(|_, id| !paths.contains(id));
                     sketches.retain(|id, _| !paths.contains(id));
@@ -164,13 +148,11 @@ impl Guide {
         // Scouts cannot add to the queue while the atlas is locked.
         for place @ (chain, key) in self.wanted.try_iter() {
             if state.get(chain, &key).is_some_and(|value| signposts.insert(place, value).is_none()) {
-                let list = if matches!(key, Key::Code(_)) { &mut self.codes } else { &mut self.items };
-                list.push_back(Item::Signpost(place));
+                self.items.push_back(Item::Signpost(place));
             }
         }
-        for (list, most) in [(&mut self.items, MAX_ITEMS), (&mut self.codes, MAX_CODES)] {
-            list.drain(..list.len().saturating_sub(most)).for_each(|item| item.evict(&mut atlas));
-        }
+        let excess = self.items.len().saturating_sub(MAX_ITEMS);
+        self.items.drain(..excess).for_each(|item| item.evict(&mut atlas));
     }
 }
 

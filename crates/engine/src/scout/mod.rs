@@ -7,7 +7,6 @@
 
 mod counterparties;
 mod guide;
-mod rehearsal;
 mod sketch;
 
 pub(crate) use guide::Guide;
@@ -25,9 +24,8 @@ use counterparties::Column;
 use crossbeam_channel::Sender;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Transaction, Value};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::RwLock;
-use rehearsal::Rehearsals;
 use std::sync::Arc;
 
 /// How many transactions a scout takes at a time. The engine cannot add to the atlas meanwhile.
@@ -43,7 +41,6 @@ struct Atlas {
     signposts: HashMap<(Chain, Key), Value>,
     /// By target.
     columns: HashMap<Contract, Vec<Column>>,
-    rehearsed: HashSet<Contract>,
 }
 
 /// Keep one for each thread. It learns as its engine does, and never makes the engine wait.
@@ -53,7 +50,6 @@ pub struct Scout {
     machine: Machine,
     regs: Registers,
     openings: Openings,
-    rehearsals: Rehearsals,
 }
 
 impl Clone for Scout {
@@ -70,15 +66,13 @@ impl Scout {
             machine: Machine::new(),
             regs: Registers::default(),
             openings: Openings::default(),
-            rehearsals: Rehearsals::default(),
         }
     }
 
     /// Appends the keys that these transactions will probably read, apart from code, the coinbase and some
     /// signposts, and at most `most` for each. A key may come twice. It is quickest with a dozen or more.
     ///
-    /// Returns how many of them a program covers. For any other, the keys are those that it names, and perhaps a
-    /// [rehearsal]'s.
+    /// Returns how many of them a program covers. For any other, the keys are those that it names.
     pub fn keys<'t>(
         &mut self,
         transactions: impl IntoIterator<Item = &'t Transaction>,
@@ -107,7 +101,7 @@ impl Scout {
         keys: &mut Vec<(Chain, Key)>,
         ends: &mut Vec<usize>,
     ) -> usize {
-        let Self { atlas, wanted, machine, regs, openings, rehearsals } = self;
+        let Self { atlas, wanted, machine, regs, openings } = self;
         let atlas = atlas.read();
         let map = Map { atlas: &atlas, wanted };
         let starts = Vec::from_iter(group.iter().map(|transaction| {
@@ -117,7 +111,7 @@ impl Scout {
         let opening = |id: &PathId| atlas.sketches[id].opening.as_ref();
         let opened = starts.iter().flatten().filter_map(|(id, facts)| Some((&opening(id)?.1, facts)));
         openings.run(&Vec::from_iter(opened));
-        let (mut opened, mut covered, mut started) = (0.., 0, None);
+        let (mut opened, mut covered) = (0.., 0);
         for (transaction, start) in group.iter().zip(&starts) {
             let known = keys.len();
             let followed = start.as_ref().and_then(|(id, facts)| {
@@ -128,11 +122,6 @@ impl Scout {
             if followed.is_none() {
                 keys.truncate(known);
                 keys.extend(named_keys(transaction).map(|key| (transaction.home, key)));
-                if atlas.rehearsed.contains(&target(transaction)) {
-                    keys.extend(
-                        rehearsals.keys((&map, machine), transaction, &mut started).unwrap_or_default(),
-                    );
-                }
             }
             let columns = atlas.columns.get(&target(transaction)).into_iter().flatten();
             keys.extend(columns.filter_map(|column| column.key(transaction, &mut regs.hashes)));

@@ -99,9 +99,12 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             unreachable!("it was just one")
         };
         self.roll.reserve(transaction.envelope.gas_limit());
-        let job =
-            Job { index, writes: self.cells.take_writes(), transaction, run: Ok((outcome, trail)).into() };
-        self.postponed.post(job, self.offer.len());
+        self.postponed.push(Job {
+            index,
+            point: self.cells.table.point(),
+            transaction,
+            run: Ok((outcome, trail)).into(),
+        });
         true
     }
 

@@ -14,7 +14,7 @@ use super::{
     guess::{Guess, Lacking, Scratch, Setting},
     lessons::Lessons,
     lookahead::Line,
-    postponed::{Postponed, Settled},
+    postponed::{Job, Settled},
     schedule::Scheduled,
     shares::{Contract, Shares, target},
 };
@@ -47,7 +47,7 @@ pub struct Committer<'c, 'a, S> {
     pub notes: Notes,
     pub buffers: Buffers,
     pub offer: &'a [Arc<Transaction>],
-    pub postponed: &'c Postponed<'a>,
+    pub postponed: Vec<Job<'a>>,
 }
 
 /// What the call has taught, to be acted on once workers no longer read the library.
