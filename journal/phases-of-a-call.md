@@ -103,3 +103,7 @@ engine loses 0.5 to 0.9 s against a warm one. A backlog of 0.3 s counts as overl
 | Creation in programs | 99% of `launchpad` stood on forecasts. It would help whenever they stop, as they later did. |
 
 Wrong guesses: that putting lookahead off caused the exchange's refusals, and that throttling or hot senders held `bots.toml` below its cap.
+
+## Removed
+
+Early reruns (`26efff80`) and scouts' rehearsals (`ab756d34`) were later reverted. No checked comparison in a cluster showed a gain, and rehearsals ran users' code on the decoding threads.

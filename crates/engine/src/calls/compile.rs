@@ -1,6 +1,6 @@
 //! Turns the new part of a trace into a fragment.
 
-use super::{Effect, End, Entry, Fragment, Place};
+use super::{Effect, End, Entry, Fragment, Place, Sum};
 use crate::{
     program::{Code, OP_NANOS, Op, Reg, Template},
     routine::{Known, Routine},
@@ -178,6 +178,7 @@ impl Trace {
             known,
             registers: next.into(),
             cost,
+            sums_cost: sums.iter().map(Sum::cost).sum(),
             size,
             routine,
             hashed,

@@ -149,7 +149,9 @@ struct Fragment {
     sums: Vec<Sum>,
     /// Roughly its time, in operations.
     cost: usize,
-    /// The same if all took equally long.
+    /// That of noting its sums.
+    sums_cost: usize,
+    /// Its cost if all operations took equally long.
     size: usize,
     outline: Arc<compile::Outline>,
 }

@@ -18,9 +18,9 @@ pub enum Event {
         topics: usize,
         len: usize,
     },
-    /// Storage that is used within a crossing.
-    Load(Chain, StorageAccess),
-    Store(Chain, StorageAccess),
+    /// Storage that is used within a crossing, with how many keys were read before it.
+    Load(u32, StorageAccess),
+    Store(u32, StorageAccess),
     /// The two ends of a crossing.
     Enter {
         kind: CallKind,
@@ -85,11 +85,11 @@ impl Record {
         self.bytes.len() - start
     }
 
-    /// Adds to every value of one slot.
-    pub fn shift(&mut self, slot: (Chain, Address, U256), by: U256) {
+    /// Adds to every value of a slot what `shift_of` gives for its read.
+    pub fn shift(&mut self, shift_of: impl Fn(usize) -> Option<U256>) {
         for event in &mut self.events {
-            if let Event::Load(chain, access) | Event::Store(chain, access) = event
-                && (*chain, access.address, access.slot) == slot
+            if let Event::Load(read, access) | Event::Store(read, access) = event
+                && let Some(by) = shift_of(*read as usize)
             {
                 access.value = access.value.wrapping_add(by);
             }

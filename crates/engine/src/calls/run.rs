@@ -16,6 +16,8 @@ use revm::precompile::{PrecompileSpecId, PrecompileStatus, Precompiles};
 /// 1 ms of operations, and at most 3 of precompiles.
 const MAX_COST: usize = 300_000;
 const MAX_PRECOMPILE_GAS: u64 = 60_000;
+/// Past this, a run notes no more sums, so those reads must be exact.
+const MAX_SUMS_COST: usize = MAX_COST;
 /// Up to this address, but for the first, precompiles only hash or copy. That is no slower than looking them up.
 const LAST_HASHING_PRECOMPILE: Address = Address::with_last_byte(4);
 const ECRECOVER: Address = Address::with_last_byte(1);
@@ -89,6 +91,7 @@ struct Run<'a> {
     buffers: &'a mut Buffers,
     purpose: Purpose,
     cost: usize,
+    sums_cost: usize,
 }
 
 impl Calls {
@@ -119,7 +122,7 @@ impl Calls {
         regs.memory.clear();
         buffers.hashes.clear();
         (regs.base, regs.chain_ids, buffers.precompile_gas) = (0, Some(facts.env.chain_ids), 0);
-        let mut run = Run { calls: self, facts, source, buffers, purpose, cost: 0 };
+        let mut run = Run { calls: self, facts, source, buffers, purpose, cost: 0, sums_cost: 0 };
         let Ended { outcome, output, spent, refund } =
             match run.frame(Entry::transaction(facts.calldata), regs, facts.calldata) {
                 Ok(ended) => ended,
@@ -181,7 +184,10 @@ impl Run<'_> {
                 |kind, op, regs| self.step((fragment, kind), op, regs, input),
             );
             if ran.is_ok() && self.purpose != Purpose::Result {
-                fragment.sums.iter().for_each(|sum| self.buffers.state.note_sum(sum, regs));
+                self.sums_cost += fragment.sums_cost;
+                if self.sums_cost <= MAX_SUMS_COST {
+                    fragment.sums.iter().for_each(|sum| self.buffers.state.note_sum(sum, regs));
+                }
             }
             place = match (ran, &fragment.end) {
                 (Err(Stop::Exit(exit)), _) => Place::Exit(*id, exit),

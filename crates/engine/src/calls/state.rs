@@ -14,7 +14,7 @@ use crate::{
 use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_machine::Touch;
 use flotilla_protocol::{Account, Chain, Key, StateReader, StorageAccess, Value, weight};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use revm::context_interface::context::SStoreResult;
 
 /// The signer's account at home is the first.
@@ -249,12 +249,12 @@ impl State {
         let is_first = std::mem::replace(&mut cell.crossings[usize::from(is_store)], crossing) != crossing;
         self.weights[1] += weight::call(0, is_first.into()) - weight::call(0, 0);
         if is_first || is_store {
-            let AccountCell { chain, address, .. } = self.accounts[cell.account];
+            let (read, address) = (cell.read as u32, self.accounts[cell.account].address);
             let access = StorageAccess { address, slot: cell.slot, value: cell.present };
             self.record.events.push(if is_store {
-                Event::Store(chain, access)
+                Event::Store(read, access)
             } else {
-                Event::Load(chain, access)
+                Event::Load(read, access)
             });
         }
     }
@@ -438,8 +438,8 @@ impl State {
     /// All reads and writes, as the machine gives them.
     pub fn touches(&self, facts: &Facts, source: &impl StateReader, gas_used: u64) -> Option<Vec<Touch>> {
         let mut touches = Vec::with_capacity(2 * self.accounts.len() + self.slots.len());
-        for (place, cell) in self.accounts.iter().enumerate() {
-            let (chain, earlier) = (cell.chain, &self.accounts[..place]);
+        let mut codes = HashSet::default();
+        for cell @ &AccountCell { chain, .. } in &self.accounts {
             if let Some(code) = cell.proxy_code() {
                 let key = Key::Code(keccak256(&code));
                 touches.push(Touch {
@@ -449,7 +449,7 @@ impl State {
                     after: Some(Value::Code(code.into())),
                 });
             } else if let Some(hash) = cell.code_read()
-                && !earlier.iter().any(|other| other.chain == chain && other.code_read() == Some(hash))
+                && codes.insert((chain, hash))
             {
                 let key = Key::Code(hash);
                 touches.push(Touch { chain, key, before: source.get(chain, &key)?, after: None });

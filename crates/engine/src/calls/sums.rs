@@ -20,6 +20,8 @@ const MAX_CARRIERS: usize = 32;
 const MAX_TRIES: usize = 24;
 /// How many uses all flows together may visit, for each node of the path. Every load could otherwise reach every node.
 const VISITS_PER_NODE: usize = 8;
+/// About how many operations' time it takes to narrow a room once.
+const CHECK_OPS: usize = 4;
 
 /// A register, and the lowest of the bits in which it has a field.
 type Carrier = (Reg, u16);
@@ -57,6 +59,12 @@ struct Flow {
 type Cut = Option<u16>;
 
 impl Sum {
+    /// Roughly the time that noting it takes, in operations.
+    pub fn cost(&self) -> usize {
+        let checks = |field: &Field| 2 + 2 * field.terms.len() + field.bounds.len();
+        CHECK_OPS * self.fields.iter().map(checks).sum::<usize>()
+    }
+
     pub fn bytes(&self) -> usize {
         let of =
             |field: &Field| size_of::<Field>() + size_of_val(&*field.terms) + size_of_val(&*field.bounds);

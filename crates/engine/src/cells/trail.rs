@@ -101,19 +101,22 @@ impl Trail {
             .collect()
     }
 
-    /// Makes it what a run on the shifted values would have given.
+    /// Makes it what a run on the shifted values would have given, in one pass. `shifts` are in the order of their reads.
     pub fn shift(&mut self, shifts: &[Shift]) {
-        for &(read, by) in shifts {
-            let (chain, key) = (self.found[read].chain, self.found[read].key());
-            let written = self.writes.iter_mut().find(|(own, _)| *own == read).map(|(_, value)| value);
-            if let Key::Storage(address, slot) = key {
-                written.into_iter().for_each(|value| *value = Value::word(value.as_word().wrapping_add(by)));
-                self.record.shift((chain, address, slot), by);
-            } else if let Some(value) = written {
-                let account = value.as_account();
-                *value = Value::account(Account { balance: account.balance.wrapping_add(by), ..account });
-            }
+        if shifts.is_empty() {
+            return;
         }
+        let shift_of = |read| shifts.binary_search_by_key(&read, |shift| shift.0).ok().map(|at| shifts[at].1);
+        for (read, value) in &mut self.writes {
+            let Some(by) = shift_of(*read) else { continue };
+            *value = if self.found[*read].kind == Kind::Storage {
+                Value::word(value.as_word().wrapping_add(by))
+            } else {
+                let account = value.as_account();
+                Value::account(Account { balance: account.balance.wrapping_add(by), ..account })
+            };
+        }
+        self.record.shift(shift_of);
     }
 }
 

@@ -72,17 +72,19 @@ pub struct Learner {
     outsize_bytes: u64,
 }
 
-/// The state as the transaction saw it.
+/// The state as the transaction saw it. Its touches must be sorted.
 impl StateReader for Lesson {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let touch = self.access.touches.iter().find(|touch| touch.chain == chain && touch.key == *key);
+        let touches = &self.access.touches;
+        let at = touches.binary_search_by(|touch| (touch.chain, &touch.key).cmp(&(chain, key))).ok();
         let is_tipped = self.access.tip.is_some_and(|tip| (tip.chain, tip.key()) == (chain, *key));
-        touch.map(|touch| touch.before.clone()).or(is_tipped.then_some(Value::Absent))
+        at.map(|at| touches[at].before.clone()).or(is_tipped.then_some(Value::Absent))
     }
 }
 
 impl Learner {
-    pub fn learn(&mut self, lesson: Lesson) -> Learned {
+    pub fn learn(&mut self, mut lesson: Lesson) -> Learned {
+        lesson.access.touches.sort_by_key(|touch| (touch.chain, touch.key));
         if self.forest.0 != lesson.edition {
             (self.forest, self.outsize_bytes) = ((lesson.edition, Forest::default()), 0);
         }

@@ -7,7 +7,7 @@
 use crate::{
     LeftOut,
     parallel::{Contract, target},
-    read_ahead::Entries,
+    read_ahead::{Entries, FEW_KEYS},
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
@@ -115,7 +115,10 @@ impl Counterparties {
         let mut misses = Vec::new();
         for (index, why) in left_out.iter().take_while(|_| self.counted.len() < SAMPLE) {
             let LeftOut::Missing(keys) = why else { continue };
-            misses.extend(keys.iter().filter_map(|key| Miss::new(&offer[*index], *key, entries)));
+            // Each takes a search of the transaction's input.
+            misses.extend(
+                keys.iter().take(FEW_KEYS).filter_map(|key| Miss::new(&offer[*index], *key, entries)),
+            );
         }
         if misses.is_empty() {
             return Vec::new();

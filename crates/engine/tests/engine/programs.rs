@@ -174,6 +174,32 @@ fn a_batch_is_learned_as_a_loop_and_its_total_chains_nothing() {
     assert_eq!(stats[29].shifted - stats[24].shifted, 5 * 15);
 }
 
+/// Each inner call adds to a total and compares it a hundred times.
+#[test]
+fn sums_are_given_up_in_a_run_that_would_take_too_long_to_note_them() {
+    let [outer, inner] = [0xc0, 0xc1].map(Address::repeat_byte);
+    let total = asm().load(0).ops(&[PUSH1, 1, ADD, DUP1]).save(0);
+    let compare = |code: Asm, bound: u64| code.ops(&[DUP2]).push(bound << 32).ops(&[LT, ADD]);
+    let code = (1..=100).fold(total.ops(&[PUSH0]), compare).finish(RETURN);
+    let shifted = |calls| {
+        let mut duel =
+            Duel::with_options(Options { use_whole_programs: false, join_at_once: true, ..eagerly() });
+        let repeat = counting_down(asm().call(inner, &[]).ops(&[POP]));
+        duel.install(CHAINS[0], outer, &asm().ops(&[PUSH0, CALLDATALOAD]).then(repeat).0, 0);
+        duel.install(CHAINS[0], inner, &code.0, 0);
+        let mut frame = |calls: u64| {
+            let tx = call(CHAINS[0], outer, U256::from(calls).to_be_bytes_vec());
+            let offer = [0, 1]
+                .map(|number| duel.sign(user(number), TxEip1559 { gas_limit: 5_000_000, ..tx.clone() }));
+            duel.frame(&offer);
+            duel.parallel.stats()
+        };
+        let (before, after) = (Vec::from_iter((1..40).map(&mut frame))[38], frame(calls));
+        (after.shifted - before.shifted, after.composed - before.composed)
+    };
+    assert_eq!([50, 720].map(shifted), [(1, 0), (0, 1)]);
+}
+
 #[test]
 fn programs_in_use_outlast_a_flood_of_others() {
     for use_whole_programs in [true, false] {

@@ -52,8 +52,10 @@ impl Roster {
             if is_storage && self.targets[source] != target {
                 self.entangled.extend([self.targets[source], target]);
             }
-            sources.extend((!sources.contains(&source)).then_some(source));
+            sources.push(source);
         }
+        sources.sort_unstable();
+        sources.dedup();
         self.depths.push(sources.iter().map(|source| self.depths[*source] + 1).max().unwrap_or(0));
         (sources, written <= 1)
     }

@@ -12,6 +12,8 @@ use crate::{
 };
 use flotilla_machine::Outcome;
 use flotilla_protocol::{Key, StateReader, Transaction, Value};
+use foldhash::HashSet;
+use std::cell::LazyCell;
 
 #[derive(Default)]
 pub struct Ran<'a> {
@@ -97,6 +99,11 @@ impl<'a> Ran<'a> {
     /// Whether this stored where `first` stored nothing, or to a key that `first` never read.
     pub fn surprises(&self, first: &Self) -> bool {
         let has_stored = first.stores().next().is_some();
-        self.stores().any(|store| !has_stored || first.uses.iter().all(|used| used.hash != store.hash))
+        // Most runs read the same keys in the same order.
+        let all = LazyCell::new(|| HashSet::from_iter(first.uses.iter().map(|used| used.hash)));
+        let was_read =
+            |at, hash| first.uses.get(at).is_some_and(|used: &Use| used.hash == hash) || all.contains(&hash);
+        let mut stores = self.uses.iter().enumerate().filter(|(_, used)| used.writes && used.is_storage);
+        stores.any(|(at, store)| !(has_stored && was_read(at, store.hash)))
     }
 }
