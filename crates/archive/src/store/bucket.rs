@@ -82,7 +82,7 @@ impl Bucket {
             bulk_reader,
             identity: None,
             had_id: false.into(),
-            threads: Threads::default(),
+            threads: Threads::new(None),
         }
     }
 

@@ -3,7 +3,11 @@
 //! Each call opens the directory, reads its id through that handle, and takes every further step from the same handle.
 //! So a call happens wholly in the archive or fails, whatever is mounted meanwhile.
 
-use super::{Entries, Existing, ID_OBJECT, Identity, id_in, threads::Threads};
+use super::{
+    Entries, Existing, ID_OBJECT, Identity, id_in,
+    mounts::{self, Mounts},
+    threads::Threads,
+};
 use crate::ArchiveError;
 use bytes::Bytes;
 use object_store::{PutPayload, path::Path};
@@ -31,7 +35,7 @@ pub(super) struct Directory {
 
 impl Directory {
     pub fn new(root: PathBuf, identity: Identity) -> Self {
-        Self { root, identity, threads: Threads::default() }
+        Self { threads: Threads::new(Some(Mounts::new(mounts::TABLE.into(), root.clone()))), root, identity }
     }
 
     async fn run<T: Send + 'static>(

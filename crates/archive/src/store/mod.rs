@@ -2,6 +2,7 @@
 
 mod bucket;
 pub mod directory;
+mod mounts;
 mod threads;
 
 use crate::{ArchiveError, BULK_TIMEOUT, Location, S3Keys, location::Place};

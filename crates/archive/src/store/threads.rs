@@ -1,39 +1,76 @@
 //! Bounds the blocking threads that one archive takes, since the node's own disk needs the same pool of 512.
 
+use super::mounts::Mounts;
 use crate::ArchiveError;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, timeout},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep, timeout},
 };
 
 const USUAL_THREADS: usize = 32;
-/// Calls to a mount that was detached may never return. So while all threads are taken, more are allowed, ever more
-/// slowly, and one of those finds the next mount. These last for six hours.
+/// A call may never return, though later ones would. So while all threads are taken, more are allowed, ever more
+/// slowly. These last for six hours.
 const EXTRA_THREADS: u32 = 96;
+/// A new mount finds this many threads free, for as long as the reserve lasts.
+const NEW_MOUNTS_THREADS: usize = 8;
+const RESERVED_THREADS: usize = 96;
 const TURN_WAIT: Duration = Duration::from_secs(5);
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Threads {
     turns: Arc<Semaphore>,
     /// How many extra threads are allowed, and when the next may be.
     extra: Mutex<(u32, Option<Instant>)>,
-}
-
-impl Default for Threads {
-    fn default() -> Self {
-        Self { turns: Semaphore::new(USUAL_THREADS).into(), extra: Mutex::default() }
-    }
+    reserve: Semaphore,
+    /// `None` for a bucket.
+    mounts: Option<Arc<Mounts>>,
+    replaced: Notify,
 }
 
 impl Threads {
-    /// The call keeps its turn until it returns, though the caller gives up.
+    pub fn new(mounts: Option<Mounts>) -> Self {
+        Self {
+            turns: Semaphore::new(USUAL_THREADS).into(),
+            extra: Mutex::default(),
+            reserve: Semaphore::new(RESERVED_THREADS),
+            mounts: mounts.map(Arc::new),
+            replaced: Notify::new(),
+        }
+    }
+
+    /// The call keeps its turn until it returns, though it is given up, as it is once its mount has been replaced.
     pub async fn run<T: Send + 'static>(
         &self,
         call: impl FnOnce() -> Result<T, ArchiveError> + Send + 'static,
     ) -> Result<T, ArchiveError> {
-        let turn = self.turn().await.ok_or(ArchiveError::Silent)?;
-        tokio::task::spawn_blocking(move || (call(), turn).0).await?
+        let calling = async {
+            let (turn, mounts) = (self.turn().await.ok_or(ArchiveError::Silent)?, self.mounts.clone());
+            let call = move || {
+                mounts.inspect(|mounts| mounts.resolve());
+                (call(), turn).0
+            };
+            tokio::task::spawn_blocking(call).await?
+        };
+        tokio::select! {
+            biased;
+            outcome = calling => outcome,
+            () = self.replaced.notified() => Err(ArchiveError::Silent),
+            () = self.watch_mounts() => Err(ArchiveError::Silent),
+        }
+    }
+
+    /// Ends when it has found a new mount.
+    async fn watch_mounts(&self) {
+        let Some(mounts) = &self.mounts else { return std::future::pending().await };
+        sleep(WATCH_INTERVAL).await;
+        while !mounts.have_changed() {
+            sleep(WATCH_INTERVAL).await;
+        }
+        let lacking = NEW_MOUNTS_THREADS.saturating_sub(self.turns.available_permits());
+        self.replaced.notify_waiters();
+        self.turns.add_permits(self.reserve.forget_permits(lacking));
     }
 
     async fn turn(&self) -> Option<OwnedSemaphorePermit> {
@@ -56,11 +93,35 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn calls_that_never_return_take_few_threads_and_leave_the_next_mount_a_turn() {
-        let (threads, start, mut hung) = (Threads::default(), Instant::now(), Vec::new());
+        let (threads, start, mut hung) = (Threads::new(None), Instant::now(), Vec::new());
         while start.elapsed() < Duration::from_hours(24) {
             hung.extend(threads.turn().await.map(|turn| (turn, start.elapsed().as_secs())));
         }
         assert_eq!(hung.len(), 128);
         assert!(hung.iter().any(|(_, second)| (3600..3900).contains(second)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_mount_serves_within_a_second_however_long_the_last_ones_hung() {
+        let table = tempfile::NamedTempFile::new().unwrap();
+        let mount = |own: u32, other: u32| {
+            let lines = format!("1 0 8:1 / / rw\n{own} 1 0:9 / /my\\040nfs rw\n{other} 1 0:8 / /my rw\n");
+            std::fs::write(&table, lines).unwrap()
+        };
+        mount(2, 100);
+        let threads = Threads::new(Some(Mounts::new(table.path().into(), "/my nfs/archive".into())));
+        for id in 2..10 {
+            let start = Instant::now();
+            while start.elapsed() < Duration::from_hours(7) {
+                std::mem::forget(threads.turn().await);
+            }
+            mount(id, 100 + id);
+            assert!(timeout(TURN_WAIT / 2, threads.run(|| Ok(()))).await.is_err(), "another mount counted");
+            mount(id + 1, 100 + id);
+            let start = Instant::now();
+            _ = threads.run(|| Ok(())).await;
+            threads.run(|| Ok(())).await.unwrap();
+            assert_eq!(start.elapsed(), WATCH_INTERVAL);
+        }
     }
 }
