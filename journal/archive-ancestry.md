@@ -28,7 +28,7 @@ The scrub also compares an object's size with its index, which finds appended by
 | Either, after, with chain nodes wiped 20 s later | 56 | 0 | 0 | 0 |
 
 **Costs.** About 270 lines more, without tests. After each start a voter reads one header in 256, 16 at a time: 49,000 for a year of 2.5 s slots. Older reads wait or fail until it gets there. That was not measured beyond 800 slots.
-Records behind 256 missing or foreign ones in a row now give errors, as does a record from before version 4 whose child is missing.
+Records behind 256 missing or foreign ones in a row now give errors, as does a record from before version 4 whose child is missing. [Copies of the anchors](bugs/U33-records-behind-a-gap.md) later mended the first.
 
 **What it cannot catch.**
 - A log that is itself on a given-up history. The check at its start has that job.

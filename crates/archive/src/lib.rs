@@ -6,12 +6,14 @@
 //! | `<genesis hash>/<slot>.record` | a final record |
 //! | `<genesis hash>/<slot>.stranded-<hash>` | what was set aside or mended |
 //! | `<genesis hash>/shards/` | chain nodes' objects |
+//! | `<genesis hash>/shards/anchors/` | a copy of every 256th record's header |
 //! | `<genesis hash>/salvage/` | what runs of `flotilla restore` leave for each other |
 //! | `<genesis hash>/tokens/` | each log node's last [`Token`], in a directory |
 //!
 //! A write succeeds once every archive has it, and a read needs any one. No bytes are removed or replaced until their
 //! copy has been read back. Those that cannot be read get another name.
 
+mod anchor;
 mod error;
 mod init;
 mod location;

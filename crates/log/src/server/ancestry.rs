@@ -2,7 +2,8 @@
 //!
 //! An archive may be given whole records of another history, as from a backup that is older than a restore. So a voter
 //! believes an archived header only if hashes lead to it from its ledger's newest final one. Each header lists its
-//! [`WINDOW`] ancestors, so one anchor in each window is enough. Anchors are found once, and kept in memory.
+//! [`WINDOW`] ancestors, so one anchor in each window is enough. Anchors are found once, and kept in memory. The
+//! archive has a copy of each one's header, so that missing records hide no others.
 
 use super::{Archive, ArchiveError, feed::Feed, store::Store};
 use crate::ledger::HistoryId;
@@ -77,6 +78,16 @@ impl Ancestry {
         _ = self.descendant(1).await;
     }
 
+    /// Copies the header of one of the log's own records, if it is an anchor.
+    pub async fn keep(&self, own: &RecordHeader, copies: &[Archive]) -> Result<(), ArchiveError> {
+        if own.slot().is_multiple_of(WINDOW) {
+            for copy in copies {
+                copy.put_anchor(own, own.evm_hash(CHAIN)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The log's own record in the slot of `found`, which is most often `found` itself.
     async fn prove(&self, mut found: SlotInfo) -> Result<SlotInfo, ArchiveError> {
         let slot = found.header.slot();
@@ -94,7 +105,7 @@ impl Ancestry {
                 return Ok(found);
             }
             // Under earlier rules, what is listed for a record fixes its parent, but not its own contents.
-            self.read(slot + 1, listed_hash(&descendant, slot + 1)).await?.header.env.parent
+            self.header(slot + 1, listed_hash(&descendant, slot + 1)).await?.env.parent
         };
         if found.header.hash() == hash {
             return Ok(found);
@@ -150,8 +161,8 @@ impl Ancestry {
             if let Some(cached) = anchors.headers.lock().iter().find(|header| header.slot() == anchor) {
                 return Some(cached.clone());
             }
-            match self.read(anchor, hash).await {
-                Ok(info) => return Some(anchors.add(info.header)),
+            match self.header(anchor, hash).await {
+                Ok(header) => return Some(anchors.add(header)),
                 Err(_) => anchors.hashes.lock().remove(&anchor),
             };
         }
@@ -162,13 +173,14 @@ impl Ancestry {
         let slots = (slot / WINDOW + 1..known.slot().div_ceil(WINDOW)).rev();
         let read = |window| async move { (window * WINDOW, self.archive.info(window * WINDOW).await) };
         let mut reads = stream::iter(slots).map(read).buffered(PARALLEL_READS);
-        while let Some((slot, mut found)) = reads.next().await {
+        while let Some((slot, found)) = reads.next().await {
             let listed = listed_hash(&known, slot);
-            if !found.as_ref().is_ok_and(|info| info.header.evm_hash(CHAIN) == listed) {
-                found = self.read(slot, listed).await;
-            }
-            let Ok(info) = found else { break };
-            known = anchors.add(info.header);
+            let header = match found {
+                Ok(info) if info.header.evm_hash(CHAIN) == listed => Ok(info.header),
+                _ => self.header(slot, listed).await,
+            };
+            let Ok(header) = header else { break };
+            known = anchors.add(header);
         }
         known
     }
@@ -178,6 +190,17 @@ impl Ancestry {
         let slots = stream::iter(header.slot() - WINDOW..header.slot());
         let reads = slots.map(|slot| self.read(slot, listed_hash(header, slot))).buffered(PARALLEL_READS);
         reads.filter_map(|found| ready(found.ok())).next().await.map(|info| info.header)
+    }
+
+    /// The header that its descendants list with this hash, even if only an anchor's copy is left.
+    async fn header(&self, slot: Slot, listed: B256) -> Result<Arc<RecordHeader>, ArchiveError> {
+        match self.read(slot, listed).await {
+            Err(error) if slot.is_multiple_of(WINDOW) => {
+                let copy = self.archive.anchor(slot, listed).await?;
+                copy.filter(|header| header.evm_hash(CHAIN) == listed).map(Arc::new).ok_or(error)
+            }
+            found => Ok(found?.header),
+        }
     }
 
     /// The record that its descendants list with this hash. One that is not archived yet is on the voter's disk.

@@ -151,7 +151,7 @@ impl Scrub {
         let ancestry = &self.ancestry;
         let probe = |slot| async move {
             let found = join_all(Vec::from_iter(copies.iter().map(|copy| copy.probe(slot)))).await;
-            agreed(ancestry, found).await.is_none().then_some(slot)
+            agreed(ancestry, copies, found).await.is_none().then_some(slot)
         };
         let probes = stream::iter(self.sweeps.advance(archived)).map(probe).buffer_unordered(PARALLEL_PROBES);
         self.suspects.slots.extend(probes.filter_map(ready).collect::<Vec<_>>().await);
@@ -175,7 +175,7 @@ impl Scrub {
         for _ in 0..PASS_OBJECTS {
             let Some(slot) = self.budgets[0].allows(end).then(|| self.pass.next()).flatten() else { break };
             let found = join_all(Vec::from_iter(copies.iter().map(|copy| copy.check_exact(slot)))).await;
-            match agreed(&self.ancestry, found).await {
+            match agreed(&self.ancestry, copies, found).await {
                 Some(info) => self.budgets[0].spend(info.header.blocks.iter().map(|block| block.bytes).sum()),
                 None => _ = self.suspects.slots.insert(slot),
             }
@@ -212,11 +212,17 @@ fn report(error: &ArchiveError) {
     tracing::error!(%error, "cannot scrub the archive");
 }
 
-/// The record that every archive has, if it is the log's.
-async fn agreed(ancestry: &Ancestry, found: Vec<Result<SlotInfo, ArchiveError>>) -> Option<SlotInfo> {
+/// The record that every archive has, if it is the log's. An anchor's header is then copied too.
+async fn agreed(
+    ancestry: &Ancestry,
+    copies: &[Archive],
+    found: Vec<Result<SlotInfo, ArchiveError>>,
+) -> Option<SlotInfo> {
     let mut found: Vec<_> = found.into_iter().collect::<Result<_, _>>().ok()?;
     let info = found.pop().filter(|last| found.iter().all(|other| other.header == last.header))?;
-    ancestry.is_own(&info).await.then_some(info)
+    let own = ancestry.is_own(&info).await.then_some(info)?;
+    _ = ancestry.keep(&own.header, copies).await.inspect_err(report);
+    Some(own)
 }
 
 /// The operator may move the oldest records off. One whose parent is still there was lost instead.

@@ -1,6 +1,9 @@
 //! Archives that hold whole records of another history.
 
-use crate::{archive::restore_all, support::*};
+use crate::{
+    archive::{VOTERS, restore_all},
+    support::*,
+};
 use flotilla_archive::Archive;
 use flotilla_log::{
     LogClient,
@@ -96,4 +99,42 @@ async fn nothing_is_served_from_behind_a_gap_until_a_hash_spans_it() {
     archive.set_aside(400).await.unwrap();
     write(archive, &own[400]).await;
     assert_served(&reader, &own[..200]).await;
+}
+
+/// A log that was restarted after its archive lost the records of these slots.
+async fn with_a_gap(rules: Rules, gap: Range<Slot>) -> (TestLog, Vec<SlotInfo>, TempDir) {
+    let (mut log, own, [dir]) = overlaid::<1>(rules, 0..0).await;
+    let folder = dir.path().join(format!("{:x}", own[0].header.hash()));
+    let archive = log.archive.as_ref().unwrap();
+    for SlotInfo { header, .. } in own.iter().step_by(256).skip(1) {
+        let listed = header.evm_hash(ALL.iter().next().unwrap());
+        eventually("an anchor", async || archive.anchor(header.slot(), listed).await.unwrap()).await;
+    }
+    for voter in VOTERS {
+        log.stop_node(voter).await;
+    }
+    gap.for_each(|slot| std::fs::remove_file(folder.join(format!("{slot:012}.record"))).unwrap());
+    log.start_all().await;
+    (log, own, dir)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_are_served_from_behind_any_number_of_missing_ones() {
+    for (rules, served) in [(Rules::V4, 200), (Rules::V3, 199)] {
+        let (log, own, _dir) = with_a_gap(rules, 200..790).await;
+        let reader = log.client("gateway-0");
+        assert_served(&reader, &own[..served]).await;
+        for slot in [200, 256, 512, 789] {
+            assert!(reader.header(slot).await.is_err(), "slot {slot} is served");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "U33:")]
+async fn known_u33_a_record_under_earlier_rules_is_served_without_its_child() {
+    let (log, own, _dir) = with_a_gap(Rules::V3, 200..201).await;
+    let reader = log.client("gateway-0");
+    assert_served(&reader, &own[198..199]).await;
+    assert!(reader.header(199).await.is_ok(), "U33: only its child proves it");
 }

@@ -186,7 +186,7 @@ async fn archive_slots(log: &TestLog, builder: &mut Builder, count: usize) -> u6
     eventually("the archive catch up", caught_up).await.archived
 }
 
-const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
+pub const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
 
 /// The voters cannot know that their disks are the newest, so it takes the operator's word.
 async fn start_without_archive(log: &mut TestLog) {
