@@ -116,8 +116,10 @@ impl Snapshot {
     }
 
     pub fn decode(shard: Shard, bytes: &[u8]) -> Option<Self> {
-        let is_sound =
-            |read: &Self| read.slices.shard == shard && read.slices.buckets() == read.objects.len();
+        let is_sound = |read: &Self| {
+            read.slices.shard == shard
+                && 1usize.checked_shl(read.slices.levels.into()) == Some(read.objects.len())
+        };
         // Before release 0.4.0, no flag followed it.
         let legacy = |_| codec::decode(bytes).map(|snapshot| (snapshot, true));
         let (mut snapshot, is_unproved): (Self, _) = codec::decode(bytes).or_else(legacy).ok()?;

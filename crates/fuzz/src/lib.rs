@@ -3,6 +3,7 @@
 //! No input may make a target panic, hang or exhaust memory, and some targets also check what was accepted.
 //! Where compression or a hash would stop nearly every input at the door, the target applies it itself.
 
+mod archive;
 mod cluster;
 mod files;
 #[path = "../../verifier/tests/records/fixture.rs"]
@@ -10,6 +11,7 @@ mod fixture;
 mod messages;
 mod records;
 mod rpc;
+mod socket;
 
 pub struct Target {
     pub name: &'static str,
@@ -26,7 +28,13 @@ pub const TARGETS: &[Target] = &[
     records::WITNESS,
     records::SEGMENT,
     records::ROOTS,
+    archive::ARCHIVED_RECORD,
+    archive::ANCHOR,
+    archive::SNAPSHOT,
+    socket::SOCKET,
+    rpc::CURSOR,
     rpc::RPC,
+    messages::RAFT,
     messages::WIRE,
     messages::MESSAGE,
     files::JOURNAL,

@@ -6,7 +6,7 @@ use crate::{
     records::FIXTURE,
 };
 use flotilla_load::traffic::Generated;
-use flotilla_log::testing::{made_up_frame, sample_requests};
+use flotilla_log::testing::{is_raft_message, made_up_frame, sample_raft_messages, sample_requests};
 use flotilla_net::{CallError, Peer, Refusal, tagged, testing};
 use flotilla_protocol::{
     Key, RecordHeader, Shard, Slot, Tip,
@@ -65,6 +65,21 @@ pub const WIRE: Target = Target {
     name: "wire",
     seeds: || vec![[&[1, 2, 3, 0, 0, 0][..], &[7; 8], b"me", b"ant"].concat().repeat(2)],
     run: |input| RUNTIME.block_on(testing::count_messages(input)) > 0,
+};
+
+/// The body of a request or an answer between voters, or a snapshot.
+pub const RAFT: Target = Target {
+    name: "raft",
+    seeds: || {
+        let nodes = &CLUSTER.nodes;
+        let samples = RUNTIME.block_on(async {
+            let voter = nodes.node("log-0").net.peer(nodes.cluster.node("log-1").unwrap());
+            sample_raft_messages(&voter, cluster::params()).await
+        });
+        assert_eq!(samples.iter().position(|sample| !is_raft_message(sample)), None);
+        samples.into_iter().map(Vec::from).collect()
+    },
+    run: is_raft_message,
 };
 
 /// The body of a request to a running node.

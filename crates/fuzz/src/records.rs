@@ -6,7 +6,7 @@ use flotilla_verifier::{Block, Export, Segment, Trusted, Witnessed};
 use std::sync::LazyLock;
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::new(cluster::workload(), None, 3, 10));
-static EXPORT: LazyLock<Export> = LazyLock::new(|| FIXTURE.publish(&FIXTURE.parts));
+pub static EXPORT: LazyLock<Export> = LazyLock::new(|| FIXTURE.publish(&FIXTURE.parts));
 
 /// Each true witness, with the block that it is for.
 static WITNESSES: LazyLock<Vec<(Shard, Block, &[u8])>> = LazyLock::new(|| {

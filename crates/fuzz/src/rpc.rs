@@ -5,12 +5,13 @@ use crate::{
     cluster::{self, CLUSTER},
 };
 use alloy_primitives::{Address, Bytes};
-use flotilla_protocol::{ChainIds, SYSTEM_ADDRESS};
+use flotilla_protocol::{ChainIds, SYSTEM_ADDRESS, codec};
 use serde_json::{Value, json, value::RawValue};
 use std::{sync::LazyLock, time::Duration};
 
 /// A send whose nonce is early, and a call that spends all its gas, may rightly take longer.
 const PATIENCE: Duration = Duration::from_secs(2);
+const CHECK_BYTES: usize = 8;
 
 static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
@@ -25,9 +26,7 @@ pub const RPC: Target = Target {
         let is_text = input.first().is_none_or(|first| first.is_ascii_graphic());
         let send = || request("eth_sendRawTransaction", json!([Bytes::copy_from_slice(input)]));
         let body = if is_text { input.to_vec() } else { send().to_string().into() };
-        let url = format!("{}/chain/1", CLUSTER.nodes.cluster.gateway_urls()[0]);
-        let response = AGENT.post(url).content_type("application/json").send(body);
-        match response.and_then(|mut response| response.body_mut().with_config().read_to_string()) {
+        match post("/chain/1", body) {
             Ok(answer) if answer.is_empty() => false,
             Ok(answer) => {
                 serde_json::from_str::<&RawValue>(&answer).expect("an answer is JSON");
@@ -41,12 +40,58 @@ pub const RPC: Target = Target {
     },
 };
 
+/// A cursor of `flotilla_getLogsAfter`, less the check at its end, which any client can work out.
+pub const CURSOR: Target = Target {
+    name: "cursor",
+    seeds: || {
+        let (mut cursor, mut seeds) = (None, Vec::new());
+        // The cursors carry these transactions' logs.
+        for generated in cluster::traffic().lane(0, 1).take(12) {
+            _ = post(
+                "/any",
+                request("eth_sendRawTransactionSync", json!([generated.signed.raw])).to_string().into(),
+            );
+            cursor = logs_after(cursor.clone()).or(cursor);
+            seeds.extend(cursor.as_ref().map(|cursor| cursor[..cursor.len() - CHECK_BYTES].to_vec()));
+        }
+        // Those logs are opened only if their blocks were abandoned.
+        _ = cluster::RUNTIME.block_on(async { CLUSTER.operator().reorg(2, Vec::new()).await });
+        seeds
+    },
+    run: |input| {
+        let (chains, any) = (CLUSTER.nodes.cluster.params.all_chains(), &[0u8; 0][..]);
+        let scope = codec::digest("log cursor 1", &(chains, any, [any; 4]));
+        let check = codec::digest("log cursor", &(scope, codec::hash_bytes(input)));
+        logs_after(Some([input, &check[..CHECK_BYTES]].concat().into())).is_some()
+    },
+};
+
+/// Gives the next cursor.
+fn logs_after(cursor: Option<Bytes>) -> Option<Bytes> {
+    match post(
+        "/any",
+        request("flotilla_getLogsAfter", json!([{"fromBlock": "0x1"}, cursor])).to_string().into(),
+    ) {
+        Err(ureq::Error::Timeout(_)) => None,
+        answer => {
+            let answer: Value =
+                serde_json::from_str(&answer.expect("the gateway answers")).expect("an answer is JSON");
+            answer["result"]["cursor"].as_str().map(|cursor| cursor.parse().expect("a cursor is hex"))
+        }
+    }
+}
+
+fn post(path: &str, body: Vec<u8>) -> Result<String, ureq::Error> {
+    let url = format!("{}{path}", CLUSTER.nodes.cluster.gateway_urls()[0]);
+    AGENT.post(url).content_type("application/json").send(body)?.body_mut().with_config().read_to_string()
+}
+
 fn request(method: &str, params: Value) -> Value {
     json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let sends: Vec<_> = cluster::traffic().lane(0, 1).take(6).map(|generated| generated.signed).collect();
+    let sends: Vec<_> = cluster::traffic().lane(0, 1).take(18).map(|generated| generated.signed).collect();
     let (hash, user, word) = (sends[0].hash, sends[0].signer, format!("{:#066x}", ChainIds::TEST.base + 2));
     let call = json!({
         "from": user, "to": SYSTEM_ADDRESS, "gas": "0x30000", "value": "0x1", "nonce": "0x1", "data": "0x12345678",

@@ -3,6 +3,7 @@
 mod requests;
 mod s3;
 
+pub use crate::server::raft::samples::{is_raft_message, sample_raft_messages};
 pub use requests::sample_requests;
 pub use s3::S3Server;
 

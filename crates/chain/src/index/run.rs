@@ -112,8 +112,10 @@ impl Chunk {
 
     /// All its rows. `None` if the bytes are damaged.
     pub fn decode(&self, bytes: &[u8]) -> Option<Vec<Row>> {
+        // Only its directory shows that it has so many.
+        let pages = self.pages(bytes)?;
         let mut rows = Vec::with_capacity(self.rows as usize);
-        for page in self.pages(bytes)? {
+        for page in pages {
             rows.extend(codec::decode::<Vec<Row>>(page).ok()?);
         }
         Some(rows)

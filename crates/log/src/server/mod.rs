@@ -18,7 +18,7 @@ mod ownership;
 mod pacer;
 mod pieces;
 mod presence;
-mod raft;
+pub(crate) mod raft;
 mod reach;
 mod reconfigure;
 mod reports;

@@ -14,6 +14,7 @@ mod network;
 mod rejoin;
 #[cfg(test)]
 mod rejoin_tests;
+pub(crate) mod samples;
 mod standing;
 mod survey;
 mod wal;

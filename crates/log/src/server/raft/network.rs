@@ -42,7 +42,7 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 // An answer of `None` means that the voter is not taking part yet, is in doubt, or has barred the sender.
 
 #[derive(Serialize, Deserialize)]
-struct Canvass {
+pub(super) struct Canvass {
     request: VoteRequest<Types>,
     /// A pre-vote binds nobody.
     binding: bool,
@@ -50,11 +50,11 @@ struct Canvass {
 request!(Canvass, "raft.vote", Option<(VoteResponse<Types>, Boot)>);
 
 #[derive(Serialize, Deserialize)]
-struct Install(Vote, SnapshotMeta, Bytes);
+pub(super) struct Install(Vote, SnapshotMeta, Bytes);
 request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 
 #[derive(Serialize, Deserialize)]
-struct Transfer(TransferLeaderRequest<Types>);
+pub(super) struct Transfer(TransferLeaderRequest<Types>);
 request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
 
 /// Answers other members. Any other log node may only ask how this one stands.
