@@ -11,7 +11,7 @@ use crate::{
 };
 use flotilla_protocol::{Placement, Shard, Slot};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 use tokio::time::Instant;
@@ -106,7 +106,10 @@ impl<'a> Archivist<'a> {
     /// Starts to rebuild what names the chunk, and says whether any shard was not at that already.
     fn note_loss(&mut self, archiver: &Archiver, shards: &[Shard], chunk: &Chunk) -> bool {
         let before = self.damaged.len();
-        self.rebuilding.retain(|_, draft| !draft.has(chunk));
+        self.rebuilding
+            .values_mut()
+            .filter(|draft| draft.has(chunk))
+            .for_each(|draft| *draft = Manifest::default());
         self.damaged.extend(
             shards.iter().filter(|&&shard| archiver.history.manifest(shard).within(shard).has(chunk)),
         );
@@ -235,7 +238,10 @@ impl<'a> Archivist<'a> {
     ) -> Result<Duration, Failure> {
         let old = |shard: &Shard| archiver.history.manifest(*shard);
         for &shard in shards.iter().filter(|shard| old(shard).is_unproved || self.damaged.contains(shard)) {
-            self.rebuilding.entry(shard).or_default();
+            if let Entry::Vacant(entry) = self.rebuilding.entry(shard) {
+                let history = archiver.history.clone();
+                entry.insert(in_thread(move || history.draft(shard)).await?);
+            }
         }
         let Some(after) = self.rebuilding.values().map(|draft| draft.through).min() else { return Ok(PAUSE) };
         // Those that are furthest behind go on until one is whole, or they meet another.
@@ -246,12 +252,16 @@ impl<'a> Archivist<'a> {
         let drafts =
             self.keeper.unless_moved(placement, archiver.rebuild_archived(drafts, after, last)).await?;
         for (shard, draft) in drafts.into_iter().flatten() {
-            if draft.through < old(&shard).through {
-                self.rebuilding.insert(shard, draft);
+            let (history, through) = (archiver.history.clone(), draft.through);
+            if through < old(&shard).through {
+                self.rebuilding.insert(shard, draft.clone());
+                in_thread(move || history.set_draft(shard, Some(&draft))).await?;
                 continue;
             }
-            let (history, through) = (archiver.history.clone(), draft.through);
-            in_thread(move || history.set_manifest(shard, draft)).await?;
+            in_thread(move || {
+                history.set_manifest(shard, draft).and_then(|()| history.set_draft(shard, None))
+            })
+            .await?;
             tracing::info!(%shard, through, "rebuilt the archived index from the records");
             self.rebuilding.remove(&shard);
             self.damaged.remove(&shard);

@@ -5,6 +5,7 @@
 //! | `head` | `head` | the store's version, then [`Head`] |
 //! | `head` | `index`, shard | the [`Manifest`] of its archived index |
 //! | `head` | `proved`, shard | that manifest's last slot, unless it is unproved |
+//! | `head` | `draft`, shard | as much of a new manifest as a rebuild has made |
 //! | `head` | `trusted`, shard | from release 0.3.0: not zero if that manifest is of the log's history |
 //! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
 //! | `index` | see [`Table`] | |
@@ -41,6 +42,7 @@ const UNPLACED_VERSION: u8 = 4;
 const HEAD_KEY: &str = "head";
 const MANIFEST_KEY: &[u8] = b"index";
 const PROVED_KEY: &[u8] = b"proved";
+const DRAFT_KEY: &[u8] = b"draft";
 const TRUSTED_KEY: &[u8] = b"trusted";
 /// The least that the database allows. A restart replays this much.
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -249,6 +251,21 @@ impl History {
         Ok(())
     }
 
+    /// Where a rebuild of the shard's manifest goes on. It is empty if none has begun.
+    pub fn draft(&self, shard: Shard) -> Result<Manifest> {
+        let draft =
+            self.head.get(key_of(DRAFT_KEY, shard))?.map(|row| decode::<Manifest>(&row)).transpose()?;
+        Ok(draft.filter(|draft| draft.through <= self.manifest(shard).through).unwrap_or_default())
+    }
+
+    /// It is synced with the next head. `None` ends the rebuild.
+    pub fn set_draft(&self, shard: Shard, draft: Option<&Manifest>) -> Result<()> {
+        Ok(match draft {
+            Some(draft) => self.head.insert(key_of(DRAFT_KEY, shard), codec::encode(draft)),
+            None => self.head.remove(key_of(DRAFT_KEY, shard)),
+        }?)
+    }
+
     /// Removes all that is not of these tablets.
     pub fn retain(&self, tablets: &[Shard]) -> Result<()> {
         let (mut batch, keys) = (self.batch(), BTreeSet::from_iter(tablets.iter().copied().map(shard_key)));
@@ -260,7 +277,7 @@ impl History {
         }
         let is_foreign = |shard: &Shard| !tablets.iter().any(|tablet| tablet.overlaps(*shard));
         for (shard, _) in self.manifests.lock().extract_if(.., |shard, _| is_foreign(shard)) {
-            for name in [MANIFEST_KEY, PROVED_KEY, TRUSTED_KEY] {
+            for name in [MANIFEST_KEY, PROVED_KEY, DRAFT_KEY, TRUSTED_KEY] {
                 batch.rows.remove(&self.head, key_of(name, shard));
             }
         }

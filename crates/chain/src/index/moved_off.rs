@@ -1,4 +1,4 @@
-//! Takes a rebuild past records that have left the archive.
+//! Takes a rebuild past records that have left the archive, or cannot be read.
 //!
 //! Their rows cannot be made again, so they are kept from the old manifest. A transaction of theirs is then still not
 //! called unknown, unless a release before 0.4.0 had already lost its row.
@@ -9,6 +9,28 @@ use flotilla_protocol::{Shard, Slot};
 use std::collections::BTreeMap;
 
 impl Archiver<'_> {
+    /// The manifests end just before `slot`, whose record is there but cannot be read. It may yet be mended, so only rows
+    /// that are proved stand in for it.
+    pub(super) async fn pass_unreadable(
+        &self,
+        manifests: BTreeMap<Shard, Manifest>,
+        slot: Slot,
+        last: Slot,
+        cause: Failure,
+    ) -> Result<BTreeMap<Shard, Manifest>, Failure> {
+        let Failure::Log(cause) = cause else { return Err(cause) };
+        // Before version 4 of the rules, the log serves no record whose child is gone.
+        if slot < self.log.status().await?.archived && self.log.is_moved_off(slot + 1).await? {
+            return self.pass_moved_off(manifests, slot, last).await;
+        }
+        if manifests.keys().any(|shard| self.history.manifest(*shard).is_unproved) {
+            return Err(Failure::Log(format!(
+                "{cause}; if record {slot} is damaged, put back a whole copy, or else move it out of the archive"
+            )));
+        }
+        self.keep_old_rows_of_all(manifests, slot).await
+    }
+
     /// The manifests end just before `first`, which is moved off. They go on to the end of that gap, or to `last`.
     pub(super) async fn pass_moved_off(
         &self,
@@ -16,7 +38,7 @@ impl Archiver<'_> {
         first: Slot,
         last: Slot,
     ) -> Result<BTreeMap<Shard, Manifest>, Failure> {
-        let (through, mut passed) = (self.end_of_gap(first, last).await?, BTreeMap::new());
+        let through = self.end_of_gap(first, last).await?;
         for &shard in manifests.keys() {
             if !self.is_of_this_history(shard, through).await? {
                 return Err(Failure::Unusable(format!(
@@ -24,9 +46,7 @@ impl Archiver<'_> {
                 )));
             }
         }
-        for (shard, manifest) in manifests {
-            passed.insert(shard, self.keep_old_rows(shard, manifest, through).await?);
-        }
+        let passed = self.keep_old_rows_of_all(manifests, through).await?;
         tracing::warn!(
             first,
             through,
@@ -53,6 +73,17 @@ impl Archiver<'_> {
         }
         let (next, _) = final_record(self.log, through + 1).await.map_err(Failure::Log)?;
         Ok(next.env.branch < FIRST_RESTORED_BRANCH)
+    }
+
+    async fn keep_old_rows_of_all(
+        &self,
+        mut manifests: BTreeMap<Shard, Manifest>,
+        through: Slot,
+    ) -> Result<BTreeMap<Shard, Manifest>, Failure> {
+        for (shard, manifest) in &mut manifests {
+            *manifest = self.keep_old_rows(*shard, std::mem::take(manifest), through).await?;
+        }
+        Ok(manifests)
     }
 
     async fn keep_old_rows(

@@ -59,7 +59,8 @@ impl Archiver<'_> {
             let blocks = match blocks {
                 // The next step begins at this record, which may be moved off.
                 Err(_) if through > after => break,
-                blocks => blocks?,
+                Err(cause) => return self.pass_unreadable(manifests, after + 1, last, cause).await,
+                Ok(blocks) => blocks,
             };
             for block in &blocks {
                 for &shard in &block.shards {

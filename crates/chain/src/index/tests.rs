@@ -240,6 +240,25 @@ fn every_listing_of_a_dropped_transaction_is_counted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_passes_a_damaged_record_only_by_rows_that_are_proved() {
+    let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let cluster = log_with_archive(&archive).await;
+    let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
+    let history = History::open(&dir, Budget::new(1, 1)).unwrap();
+    let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300, damaged: [].into() };
+    (1..=2).for_each(|slot| store(&history, slot, &[B256::repeat_byte(slot as u8)], &[]));
+    let old = archiver.extend(WHOLE, 2).await.unwrap().unwrap();
+    let genesis = flotilla_protocol::RecordHeader::genesis(&cluster.nodes.cluster.params).hash();
+    fs::write(archive.path().join(format!("{genesis:x}/000000000001.record")), "damaged").unwrap();
+    for is_unproved in [true, false] {
+        history.set_manifest(WHOLE, Manifest { is_unproved, ..old.clone() }).unwrap();
+        let rebuilt = archiver.rebuild_archived([(WHOLE, Manifest::default())].into(), 0, 2).await;
+        let progress = rebuilt.ok().map(|new| (new[&WHOLE].through, new[&WHOLE].entries()));
+        assert_eq!(progress, (!is_unproved).then_some((1, 1)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "K20:")]
 async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
     let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());

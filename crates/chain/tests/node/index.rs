@@ -184,8 +184,12 @@ async fn known_n81_lookups_are_answered_while_a_lost_index_is_rebuilt() {
 
 /// `whole` is stopped. After the restore, only the archive has the first records.
 async fn with_an_old_store(trusted: bool) -> Rig {
+    restored_after(6, trusted).await
+}
+
+async fn restored_after(slots: u64, trusted: bool) -> Rig {
     let mut rig = Rig::with(None, Some(4)).await;
-    rig.advance(6).await;
+    rig.advance(slots).await;
     rig.restore_log().await;
     rig.start("whole", GENESIS).await;
     rig.stop_once_indexed().await;
@@ -216,17 +220,45 @@ async fn an_earlier_releases_rows_are_kept_for_records_that_were_moved_off() {
     for gone in [&[1, 2, 4][..], &[1, 2, 3, 4, 5, 6]] {
         let mut rig = with_an_old_store(true).await;
         gone.iter().for_each(|&slot| move_off(&rig, slot));
+        assert_rebuilt_whole(&mut rig).await;
+    }
+}
+
+fn record(rig: &Rig, slot: Slot) -> PathBuf {
+    rig.archived().join(format!("{slot:012}.record"))
+}
+
+/// The old rows are of no use, so each record must be read, but they are never all there at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_goes_on_after_a_restart_from_where_it_was() {
+    let mut rig = restored_after(9, false).await;
+    let third = fs::read(record(&rig, 3)).unwrap();
+    move_off(&rig, 3);
+    fs::write(record(&rig, 3), "damaged").unwrap();
+    let (deadline, mut drafts) = (tokio::time::Instant::now() + PATIENCE, 0);
+    for seconds in 1.. {
+        assert!(tokio::time::Instant::now() < deadline, "only {drafts} shards saved their progress");
         rig.start("whole", Filled(0)).await;
-        rig.refusals_of_lookups().await;
-        let last = rig.wait_for_final("whole").await;
-        for (chain, _) in CHAINS {
-            assert_eq!(rig.locate(Sought::new(chain, Default::default(), last)).await, Sighting::default());
-            let listings: usize = (1..=last).map(|slot| 2 * rig.model.at(slot).block(chain).count()).sum();
-            assert_eq!(
-                usize::from(rig.locate(Sought::drops(chain, OFTEN_DROPPED, last)).await.drops),
-                listings
-            );
+        sleep(Duration::from_secs(seconds)).await;
+        rig.stop("whole").await;
+        rig.in_database(|keyspace| drafts = keyspace("head").prefix("draft").count());
+        if drafts == all_shards().len() {
+            break;
         }
+    }
+    move_off(&rig, 1);
+    fs::write(record(&rig, 3), third).unwrap();
+    assert_rebuilt_whole(&mut rig).await;
+}
+
+async fn assert_rebuilt_whole(rig: &mut Rig) {
+    rig.start("whole", Filled(0)).await;
+    rig.refusals_of_lookups().await;
+    let last = rig.wait_for_final("whole").await;
+    for (chain, _) in CHAINS {
+        assert_eq!(rig.locate(Sought::new(chain, Default::default(), last)).await, Sighting::default());
+        let listings: usize = (1..=last).map(|slot| 2 * rig.model.at(slot).block(chain).count()).sum();
+        assert_eq!(usize::from(rig.locate(Sought::drops(chain, OFTEN_DROPPED, last)).await.drops), listings);
     }
 }
 
