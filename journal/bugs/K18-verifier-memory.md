@@ -24,3 +24,16 @@ No cluster has run a full slot. One of 1.3 million keys took a verifier 702 byte
 **Cost.** By those figures a slot holds about 275,000 of that workload's transactions, or 110,000 tx/s. A block that waits for room is unpacked twice. A larger slot that an earlier release built is still verified alone, whatever it takes.
 
 [The formula has since changed](../slot-ceilings.md), which lifted that ceiling.
+
+**Full slots.** `crates/verifier/tests/full_slots.rs` executes transactions until a slot reaches a budget, and verifies it by chain and whole, on eight threads. It measures the heap, with the record and witnesses. No fix was needed.
+
+| Kind | Budget that ends it | MiB, of 5,120 |
+|---|---|---|
+| Reads of absent slots | Footprint | 2,920 |
+| Reads of stored slots | Footprint | 3,127 |
+| New slots | Gas | 3,144 |
+| Code | Code | 1,358 |
+| Logs | Weight | 428 |
+| Crossings | Weight | 273 |
+
+A running verifier took 2,962 MiB for the first kind. The largest state here has six million keys, so proofs are shorter than at full size.

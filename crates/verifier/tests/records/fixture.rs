@@ -3,7 +3,8 @@
 use flotilla_load::{Population, Traffic, Workload, population::Uniswap};
 use flotilla_machine::{Env, Machine, MemoryState, Overlay};
 use flotilla_protocol::{
-    Batch, Chain, Included, Params, Part, Record, RecordHeader, Shard, SlotEnv, Tip, genesis::GenesisState,
+    Batch, Chain, Included, Key, Params, Part, Record, RecordHeader, Shard, SlotEnv, Tip, Transaction, Value,
+    genesis::GenesisState,
 };
 use flotilla_trie::Accesses;
 use flotilla_verifier::{Export, RootPair, Trusted};
@@ -13,6 +14,8 @@ pub struct Fixture {
     pub params: Params,
     env: SlotEnv,
     frames: u32,
+    /// After the last frame.
+    state: MemoryState,
     tries: BTreeMap<Chain, flotilla_trie::MemoryState>,
     /// In order of frame, then of chain.
     pub parts: Vec<Part>,
@@ -27,34 +30,45 @@ impl Fixture {
     ) -> Self {
         let population = Population::of(&workload, uniswap.is_some());
         let genesis = population.state(population.genesis(uniswap, &[]).unwrap());
-        let (mut state, mut tries) = (MemoryState::default(), BTreeMap::new());
-        for chain in population.all_chains().iter() {
+        let mut fixture = Self::empty(population.chains, |chain| {
             let mut keys = Vec::new();
             genesis.produce_all(chain, &mut |key, value| keys.push((key, value)));
+            keys
+        });
+        let mut traffic = Traffic::new(workload, population).unwrap().lane(0, 1);
+        for _ in 0..frames {
+            fixture.add_frame(traffic.by_ref().take(frame_transactions).map(|it| it.signed.transaction()));
+        }
+        fixture
+    }
+
+    pub fn empty(chains: u8, genesis: impl Fn(Chain) -> Vec<(Key, Value)>) -> Self {
+        let params = Params { chains, ..Params::default() };
+        let (mut state, mut tries) = (MemoryState::default(), BTreeMap::new());
+        for chain in params.all_chains().iter() {
+            let keys = genesis(chain);
             keys.iter().for_each(|(key, value)| state.set(chain, *key, value.clone()));
             tries.insert(chain, keys.into_iter().collect());
         }
-        let params = Params { chains: population.chains, ..Params::default() };
         let env = RecordHeader::genesis(&params).child(0, 1_800_000_000);
+        Self { params, env, frames: 0, state, tries, parts: Vec::new() }
+    }
 
-        let mut traffic = Traffic::new(workload, population).unwrap().lane(0, 1);
-        let (mut machine, mut parts) = (Machine::new(), Vec::new());
-        for frame in 0..frames {
-            let mut overlay = Overlay::new(&state);
-            let execute = |generated: flotilla_load::traffic::Generated| {
-                let transaction = generated.signed.transaction();
-                let outcome = machine.execute(&Env::new(&params, &env), &overlay, &transaction).unwrap();
-                overlay.commit(&outcome.access);
-                Included { transaction: transaction.into(), executed: outcome.executed, revisions: 0 }
-            };
-            let transactions = traffic.by_ref().take(frame_transactions).map(execute).collect();
-            let changes = overlay.into_changes();
-            for (chain, changes) in &changes {
-                changes.writes.iter().for_each(|(key, value)| state.set(*chain, *key, value.clone()));
-            }
-            parts.extend(Batch { transactions, changes, ..Batch::default() }.into_parts(frame));
+    pub fn add_frame(&mut self, transactions: impl Iterator<Item = Transaction>) {
+        let Self { params, env, frames, state, parts, .. } = self;
+        let (mut machine, mut overlay) = (Machine::new(), Overlay::new(&*state));
+        let execute = |transaction: Transaction| {
+            let outcome = machine.execute(&Env::new(params, env), &overlay, &transaction).unwrap();
+            overlay.commit(&outcome.access);
+            Included { transaction: transaction.into(), executed: outcome.executed, revisions: 0 }
+        };
+        let transactions = transactions.map(execute).collect();
+        let changes = overlay.into_changes();
+        for (chain, changes) in &changes {
+            changes.writes.iter().for_each(|(key, value)| state.set(*chain, *key, value.clone()));
         }
-        Self { params, env, frames, tries, parts }
+        parts.extend(Batch { transactions, changes, ..Batch::default() }.into_parts(*frames));
+        *frames += 1;
     }
 
     /// Seals these parts, whatever they say, and gives them the witnesses and roots that chain nodes would.
