@@ -6,14 +6,19 @@ import {IChains} from "../IChains.sol";
 import {Cheats, VM} from "./Cheats.sol";
 import {World} from "./World.sol";
 
+string constant CANNOT_DELEGATE = "flotilla: cannot delegate";
+
 /// The code of every opened proxy. The system contract does its work.
 contract MockProxy {
     fallback(bytes calldata data) external payable returns (bytes memory) {
         // Coins from the system contract itself are a crossing's value, on their way to its target.
         if (msg.sender == address(Chains.SYSTEM)) return "";
         MockChains system = MockChains(address(Chains.SYSTEM));
-        // Not open on this chain, so an empty account.
-        if (!system.isOpen(address(this))) return "";
+        if (!system.isOpen(address(this))) {
+            require(system.isProxy(address(this)), CANNOT_DELEGATE);
+            // Not open on this chain, so an empty account.
+            return "";
+        }
         bool areWaiting = msg.value == 0 && data.length == 0 && address(this).balance > 0 && !system.isStatic();
         return system.serveProxy{value: areWaiting ? address(this).balance : msg.value}(msg.sender, data, areWaiting);
     }
@@ -34,11 +39,16 @@ contract CoinLogger {
 contract MockChains {
     uint256 private constant GAS_TO_RETURN = 5000;
 
-    function callOn(uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory) {
+    modifier undelegated() {
+        require(address(this) == address(Chains.SYSTEM), CANNOT_DELEGATE);
+        _;
+    }
+
+    function callOn(uint256 chainId, address to, bytes calldata data) external payable undelegated returns (bytes memory) {
         return forward(msg.sender, chainId, to, data);
     }
 
-    function readOn(uint256 chainId, address to, bytes calldata data) external view returns (bytes memory) {
+    function readOn(uint256 chainId, address to, bytes calldata data) external view undelegated returns (bytes memory) {
         (bool success, bytes memory output) = address(this).staticcall(abi.encodeCall(this.forward, (msg.sender, chainId, to, data)));
         return abi.decode(Chains.passOn(success, output), (bytes));
     }
@@ -65,7 +75,7 @@ contract MockChains {
         return _cross(caller, chainId, to, data);
     }
 
-    function run(IChains.Leg[] calldata legs) external returns (bytes[] memory results) {
+    function run(IChains.Leg[] calldata legs) external undelegated returns (bytes[] memory results) {
         require(_isDirect(msg.sender), "flotilla: run must be the transaction's target");
         uint256 declared = World.get(World.Field.Declared);
         uint256 withLegs = declared;
@@ -81,27 +91,31 @@ contract MockChains {
         World.set(World.Field.Declared, declared);
     }
 
-    function declare(uint256[] calldata chainIds) external {
+    function declare(uint256[] calldata chainIds) external undelegated {
         require(_isDirect(msg.sender), "flotilla: declare must be the transaction's target");
         for (uint256 i; i < chainIds.length; i++) _requireKnown(chainIds[i]);
         World.set(World.Field.Standing, abi.encode(World.current(), msg.sender), World.bits(chainIds));
     }
 
-    function proxyOf(uint256 chainId, address target) external view returns (address) {
+    function proxyOf(uint256 chainId, address target) external view undelegated returns (address) {
         _requireKnown(chainId);
         return Chains.proxyOf(chainId, target);
     }
 
-    function open(uint256 chainId, address target) external returns (address proxy) {
+    function open(uint256 chainId, address target) external undelegated returns (address proxy) {
         require(!isStatic(), "flotilla: open in a static call");
         _requireKnown(chainId);
         return chainId == World.current() ? target : _open(chainId, target);
     }
 
-    function remoteOf(address proxy) public view returns (uint256 chainId, address target) {
+    function remoteOf(address proxy) public view undelegated returns (uint256 chainId, address target) {
         if (!isOpen(proxy) && World.get(World.Field.CrossingsUnderWay, abi.encode(World.current(), proxy)) == 0) return (0, address(0));
         chainId = World.get(World.Field.RemoteChain, abi.encode(proxy));
         target = address(uint160(World.get(World.Field.RemoteAccount, abi.encode(proxy))));
+    }
+
+    function isProxy(address account) public view returns (bool) {
+        return World.get(World.Field.RemoteChain, abi.encode(account)) != 0;
     }
 
     function isOpen(address proxy) public view returns (bool) {
@@ -120,7 +134,7 @@ contract MockChains {
         }
     }
 
-    fallback() external {
+    fallback() external undelegated {
         revert("flotilla: bad calldata");
     }
 
@@ -194,7 +208,7 @@ contract MockChains {
 
     /// Twins and proxies have code in Foundry even where a cluster would give them none.
     function _hasCode(address account) private view returns (bool) {
-        if (World.get(World.Field.RemoteChain, abi.encode(account)) != 0) return isOpen(account);
+        if (isProxy(account)) return isOpen(account);
         return Chains.hasCode(account) && !World.isElsewhere(account);
     }
 

@@ -217,5 +217,5 @@ test("forge test crosses chains, with a cluster's results on the examples and on
 
   writeFileSync(join(project, "steps.bin"), hexToBytes(encodeAbiParameters(STEPS, [steps])));
   const { stdout } = await promisify(execFile)(binary("forge"), ["test"], { cwd: project }).catch((error) => assert.fail(error.stdout + error.stderr));
-  assert.match(stdout, /12 tests passed, 0 failed/);
+  assert.match(stdout, /13 tests passed, 0 failed/);
 });
