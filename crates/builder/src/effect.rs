@@ -1,7 +1,9 @@
 //! What the sequencer asks of the world.
 
 use crate::{assembler::Submitters, outbox::StepId, pending::Pending, redo::RedoStart};
-use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Settings, Slot, Tip, rpc::builder::Pressure};
+use flotilla_protocol::{
+    Batch, Epoch, LogIndex, Refusal, Rules, Settings, Slot, Tip, rpc::builder::Pressure,
+};
 use flotilla_view::ChainKey;
 use std::ops::RangeInclusive;
 
@@ -36,6 +38,18 @@ pub struct RunStart {
 }
 
 pub enum Job {
-    Frame { id: StepId, batch: Batch, submitters: Submitters, redo_cursor: u64 },
-    Seal { id: StepId, next_timestamp: u64, verified: Slot, settings: Option<Settings> },
+    Frame {
+        id: StepId,
+        batch: Batch,
+        submitters: Submitters,
+        redo_cursor: u64,
+    },
+    /// `rules` are given in a redo, and are otherwise the newest that the network may have.
+    Seal {
+        id: StepId,
+        next_timestamp: u64,
+        verified: Slot,
+        settings: Option<Settings>,
+        rules: Option<Rules>,
+    },
 }

@@ -11,7 +11,7 @@ use crate::{
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_net::Alarm;
-use flotilla_protocol::{Origins, Seal, Sealing, Settings, Slot};
+use flotilla_protocol::{Origins, Rules, Seal, Sealing, Settings, Slot};
 use futures::{
     FutureExt, StreamExt,
     future::{join_all, ready},
@@ -61,7 +61,7 @@ pub struct KeyReading {
 /// A [`Job`] whose encoding is done.
 enum Step {
     Frame { body: Body, origins: Origins, redo_cursor: u64 },
-    Seal { next_timestamp: u64, verified: Slot, settings: Option<Settings> },
+    Seal { next_timestamp: u64, verified: Slot, settings: Option<Settings>, rules: Option<Rules> },
 }
 
 impl Runner {
@@ -126,9 +126,9 @@ impl Runner {
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
                 encode(shares).map(move |body| (id, Step::Frame { body, origins, redo_cursor })).left_future()
             }
-            Job::Seal { id, next_timestamp, verified, settings } => {
+            Job::Seal { id, next_timestamp, verified, settings, rules } => {
                 lister.next_slot();
-                ready((id, Step::Seal { next_timestamp, verified, settings })).right_future()
+                ready((id, Step::Seal { next_timestamp, verified, settings, rules })).right_future()
             }
         };
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
@@ -145,10 +145,12 @@ impl Runner {
                         None => appender.sent_frame(frame.into(), origins).await?,
                     }
                 }
-                Step::Seal { next_timestamp, verified, settings } => {
+                Step::Seal { next_timestamp, verified, settings, rules } => {
                     let old_rules = linker.tip.env().rules;
                     let sealing = Sealing { salt: rand::random::<[u8; 32]>().into(), verified };
-                    let (position, rules) = (linker.tip.position(), *agreed_rules.borrow());
+                    let (position, rules) = (linker.tip.position(), rules.unwrap_or(*agreed_rules.borrow()));
+                    // After a reorg across a change of rules, the operator's settings may be ahead of them.
+                    let settings = settings.filter(|_| rules.max(old_rules) >= Rules::V4);
                     let seal = Seal { position, next_timestamp, rules, sealing, settings };
                     linker.tip.apply_seal(seal);
                     let next = linker.tip.env().clone();

@@ -101,18 +101,18 @@ impl LogClient {
         self.0.leader.call(&GetReleases, Duration::ZERO).await
     }
 
-    /// The rules for a builder's next seal: `current`, or newer ones while every node knows them.
+    /// The rules for a builder's next seal: the network's, or newer ones while every node knows them.
     pub fn agreed_rules(&self, current: Rules) -> watch::Receiver<Rules> {
         let (log, (newest, agreed)) = (self.clone(), watch::channel(current));
         if current < Rules::NEWEST {
             tokio::spawn(async move {
                 while !newest.is_closed() {
                     let releases = log.releases().await.ok();
-                    if releases.as_ref().is_some_and(|releases| releases.rules >= Rules::NEWEST) {
+                    let (reached, agreed) = releases.map_or((current, None), |it| (it.rules, it.agreed));
+                    newest.send_replace(agreed.unwrap_or(reached).max(reached).min(Rules::NEWEST));
+                    if reached >= Rules::NEWEST {
                         break;
                     }
-                    let rules = releases.and_then(|releases| releases.agreed).unwrap_or(current);
-                    newest.send_replace(rules.min(Rules::NEWEST));
                     sleep(RULES_INTERVAL).await;
                 }
             });

@@ -473,19 +473,33 @@ fn the_rules_change_at_a_seal_and_never_go_back() {
     let rules_of = |bench: &Bench, slot| bench.ledger.listing(slot).unwrap().info.header.env.rules;
     assert_eq!([1, 2, 3, 4].map(|slot| rules_of(&bench, slot)), [old, old, new, new]);
 
-    assert_eq!(bench.reorg(3, "rival").open.rules, new);
+    assert_eq!(bench.reorg(2, "rival").open.rules, new);
+    bench.reorg(1, "rival");
     bench.slots(1);
-    assert_eq!([1, 2].map(|slot| rules_of(&bench, slot)), [old, new]);
+    assert_eq!((rules_of(&bench, 2), bench.ledger.rules()), (old, new));
 }
 
 #[test]
-#[should_panic(expected = "N627:")]
-fn known_n627_a_slot_is_redone_under_the_rules_that_it_had() {
-    let mut bench = Bench::under(Rules::V3);
-    bench.slots(1);
-    let upgrade = bench.seal_with(Seal { rules: Rules::NEWEST, ..bench.tip.plain_seal(0) });
-    bench.append(&[upgrade]);
-    assert_eq!(bench.reorg(2, "rival").open.rules, Rules::V3, "N627: its results may change");
+fn a_slot_is_redone_under_the_rules_that_it_had_once_every_voter_knows_to() {
+    let moved_to = |rules| {
+        let mut bench = Bench::under(Rules::V3);
+        bench.slots(1);
+        let upgrade = bench.seal_with(Seal { rules, ..bench.tip.plain_seal(0) });
+        let items = [upgrade, bench.seal(), bench.frame(0)];
+        bench.append(&items);
+        bench
+    };
+    assert_eq!(moved_to(Rules::V4).reorg(3, "rival").open.rules, Rules::V4);
+
+    let mut bench = moved_to(Rules::V5);
+    // Each reorg puts a rival before the three old transactions. Before the last, one frame has dealt with all five.
+    for (depth, cursor, upgrade_at) in [(3, 0, 4), (0, 0, 5), (0, 5, 4)] {
+        let redone = Vec::from_iter((cursor > 0).then(|| bench.frame(cursor)));
+        bench.append(&redone);
+        let reorg = bench.reorg(depth, "rival");
+        assert_eq!((reorg.open.rules, bench.ledger.rules()), (Rules::V3, Rules::V5));
+        assert!(reorg.redo.upgrades().eq([(upgrade_at, Rules::V5)]), "{:?}", reorg.redo);
+    }
 }
 
 #[test]

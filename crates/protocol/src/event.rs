@@ -1,8 +1,8 @@
 //! What a follower of the settlement log sees, in the order committed.
 
 use crate::{
-    ChainRoots, Epoch, Extract, Frame, FrameHash, Origins, RecordHash, RecordHeader, Settings, Slot, SlotEnv,
-    UnknownRules,
+    ChainRoots, Epoch, Extract, Frame, FrameHash, Origins, RecordHash, RecordHeader, Rules, Settings, Slot,
+    SlotEnv, UnknownRules,
 };
 use alloy_primitives::Bytes;
 use serde::{Deserialize, Serialize};
@@ -112,13 +112,15 @@ pub enum RedoSource {
     Time(u64),
     /// What follows ran in this slot. It takes no place.
     Slot { slot: Slot, timestamp: u64, settings: Option<Settings> },
+    /// From rules 5: what follows ran under these newer rules. It takes no place.
+    Rules(Rules),
 }
 
 impl RedoSource {
     pub fn transactions(&self) -> u64 {
         match self {
             Self::Competing(_) => 1,
-            Self::Time(_) | Self::Slot { .. } => 0,
+            Self::Time(_) | Self::Slot { .. } | Self::Rules(_) => 0,
             Self::Abandoned { count, .. } | Self::Done(count) => *count,
         }
     }
@@ -127,8 +129,13 @@ impl RedoSource {
     pub fn timestamp(&self) -> Option<u64> {
         match *self {
             Self::Time(timestamp) | Self::Slot { timestamp, .. } => Some(timestamp),
-            Self::Competing(_) | Self::Abandoned { .. } | Self::Done(_) => None,
+            Self::Competing(_) | Self::Abandoned { .. } | Self::Done(_) | Self::Rules(_) => None,
         }
+    }
+
+    /// Whether it only describes what follows.
+    fn is_marker(&self) -> bool {
+        matches!(self, Self::Time(_) | Self::Slot { .. } | Self::Rules(_))
     }
 
     /// Some of its places, counted from its first. Only an abandoned frame can be left with none.
@@ -138,7 +145,7 @@ impl RedoSource {
                 Self::Abandoned { frame, skip: skip + start, count: end - start }
             }
             Self::Done(_) => Self::Done(end - start),
-            Self::Competing(_) | Self::Time(_) | Self::Slot { .. } => self.clone(),
+            Self::Competing(_) | Self::Time(_) | Self::Slot { .. } | Self::Rules(_) => self.clone(),
         }
     }
 }
@@ -158,9 +165,17 @@ impl Redo {
         })
     }
 
+    /// Each change of rules, with the first place that it applies to.
+    pub fn upgrades(&self) -> impl Iterator<Item = (u64, Rules)> {
+        self.placed().filter_map(|(places, source)| match source {
+            RedoSource::Rules(rules) => Some((places.start, *rules)),
+            _ => None,
+        })
+    }
+
     /// What is still owed at `cursor`, each source with its first place.
     pub fn remaining(&self, cursor: u64) -> impl Iterator<Item = (u64, RedoSource)> {
-        self.timed(cursor).filter(|(_, source)| source.timestamp().is_none())
+        self.timed(cursor).filter(|(_, source)| !source.is_marker())
     }
 
     /// The same, with the slots that are yet to come.
@@ -169,9 +184,7 @@ impl Redo {
             let first = cursor.max(start);
             match source {
                 RedoSource::Done(_) => None,
-                RedoSource::Time(_) | RedoSource::Slot { .. } => {
-                    (start >= cursor).then(|| (start, source.clone()))
-                }
+                _ if source.is_marker() => (start >= cursor).then(|| (start, source.clone())),
                 _ => (first < end).then(|| (first, source.slice(first - start..end - start))),
             }
         })
@@ -183,7 +196,7 @@ impl Redo {
         let mut sources = Vec::<RedoSource>::new();
         for (Range { start, end }, source) in self.placed() {
             if source.timestamp().is_some() && start <= cursor {
-                sources.retain(|earlier| earlier.timestamp().is_some());
+                sources.retain(RedoSource::is_marker);
             }
             match source {
                 RedoSource::Abandoned { .. } => {
@@ -200,7 +213,7 @@ impl Redo {
     pub fn mark_done(&mut self, places: &[Range<u64>]) {
         let (mut sources, mut places) = (Vec::with_capacity(self.sources.len()), places.iter().peekable());
         for (Range { start, end }, source) in self.placed() {
-            sources.extend(source.timestamp().map(|_| source.clone()));
+            sources.extend(source.is_marker().then(|| source.clone()));
             let mut at = start;
             while at < end {
                 while places.next_if(|done| done.end <= at).is_some() {}

@@ -31,7 +31,7 @@ impl Source {
             RedoSource::Abandoned { frame, skip, count } => {
                 Content::Abandoned(body(&frame), skip..skip + count)
             }
-            RedoSource::Done(_) | RedoSource::Time(_) | RedoSource::Slot { .. } => {
+            RedoSource::Done(_) | RedoSource::Time(_) | RedoSource::Slot { .. } | RedoSource::Rules(_) => {
                 unreachable!("it is not owed")
             }
         };

@@ -1,11 +1,12 @@
-//! The slot numbers, timestamps and settings that a redo's transactions ran under, which they get again. No I/O.
+//! The slot numbers, timestamps, settings and rules that a redo's transactions ran under, which they get again. No I/O.
 
-use flotilla_protocol::{Redo, RedoSource, Settings, Slot, SlotEnv};
+use flotilla_protocol::{Redo, RedoSource, Rules, Settings, Slot, SlotEnv};
 use std::ops::Range;
 
 pub struct Slots {
     /// In order of place. The branch opens in the first slot, which needs none.
     starts: Vec<Start>,
+    upgrades: Vec<(u64, Rules)>,
     places: u64,
 }
 
@@ -25,7 +26,11 @@ impl Slots {
             RedoSource::Time(timestamp) => Some(Start { place, slot: 0, timestamp, settings: None }),
             _ => None,
         };
-        Self { starts: redo.placed().filter_map(start).collect(), places: redo.transactions() }
+        Self {
+            starts: redo.placed().filter_map(start).collect(),
+            upgrades: redo.upgrades().collect(),
+            places: redo.transactions(),
+        }
     }
 
     /// The starts up to a place, and those after it.
@@ -41,9 +46,18 @@ impl Slots {
 
     /// Whether the slot of this place has come. It has gone by only if the redo has overfilled an earlier one.
     pub fn has_come(&self, place: u64, open: &SlotEnv) -> bool {
-        self.split(place).0.iter().all(|start| {
-            open.slot >= start.slot && open.timestamp >= start.timestamp && open.settings >= start.settings
-        })
+        open.rules == self.rules(place, open)
+            && self.split(place).0.iter().all(|start| {
+                open.slot >= start.slot
+                    && open.timestamp >= start.timestamp
+                    && open.settings >= start.settings
+            })
+    }
+
+    /// The rules of this place, which must not be before the open slot's places.
+    pub fn rules(&self, place: u64, open: &SlotEnv) -> Rules {
+        let reached = self.upgrades.iter().filter(|(from, _)| *from <= place);
+        reached.map(|(_, rules)| *rules).fold(open.rules, Rules::max)
     }
 
     /// The timestamp and settings for `slot`, if that opens when the redo is at this place. A seal raises them to the parent's.

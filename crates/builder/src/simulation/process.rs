@@ -226,14 +226,14 @@ impl Run {
                 log.bodies.insert(header.hash(), frame.into());
                 Item::Frame { header, holders: vec![0] }
             }
-            Job::Seal { id, next_timestamp, verified, settings } => {
+            Job::Seal { id, next_timestamp, verified, settings, rules } => {
                 self.lister.next_slot();
                 let position = self.linker.tip.position();
                 let sealing = Sealing { salt: position.previous, verified };
                 let seal = Seal {
                     position,
                     next_timestamp,
-                    rules: flotilla_protocol::Rules::NEWEST,
+                    rules: rules.unwrap_or(flotilla_protocol::Rules::NEWEST),
                     sealing,
                     settings,
                 };

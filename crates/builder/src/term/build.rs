@@ -184,6 +184,7 @@ impl Term {
             next_timestamp,
             settings,
             verified: head.verified,
+            rules: self.run.redo.as_ref().map(|redo| redo.rules(head.tip.env())),
         }));
     }
 

@@ -11,7 +11,7 @@ use crate::{
 };
 use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
-use flotilla_protocol::{Refusal, Settings, Slot, SlotEnv, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{Refusal, Rules, Settings, Slot, SlotEnv, TX_GAS_CAP, Transaction};
 use flotilla_view::View;
 use std::{
     sync::Arc,
@@ -80,6 +80,11 @@ impl Redoing {
     /// For a slot that opens now.
     pub fn opening(&self, slot: Slot) -> (u64, Option<Settings>) {
         self.slots.opening(self.queue.cursor(), slot)
+    }
+
+    /// Those that its next transaction had.
+    pub fn rules(&self, open: &SlotEnv) -> Rules {
+        self.slots.rules(self.queue.cursor(), open)
     }
 
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {

@@ -32,7 +32,7 @@ pub use time::{MAX_TIME_GAP, TimeJump};
 use flotilla_net::Revocations;
 use flotilla_protocol::{
     ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement, RecordHash,
-    RecordHeader, Rules, Settings, Slot, Tip,
+    RecordHeader, Settings, Slot, Tip,
     cluster::{NodeSpec, Role},
     codec,
 };
@@ -309,11 +309,6 @@ impl Ledger {
 
     pub fn branch(&self) -> flotilla_protocol::Branch {
         self.tip.env().branch
-    }
-
-    /// The open slot's.
-    pub fn rules(&self) -> Rules {
-        self.tip.env().rules
     }
 
     pub fn work_version(&self) -> u64 {

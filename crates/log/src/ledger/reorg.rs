@@ -85,6 +85,12 @@ pub(super) enum Cause {
 }
 
 impl Ledger {
+    /// The network's, which never go back. The open slot's are older after a reorg across a change.
+    pub fn rules(&self) -> Rules {
+        let upgrades = self.recovery.reorg.iter().flat_map(|(reorg, _)| reorg.redo.upgrades());
+        upgrades.map(|(_, rules)| rules).fold(self.tip.env().rules, Rules::max)
+    }
+
     /// The open slot's, or a later one that the branch's redo must return to. The log has accepted each before.
     pub fn latest_timestamp(&self) -> u64 {
         let sources = self.recovery.reorg.iter().flat_map(|(reorg, _)| &reorg.redo.sources);
@@ -129,14 +135,16 @@ impl Ledger {
         };
         let place = self.place(fork);
         let dropped = self.sealed.split_off(place + 1);
-        // The rules do not go back, even if the slot that changed them is abandoned. Under version 1 nor did the time.
-        let SlotEnv { timestamp: latest, rules, salt, .. } = *self.tip.env();
+        let (rules, SlotEnv { timestamp: latest, salt, .. }) = (self.rules(), self.tip.env().clone());
+        // Under version 1 the time did not go back, and before version 5 nor did a slot's rules.
         let time_of =
             |sealed: &Sealed| if rules >= Rules::V2 { sealed.header().env.timestamp } else { latest };
         let timestamp = dropped.front().map_or(latest, time_of);
         let envs = dropped.iter().map(|sealed| &sealed.header().env).chain([self.tip.env()]);
-        let settings = Vec::from_iter(envs.map(|env| env.settings));
-        let settings_in = |slot: Slot| settings[(slot - fork - 1) as usize];
+        let envs = Vec::from_iter(envs.map(|env| (env.settings, env.rules)));
+        let settings_in = |slot: Slot| envs[(slot - fork - 1) as usize].0;
+        let rules_in =
+            |slot: Slot| if rules >= Rules::V5 { envs[(slot - fork - 1) as usize].1 } else { rules };
 
         let open_frames = std::mem::take(&mut self.open_frames);
         let slots = dropped.iter().map(|sealed| (time_of(sealed), &sealed.listing.frames[..]));
@@ -147,6 +155,8 @@ impl Ledger {
             if rules >= Rules::V4 && slot > fork + 1 {
                 time = ran_at;
                 sources.push(RedoSource::Slot { slot, timestamp: ran_at, settings: settings_in(slot) });
+                sources
+                    .extend((rules_in(slot) > rules_in(slot - 1)).then(|| RedoSource::Rules(rules_in(slot))));
             }
             for frame in listed.iter().filter(|frame| !frame.chains.is_empty()) {
                 sources.extend(
@@ -169,14 +179,20 @@ impl Ledger {
         } else {
             sources.extend(earlier.timed(self.recovery.cursor).map(|(_, source)| source));
         }
-        while sources.pop_if(|last| matches!(last, RedoSource::Slot { .. })).is_some() {}
+        while sources.pop_if(|last| matches!(last, RedoSource::Slot { .. } | RedoSource::Rules(_))).is_some()
+        {
+        }
+        // Only the redo now says which rules the network has reached.
+        if rules_in(fork + 1) < rules && !sources.contains(&RedoSource::Rules(rules)) {
+            sources.push(RedoSource::Rules(rules));
+        }
         let redo =
             Arc::new(Redo { sources, after_invalid_record: nonce.is_none() || earlier.after_invalid_record });
 
         let fork_header = self.sealed[place].header().clone();
         let open = fork_header
             .child(branch, timestamp)
-            .upgraded(rules)
+            .upgraded(rules_in(fork + 1))
             .configured(settings_in(fork + 1))
             .salted(salt);
         self.tip = Tip::open(open.clone(), self.params.chains);
@@ -195,6 +211,7 @@ impl Ledger {
             finished_in: (total == 0).then_some(fork + 1),
             abandoned,
         };
+        debug_assert_eq!(self.rules(), rules);
         self.emit(Notice::Other(Event::Reorg(reorg.clone())), out);
         reorg
     }

@@ -19,7 +19,7 @@ pub struct GetPlacement {
 }
 request!(GetPlacement, "log.placement", Result<Option<Arc<Placement>>, NotLeader>);
 
-/// Every node's regular sign of life. Gives the open slot's rules, and the revocations unless the caller has them.
+/// Every node's regular sign of life. Gives the network's rules, and the revocations unless the caller has them.
 #[derive(Serialize, Deserialize)]
 pub struct Attend {
     pub release: Release,

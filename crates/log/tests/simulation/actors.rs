@@ -147,7 +147,7 @@ impl Actor {
             self.oracle.lock().mark("a redo was resumed");
         }
         let load = async |(_, source)| match source {
-            RedoSource::Done(_) | RedoSource::Time(_) | RedoSource::Slot { .. } => {
+            RedoSource::Done(_) | RedoSource::Time(_) | RedoSource::Slot { .. } | RedoSource::Rules(_) => {
                 unreachable!("it is not owed")
             }
             RedoSource::Competing(raw) => Some(vec![raw.0]),
