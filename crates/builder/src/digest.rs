@@ -3,6 +3,7 @@
 //! A part that does not decode is passed over. It makes its record invalid, so verifiers will drop that
 //! record, and every builder its view.
 
+use crate::redo::Surveys;
 use flotilla_protocol::{
     Chain, ChainIds, Changes, EncodedPart, Frame, ListedPart, SignedPart, Transaction, codec::DecodeError,
 };
@@ -19,9 +20,15 @@ pub struct Digest {
 }
 
 impl Digest {
-    /// It has a sample if given the ids with which to decode one.
-    pub fn of(frame: &Frame, sample_with: Option<ChainIds>) -> Self {
-        let changes = decode_each(frame, EncodedPart::decode_changes);
+    pub fn of(frame: &Frame) -> Self {
+        Self { changes: decode_each(frame, EncodedPart::decode_changes), sample: Vec::new() }
+    }
+
+    /// Also keeps the frame's survey. It has a sample if given the ids with which to decode one.
+    pub fn surveying(frame: &Frame, surveys: &Surveys, sample_with: Option<ChainIds>) -> Self {
+        let parts = listed(frame);
+        surveys.keep(frame, &parts);
+        let changes = parts.into_iter().map(|part| (part.chain, part.changes)).collect();
         Self { changes, sample: sample_with.map(|ids| sample(frame, ids)).unwrap_or_default() }
     }
 }

@@ -222,6 +222,7 @@ mod tests {
                     log: log.clone(),
                     chain_ids: flotilla_protocol::ChainIds::TEST,
                     census: sequencer.census(),
+                    surveys: Default::default(),
                     court: None,
                 },
                 log,

@@ -8,7 +8,8 @@ use crate::{
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
-    Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, Settings, Slot, SlotEnv, Tip,
+    Chain, Changes, Event, FrameHash, FrameHeader, LogIndex, Params, RecordHeader, Redo, Settings, Slot,
+    SlotEnv, Tip,
 };
 use flotilla_view::{Fetched, View};
 use std::{
@@ -28,6 +29,7 @@ pub struct Head {
     pub pace: Pace,
     /// As committed.
     pub tip: Tip,
+    open_frames: Vec<FrameHash>,
     /// The operator's newest.
     pub settings: Option<Settings>,
     /// The newest verified slot of the tip's branch.
@@ -65,6 +67,7 @@ impl Head {
             tuning: Tuning::default(),
             pace: Pace::new(Tuning::default()),
             tip,
+            open_frames: Vec::new(),
             settings: None,
             verified: 0,
             opened: now,
@@ -152,6 +155,7 @@ impl Head {
             suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
             is_thorough: self.redo_casualties > 1,
             cursor: self.redo_cursor,
+            open_frames: self.open_frames.clone(),
             fee_recipient: FeeRecipient::throughout(&redo, self.tip.env()),
             redo,
         })
@@ -164,6 +168,7 @@ impl Head {
 
     fn extend(&mut self, header: &FrameHeader) {
         self.tip.extend(header).expect("the log commits only frames that extend its tip");
+        self.open_frames.push(self.tip.position().previous);
         self.redo_cursor = header.redo_cursor;
     }
 
@@ -175,6 +180,7 @@ impl Head {
 
     fn open(&mut self, env: &SlotEnv, now: Instant) {
         self.tip = Tip::open(env.clone(), self.params.chains);
+        self.open_frames.clear();
         self.opened = now;
     }
 }

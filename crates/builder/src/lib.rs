@@ -158,7 +158,13 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         Trials { docket, summons, notices, roster: net.roster.clone() }
     });
     let chain_ids = cluster.params.chain_ids;
-    let loader = Loader { log: log.clone(), chain_ids, census: sequencer.census(), court };
+    let loader = Loader {
+        log: log.clone(),
+        chain_ids,
+        census: sequencer.census(),
+        surveys: Default::default(),
+        court,
+    };
     let intake =
         Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials, chain_ids));
     let builders = net.roster.with_role(Role::Builder).into_iter().map(|builder| builder.name).collect();
@@ -167,6 +173,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         roster: net.roster.clone(),
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),
+        surveys: loader.surveys.clone(),
         rehearsed: Instant::now(),
         sequencer: follower,
         standing: standing.clone(),

@@ -86,9 +86,12 @@ impl Runner {
         if let Some(redo) = redo.clone() {
             let (reading, reporter) =
                 (ahead.unwrap_or_else(|| self.read_owed_keys(redo.clone())), reporter.clone());
+            let (surveyor, open_frames) = (self.loader.clone(), redo.open_frames.clone());
             tasks.spawn(self.alarm.guard(async move {
                 let KeyReading { keys, _task } = reading;
-                if let Ok(keys) = keys.await {
+                let inherited = surveyor.survey(&open_frames).await;
+                if let Ok(mut keys) = keys.await {
+                    keys.inherit(&inherited);
                     _ = reporter.send(RunNews::OwedKeys(keys)).await;
                 }
             }));

@@ -289,9 +289,8 @@ impl Sequencer {
                 {
                     self.executor.rehearse(&self.head.view, self.head.tip.env(), &digest.sample);
                 }
-                let apply = |head: &mut Head| {
-                    head.apply(&digest.unwrap_or_else(|| Digest::of(frame, None)).changes, now)
-                };
+                let apply =
+                    |head: &mut Head| head.apply(&digest.unwrap_or_else(|| Digest::of(frame)).changes, now);
                 return self.extend(event, frame.header.hash(), apply, now);
             }
             Event::Sealed { next, .. } => {

@@ -183,19 +183,3 @@ fn new_transactions_leave_a_redo_the_code_that_it_owes_and_take_the_rest() {
         );
     }
 }
-
-#[test]
-#[should_panic(expected = "N626:")]
-fn known_n626_takeovers_in_a_redo_keep_a_slot_within_its_code() {
-    let ((params, _, mut committed), mut state, mut read) = (empty_slot(), MemoryState::default(), 0);
-    for _ in 0..4 {
-        let mut budget = Budget::in_redo(&committed);
-        while budget.limits_beside_redo(&params, &committed, Reserve::default(), TX_GAS_CAP).is_some() {
-            let batch = reading(read..read + 1, &mut state);
-            budget.spend(&batch, Load { weight: 0, code_bytes: 1 << 20 }).charge(&mut budget, &state);
-            committed.blocks[0].totals.gas_used += (1 << 20) / MAX_CODE_BYTES_PER_GAS + 1;
-            read += 1;
-        }
-    }
-    assert!(read << 20 <= MAX_SLOT_CODE_BYTES, "N626: it read {read} MiB");
-}

@@ -1,6 +1,6 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, OwedKeys, RedoStart, Source, chunk::Content, owed::Gathering};
+use super::{Chunk, OwedKeys, RedoStart, Source, Survey, Surveys, chunk::Content, owed::Gathering};
 use crate::{
     digest::Digest,
     offload::offload,
@@ -30,6 +30,7 @@ pub struct Loader {
     pub log: LogClient,
     pub chain_ids: ChainIds,
     pub census: Census,
+    pub surveys: Surveys,
     pub court: Option<Court>,
 }
 
@@ -72,9 +73,26 @@ impl Loader {
     /// Finds every key and signer that the redo has yet to get past.
     pub async fn owed_keys(self, start: RedoStart) -> OwedKeys {
         let all = Arc::new(Gathering::new(&start));
-        let (shared, ids) = (all.clone(), self.chain_ids);
-        self.read(groups(start.key_sources()), move |sources| shared.add(&sources, ids)).count().await;
+        let add = |group| self.add_keys(all.clone(), group);
+        stream::iter(groups(start.key_sources())).for_each_concurrent(LOADING, add).await;
         all.finish()
+    }
+
+    async fn add_keys(&self, all: Arc<Gathering>, group: Group) {
+        let (hashes, ids) =
+            (Vec::from_iter(group.iter().filter_map(|(_, source)| frame_of(source))), self.chain_ids);
+        let surveys = B256Map::from_iter(hashes.iter().copied().zip(self.survey(&hashes).await));
+        offload(move || all.add(&group, |hash| surveys[hash].clone(), ids)).await
+    }
+
+    /// Reads only the frames whose surveys were not kept.
+    pub async fn survey(&self, hashes: &[FrameHash]) -> Vec<Arc<Survey>> {
+        let find = async |hash: FrameHash| match self.surveys.get(&hash) {
+            Some(survey) => Ok(survey),
+            None => Err(self.frame(hash).await),
+        };
+        let found = join_all(hashes.iter().copied().map(find)).await.into_iter();
+        offload(|| found.map(|found| found.unwrap_or_else(|frame| Survey::of(&frame).into())).collect()).await
     }
 
     /// What the redone frames of the cursor's slot read. Later frames do not list those keys again, and a trial would take
@@ -84,7 +102,7 @@ impl Loader {
             start.key_sources().filter(|(place, source)| *place < start.cursor || source.transactions() == 0);
         let reads = |sources: Vec<Source>| {
             let parts = sources.iter().flat_map(|source| match &source.content {
-                Content::Abandoned(frame, _) => Digest::of(frame, None).changes,
+                Content::Abandoned(frame, _) => Digest::of(frame).changes,
                 Content::Competing(_) => Vec::new(),
             });
             Vec::from_iter(

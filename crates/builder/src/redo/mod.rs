@@ -16,6 +16,7 @@ mod passing;
 mod queue;
 mod review;
 mod slots;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ pub use owed::OwedKeys;
 pub use passing::Passing;
 pub use queue::{Progress, RUN_AHEAD, RedoQueue, Setting};
 pub use slots::Slots;
+pub use survey::{Survey, Surveys};
 
 use flotilla_protocol::{FrameHash, Redo, RedoSource};
 use std::sync::Arc;
@@ -40,6 +42,8 @@ pub struct RedoStart {
     pub suspects: u64,
     /// Whether the redo has outlived two builders, so that its trial gets more time.
     pub is_thorough: bool,
+    /// Those that the open slot has already.
+    pub open_frames: Vec<FrameHash>,
     pub fee_recipient: Option<FeeRecipient>,
 }
 

@@ -3,17 +3,18 @@
 //! A slot lists each key that it read only once, so a key is owed until the last slot that lists it is redone. A signer
 //! counts as one more key, which each of its transactions writes, because one private key spends on every chain.
 
-use super::{FeeRecipient, RedoStart, Slots, Source, chunk::Content};
-use crate::{budget::Reserve, digest, pending::Pending};
-use alloy_primitives::Address;
-use flotilla_protocol::{
-    Chain, ChainIds, Changes, Key, ListedPart, MAX_CODE_BYTES, StateReader, Transaction,
+use super::{
+    FeeRecipient, RedoStart, Slots, Survey,
+    survey::{Part, fingerprint},
 };
+use crate::{budget::Reserve, pending::Pending};
+use alloy_primitives::Address;
+use flotilla_protocol::{Chain, ChainIds, FrameHash, MAX_CODE_BYTES, RedoSource, StateReader, Transaction};
 use flotilla_view::ChainKey;
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use std::{hash::BuildHasher, mem::take, ops::Range};
+use std::{mem::take, ops::Range, sync::Arc};
 
 const STRIPES: usize = 32;
 
@@ -21,7 +22,10 @@ const STRIPES: usize = 32;
 #[derive(Default)]
 pub struct OwedKeys {
     stripes: Box<[Stripe; STRIPES]>,
-    frames: Vec<Abandoned>,
+    /// Each with the place after its last.
+    frames: Vec<(u64, Usage)>,
+    /// By the open slot's frames from before this run.
+    inherited: Usage,
     /// Who is owed fees, and until when.
     fees: Option<(FeeRecipient, u64)>,
 }
@@ -29,14 +33,13 @@ pub struct OwedKeys {
 /// [`OwedKeys`], while many threads add to it in any order.
 pub struct Gathering {
     stripes: [Mutex<Stripe>; STRIPES],
-    frames: Mutex<Vec<Abandoned>>,
+    frames: Mutex<Vec<(u64, Usage)>>,
     slots: Slots,
     fees: Option<(FeeRecipient, u64)>,
 }
 
-struct Abandoned {
-    /// The place after the frame's last.
-    end: u64,
+#[derive(Default)]
+struct Usage {
     used: Reserve,
     /// The code that it lists, until that is measured.
     codes: Vec<ChainKey>,
@@ -44,7 +47,7 @@ struct Abandoned {
 
 #[derive(Default)]
 struct Stripe {
-    /// By fingerprint, the two fields of [`Until`]. A collision only makes a new transaction wait.
+    /// By fingerprint, the two fields of [`Until`].
     keys: HashMap<u64, [u32; 2]>,
     signers: HashMap<Address, SmallVec<[Sends; 1]>>,
 }
@@ -70,10 +73,6 @@ struct Listing {
     sends: Vec<(Address, Sends)>,
 }
 
-fn fingerprint(key: &ChainKey) -> u64 {
-    FixedState::default().hash_one(key)
-}
-
 fn stripe_of(signer: Address) -> usize {
     usize::from(signer[19]) % STRIPES
 }
@@ -97,43 +96,35 @@ impl Gathering {
     }
 
     /// A competing transaction lists no keys, since nothing passes it.
-    pub fn add(&self, sources: &[Source], ids: ChainIds) {
+    pub fn add(
+        &self,
+        sources: &[(u64, RedoSource)],
+        survey: impl Fn(&FrameHash) -> Arc<Survey>,
+        ids: ChainIds,
+    ) {
         let mut listings: [Listing; STRIPES] = Default::default();
-        for source in sources {
-            let (until, mut sends) = (source.start + source.places() as u64, Vec::new());
-            match &source.content {
-                Content::Competing(raw) => sends.extend(
+        for (start, source) in sources {
+            let (until, mut sends) = (start + source.transactions(), Vec::new());
+            match source {
+                RedoSource::Competing(raw) => sends.extend(
                     Transaction::recover(raw.clone(), ids).map(|it| (it.home, it.signer, it.nonce())),
                 ),
-                Content::Abandoned(frame, _) => {
-                    let bytes = || frame.header.parts.iter().map(|part| u64::from(part.bytes));
-                    let (block_bytes, slot_bytes) = (bytes().max().unwrap_or(0), bytes().sum());
-                    let reserve = Reserve {
-                        gas: frame.header.gas_used(),
-                        block_bytes,
-                        slot_bytes,
-                        ..Reserve::default()
-                    };
-                    let mut abandoned = Abandoned { end: until, used: reserve, codes: Vec::new() };
-                    let used = self.slots.around(source.start).end;
-                    for ListedPart { chain, changes, senders, .. } in digest::listed(frame) {
-                        abandoned.used.listings += (changes.reads.len() + changes.writes.len()) as u64;
-                        let codes = changes.keys().filter(|key| matches!(key, Key::Code(_)));
-                        abandoned.codes.extend(codes.map(|key| (chain, *key)));
-                        let signers = senders.iter().map(|(signer, ..)| *signer);
-                        for (key, is_written) in self.owed_by(&changes, signers) {
+                RedoSource::Abandoned { frame, .. } => {
+                    let (frame, used) = (survey(frame), self.slots.around(*start).end);
+                    for part in &frame.parts {
+                        for (key, is_written) in self.owed_by(part) {
                             let written = if is_written { used } else { 0 };
-                            let key = fingerprint(&(chain, key));
                             listings[key as usize % STRIPES].keys.push((key, Until { used, written }));
                         }
+                        let senders = part.senders.iter();
                         sends.extend(
-                            senders
-                                .into_iter()
-                                .filter_map(|(signer, nonce, _)| Some((chain, signer, nonce?))),
+                            senders.filter_map(|&(signer, nonce, _)| Some((part.chain, signer, nonce?))),
                         );
                     }
-                    self.frames.lock().extend((until > source.start).then_some(abandoned));
+                    let usage = Usage { used: frame.used, codes: frame.codes.clone() };
+                    self.frames.lock().extend((until > *start).then_some((until, usage)));
                 }
+                _ => unreachable!("it has no keys"),
             }
             for (home, signer, highest_nonce) in sends {
                 listings[stripe_of(signer)].sends.push((signer, Sends { home, highest_nonce, until }));
@@ -147,27 +138,27 @@ impl Gathering {
     }
 
     /// The keys that one part makes owed, each with whether it counts as written.
-    fn owed_by(
-        &self,
-        changes: &Changes,
-        mut signers: impl Iterator<Item = Address>,
-    ) -> impl Iterator<Item = (Key, bool)> {
-        let recipient = self.fees.map(|(recipient, _)| recipient);
+    fn owed_by(&self, Part { chain, reads, writes, senders }: &Part) -> impl Iterator<Item = (u64, bool)> {
+        let keys = reads.iter().map(|key| (*key, false)).chain(writes.iter().map(|key| (*key, true)));
+        let account = self.fees.map(|(recipient, _)| fingerprint(&(*chain, recipient.account())));
         // A failed entry uses its signer's account, and no engine reports that.
-        let used = recipient.filter(|it| {
-            changes.keys().any(|key| *key == it.marker()) || signers.any(|signer| signer == it.0)
+        let is_used = self.fees.is_some_and(|(recipient, _)| {
+            let marker = fingerprint(&(*chain, recipient.marker()));
+            keys.clone().any(|(key, _)| key == marker)
+                || senders.iter().any(|(signer, ..)| *signer == recipient.0)
         });
-        let reads = changes.reads.iter().map(|key| (*key, false));
-        // Code is kept under its hash, so writing it changes nothing that another transaction reads.
-        let writes = changes.writes.iter().map(|(key, _)| (*key, !matches!(key, Key::Code(_))));
-        let others =
-            reads.chain(writes).filter(move |(key, _)| recipient.is_none_or(|it| *key != it.account()));
-        others.chain(used.map(|it| (it.account(), true)))
+        let others = keys.filter(move |(key, _)| Some(*key) != account);
+        others.chain(account.filter(|_| is_used).map(|key| (key, true)))
     }
 
     pub fn finish(&self) -> OwedKeys {
         let stripes = self.stripes.each_ref().map(|stripe| take(&mut *stripe.lock()));
-        OwedKeys { stripes: stripes.into(), frames: take(&mut self.frames.lock()), fees: self.fees }
+        OwedKeys {
+            stripes: stripes.into(),
+            frames: take(&mut self.frames.lock()),
+            inherited: Usage::default(),
+            fees: self.fees,
+        }
     }
 }
 
@@ -225,6 +216,14 @@ impl OwedKeys {
             .any(|it| it.home == home && pending.nonce <= it.highest_nonce && cursor < it.until)
     }
 
+    pub fn inherit(&mut self, frames: &[Arc<Survey>]) {
+        let codes = HashSet::from_iter(frames.iter().flat_map(|frame| frame.codes.iter().copied()));
+        let used = frames.iter().fold(Reserve::default(), |sum, frame| sum + frame.used);
+        // The log gives a budget their gas and bytes.
+        let used = Reserve { listings: used.listings, ..Reserve::default() };
+        self.inherited = Usage { used, codes: codes.into_iter().collect() };
+    }
+
     /// Frames list only the hash of code that they read. What the state lacks counts as the most that it can be.
     pub fn measure_code(&mut self, state: &impl StateReader) {
         let bytes = |(chain, key)| {
@@ -234,32 +233,28 @@ impl OwedKeys {
                 .filter(|bytes| *bytes > 0)
                 .unwrap_or(MAX_CODE_BYTES)
         };
-        for frame in &mut self.frames {
+        for frame in self.frames.iter_mut().map(|(_, frame)| frame).chain([&mut self.inherited]) {
             frame.used.code_bytes += take(&mut frame.codes).into_iter().map(bytes).sum::<u64>();
         }
     }
 
-    /// What the frames with these places used.
-    pub fn used_by(&self, places: Range<u64>) -> Reserve {
-        let frames = self.frames.iter().filter(|frame| places.contains(&(frame.end - 1)));
-        frames.fold(Reserve::default(), |sum, frame| sum + frame.used)
+    /// What a slot needs beyond its budget's count: for the frames with these places, and for those that it inherited.
+    pub fn reserve(&self, places: Range<u64>) -> Reserve {
+        let frames = self.frames.iter().filter(|(end, _)| places.contains(&(end - 1)));
+        frames.fold(self.inherited.used, |sum, (_, frame)| sum + frame.used)
     }
 
     fn sends_of(&self, signer: Address) -> impl Iterator<Item = &Sends> {
         self.stripes[stripe_of(signer)].signers.get(&signer).into_iter().flatten()
     }
 
-    /// What [`Loader::owed_keys`](super::Loader::owed_keys) gives, on this thread.
+    /// What a [`Loader`](super::Loader) gives, on this thread.
     #[cfg(test)]
-    pub fn of(
-        start: &RedoStart,
-        body: impl Fn(&flotilla_protocol::FrameHash) -> std::sync::Arc<flotilla_protocol::Frame>,
-    ) -> Self {
-        let all = Gathering::new(start);
-        all.add(
-            &Vec::from_iter(start.key_sources().map(|source| Source::new(source, &body))),
-            ChainIds::TEST,
-        );
-        all.finish()
+    pub fn of(start: &RedoStart, body: impl Fn(&FrameHash) -> Arc<flotilla_protocol::Frame>) -> Self {
+        let (all, survey) = (Gathering::new(start), |hash: &FrameHash| Arc::new(Survey::of(&body(hash))));
+        all.add(&Vec::from_iter(start.key_sources()), survey, ChainIds::TEST);
+        let mut owed = all.finish();
+        owed.inherit(&Vec::from_iter(start.open_frames.iter().map(survey)));
+        owed
     }
 }

@@ -3,8 +3,9 @@
 mod bench;
 mod costly;
 mod deadlines;
+mod takeovers;
 
-use super::{Chunk, OwedKeys, RUN_AHEAD, RedoStart, Source, chunk::Content, owed::Gathering};
+use super::{Chunk, OwedKeys, RUN_AHEAD, RedoStart, Source, Survey, chunk::Content, owed::Gathering};
 use crate::{
     assembler::{Linker, Lister},
     effect::{Effect, Job},

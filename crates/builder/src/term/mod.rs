@@ -86,7 +86,8 @@ impl Run {
         let redo = head.redo_start(trusted);
         let budget = Budget::after(head.tip.record());
         // A slot that another builder may have filled ends now, so that nobody waits for room.
-        let may_continue = budget.is_ample(&head.params, head.tip.record());
+        let may_continue = budget.is_ample(&head.params, head.tip.record())
+            && redo.as_ref().is_none_or(|redo| redo.open_frames.is_empty());
         let run = Self {
             env: Some(head.tip.env().clone()),
             budget: if redo.is_some() { Budget::in_redo(head.tip.record()) } else { budget },

@@ -150,7 +150,7 @@ impl Term {
         self.run.redo.as_ref().zip(self.pool.owed()).map(|(redo, owed)| {
             let end = redo.slot_end();
             let asked = redo.queue.highest_gas_limit(end).unwrap_or(TX_GAS_CAP).min(TX_GAS_CAP);
-            (owed.used_by(redo.queue.cursor()..end), asked)
+            (owed.reserve(redo.queue.cursor()..end), asked)
         })
     }
 

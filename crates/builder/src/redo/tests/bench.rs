@@ -112,7 +112,7 @@ impl Bench {
     }
 
     pub fn body(&self, hash: &B256) -> Arc<Frame> {
-        self.abandoned.iter().find(|frame| frame.header.hash() == *hash).unwrap().clone()
+        self.abandoned.iter().chain(&self.frames).find(|frame| frame.header.hash() == *hash).unwrap().clone()
     }
 
     pub fn read_owed_keys(&mut self) {
@@ -226,7 +226,12 @@ impl Bench {
 
     pub fn owe_at(&mut self, start: u64, owed: &Arc<Transaction>) {
         let keys = Gathering::new(self.start.as_ref().unwrap());
-        keys.add(&[Source { start, ..source(owed) }], ChainIds::TEST);
+        let survey = |_: &_| Survey::of(&frame_of(&[(owed.clone(), 21_000)])).into();
+        keys.add(
+            &[(start, RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 1 })],
+            survey,
+            ChainIds::TEST,
+        );
         self.handle(Input::Run(RunNews::OwedKeys(keys.finish())));
     }
 
