@@ -153,6 +153,10 @@ impl Driver {
                     self.key_reading = redo.map(|redo| self.runner.read_owed_keys(redo))
                 }
                 Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job).is_ok()),
+                Effect::Try(attempt) => {
+                    _ = self.run.as_ref().and_then(|run| run.attempts.as_ref()?.send(*attempt).ok())
+                }
+                Effect::EndTrial => self.run.iter_mut().for_each(|run| run.attempts = None),
                 Effect::Fetch { window, keys } => self.fetcher.fetch(window, keys),
                 Effect::Refuse { epoch, through, refusals } => {
                     let intake = self.intake.clone();

@@ -1,6 +1,6 @@
 //! What the sequencer asks of the world.
 
-use crate::{assembler::Submitters, outbox::StepId, pending::Pending, redo::RedoStart};
+use crate::{assembler::Submitters, outbox::StepId, pending::Pending, redo::RedoStart, trial::Attempt};
 use flotilla_protocol::{
     Batch, Epoch, LogIndex, Refusal, Rules, Settings, Slot, Tip, rpc::builder::Pressure,
 };
@@ -14,6 +14,10 @@ pub enum Effect {
     StartRun(Box<RunStart>),
     /// Start reading this redo's owed keys for the next run, in place of any that no run has taken.
     ReadOwedKeys(Option<RedoStart>),
+    /// Have the run's child execute some of the redo's suspects.
+    Try(Box<Attempt>),
+    /// That child is no longer needed.
+    EndTrial,
     Publish(Job),
     Fetch {
         window: RangeInclusive<Slot>,

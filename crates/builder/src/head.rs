@@ -46,8 +46,6 @@ pub struct Head {
     pub redo_cursor: u64,
     /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
     pub redo_untouched: u64,
-    /// How many builders are known to have stopped during the redo. One that starts during it counts itself.
-    pub redo_casualties: u32,
     /// When it last saw a reorg.
     pub reorged_at: Option<Instant>,
     /// See [`TIME_BUDGET`].
@@ -76,7 +74,6 @@ impl Head {
             redo: None,
             redo_cursor: 0,
             redo_untouched: 0,
-            redo_casualties: 0,
             reorged_at: None,
             redo_budget: TIME_BUDGET,
         }
@@ -141,9 +138,6 @@ impl Head {
             | Event::Final { .. } => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
-        if !was_redoing {
-            self.redo_casualties = matches!(event, Event::CaughtUp { .. }).into();
-        }
         if !was_redoing || matches!(event, Event::Frame(_)) {
             self.redo_untouched = self.redo_left().saturating_sub(RUN_AHEAD);
         }
@@ -153,7 +147,6 @@ impl Head {
     pub fn redo_start(&self, trusted: Option<u64>) -> Option<RedoStart> {
         self.redo.clone().map(|redo| RedoStart {
             suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
-            is_thorough: self.redo_casualties > 1,
             cursor: self.redo_cursor,
             open_frames: self.open_frames.clone(),
             fee_recipient: FeeRecipient::throughout(&redo, self.tip.env()),

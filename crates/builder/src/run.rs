@@ -8,6 +8,7 @@ use crate::{
     redo::{Chunk, Loader, OwedKeys, RedoStart},
     sequencer::{RunNews, Standing, seal_id},
     stage::Stage,
+    trial::Attempt,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_net::Alarm;
@@ -49,6 +50,8 @@ pub struct Run {
     pub jobs: mpsc::UnboundedSender<Job>,
     pub news: mpsc::Receiver<RunNews>,
     pub redo: mpsc::Receiver<Chunk>,
+    /// One at a time.
+    pub attempts: Option<mpsc::UnboundedSender<Attempt>>,
     _tasks: JoinSet<()>,
 }
 
@@ -97,6 +100,11 @@ impl Runner {
             }));
             tasks.spawn(self.alarm.guard(self.loader.clone().load(redo, loader)));
         }
+        let attempts = self.loader.court.clone().map(|court| {
+            let (attempts, queued) = mpsc::unbounded_channel();
+            tasks.spawn(self.alarm.guard(court.try_redo(queued, reporter.clone())));
+            attempts
+        });
         let runner = self.clone();
         tasks.spawn(self.alarm.guard(async move {
             let error = tokio::select! {
@@ -110,7 +118,7 @@ impl Runner {
                 _ = reporter.send(RunNews::Failed).await;
             }
         }));
-        Run { jobs, news, redo: chunks, _tasks: tasks }
+        Run { jobs, news, redo: chunks, attempts, _tasks: tasks }
     }
 
     async fn publish(

@@ -13,7 +13,7 @@ use crate::{
     pending::Pending,
     redo::{Chunk, OwedKeys},
     term::Term,
-    trial::Evidence,
+    trial::{Evidence, Finding},
 };
 use alloy_primitives::B256;
 use flotilla_engine::Pulse;
@@ -77,6 +77,7 @@ pub enum RunNews {
     LogHasRoom(bool),
     Redo(Chunk),
     OwedKeys(OwedKeys),
+    Tried(Finding),
     /// This run cannot go on, so the builder gives the epoch up. A new one fences whatever is in flight.
     Failed,
 }
@@ -269,6 +270,7 @@ impl Sequencer {
                 (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
                 (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
                 (Some(term), RunNews::OwedKeys(owed)) => term.owed_keys_loaded(head, owed),
+                (Some(term), RunNews::Tried(finding)) => term.redo_tried(finding),
                 (Some(_), RunNews::Failed) => self.step_down(),
             },
         }
@@ -339,7 +341,6 @@ impl Sequencer {
     fn change_epoch(&mut self, lease: &Lease, now: Instant) {
         self.step_down();
         self.lease = Some(lease.clone());
-        self.head.redo_casualties += u32::from(lease.holder.is_some());
         if lease.holder.as_ref() == Some(&self.name) {
             let position = self.head.tip.position();
             tracing::info!(epoch = lease.epoch, slot = position.slot, frame = position.index, "building");

@@ -58,14 +58,28 @@ pub(super) struct Item {
     /// It may fail, so an offer either starts with it or ends before it.
     pub needs_review: bool,
     pub cost: Cost,
+    /// Given if it may need a trial.
+    pub hints: Option<Arc<Hints>>,
     /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
     /// again, once, in the frame that deals with this item.
     pub listed: Vec<(Chain, TxHash)>,
 }
 
+/// The keys that a chunk's transactions will probably need, and the place after its last.
+#[derive(Debug)]
+pub(super) struct Hints {
+    pub keys: Vec<ChainKey>,
+    pub until: u64,
+}
+
 impl Item {
     pub fn runnable(&self) -> Option<&Arc<Transaction>> {
         self.transaction.as_ref().filter(|_| !self.is_barred)
+    }
+
+    pub fn bar_if_among(&mut self, hashes: &[TxHash]) {
+        self.is_barred |=
+            hashes.iter().any(|hash| self.transaction.as_ref().is_some_and(|it| it.hash == *hash));
     }
 
     fn new(place: u64, transaction: Option<Transaction>) -> Self {
@@ -135,15 +149,15 @@ impl Chunk {
         self.items.last().map_or(0, |last| last.place + 1)
     }
 
-    pub(super) fn transactions(&self) -> impl Iterator<Item = Arc<Transaction>> {
-        self.items.iter().filter_map(|item| item.runnable().cloned())
+    /// Readies it for a trial, which may need `more` keys than its frames list.
+    pub(super) fn suspect(&mut self, more: &[ChainKey]) {
+        let hints = Arc::new(Hints { keys: [&self.keys, more].concat(), until: self.end() });
+        self.items.iter_mut().for_each(|item| item.hints = Some(hints.clone()));
     }
 
-    /// Keeps a transaction from being executed.
-    pub(super) fn bar(&mut self, hash: &TxHash) {
-        for item in &mut self.items {
-            item.is_barred |= item.transaction.as_ref().is_some_and(|it| it.hash == *hash);
-        }
+    #[cfg(test)]
+    pub(super) fn transactions(&self) -> impl Iterator<Item = Arc<Transaction>> {
+        self.items.iter().filter_map(|item| item.runnable().cloned())
     }
 
     /// Recovers each signer, and takes out the transactions that have none. A gateway's mistake may be why the record was

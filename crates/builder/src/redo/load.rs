@@ -1,15 +1,8 @@
 //! Reads a redo's abandoned frames back from the log.
 
 use super::{Chunk, OwedKeys, RedoStart, Source, Survey, Surveys, chunk::Content, owed::Gathering};
-use crate::{
-    digest::Digest,
-    offload::offload,
-    trial::{Court, Hearing, Ruling, Sitting},
-};
-use alloy_primitives::{
-    TxHash,
-    map::{B256Map, B256Set},
-};
+use crate::{digest::Digest, offload::offload, trial::Court};
+use alloy_primitives::map::{B256Map, B256Set};
 use flotilla_log::LogClient;
 use flotilla_protocol::{ChainIds, Frame, FrameHash, RedoSource};
 use flotilla_view::{Census, ChainKey};
@@ -35,37 +28,24 @@ pub struct Loader {
 }
 
 impl Loader {
-    /// Sends the transactions from the cursor on, the suspect ones after their trial.
+    /// Sends the transactions from the cursor on.
     pub async fn load(self, start: RedoStart, chunks: mpsc::Sender<Chunk>) {
         let (census, recover_signers) = (self.census.clone(), start.redo.after_invalid_record);
-        let (trusted_from, ids) = (start.cursor + start.suspects, self.chain_ids);
-        let court = self.court.clone();
+        let (first, ids) = (start.cursor, self.chain_ids);
+        let suspects = if self.court.is_some() { start.suspects } else { 0 };
+        let earlier = Arc::new(if suspects > 0 { self.earlier_reads(&start).await } else { Vec::new() });
         let mut loaded = pin!(self.read(groups(start.sources()), move |sources| {
-            let is_suspect = sources[0].start < trusted_from;
             let mut chunk = Chunk::of(&sources, ids);
             if recover_signers {
                 chunk.correct_signers();
             }
-            let missing = census.missing(&chunk.keys);
-            match court.as_ref().filter(|_| is_suspect) {
-                // A trial needs to be told of the keys that the view has too.
-                Some(court) => court.warm(missing),
-                None => chunk.keys = missing,
+            if sources[0].start < first + suspects {
+                chunk.suspect(if sources[0].start == first { &earlier } else { &[] });
             }
+            chunk.keys = census.missing(&chunk.keys);
             chunk
         }));
-        let mut sitting = self.court.clone().map(|court| Sitting::for_redo(court, start.is_thorough));
-        let (mut cursor, mut guilty) = (start.cursor, Vec::new());
-        sitting.take_if(|_| start.suspects == 0);
-        let mut hints = if sitting.is_some() { self.earlier_reads(&start).await } else { Vec::new() };
-        while let Some(mut chunk) = loaded.next().await {
-            sitting.take_if(|_| cursor >= trusted_from);
-            cursor = chunk.end();
-            if let Some(sitting) = &mut sitting {
-                guilty.extend(try_out(sitting, &chunk, std::mem::take(&mut hints)).await);
-            }
-            // A competing transaction may come again, as a revoked one.
-            guilty.iter().for_each(|hash| chunk.bar(hash));
+        while let Some(chunk) = loaded.next().await {
             _ = chunks.send(chunk).await;
         }
     }
@@ -147,22 +127,7 @@ pub(super) fn frame_of(source: &RedoSource) -> Option<FrameHash> {
     if let RedoSource::Abandoned { frame, .. } = source { Some(*frame) } else { None }
 }
 
-/// Executes a chunk in a child, and returns the transactions that stop it. A builder that cannot start a child
-/// goes on even so, since the redo has no other way to end.
-async fn try_out(sitting: &mut Sitting, chunk: &Chunk, hints: Vec<ChainKey>) -> Vec<TxHash> {
-    metrics::counter!("flotilla_builder_suspects_total").increment(chunk.items.len() as u64);
-    let mut hearing =
-        Hearing::new(chunk.transactions().collect(), chunk.keys.iter().copied().chain(hints).collect());
-    let mut guilty = Vec::new();
-    while let Some((transactions, ruling)) = sitting.rule(&mut hearing).await {
-        if ruling == Ruling::Guilty {
-            guilty.extend(transactions.iter().map(|culprit| culprit.hash));
-        }
-    }
-    guilty
-}
-
-/// Nothing passes a competing transaction, so its trial must not wait for that of the revoked ones after it.
+/// Nothing passes a competing transaction, so it must not wait for the revoked ones after it to be read.
 fn groups(sources: impl Iterator<Item = (u64, RedoSource)>) -> Vec<Group> {
     let group = |(place, source): &(u64, RedoSource)| (place / GROUP, frame_of(source).is_some());
     Vec::from_iter(sources).chunk_by(|one, next| group(one) == group(next)).map(<[_]>::to_vec).collect()
@@ -173,7 +138,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn competing_transactions_are_tried_apart_from_revoked_ones() {
+    fn competing_transactions_are_loaded_apart_from_revoked_ones() {
         let competing = RedoSource::Competing(Default::default());
         let revoked = RedoSource::Abandoned { frame: Default::default(), skip: 0, count: 1 };
         let sources = (0..).zip([competing.clone(), competing, revoked.clone(), revoked]);

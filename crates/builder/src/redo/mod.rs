@@ -13,6 +13,7 @@ mod forecast;
 mod load;
 mod owed;
 mod passing;
+mod probation;
 mod queue;
 mod review;
 mod slots;
@@ -40,8 +41,6 @@ pub struct RedoStart {
     pub cursor: u64,
     /// How many transactions, from the cursor on, may be what stopped the previous builder.
     pub suspects: u64,
-    /// Whether the redo has outlived two builders, so that its trial gets more time.
-    pub is_thorough: bool,
     /// Those that the open slot has already.
     pub open_frames: Vec<FrameHash>,
     pub fee_recipient: Option<FeeRecipient>,

@@ -6,12 +6,17 @@ use super::{
     Chunk, OwedKeys, RedoStart,
     chunk::Item,
     cost::TimeBudget,
+    probation::{Probation, Verdict},
     review::{Reviewer, Ruling},
 };
-use crate::cold::ColdKeys;
+use crate::{
+    cold::ColdKeys,
+    trial::{Attempt, Finding},
+};
+use alloy_primitives::TxHash;
 use flotilla_engine::{Clock, LeftOut, Load, LongRuns, Outcome, Pulse};
 use flotilla_machine::{Env, Overlay};
-use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, Transaction, weight};
+use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, SlotEnv, Transaction, weight};
 use flotilla_view::{ChainKey, View};
 use std::{
     collections::VecDeque,
@@ -49,10 +54,14 @@ pub struct RedoQueue {
     offer_size: usize,
     budget: TimeBudget,
     reviewer: Reviewer,
+    probation: Probation,
+    /// A competing transaction may come again, as a revoked one.
+    guilty: Vec<TxHash>,
 }
 
 /// What an attempt at a frame works with.
 pub struct Setting<'a> {
+    pub slot: &'a SlotEnv,
     pub env: &'a Env,
     pub view: &'a View,
     pub cold: &'a mut ColdKeys,
@@ -73,6 +82,8 @@ pub struct Progress {
     pub load: Load,
     /// The next transaction does not fit in the limits that the engine was given.
     pub lacks_room: bool,
+    /// A child must make this attempt first.
+    pub trial: Option<Attempt>,
     /// For another thread to free.
     pub garbage: Vec<Arc<Transaction>>,
 }
@@ -91,6 +102,8 @@ impl RedoQueue {
             offer_size: FRAME_TRANSACTIONS,
             budget: TimeBudget::new(budget, now),
             reviewer: Reviewer::default(),
+            probation: Probation::new(start),
+            guilty: Vec::new(),
         }
     }
 
@@ -116,7 +129,9 @@ impl RedoQueue {
     /// Whether a frame can be attempted, given the log's cursor.
     pub fn is_ready(&self, committed: u64) -> bool {
         let has_items = !self.items.is_empty() || self.unloaded == 0;
-        has_items && self.issued_to + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
+        has_items
+            && !self.probation.awaits_child()
+            && self.issued_to + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
     }
 
     /// The keys that the next transaction is waiting for.
@@ -133,7 +148,15 @@ impl RedoQueue {
         (self.loaded_to >= end).then_some(self.highest_gas_limit)
     }
 
-    pub fn extend(&mut self, chunk: Chunk) {
+    pub fn has_suspects(&self) -> bool {
+        self.cursor() < self.probation.until
+    }
+
+    pub fn tried(&mut self, finding: Finding) {
+        self.probation.finding = Some(finding);
+    }
+
+    pub fn extend(&mut self, mut chunk: Chunk) {
         assert!(
             chunk.items.first().is_none_or(|first| first.place >= self.loaded_to),
             "chunks come in order"
@@ -141,6 +164,7 @@ impl RedoQueue {
         self.unloaded -= chunk.items.len() as u64;
         self.loaded_to = self.loaded_to.max(chunk.end());
         self.highest_gas_limit = self.highest_gas_limit.max(chunk.highest_gas_limit);
+        chunk.items.iter_mut().for_each(|item| item.bar_if_among(&self.guilty));
         self.items.extend(chunk.items);
     }
 
@@ -151,19 +175,49 @@ impl RedoQueue {
         execute: impl FnOnce(&[Arc<Transaction>]) -> (Outcome, LongRuns),
     ) -> Progress {
         self.budget.tick(setting.now);
+        self.apply_verdict(&mut setting);
         let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
-        if progress.places == 0 && can_next_run {
-            let next = self.items.iter().take(self.fitting(self.offer_size, setting.end));
-            let offer = Vec::from_iter(next.enumerate().map_while(|(index, item)| {
-                item.runnable().filter(|_| index == 0 || !item.needs_review).cloned()
-            }));
+        let executes = progress.places == 0 && can_next_run;
+        if executes {
+            let next = self.items.iter().take(self.fitting(self.offer_size, setting.end)).enumerate();
+            let next = next.map_while(|(index, item)| {
+                item.runnable().filter(|_| index == 0 || !item.needs_review).and(Some(item))
+            });
+            let is_held = |item: &Item| self.probation.holds(item, setting.slot.slot);
+            if is_held(&self.items[0]) {
+                let attempt =
+                    |owed| self.probation.attempt(&Vec::from_iter(next), setting.slot, setting.view, owed);
+                progress.trial = setting.owed.map(attempt);
+                return progress;
+            }
+            let offer =
+                Vec::from_iter(next.map_while(|item| item.transaction.clone().filter(|_| !is_held(item))));
             progress = self.settle(offer.len(), execute(&offer), &mut setting);
             progress.garbage.extend(offer);
         }
         if progress.places > 0 {
             self.issued_to = self.cursor();
+            self.probation.note_frame(&progress.batch, executes, self.issued_to);
         }
         progress
+    }
+
+    /// A suspect's waits for keys cost it what they would in the builder, which is all that bounds a trial.
+    fn apply_verdict(&mut self, setting: &mut Setting) {
+        match self.probation.verdict() {
+            Some(Verdict::Cleared { count, blocked_on, missing }) => {
+                self.resize_offers(count, !blocked_on.is_empty());
+                if count == 0 && !blocked_on.is_empty() {
+                    self.budget.pay(setting.wait(&mut self.items[0], LeftOut::Missing(blocked_on)));
+                }
+                setting.cold.warm(setting.view, missing, setting.now);
+            }
+            Some(Verdict::NextIsGuilty) => {
+                self.guilty.extend(self.items[0].transaction.as_ref().map(|culprit| culprit.hash));
+                self.items.iter_mut().for_each(|item| item.bar_if_among(&self.guilty));
+            }
+            None => {}
+        }
     }
 
     /// How many of the next `most` items, before the place `end`, fit in one frame even if all are dropped.
@@ -188,7 +242,13 @@ impl RedoQueue {
         (*took, *pulse, *clock) = (Duration::ZERO, setting.pulse.clone(), setting.clock.clone());
         for _ in 0..self.fitting(self.offer_size, setting.end) {
             let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
-            match self.reviewer.rule(item, (setting.env, &state), owed, self.budget.is_spent()) {
+            let is_spent = self.budget.is_spent();
+            // A dry run could stop this process too, so a suspect gets one only once that can end its trial.
+            let dry_run = item
+                .cost
+                .dry_run(setting.env.rules, is_spent)
+                .filter(|_| is_spent || !self.probation.holds(item, setting.slot.slot));
+            match self.reviewer.rule(item, (setting.env, &state), owed, dry_run, is_spent) {
                 Ruling::Run => {
                     can_next_run = true;
                     break;
@@ -301,7 +361,8 @@ impl Setting<'_> {
         let charge = item
             .cost
             .charge_wait(verdict, |key| self.owed.as_ref().is_none_or(|owed| owed.until(key).used > 0));
-        item.cost.missing.iter().for_each(|key| self.cold.want(*key, None, self.now));
+        let cold = item.cost.missing.iter().filter(|key| !self.view.contains(key.0, &key.1));
+        cold.for_each(|key| self.cold.want(*key, None, self.now));
         charge
     }
 }

@@ -43,9 +43,10 @@ impl Reviewer {
         item: &mut Item,
         (env, state): (&Env, &impl StateReader),
         owed: Option<&mut OwedKeys>,
+        dry_run: Option<DryRun>,
         is_budget_spent: bool,
     ) -> Ruling {
-        if self.can_run(item, (env, state), owed, is_budget_spent) {
+        if self.can_run(item, (env, state), owed, dry_run, is_budget_spent) {
             return Ruling::Run;
         }
         let transaction = item.transaction.as_ref().filter(|_| item.keeps_nonce);
@@ -61,11 +62,11 @@ impl Reviewer {
         item: &mut Item,
         (env, state): (&Env, &impl StateReader),
         owed: Option<&mut OwedKeys>,
+        dry_run: Option<DryRun>,
         is_budget_spent: bool,
     ) -> bool {
         let Some(transaction) = item.runnable().cloned() else { return false };
         // With no gas, a dry run only checks that the transaction is valid.
-        let dry_run = item.cost.dry_run(env.rules, is_budget_spent);
         let DryRun { gas, assured_gas, call_gas, time } = dry_run.unwrap_or_default();
         let state = Recorded { state, found: RefCell::default(), first_missed: OnceCell::new() };
         let (began, started) = (self.clock.now(), self.clock.worked());

@@ -396,15 +396,3 @@ fn a_false_signer_is_corrected() {
     chunk.correct_signers();
     assert_eq!(Vec::from_iter(chunk.transactions().map(|it| it.signer)), [address(2), address(4)]);
 }
-
-#[test]
-fn a_redo_that_has_outlived_two_builders_is_tried_thoroughly() {
-    let mut bench = Bench::new();
-    bench.take_over();
-    bench.reorg(5);
-    let is_thorough = [2, 3].map(|epoch| {
-        bench.follow(Event::Epoch(Lease { epoch, holder: Some("this".into()) }));
-        bench.start.as_ref().unwrap().is_thorough
-    });
-    assert_eq!(is_thorough, [false, true]);
-}

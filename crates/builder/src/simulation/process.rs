@@ -203,7 +203,8 @@ impl Process {
                         .into_iter()
                         .for_each(|(pending, refusal)| clients.refused(log, through, &pending, refusal));
                 }
-                Effect::ReadOwedKeys(_) | Effect::Report(_) | Effect::Free(_) => {}
+                Effect::Try(_) => unreachable!("no chunk is readied for a trial"),
+                Effect::ReadOwedKeys(_) | Effect::EndTrial | Effect::Report(_) | Effect::Free(_) => {}
             }
         }
     }

@@ -8,6 +8,7 @@ use crate::{
     head::Head,
     pending::Pending,
     redo::{Chunk, FeeRecipient, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
+    trial::Finding,
 };
 use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
@@ -110,6 +111,12 @@ impl Term {
         }
     }
 
+    pub fn redo_tried(&mut self, finding: Finding) {
+        if let Some(redo) = &mut self.run.redo {
+            redo.queue.tried(finding);
+        }
+    }
+
     pub fn owed_keys_loaded(&mut self, head: &Head, mut owed: OwedKeys) {
         if let Some(redo) = &self.run.redo {
             owed.measure_code(&head.view);
@@ -184,7 +191,8 @@ impl Term {
         let Some(redo) = &mut self.run.redo else { return };
         redo.turn_began.get_or_insert(now);
         redo.retry_at = Some(now + RETRY_GAP);
-        let Progress { places, batch, load, lacks_room, garbage } =
+        let had_suspects = redo.queue.has_suspects();
+        let Progress { places, batch, load, lacks_room, trial, garbage } =
             match self.run.budget.limits(&head.params, head.tip.record(), Duration::ZERO) {
                 None => Progress { lacks_room: true, ..Progress::default() },
                 Some(limits) => {
@@ -192,6 +200,7 @@ impl Term {
                     let (view, cold, owed) = (&head.view, &mut head.cold, self.pool.owed_mut());
                     let (end, is_checked) = (redo.slot_end(), redo.after_invalid_record);
                     let setting = Setting {
+                        slot: env,
                         env: &Env::new(&head.params, env),
                         view,
                         cold,
@@ -209,6 +218,8 @@ impl Term {
                 }
             };
         effects.push(Effect::Free(Box::new(garbage)));
+        effects.extend(trial.map(|attempt| Effect::Try(attempt.into())));
+        effects.extend((had_suspects && !redo.queue.has_suspects()).then_some(Effect::EndTrial));
 
         let is_finished = redo.queue.is_finished();
         if places == 0 && !is_finished {

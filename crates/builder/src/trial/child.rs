@@ -27,17 +27,27 @@ pub(super) struct Round {
     /// To be added to what the child knows already.
     pub values: Vec<(ChainKey, Value)>,
     pub transactions: Signed,
-    /// Unless it is free they are a redo's, so their nonces stand.
-    #[serde(with = "EncodedOrder")]
-    pub order: Order,
+    /// Then their order and nonces stand, and their writes are not kept.
+    pub is_redo: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Order")]
-enum EncodedOrder {
-    Free,
-    Strict,
-    BySigner,
+impl Round {
+    pub fn new(
+        params: &Params,
+        env: &SlotEnv,
+        values: Vec<(ChainKey, Value)>,
+        suspects: &[Arc<Transaction>],
+    ) -> Self {
+        let transactions = suspects.iter().map(|suspect| (suspect.raw.clone(), suspect.signer)).collect();
+        Self {
+            params: params.clone(),
+            env: env.clone(),
+            crash_on: None,
+            values,
+            transactions,
+            is_redo: false,
+        }
+    }
 }
 
 /// Transactions with their signers.
@@ -48,6 +58,8 @@ pub(super) struct Survived {
     /// The places of the transactions that have not run to their end yet, ascending.
     pub unfinished: Vec<usize>,
     pub missing: Vec<ChainKey>,
+    /// What the first unfinished one missed.
+    pub blocked_on: Vec<ChainKey>,
     pub writes: Vec<(ChainKey, Value)>,
 }
 
@@ -57,7 +69,7 @@ pub(super) fn message(value: &impl Serialize) -> Vec<u8> {
 }
 
 #[derive(Default)]
-struct State(HashMap<ChainKey, Value>);
+pub(super) struct State(HashMap<ChainKey, Value>);
 
 impl State {
     /// A wrong nonce must not excuse a suspect from its trial, so it is made right.
@@ -96,16 +108,15 @@ pub fn serve_trials() -> io::Result<()> {
     Ok(())
 }
 
-fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<Survived> {
+pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<Survived> {
     state.0.extend(round.values);
     let ids = round.params.chain_ids;
     let decode =
         |(raw, signer)| Transaction::with_signer(raw, signer, ids).map(Arc::new).map_err(io::Error::other);
     let transactions = round.transactions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
-    let order = round.order;
-    let waves = match order {
-        Order::Free => waves(&transactions),
-        Order::Strict | Order::BySigner => vec![Vec::from_iter(0..transactions.len())],
+    let (order, waves) = match round.is_redo {
+        true => (Order::Strict, vec![Vec::from_iter(0..transactions.len())]),
+        false => (Order::Free, waves(&transactions)),
     };
     let (mut survived, mut writes) = (Survived::default(), HashMap::default());
     let (mut waves, ends) = (waves.into_iter(), Instant::now() + ROUND_TIME);
@@ -117,7 +128,7 @@ fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<
         let limits = Limits { time: ends.saturating_duration_since(Instant::now()), order, ..Limits::NONE };
         let Outcome { batch, left_out, .. } =
             executor.execute((&*state, &*state), &round.env, &wave, limits, false);
-        for (chain, changes) in batch.changes {
+        for (chain, changes) in batch.changes.into_iter().filter(|_| !round.is_redo) {
             for (key, value) in changes.writes {
                 state.0.insert((chain, key), value.clone());
                 writes.insert((chain, key), value);
@@ -132,6 +143,9 @@ fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<
                 survived.unfinished.push(places[at]);
             }
             if let LeftOut::Missing(keys) = verdict {
+                if survived.unfinished.len() == 1 {
+                    survived.blocked_on.clone_from(&keys);
+                }
                 survived.missing.extend(keys);
             }
         }
@@ -178,7 +192,7 @@ mod tests {
             crash_on: None,
             values,
             transactions: signed.iter().map(|it| (it.raw.clone(), it.signer)).collect(),
-            order: Order::Free,
+            is_redo: false,
         };
         let (mut executor, rich) =
             (Executor::serial(&params), Account { balance: U256::from(u64::MAX), ..Account::default() });

@@ -6,17 +6,22 @@
 //! of them too. Others go to the pool meanwhile.
 //! If the child dies or hangs, the suspects are halved
 //! until one is left, and that one is refused. The part of a redo that the predecessor may have reached is tried
-//! in the same way, and its culprit is dropped.
+//! too, in step with its execution, and its culprit fails.
 
 mod child;
 mod docket;
 mod notice;
+mod process;
+mod redo;
 mod sitting;
 
 pub use child::serve_trials;
 pub use docket::Docket;
 pub use notice::Notices;
-pub use sitting::{Hearing, Ruling, Sitting};
+#[cfg(test)]
+pub use redo::child_in_process;
+pub use redo::{Attempt, Finding};
+use sitting::{Hearing, Ruling, Sitting};
 
 use crate::{faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
@@ -125,11 +130,6 @@ impl Court {
         let (reply, evidence) = oneshot::channel();
         self.inquiries.send(Input::Inquiry { keys, reply }).await.ok()?;
         evidence.await.ok()
-    }
-
-    /// Has the builder fetch keys that a later round will ask for.
-    pub fn warm(&self, keys: Vec<ChainKey>) {
-        _ = self.inquiries.try_send(Input::Inquiry { keys, reply: oneshot::channel().0 });
     }
 
     fn convict(&self, hash: TxHash) {

@@ -1,6 +1,7 @@
 //! A sequencer on its own, with the log and the shards played by hand.
 
 use super::*;
+use crate::trial::{Attempt, Finding};
 
 pub struct Bench {
     pub sequencer: Sequencer,
@@ -31,6 +32,7 @@ pub struct Bench {
     /// One of these is submitted before each step.
     pub stream: VecDeque<Arc<Transaction>>,
     pub assembler: Option<(Lister, Linker)>,
+    pub child: Option<Box<dyn FnMut(Attempt) -> Finding>>,
 }
 
 impl Bench {
@@ -69,6 +71,7 @@ impl Bench {
             state: only_coin,
             stream: VecDeque::new(),
             assembler: None,
+            child: None,
         };
         bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
         bench
@@ -127,7 +130,11 @@ impl Bench {
     pub fn load_sources(&mut self, which: Range<usize>) {
         let sources = self.start.as_ref().unwrap().sources().take(which.end).skip(which.start);
         let sources = Vec::from_iter(sources.map(|source| Source::new(source, |hash| self.body(hash))));
-        self.handle(Input::Run(RunNews::Redo(Chunk::of(&sources, ChainIds::TEST))));
+        let mut chunk = Chunk::of(&sources, ChainIds::TEST);
+        if self.child.is_some() {
+            chunk.suspect(&[]);
+        }
+        self.handle(Input::Run(RunNews::Redo(chunk)));
     }
 
     /// After its committed frames.
@@ -193,6 +200,10 @@ impl Bench {
                     let event = Event::Frame(self.frames.last().unwrap().clone());
                     self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
                 }
+            }
+            Effect::Try(attempt) => {
+                let finding = self.child.as_mut().unwrap()(*attempt);
+                self.sequencer.handle(Input::Run(RunNews::Tried(finding)), self.now);
             }
             Effect::ReadOwedKeys(redo) => self.ahead = redo,
             Effect::Publish(Job::Seal { .. }) => self.seals += 1,

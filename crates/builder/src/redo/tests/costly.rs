@@ -7,6 +7,7 @@ mod passing;
 mod refusals;
 mod serial;
 mod slow_gas;
+mod trials;
 mod twice;
 mod waiting;
 

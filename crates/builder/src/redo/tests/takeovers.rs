@@ -27,6 +27,7 @@ fn library(key: &Key) -> Value {
 #[test]
 fn a_takeover_gives_new_transactions_no_more_of_a_redone_slots_code() {
     let mut bench = Bench { commits: true, state: library, ..Bench::new() };
+    bench.take_over();
     bench.abandon(&[frame_of(&[(sign(0, 0, address(0), 1), 21_000)])]);
     let served = [(); 2].map(|()| {
         bench.take_over();

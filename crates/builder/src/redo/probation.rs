@@ -1,0 +1,130 @@
+//! Has a child run each of a redo's suspects just before the builder does, in the same slot and state. No I/O.
+//!
+//! The child keeps copies of the view's values. New transactions may not write those keys, and whatever the redo writes
+//! is copied again.
+
+use super::{OwedKeys, RedoStart, chunk::Item};
+use crate::trial::{Attempt, Finding};
+use flotilla_protocol::{Batch, Slot, SlotEnv, StateReader};
+use flotilla_view::ChainKey;
+use foldhash::HashSet;
+
+#[derive(Default)]
+pub(super) struct Probation {
+    /// The place after the last suspect.
+    pub until: u64,
+    /// In this slot, the child has survived everything before this place.
+    cleared: (Slot, u64),
+    /// The slot and places of the attempt that is under way, and how it ended.
+    on_trial: Option<(Slot, Vec<u64>)>,
+    pub finding: Option<Finding>,
+    /// Something before this place has stopped a child.
+    culprit_before: u64,
+    /// A lone suspect must stop two children, since one may have died of something else.
+    struck: Option<u64>,
+    /// To be copied once the view has them.
+    wanted: HashSet<ChainKey>,
+    copied: HashSet<ChainKey>,
+    /// Those that children have asked for.
+    asked: HashSet<ChainKey>,
+    hinted_until: u64,
+}
+
+pub(super) enum Verdict {
+    /// With the keys that the child lacked: those that the first of the rest waits for, and all.
+    Cleared {
+        count: usize,
+        blocked_on: Vec<ChainKey>,
+        missing: Vec<ChainKey>,
+    },
+    NextIsGuilty,
+}
+
+impl Probation {
+    pub fn new(start: &RedoStart) -> Self {
+        Self { until: start.cursor + start.suspects, ..Self::default() }
+    }
+
+    /// Whether the builder must not execute it yet.
+    pub fn holds(&self, item: &Item, slot: Slot) -> bool {
+        item.hints.is_some()
+            && item.place < self.until
+            && (slot != self.cleared.0 || item.place >= self.cleared.1)
+    }
+
+    pub fn awaits_child(&self) -> bool {
+        self.on_trial.is_some() && self.finding.is_none()
+    }
+
+    /// `offer` must not be empty.
+    pub fn attempt(
+        &mut self,
+        offer: &[&Item],
+        env: &SlotEnv,
+        state: &impl StateReader,
+        owed: &mut OwedKeys,
+    ) -> Attempt {
+        let accused = offer.partition_point(|item| item.place < self.culprit_before);
+        let offer = if accused > 0 { &offer[..accused.div_ceil(2)] } else { offer };
+        for hints in offer.iter().flat_map(|item| &item.hints) {
+            if hints.until > self.hinted_until {
+                self.wanted.extend(hints.keys.iter().filter(|key| !self.copied.contains(key)));
+                self.hinted_until = hints.until;
+            }
+        }
+        let mut values = Vec::new();
+        self.wanted.retain(|key| state.get(key.0, &key.1).map(|value| values.push((*key, value))).is_none());
+        for (key, _) in &values {
+            owed.add_read(key, self.until);
+            self.copied.insert(*key);
+        }
+        self.on_trial = Some((env.slot, offer.iter().map(|item| item.place).collect()));
+        let transactions = offer.iter().filter_map(|item| item.runnable().cloned()).collect();
+        Attempt {
+            env: env.clone(),
+            values,
+            transactions,
+            is_last_chance: self.struck == Some(offer[0].place),
+        }
+    }
+
+    /// Takes in the child's finding, if there is one.
+    pub fn verdict(&mut self) -> Option<Verdict> {
+        let finding = self.finding.take()?;
+        let (slot, places) = self.on_trial.take().expect("a finding follows an attempt");
+        match finding {
+            Finding::Survived { finished: count, blocked_on, missing } => {
+                metrics::counter!("flotilla_builder_suspects_total").increment(count as u64);
+                self.cleared = (slot, places[..count].last().map_or(0, |last| last + 1));
+                self.wanted.extend(&missing);
+                self.asked.extend(&missing);
+                Some(Verdict::Cleared { count, blocked_on, missing })
+            }
+            Finding::Stopped => {
+                (self.wanted, self.copied, self.hinted_until) = (self.asked.clone(), HashSet::default(), 0);
+                self.culprit_before = places[places.len() - 1] + 1;
+                let [alone] = places[..] else { return None };
+                (self.struck.replace(alone) == Some(alone)).then_some(Verdict::NextIsGuilty)
+            }
+            // The redo has no other way to end.
+            Finding::NoChild => {
+                self.until = 0;
+                None
+            }
+        }
+    }
+
+    /// Notes one of the redo's frames. `was_foreseen` unless it fails or drops transactions, which the child does not.
+    pub fn note_frame(&mut self, batch: &Batch, was_foreseen: bool, cursor: u64) {
+        if cursor >= self.until {
+            *self = Self::default();
+            return;
+        }
+        if !was_foreseen {
+            self.cleared.1 = 0;
+        }
+        for (chain, changes) in &batch.changes {
+            self.wanted.extend(changes.writes.iter().map(|(key, _)| (*chain, *key)));
+        }
+    }
+}

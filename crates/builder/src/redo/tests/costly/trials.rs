@@ -1,0 +1,91 @@
+//! A redo that may have stopped the builder before.
+
+use super::*;
+use crate::trial::{Attempt, Finding, child_in_process};
+
+/// Its children die if `is_fatal` holds for what they ran to its end, and for all the values that they were given.
+fn succeed(
+    owed: &[(Arc<Transaction>, u64)],
+    is_fatal: impl Fn(&Transaction, &[(ChainKey, Value)]) -> bool + 'static,
+) -> Bench {
+    let (mut child, mut given) = (child_in_process(), Vec::new());
+    let mortal = move |attempt: Attempt| {
+        let offer = attempt.transactions.clone();
+        given.extend(attempt.values.clone());
+        match child(attempt) {
+            Finding::Survived { finished, .. } if offer[..finished].iter().any(|it| is_fatal(it, &given)) => {
+                (child, given) = (child_in_process(), Vec::new());
+                Finding::Stopped
+            }
+            finding => finding,
+        }
+    };
+    let mut bench = Bench { commits: true, state, child: Some(Box::new(mortal)), ..Bench::new() };
+    let frame = frame_of(owed);
+    bench.reorg_with(vec![RedoSource::Abandoned {
+        frame: frame.header.hash(),
+        skip: 0,
+        count: owed.len() as u64,
+    }]);
+    bench.abandoned.push(frame);
+    bench.take_over();
+    bench.read_owed_keys();
+    bench.load_all();
+    bench
+}
+
+fn pay(user: u8, nonce: u64) -> (Arc<Transaction>, u64) {
+    (sign(user, nonce, address(2), 1), 21_000)
+}
+
+#[test]
+fn a_culprit_fails_however_long_its_keys_take_to_come() {
+    let mut owed = Vec::from_iter((10..40).map(|user| (call(user, 0, WALKER), 200_000)));
+    owed.push(pay(0, 0));
+    let culprit = owed[27].0.hash;
+    let mut bench = succeed(&owed, move |it, _| it.hash == culprit);
+    let began = bench.now;
+    assert!(bench.finish(&owed).into_iter().eq((0..owed.len()).filter(|place| *place != 27)));
+    assert!(bench.now - began > Duration::from_secs(10));
+}
+
+#[test]
+fn a_culprit_is_tried_with_the_nonce_that_a_failed_entry_gives_it() {
+    let owed = [pay(PAYEE, 0), (sign(0, 0, address(PAYEE), PLENTY), 21_000), pay(PAYEE, 1), pay(0, 1)];
+    let culprit = owed[2].0.hash;
+    assert_eq!(succeed(&owed, move |it, _| it.hash == culprit).finish(&owed), [1, 3]);
+}
+
+#[test]
+fn new_work_cannot_change_what_a_suspect_has_read_on_trial() {
+    let owed = [(call(10, 0, WALKER), 200_000)];
+    let (mut bench, rival, stranger) = (succeed(&owed, |_, _| false), call(12, 0, WALKER), pay(0, 0).0);
+    // The child has the walk's start by now, and then takes its time.
+    let busy = |_| Finding::Survived { finished: 0, blocked_on: Vec::new(), missing: Vec::new() };
+    bench.run_for(0.1);
+    let child = bench.child.replace(Box::new(busy));
+    (0..20).for_each(|_| bench.submit([&rival, &stranger]));
+    assert_eq!(bench.executed, [stranger.hash]);
+    bench.child = child;
+    assert_eq!(bench.finish(&owed), [0]);
+}
+
+#[test]
+fn a_suspect_is_tried_on_what_the_redo_has_written() {
+    let owed = draws(3);
+    let (culprit, second_ticket) =
+        (owed[2].0.hash, (Key::Storage(LOTTERY, U256::ZERO), Value::Word(U256::from(2))));
+    let is_fatal = move |it: &Transaction, given: &[(ChainKey, Value)]| {
+        it.hash == culprit && given.iter().any(|((_, key), value)| (*key, value.clone()) == second_ticket)
+    };
+    assert_eq!(succeed(&owed, is_fatal).finish(&owed), [0, 1]);
+}
+
+#[test]
+fn a_trial_ends_though_its_suspects_always_lack_keys() {
+    let owed = Vec::from_iter((10..20).flat_map(|user| [(call(user, 0, CHASER), 22_000), pay(user, 1)]));
+    let mut bench = succeed(&owed, |_, _| false);
+    let began = bench.now;
+    assert!(bench.finish(&owed).into_iter().eq((1..20).step_by(2)));
+    assert!(bench.now - began < 3 * TIME_BUDGET, "it took {:?}", bench.now - began);
+}

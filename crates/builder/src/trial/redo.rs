@@ -1,0 +1,77 @@
+//! The child that runs a redo's suspects. The redo decides what it runs, and on what state.
+
+use super::{
+    Court,
+    child::{Round, Survived},
+    process::exchange,
+};
+use crate::sequencer::RunNews;
+use flotilla_protocol::{SlotEnv, Transaction, Value};
+use flotilla_view::ChainKey;
+use std::sync::Arc;
+use tokio::{process::Child, sync::mpsc};
+
+pub struct Attempt {
+    pub env: SlotEnv,
+    /// To be added to what the child has.
+    pub values: Vec<(ChainKey, Value)>,
+    pub transactions: Vec<Arc<Transaction>>,
+    /// There is only one, which has stopped a child before.
+    pub is_last_chance: bool,
+}
+
+pub enum Finding {
+    /// So many ran to their end. The next lacked `blocked_on`, and all the rest together lacked `missing`.
+    Survived {
+        finished: usize,
+        blocked_on: Vec<ChainKey>,
+        missing: Vec<ChainKey>,
+    },
+    /// The next attempt has a new child, with no values.
+    Stopped,
+    NoChild,
+}
+
+impl Finding {
+    fn survived(Survived { unfinished, missing, blocked_on, .. }: Survived, offered: usize) -> Self {
+        Self::Survived { finished: unfinished.first().copied().unwrap_or(offered), blocked_on, missing }
+    }
+}
+
+impl Court {
+    pub async fn try_redo(self, mut attempts: mpsc::UnboundedReceiver<Attempt>, news: mpsc::Sender<RunNews>) {
+        let mut child = None;
+        while let Some(attempt) = attempts.recv().await {
+            _ = news.send(RunNews::Tried(self.attempt(&mut child, attempt).await)).await;
+        }
+    }
+
+    async fn attempt(&self, child: &mut Option<Child>, attempt: Attempt) -> Finding {
+        let Attempt { env, values, transactions, is_last_chance } = attempt;
+        if child.is_none() {
+            *child = self.start_child(&env, Vec::new()).await;
+        }
+        let Some(running) = child else { return Finding::NoChild };
+        match exchange(running, Round { is_redo: true, ..self.round(&env, values, &transactions) }).await {
+            Ok(survived) => Finding::survived(survived, transactions.len()),
+            Err(_) => {
+                *child = None;
+                if is_last_chance {
+                    self.convict(transactions[0].hash);
+                }
+                Finding::Stopped
+            }
+        }
+    }
+}
+
+/// What a child does, on this thread.
+#[cfg(test)]
+pub fn child_in_process() -> impl FnMut(Attempt) -> Finding {
+    let params = flotilla_protocol::Params::default();
+    let (mut executor, mut state) = (crate::executor::Executor::serial(&params), Default::default());
+    move |Attempt { env, values, transactions, .. }| {
+        let round = Round { is_redo: true, ..Round::new(&params, &env, values, &transactions) };
+        Finding::survived(super::child::play(&mut executor, &mut state, round).unwrap(), transactions.len())
+    }
+}
