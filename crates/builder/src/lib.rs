@@ -153,7 +153,10 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let trials = court.clone().map(|court| {
         let (docket, summons) = (court.docket.clone(), court.summons.clone());
         tasks.spawn(alarm.guard(court.run(tuning.longest_wait, alarm.clone())));
-        let notices = Notices::default();
+        // A builder needs its disk for nothing else, so it serves without.
+        let notices = Notices::kept_in(&node.data_dir, &mut docket.lock())
+            .inspect_err(|error| tracing::warn!(%error, "cannot keep notices in the data directory"))
+            .unwrap_or_default();
         tasks.spawn(alarm.guard(notices.clone().connect(node.clone())));
         Trials { docket, summons, notices, roster: net.roster.clone() }
     });

@@ -10,6 +10,7 @@
 
 mod child;
 mod docket;
+mod notebook;
 mod notice;
 mod process;
 mod redo;

@@ -1,4 +1,4 @@
-//! Tells the standbys of each transaction before it can execute.
+//! Tells the standbys, and this builder's next process, of each transaction before it can execute.
 //!
 //! Gateways name suspects too, but the one that sent a culprit may be gone or have restarted, and its client may then
 //! send it through another, at any later time.
@@ -6,7 +6,7 @@
 //! A notice need only have left this process, so it goes down a tunnel and gets no answer. The tunnel carries
 //! little-endian prints one way, and the other way only bytes which show that the standby is still there.
 
-use super::Docket;
+use super::{Docket, notebook::Notebook};
 use alloy_primitives::TxHash;
 use flotilla_net::{Node, Peer, Router, Tunnel};
 use flotilla_protocol::{cluster::Role, rpc::builder::Submission};
@@ -14,6 +14,7 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use std::{
     io,
+    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -24,7 +25,7 @@ use tokio::{
     time::{interval, sleep, timeout},
 };
 
-/// How long a batch waits for a tunnel that is full.
+/// How long a batch waits for a tunnel that is full, or for a slow disk.
 const PATIENCE: Duration = Duration::from_millis(4);
 const MAX_QUEUED: usize = 1024;
 const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,10 +33,10 @@ const BEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A tunnel is replaced after this long with no beat.
 const SILENCE: Duration = Duration::from_secs(3);
 /// Longer than a transaction stays in a builder's pool.
-const GENERATION: Duration = Duration::from_secs(10);
+pub(super) const GENERATION: Duration = Duration::from_secs(10);
 
 /// The start of a hash. Two transactions that share one only share a trial.
-type Print = u64;
+pub(super) type Print = u64;
 
 fn print(hash: &TxHash) -> Print {
     Print::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
@@ -43,7 +44,7 @@ fn print(hash: &TxHash) -> Print {
 
 struct Notice {
     prints: Vec<u8>,
-    /// Closes once every tunnel has taken them.
+    /// Closes once the notebook and every tunnel have taken them.
     _left: oneshot::Sender<()>,
 }
 
@@ -73,7 +74,7 @@ impl Noticed {
     }
 }
 
-/// The queue of each open tunnel. Cheap to clone.
+/// The queues of the notebook and of each open tunnel. Cheap to clone.
 #[derive(Clone, Default)]
 pub struct Notices(Arc<Mutex<Vec<mpsc::Sender<Arc<Notice>>>>>);
 
@@ -84,6 +85,22 @@ impl Notices {
             let docket = docket.clone();
             async move { _ = listen(tunnel, docket).await }
         })
+    }
+
+    /// Notices that are also kept in `dir`. The docket gets those that are there already.
+    pub fn kept_in(dir: &Path, docket: &mut Docket) -> io::Result<Self> {
+        let (mut notebook, earlier) = Notebook::open(dir, Instant::now())?;
+        docket.noticed.extend(earlier, Instant::now());
+        let ((queue, mut queued), mut has_failed) = (mpsc::channel::<Arc<Notice>>(MAX_QUEUED), false);
+        std::thread::Builder::new().name("notebook".into()).spawn(move || {
+            while let Some(notice) = queued.blocking_recv() {
+                let error = notebook.write(&notice.prints, Instant::now()).err();
+                if let (false, Some(error)) = (std::mem::replace(&mut has_failed, error.is_some()), error) {
+                    tracing::warn!(%error, "cannot note which transactions this builder is given");
+                }
+            }
+        })?;
+        Ok(Self(Mutex::new(vec![queue]).into()))
     }
 
     /// Keeps a tunnel open to each other builder, so that no notice waits for a handshake.
