@@ -37,10 +37,6 @@ impl Source {
         };
         Self { start, content }
     }
-
-    pub fn places(&self) -> usize {
-        if let Content::Abandoned(_, ranks) = &self.content { ranks.clone().count() } else { 1 }
-    }
 }
 
 #[derive(Debug, Default)]

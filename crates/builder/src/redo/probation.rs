@@ -9,6 +9,9 @@ use flotilla_protocol::{Batch, Slot, SlotEnv, StateReader};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
 
+/// A child starts afresh once it has this many values. Calls can name a thousand wrong guesses in each round.
+const MAX_COPIED: usize = 1 << 20;
+
 #[derive(Default)]
 pub(super) struct Probation {
     /// The place after the last suspect.
@@ -25,8 +28,8 @@ pub(super) struct Probation {
     /// To be copied once the view has them.
     wanted: HashSet<ChainKey>,
     copied: HashSet<ChainKey>,
-    /// Those that children have asked for.
-    asked: HashSet<ChainKey>,
+    /// To be copied if the view has them. The child asks again for any that it needs.
+    asked: Vec<ChainKey>,
     hinted_until: u64,
 }
 
@@ -66,6 +69,10 @@ impl Probation {
     ) -> Attempt {
         let accused = offer.partition_point(|item| item.place < self.culprit_before);
         let offer = if accused > 0 { &offer[..accused.div_ceil(2)] } else { offer };
+        if self.copied.len() > MAX_COPIED {
+            self.forget_copies();
+        }
+        let is_afresh = self.copied.is_empty();
         for hints in offer.iter().flat_map(|item| &item.hints) {
             if hints.until > self.hinted_until {
                 self.wanted.extend(hints.keys.iter().filter(|key| !self.copied.contains(key)));
@@ -73,7 +80,9 @@ impl Probation {
             }
         }
         let mut values = Vec::new();
-        self.wanted.retain(|key| state.get(key.0, &key.1).map(|value| values.push((*key, value))).is_none());
+        let mut copy = |key: &ChainKey| state.get(key.0, &key.1).map(|value| values.push((*key, value)));
+        self.wanted.retain(|key| copy(key).is_none());
+        self.asked.drain(..).for_each(|key| _ = copy(&key));
         for (key, _) in &values {
             owed.add_read(key, self.until);
             self.copied.insert(*key);
@@ -82,6 +91,7 @@ impl Probation {
         let transactions = offer.iter().filter_map(|item| item.runnable().cloned()).collect();
         Attempt {
             env: env.clone(),
+            is_afresh,
             values,
             transactions,
             is_last_chance: self.struck == Some(offer[0].place),
@@ -96,12 +106,11 @@ impl Probation {
             Finding::Survived { finished: count, blocked_on, missing } => {
                 metrics::counter!("flotilla_builder_suspects_total").increment(count as u64);
                 self.cleared = (slot, places[..count].last().map_or(0, |last| last + 1));
-                self.wanted.extend(&missing);
                 self.asked.extend(&missing);
                 Some(Verdict::Cleared { count, blocked_on, missing })
             }
             Finding::Stopped => {
-                (self.wanted, self.copied, self.hinted_until) = (self.asked.clone(), HashSet::default(), 0);
+                self.forget_copies();
                 self.culprit_before = places[places.len() - 1] + 1;
                 let [alone] = places[..] else { return None };
                 (self.struck.replace(alone) == Some(alone)).then_some(Verdict::NextIsGuilty)
@@ -112,6 +121,10 @@ impl Probation {
                 None
             }
         }
+    }
+
+    fn forget_copies(&mut self) {
+        (self.wanted, self.copied, self.hinted_until) = Default::default();
     }
 
     /// Notes one of the redo's frames. `was_foreseen` unless it fails or drops transactions, which the child does not.

@@ -175,7 +175,12 @@ impl RedoQueue {
         execute: impl FnOnce(&[Arc<Transaction>]) -> (Outcome, LongRuns),
     ) -> Progress {
         self.budget.tick(setting.now);
-        self.apply_verdict(&mut setting);
+        if let Some(verdict) = self.probation.verdict() {
+            self.apply_verdict(verdict, &mut setting);
+            if self.blocked_on().iter().any(|key| setting.cold.is_wanted(key)) {
+                return Progress::default();
+            }
+        }
         let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
         let executes = progress.places == 0 && can_next_run;
         if executes {
@@ -203,20 +208,19 @@ impl RedoQueue {
     }
 
     /// A suspect's waits for keys cost it what they would in the builder, which is all that bounds a trial.
-    fn apply_verdict(&mut self, setting: &mut Setting) {
-        match self.probation.verdict() {
-            Some(Verdict::Cleared { count, blocked_on, missing }) => {
+    fn apply_verdict(&mut self, verdict: Verdict, setting: &mut Setting) {
+        match verdict {
+            Verdict::Cleared { count, blocked_on, missing } => {
                 self.resize_offers(count, !blocked_on.is_empty());
                 if count == 0 && !blocked_on.is_empty() {
                     self.budget.pay(setting.wait(&mut self.items[0], LeftOut::Missing(blocked_on)));
                 }
                 setting.cold.warm(setting.view, missing, setting.now);
             }
-            Some(Verdict::NextIsGuilty) => {
+            Verdict::NextIsGuilty => {
                 self.guilty.extend(self.items[0].transaction.as_ref().map(|culprit| culprit.hash));
                 self.items.iter_mut().for_each(|item| item.bar_if_among(&self.guilty));
             }
-            None => {}
         }
     }
 

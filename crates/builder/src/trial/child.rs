@@ -17,6 +17,8 @@ use std::{
 };
 
 const ROUND_TIME: Duration = Duration::from_millis(100);
+/// How many missing keys count, of a redo's suspect whose turn has not come.
+const KEYS_AHEAD: usize = 32;
 const THREADS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
@@ -24,7 +26,8 @@ pub(super) struct Round {
     pub params: Params,
     pub env: SlotEnv,
     pub crash_on: Option<Address>,
-    /// To be added to what the child knows already.
+    /// Whether the child forgets its values before it adds these.
+    pub is_afresh: bool,
     pub values: Vec<(ChainKey, Value)>,
     pub transactions: Signed,
     /// Then their order and nonces stand, and their writes are not kept.
@@ -43,6 +46,7 @@ impl Round {
             params: params.clone(),
             env: env.clone(),
             crash_on: None,
+            is_afresh: false,
             values,
             transactions,
             is_redo: false,
@@ -109,6 +113,9 @@ pub fn serve_trials() -> io::Result<()> {
 }
 
 pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<Survived> {
+    if round.is_afresh {
+        state.0.clear();
+    }
     state.0.extend(round.values);
     let ids = round.params.chain_ids;
     let decode =
@@ -142,9 +149,11 @@ pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> 
             if verdict.will_return() || (wrong_nonce && order == Order::Free) {
                 survived.unfinished.push(places[at]);
             }
-            if let LeftOut::Missing(keys) = verdict {
+            if let LeftOut::Missing(mut keys) = verdict {
                 if survived.unfinished.len() == 1 {
                     survived.blocked_on.clone_from(&keys);
+                } else if round.is_redo {
+                    keys.truncate(KEYS_AHEAD);
                 }
                 survived.missing.extend(keys);
             }
@@ -190,6 +199,7 @@ mod tests {
             params: params.clone(),
             env: RecordHeader::genesis(&params).child(0, 0),
             crash_on: None,
+            is_afresh: false,
             values,
             transactions: signed.iter().map(|it| (it.raw.clone(), it.signer)).collect(),
             is_redo: false,

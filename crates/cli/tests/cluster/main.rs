@@ -15,7 +15,6 @@ mod harness;
 mod health;
 mod index;
 mod keys;
-mod known;
 mod load;
 mod missed_restore;
 mod next_release;

@@ -3,7 +3,7 @@
 use crate::{
     CHAINS, SETTLE_ON, SWAP_ON, fees_paid,
     gateways::payment,
-    harness::{Cluster, exits, slot_of, until},
+    harness::{Cluster, Restarted, exits, slot_of, until},
     trade,
 };
 use flotilla_load::{dev_accounts, run::Http, traffic::Signed};
@@ -100,13 +100,39 @@ fn a_node_with_other_parameters_stops_and_says_why() {
     }
 }
 
+fn send_briefly(cluster: &Cluster, gateway: usize, signed: &Signed) -> Result<Value, String> {
+    let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
+    let outcome = gateway.call(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000]));
+    outcome.map_err(|error| format!("{error:?}"))
+}
+
+#[test]
+fn a_transaction_that_killed_a_lone_builder_spares_the_next_though_its_gateway_is_gone() {
+    let cluster =
+        Cluster::up(&["--chains=7", "--slot-ms=500", "--fault-injection", "--chain-nodes=2", "--builders=1"]);
+    let (builder, poison) = (cluster.node("builder-0"), payment(0, 0, 9, 1));
+    let arm = || cluster.arm("builder-0", Misbehave::CrashOn(dev_accounts()[9].address));
+    arm();
+    until("the builder has crashed", || {
+        (cluster.gateway(1).offer(&poison).is_none() && !builder.is_running()).then_some(())
+    });
+    cluster.node("gateway-1").kill();
+
+    let mut successor = Restarted::once_stopped(&builder);
+    until("the successor serves", || cluster.gateway(0).offer(&payment(1, 0, 2, 1)));
+    arm();
+    until("it is refused", || {
+        assert!(successor.0.try_wait().unwrap().is_none(), "the successor ran it untried");
+        send_briefly(&cluster, 0, &poison)
+            .err()
+            .filter(|error| error.contains(&Refusal::Poisonous.to_string()))
+    });
+}
+
 #[test]
 fn a_transaction_that_killed_the_builder_spares_the_standby_though_its_gateway_is_gone() {
     let cluster = Cluster::up(&["--chains", "7", "--slot-ms", "500", "--fault-injection", "--chain-nodes=2"]);
-    let send = |gateway, signed: &Signed| {
-        let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
-        gateway.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000]))
-    };
+    let send = |gateway, signed: &Signed| send_briefly(&cluster, gateway, signed);
     let builders = ["builder-0", "builder-1"].map(|name| cluster.node(name));
     let living = || builders.iter().filter(|builder| builder.is_running()).count();
     cluster.gateway(1).send(&payment(1, 0, 2, 1));
@@ -126,6 +152,6 @@ fn a_transaction_that_killed_the_builder_spares_the_standby_though_its_gateway_i
     until("the standby serves", || send(0, &payment(1, 1, 2, 1)).ok());
     until("it is refused", || {
         assert_eq!(living(), 1, "the standby ran it untried");
-        send(0, &poison).err().filter(|error| format!("{error:?}").contains(&Refusal::Poisonous.to_string()))
+        send(0, &poison).err().filter(|error| error.contains(&Refusal::Poisonous.to_string()))
     });
 }
