@@ -41,6 +41,10 @@ impl ColdKeys {
         self.wanted.len()
     }
 
+    pub fn wants_any_from_before(&self, time: Instant) -> bool {
+        self.wanted.values().any(|wanted| wanted.since <= time)
+    }
+
     pub fn is_full(&self) -> bool {
         self.wanted.len() >= MAX_KEYS
     }

@@ -54,7 +54,7 @@ impl Following {
         let (log, standing) = (self.log.clone(), self.standing.clone());
         let reach = |Status { index, .. }| {
             let mut standing = standing.clone();
-            async move { drop(standing.wait_for(|it| it.lease.is_some() && it.index >= index).await) }
+            async move { drop(standing.wait_for(|it| it.is_warm && it.index >= index).await) }
         };
         let follow = async {
             _ = has_time.wait_for(|has_time| *has_time).await;

@@ -88,6 +88,8 @@ pub struct Standing {
     /// `None` until it has caught up with the log.
     pub lease: Option<Lease>,
     pub building: bool,
+    /// Whether shards have answered for what the frames read that it replayed to catch up.
+    pub is_warm: bool,
     /// The newest event that it has applied.
     pub index: LogIndex,
     /// When the sequencer last ran.
@@ -102,6 +104,8 @@ pub struct Sequencer {
     head: Head,
     executor: Executor,
     lease: Option<Lease>,
+    /// When it caught up, until it is warm.
+    warming_since: Option<Instant>,
     term: Option<Term>,
     /// The branch whose owed keys it reads as a standby.
     reading_keys_of: Option<Branch>,
@@ -119,6 +123,7 @@ impl Sequencer {
             head,
             executor,
             lease: None,
+            warming_since: None,
             term: None,
             reading_keys_of: None,
             effects: Vec::new(),
@@ -144,6 +149,7 @@ impl Sequencer {
         Standing {
             lease: self.lease.clone(),
             building: self.term.is_some(),
+            is_warm: self.lease.is_some() && self.warming_since.is_none(),
             index: self.head.index,
             stepped: now,
             waiting_since: self.term.as_ref().and_then(Term::waiting_since),
@@ -213,7 +219,13 @@ impl Sequencer {
         if let Some(term) = &mut self.term {
             term.chase(&mut self.head, &mut self.executor, now);
         }
-        let pause = if self.term.is_some() { FETCH_PAUSE } else { STANDBY_FETCH_PAUSE };
+        self.warming_since
+            .take_if(|since| self.term.is_some() || !self.head.cold.wants_any_from_before(*since));
+        let pause = if self.term.is_some() || self.warming_since.is_some() {
+            FETCH_PAUSE
+        } else {
+            STANDBY_FETCH_PAUSE
+        };
         if let Some(keys) = self.head.cold.take_batch(now, pause) {
             self.effects.push(Effect::Fetch { window: self.window(), keys });
         }
@@ -283,7 +295,9 @@ impl Sequencer {
                 self.lease = None;
             }
             // A lease with this node's name on it here is an earlier process's, whose sessions are lost.
-            Event::CaughtUp { lease, .. } => self.lease = Some(lease.clone()),
+            Event::CaughtUp { lease, .. } => {
+                (self.lease, self.warming_since) = (Some(lease.clone()), Some(now))
+            }
             Event::Epoch(lease) if self.lease.is_some() => self.change_epoch(lease, now),
             Event::Frame(frame) => {
                 if let Some(digest) =

@@ -8,7 +8,7 @@ use crate::{follow::take_over, sequencer::Standing};
 use flotilla_log::LogClient;
 use flotilla_net::{
     Node,
-    health::{Contest, Delays, Need, Stalls},
+    health::{Contest, Delays, Need, Stalls, UNSERVED},
 };
 use flotilla_protocol::{Placement, cluster::Role};
 use flotilla_view::Shards;
@@ -23,6 +23,9 @@ const COMPARE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Long enough for a standby to find that it has the same trouble.
 const PATIENCE: Duration = Duration::from_millis(600);
+
+/// The log is slow to reach only if this many round trips in a row were, so that no election or pause counts.
+const SLOW_TRIPS: usize = 4;
 
 pub struct Relief {
     pub node: Node,
@@ -54,7 +57,7 @@ impl Relief {
     async fn compare(&self, stalls: &Stalls) -> Infallible {
         let (mut links, mut contest) =
             (Links::new(self.node.clone(), self.shards.clone()), Contest::new(PATIENCE));
-        let (mut to_log, mut next_probes) = (Duration::ZERO, Instant::now());
+        let (mut to_log, mut next_probes) = ([Duration::ZERO; SLOW_TRIPS], Instant::now());
         let mut while_building = None::<Delays>;
         loop {
             sleep(COMPARE_INTERVAL).await;
@@ -64,16 +67,22 @@ impl Relief {
             let Some(lease) = standing.lease.as_ref().filter(|_| is_contested) else { continue };
             let (gateways, placement) =
                 (self.node.net.roster.with_role(Role::Gateway), self.placement.borrow().clone());
-            // A link that this builder's own frames fill is as slow towards the log.
-            let mut own = links.late(&gateways, &placement.holders, to_log);
+            // A link that is full is as slow towards the log. That counts once, and never as a cut.
+            let mut own = links.late(&gateways, &placement.holders, to_log[0]);
+            own.0.insert(Need::Any(Role::Log), to_log.into_iter().fold(UNSERVED / 2, Ord::min));
             own.0.insert(Need::Processor, stalls.delay());
             own.0.extend(self.node.ready.lifetime());
 
             let asked = Instant::now();
-            let holder =
+            let mut holder =
                 self.log.compare_builders(lease.epoch, own.clone()).await.ok().flatten().unwrap_or_default();
             let now = Instant::now();
-            to_log = now - asked;
+            to_log.rotate_right(1);
+            to_log[0] = now - asked;
+            // A builder that is stopping still serves, and better than a cold one would.
+            if !standing.is_warm {
+                holder.0.remove(&Need::Lifetime);
+            }
             if now >= next_probes || !holder.late().0.is_empty() {
                 links.probe(&gateways, &placement.holders, &own.0.keys().chain(holder.0.keys()).collect());
                 next_probes = now + PROBE_INTERVAL;

@@ -8,7 +8,7 @@ fn failover(name: &str) -> Failover {
 
 fn following(holder: Option<&str>, now: Instant) -> Standing {
     let lease = Some(Lease { epoch: 7, holder: holder.map(String::from) });
-    Standing { lease, building: false, index: 0, stepped: now, waiting_since: None }
+    Standing { lease, building: false, is_warm: true, index: 0, stepped: now, waiting_since: None }
 }
 
 /// The least silence after which this builder takes over.

@@ -4,7 +4,7 @@ use super::*;
 use flotilla_net::{Address, Node, control::CallBack};
 use flotilla_protocol::cluster::Cluster;
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
 };
 
@@ -14,6 +14,8 @@ struct Links {
     log: TestLog,
     /// The callers and the called whose links pass no bytes.
     cut: watch::Sender<Vec<(&'static str, &'static str)>>,
+    /// The node whose every byte is slow to leave.
+    narrow: watch::Sender<&'static str>,
 }
 
 const HOUR_MS: u64 = 3_600_000;
@@ -31,7 +33,11 @@ impl Links {
         for (node, chain) in nodes.iter_mut().zip(params.all_chains().iter()) {
             node.shards = Shard::all(chain, 0).collect();
         }
-        let links = Self { log: TestLog::start(params, nodes).await, cut: watch::Sender::default() };
+        let links = Self {
+            log: TestLog::start(params, nodes).await,
+            cut: watch::Sender::default(),
+            narrow: watch::Sender::default(),
+        };
         for name in NODES {
             let node = links.behind_proxies(name, added.filter(|added| *added != name)).await;
             match node.spec.role {
@@ -44,17 +50,21 @@ impl Links {
 
     async fn behind_proxies(&self, caller: &'static str, unknown: Option<&str>) -> Node {
         let mut cluster = Cluster::clone(&self.log.nodes.cluster);
-        for called in NODES.into_iter().filter(|name| *name != caller) {
+        for called in NODES.into_iter().chain(["log-0", "log-1", "log-2"]).filter(|name| *name != caller) {
             let spec = cluster.nodes.iter_mut().find(|spec| spec.name == called).unwrap();
             let (proxy, cut) = (TcpListener::bind((&*spec.host, 0)).await.unwrap(), self.cut.subscribe());
             let address =
                 (spec.host.clone(), std::mem::replace(&mut spec.port, proxy.local_addr().unwrap().port()));
+            let narrow = self.narrow.subscribe();
             tokio::spawn(async move {
                 while let Ok((mut near, _)) = proxy.accept().await {
-                    let (address, mut cut) = (address.clone(), cut.clone());
+                    let (address, mut cut, narrow) = (address.clone(), cut.clone(), narrow.clone());
                     tokio::spawn(async move {
                         let carry = async {
-                            copy_bidirectional(&mut near, &mut TcpStream::connect(address).await?).await
+                            carry(&mut near, &mut TcpStream::connect(address).await?, || {
+                                *narrow.borrow() == caller
+                            })
+                            .await
                         };
                         tokio::select! {
                             biased;
@@ -93,6 +103,44 @@ impl Links {
         let is_first = self.lease().await.holder.as_deref() == Some(NODES[0]);
         if is_first { [NODES[0], NODES[1]] } else { [NODES[1], NODES[0]] }
     }
+}
+
+/// A narrow link's delay is over the tolerance, and too short to begin with a silence that would end the epoch.
+async fn carry(
+    near: &mut TcpStream,
+    far: &mut TcpStream,
+    is_narrow: impl Fn() -> bool,
+) -> std::io::Result<()> {
+    let ((mut requests, mut to_caller), (mut replies, mut to_called)) = (near.split(), far.split());
+    let (queue, mut queued) = tokio::sync::mpsc::unbounded_channel();
+    let take = async {
+        let mut bytes = Vec::new();
+        while requests.read_buf(&mut bytes).await? > 0 {
+            let due = is_narrow().then(|| tokio::time::Instant::now() + Duration::from_millis(330));
+            _ = queue.send((due, std::mem::replace(&mut bytes, Vec::with_capacity(1 << 14))));
+        }
+        Ok(())
+    };
+    let forward = async {
+        while let Some((due, bytes)) = queued.recv().await {
+            futures::future::OptionFuture::from(due.map(tokio::time::sleep_until)).await;
+            to_called.write_all(&bytes).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = take => ended,
+        ended = forward => ended,
+        ended = copy(&mut replies, &mut to_caller) => ended.map(drop),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_whose_every_link_is_slow_gives_way() {
+    let links = Links::start().await;
+    let [builder, standby] = links.roles().await;
+    links.narrow.send_replace(builder);
+    links.lease_when(|lease| lease.holder.as_deref() == Some(standby)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -87,23 +87,12 @@ pub(crate) fn cpu_time() -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::health::{Delays, Need};
-    use flotilla_protocol::cluster::Role;
 
     #[test]
     fn stalls_count_only_in_a_process_that_gets_little_time() {
         let with_cpu =
             |millis| stall(4.0 * 0.25 * 0.25, Duration::from_secs(1), Duration::from_millis(millis));
         assert_eq!([30, 900].map(with_cpu), [Duration::from_millis(250), Duration::ZERO]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "H1:")]
-    async fn known_h1_a_builder_whose_every_link_is_narrow_gives_way() {
-        let (link, to_everyone) = (RoundTrip::default(), Duration::from_millis(900));
-        link.time(futures::FutureExt::map(sleep(to_everyone), |()| true)).await;
-        let own = Delays([(Need::Any(Role::Gateway), link.delay(to_everyone))].into());
-        assert!(own.is_beaten_by(&Delays::default(), &[]), "H1: its round trip to the log excuses it");
     }
 
     #[tokio::test(start_paused = true)]

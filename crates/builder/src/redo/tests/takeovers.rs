@@ -70,3 +70,20 @@ async fn a_standby_that_takes_over_serves_strangers_without_reading_the_abandone
     bench.submit([&unrelated, &conflicting]);
     assert_eq!(bench.executed, [unrelated.hash]);
 }
+
+#[test]
+fn a_standby_is_warm_only_once_it_has_what_its_replay_read() {
+    let key = Key::Account(address(0));
+    let mut bench = Bench { unreadable: Some(key), ..Bench::new() };
+    let changes = [(home(0), flotilla_protocol::Changes { reads: vec![key], writes: Vec::new() })].into();
+    let tip = Tip::open(RecordHeader::genesis(&Params::default()).child(1, 0), Params::default().chains);
+    let body = Batch { changes, ..Batch::default() }.into_parts(0).iter().map(Part::encode).collect();
+    bench.reorg(0);
+    bench.follow(Event::Frame(Linker { epoch: 1, tip }.frame(body, 0).into()));
+    bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
+    assert!(!bench.sequencer.standing(bench.now).is_warm);
+    bench.unreadable = None;
+    bench.warm(0);
+    bench.wait(0);
+    assert!(bench.sequencer.standing(bench.now).is_warm);
+}
