@@ -27,7 +27,9 @@ const SPARE_GAS: u64 = 200_000;
 /// It may run for this long for each unit of its old gas, or so many times as long as its frame says that it did.
 const NANOS_PER_GAS: u64 = 10;
 const SLOWDOWN: u32 = 4;
-/// A frame gives no time for a short run, so any transaction may run for this long.
+/// Neither a frame nor the engine gives a time for a short run, so any transaction may run for this long.
+const UNTIMED_RUN: Duration = Duration::from_millis(6);
+/// That leaves little margin, so any may run for this long until the difference has cost a whole [`TIME_BUDGET`].
 const SHORT_RUN: Duration = Duration::from_millis(20);
 /// It may wait for new keys once for each cold read that its old gas could have paid for, and this much more often.
 const SPARE_ROUNDS: u64 = 8;
@@ -93,7 +95,7 @@ fn allowed_gas(old_gas: u64) -> u64 {
 }
 
 fn allowed_time((old_gas, old_time): (u64, Duration)) -> Duration {
-    Duration::from_nanos(old_gas.saturating_mul(NANOS_PER_GAS)).max(SHORT_RUN).max(old_time * SLOWDOWN)
+    Duration::from_nanos(old_gas.saturating_mul(NANOS_PER_GAS)).max(UNTIMED_RUN).max(old_time * SLOWDOWN)
 }
 
 impl Cost {
@@ -117,10 +119,13 @@ impl Cost {
     }
 
     /// What more it pays now that the engine's runs have taken `total`.
-    pub fn charge_time(&mut self, total: Duration) -> Duration {
-        let due = self.old.map_or(Duration::ZERO, |old| total.saturating_sub(allowed_time(old) + self.paid));
+    pub fn charge_time(&mut self, total: Duration, budget: &mut TimeBudget) -> Duration {
+        let Some(covered) = self.old.map(|old| allowed_time(old) + self.paid) else { return Duration::ZERO };
+        let due = total.saturating_sub(covered);
+        let from_margin = due.min(SHORT_RUN.saturating_sub(covered)).min(budget.margin);
         self.paid += due;
-        due
+        budget.margin -= from_margin;
+        due - from_margin
     }
 
     /// Notes why it had to wait at its turn, and gives what the budget pays. `is_old` says whether the old branch read a key.
@@ -139,8 +144,8 @@ impl Cost {
     }
 
     /// A dry run, if one would now show something: that it exceeds its allowance, or what leads to its new keys.
-    pub fn dry_run(&self, rules: Rules, is_budget_spent: bool) -> Option<DryRun> {
-        let is_useful = (self.rounds > 0 || is_budget_spent) && !self.is_tried && !self.is_too_costly();
+    pub fn dry_run(&self, rules: Rules, budget: &TimeBudget) -> Option<DryRun> {
+        let is_useful = (self.rounds > 0 || budget.is_spent()) && !self.is_tried && !self.is_too_costly();
         is_useful.then(|| {
             self.old.map_or(COMPETITORS_DRY_RUN, |old @ (gas, _)| DryRun {
                 gas: allowed_gas(gas),
@@ -150,7 +155,7 @@ impl Cost {
                 time: if rules < Rules::V4 {
                     Duration::MAX
                 } else {
-                    allowed_time(old).saturating_sub(self.reruns)
+                    allowed_time(old).max(SHORT_RUN.min(budget.margin)).saturating_sub(self.reruns)
                 },
             })
         })
@@ -171,13 +176,15 @@ impl Cost {
 
 pub struct TimeBudget {
     left: Duration,
+    /// What is left for runs of up to [`SHORT_RUN`]. No other excess spends it.
+    margin: Duration,
     /// Its prices are those of slow machines. So that fast ones fail nothing early, it lasts at least until then.
     lasts_until: Option<Instant>,
 }
 
 impl TimeBudget {
     pub fn new(left: Duration, now: Instant) -> Self {
-        Self { left, lasts_until: Some(now + left) }
+        Self { left, margin: TIME_BUDGET, lasts_until: Some(now + left) }
     }
 
     pub fn tick(&mut self, now: Instant) {

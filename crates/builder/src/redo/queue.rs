@@ -250,7 +250,7 @@ impl RedoQueue {
             // A dry run could stop this process too, so a suspect gets one only once that can end its trial.
             let dry_run = item
                 .cost
-                .dry_run(setting.env.rules, is_spent)
+                .dry_run(setting.env.rules, &self.budget)
                 .filter(|_| is_spent || !self.probation.holds(item, setting.slot.slot));
             match self.reviewer.rule(item, (setting.env, &state), owed, dry_run, is_spent) {
                 Ruling::Run => {
@@ -298,7 +298,7 @@ impl RedoQueue {
             let verdict = verdicts.next_if(|(at, _)| *at == index).map(|(_, verdict)| verdict);
             let took = item.runnable().and_then(|it| long_runs.get(&it.hash)).filter(|_| stop.is_none());
             let (mut entry, mut charge) =
-                (None, took.map_or(Duration::ZERO, |took| item.cost.charge_time(*took)));
+                (None, took.map_or(Duration::ZERO, |took| item.cost.charge_time(*took, &mut self.budget)));
             match verdict {
                 None => {
                     let (at, gas_used) = included.next().expect("what is not left out is included");

@@ -66,3 +66,26 @@ fn a_call_that_does_what_it_did_before_does_not_fail_though_its_frame_gives_no_t
     bench.finish(&[]);
     assert_eq!(bench.results, before.results);
 }
+
+#[test]
+fn calls_that_each_turn_a_little_slower_share_a_budget_too() {
+    /// As [`SLOW`], but it stops at 100,000 gas.
+    fn brief(key: &Key) -> Value {
+        const BRIEF: Bytes = bytes!("5b5f5f5f5f60045afa505a620186a0105f57");
+        match *key {
+            Key::Account(TARGET) => {
+                Value::account(Account { code_hash: Some(keccak256(BRIEF)), ..Account::default() })
+            }
+            Key::Code(_) => Value::Code(BRIEF),
+            _ => state(key),
+        }
+    }
+    let owed = Vec::from_iter((0..2_000).map(|nonce| (sign_with_gas(10, nonce, TARGET, 0, 149_000), 30_000)));
+    let mut bench = Bench { commits: true, state: brief, ..Bench::new() };
+    bench.take_over();
+    bench.abandon(&[frame_of(&owed)]);
+    bench.wait(2);
+    bench.load_all();
+    let ran = bench.finish(&owed).len();
+    assert!((280..1_400).contains(&ran), "each takes 9 to 19 ms, and {ran} ran");
+}
