@@ -26,6 +26,7 @@ const PATIENCE: Duration = Duration::from_millis(600);
 
 /// The log is slow to reach only if this many round trips in a row were, so that no election or pause counts.
 const SLOW_TRIPS: usize = 4;
+const LOG: Need = Need::Any(Role::Log);
 
 pub struct Relief {
     pub node: Node,
@@ -58,7 +59,7 @@ impl Relief {
         let (mut links, mut contest) =
             (Links::new(self.node.clone(), self.shards.clone()), Contest::new(PATIENCE));
         let (mut to_log, mut next_probes) = ([Duration::ZERO; SLOW_TRIPS], Instant::now());
-        let mut while_building = None::<Delays>;
+        let (mut while_building, mut holder, mut epoch) = (None::<Delays>, Delays::default(), 0);
         loop {
             sleep(COMPARE_INTERVAL).await;
             let standing = self.standing.borrow().clone();
@@ -69,13 +70,17 @@ impl Relief {
                 (self.node.net.roster.with_role(Role::Gateway), self.placement.borrow().clone());
             // A link that is full is as slow towards the log. That counts once, and never as a cut.
             let mut own = links.late(&gateways, &placement.holders, to_log[0]);
-            own.0.insert(Need::Any(Role::Log), to_log.into_iter().fold(UNSERVED / 2, Ord::min));
+            own.0.insert(LOG, to_log.into_iter().fold(UNSERVED / 2, Ord::min));
             own.0.insert(Need::Processor, stalls.delay());
             own.0.extend(self.node.ready.lifetime());
 
             let asked = Instant::now();
-            let mut holder =
-                self.log.compare_builders(lease.epoch, own.clone()).await.ok().flatten().unwrap_or_default();
+            let is_same_epoch = std::mem::replace(&mut epoch, lease.epoch) == lease.epoch;
+            match self.log.compare_builders(epoch, own.clone()).await {
+                Ok(Some(delays)) => holder = delays,
+                // Over a slow link, each report expires before the next comes.
+                _ => holder.0.retain(|need, _| is_same_epoch && *need == LOG),
+            }
             let now = Instant::now();
             to_log.rotate_right(1);
             to_log[0] = now - asked;

@@ -14,8 +14,8 @@ struct Links {
     log: TestLog,
     /// The callers and the called whose links pass no bytes.
     cut: watch::Sender<Vec<(&'static str, &'static str)>>,
-    /// The node whose every byte is slow to leave.
-    narrow: watch::Sender<&'static str>,
+    /// The node whose every byte is slow to leave, and how slow.
+    narrow: watch::Sender<(&'static str, Duration)>,
 }
 
 const HOUR_MS: u64 = 3_600_000;
@@ -62,7 +62,9 @@ impl Links {
                     tokio::spawn(async move {
                         let carry = async {
                             carry(&mut near, &mut TcpStream::connect(address).await?, || {
-                                *narrow.borrow() == caller
+                                Some(*narrow.borrow())
+                                    .filter(|(node, _)| *node == caller)
+                                    .map(|(_, delay)| delay)
                             })
                             .await
                         };
@@ -105,18 +107,17 @@ impl Links {
     }
 }
 
-/// A narrow link's delay is over the tolerance, and too short to begin with a silence that would end the epoch.
 async fn carry(
     near: &mut TcpStream,
     far: &mut TcpStream,
-    is_narrow: impl Fn() -> bool,
+    delay: impl Fn() -> Option<Duration>,
 ) -> std::io::Result<()> {
     let ((mut requests, mut to_caller), (mut replies, mut to_called)) = (near.split(), far.split());
     let (queue, mut queued) = tokio::sync::mpsc::unbounded_channel();
     let take = async {
         let mut bytes = Vec::new();
         while requests.read_buf(&mut bytes).await? > 0 {
-            let due = is_narrow().then(|| tokio::time::Instant::now() + Duration::from_millis(330));
+            let due = delay().map(|delay| tokio::time::Instant::now() + delay);
             _ = queue.send((due, std::mem::replace(&mut bytes, Vec::with_capacity(1 << 14))));
         }
         Ok(())
@@ -139,7 +140,11 @@ async fn carry(
 async fn a_builder_whose_every_link_is_slow_gives_way() {
     let links = Links::start().await;
     let [builder, standby] = links.roles().await;
-    links.narrow.send_replace(builder);
+    // Gradually, so that its heartbeats never pause for long.
+    for step in 1..=9 {
+        links.narrow.send_replace((builder, Duration::from_millis(100) * step));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
     links.lease_when(|lease| lease.holder.as_deref() == Some(standby)).await;
 }
 
