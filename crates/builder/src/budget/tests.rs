@@ -183,3 +183,28 @@ fn new_transactions_leave_a_redo_the_code_that_it_owes_and_take_the_rest() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "N625:")]
+fn known_n625_sends_pass_the_redo_of_a_slot_that_used_over_half_of_its_bytes() {
+    let (params, budget, committed) = empty_slot();
+    let owes = Reserve { slot_bytes: MAX_SLOT_BYTES * 3 / 4, ..Reserve::default() };
+    assert!(budget.limits_beside_redo(&params, &committed, owes, 0).is_some(), "N625: there is no room");
+}
+
+#[test]
+#[should_panic(expected = "N626:")]
+fn known_n626_takeovers_in_a_redo_keep_a_slot_within_its_weight() {
+    let ((params, _, mut committed), mut weight) = (empty_slot(), 0);
+    for _ in 0..4 {
+        let mut budget = Budget::in_redo(&committed);
+        while let Some(Limits { load, .. }) =
+            budget.limits_beside_redo(&params, &committed, Reserve::default(), 0)
+        {
+            budget.spend(&Batch::default(), load).charge(&mut budget, &MemoryState::default());
+            committed.frames += 1;
+            weight += load.weight;
+        }
+    }
+    assert!(weight <= MAX_SLOT_WEIGHT, "N626: it weighs {} MiB", weight >> 20);
+}
