@@ -1,24 +1,29 @@
-# K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)
+# K15 and K16: a transaction that crashed the builder crashed its successors
 
 **Found by** a model reviewer of the known limits. A model tester showed K15: the first gateway was killed, the client resent through another 2 s later, and the standby died too.
 
 **Cause.** Only gateways named suspects (K15). In a redo, a suspect whose trial had waited about a second for keys went on untried, under every successor (K16).
 
 **Fix.** The builder tells the standbys the first eight bytes of each hash before a batch reaches its pool. They keep its last 10 to 20 s of those, and try any of them that comes, however much later.
-Once a redo has outlived two builders, its trial gets 3 s more. At first it had no limit, which caused [N164](N164-trial-with-no-limit.md). A builder that starts during a redo counts as one, since it cannot know how many there were.
+It also appends them to a file in its data directory, unsynced, for its own next process.
+
+A redo's trial keeps in step with the redo. The child runs each offer just before the builder does, in the same slot. Every key that it has copied is owed until the last suspect is redone, so new work cannot change it,
+and a failed entry voids what the child had cleared. No suspect goes on untried. The trial has no timer: its waits for keys count against each transaction's allowance, so the redo's own budget ends it.
 
 | Option | Why not |
 |---|---|
 | Try everything while a gateway has not greeted | A restarted gateway greets and names nothing, and a dead one would slow every send for good. |
 | The dying builder names its frame | An abort leaves no time, and a file stays on the dead builder's machine. |
-| No time limit on any redo's trial | After one ordinary takeover, a call with thousands of dependent reads would hold every revoked payment. |
+| A lone builder tells the log | A new message, and a round trip for each batch, where a file serves. |
+| A trial that runs ahead of the redo, and gives up after 0.85 s, or 3 s more once two builders have died | The first fix. A slow culprit got through, as did one that needed what new work wrote. With no limit it never ended ([N164](N164-trial-with-no-limit.md)). |
+| Doubling that time with each epoch | Builders that are restarted more often would never end the redo. |
+| The execution thread waits for the child | The state is then still by itself, but a child that hangs stops every send. |
 
-**Tests.** `a_transaction_that_killed_the_builder_spares_the_standby_though_its_gateway_is_gone`, `a_thorough_trial_convicts_one_that_crashes_only_after_many_rounds`
-and `a_redo_that_has_outlived_two_builders_is_tried_thoroughly`.
+**Wrong guess.** The child was at first given every key that any suspect missed. Ten calls that guess a thousand keys a round made that quadratic. Now only the next suspect gets all of them, and a child starts afresh at a million values.
 
-**Cost.** Each batch waits for one round trip to the standbys, 4 ms at most. A standby keeps about 15 MB at 40,000 tx/s. After a takeover, a resend of what was refused in those seconds has a trial too.
+**Tests.** `a_transaction_that_killed_the_builder_spares_the_standby_…`, `a_transaction_that_killed_a_lone_builder_spares_the_next_…`, which was an expected failure, and `redo/tests/costly/trials.rs`, which replaces K16's two.
 
-**Left.** A lone builder has nobody to tell, so it dies once more, and the second gateway then names the culprit (`known_k15_…`). In a redo, one successor can still die before the thorough trial.
-A culprit that needs what new work wrote after the child copied it, or more time than that, still gets through (`known_k16_…`). Letting nothing pass a redo on trial would break promise 10.
-Doubling the trial's time with each epoch, up to 24 s, was written and taken out: builders that are restarted more often than that would never end a redo with one such call, as in N164.
-Not tried: running each offer in the child just before the builder does, with the state kept still between the two. That would close both gaps.
+**Cost.** Each batch waits for one round trip to the standbys, 4 ms at most. A standby keeps about 15 MB at 40,000 tx/s. After a takeover, a resend of what was refused in those seconds has a trial too. Each batch also waits for one write to the page cache, within the same 4 ms.
+After a takeover in a redo, up to 40,960 transactions take turns with their trial instead of overlapping it.
+
+**Left.** A lone builder's replacement on an empty disk can die once more. A redo's bounded dry runs, on the plain machine, still happen in the builder once its budget is spent. A successor has a new budget, and so tries that transaction first.

@@ -5,5 +5,6 @@
 **Cause.** Nothing passes a competing transaction, and a successor runs each twice: on trial, and then for its frame.
 
 **Why it is left.** The operator chooses the list, so no builder can both run all of it first and give a receipt in 2 s. Letting others pass breaks what `--first` is for. A limit on its gas would have to be under one call at the cap, and would refuse commands that 0.2.0 takes.
+Nor would it bound the time: a cheap call can need 64 rounds of cold reads, or a shard that is down.
 
 **Test.** `known_n265_…`.
