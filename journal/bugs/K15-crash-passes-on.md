@@ -20,6 +20,7 @@ and a failed entry voids what the child had cleared. No suspect goes on untried.
 | The execution thread waits for the child | The state is then still by itself, but a child that hangs stops every send. |
 
 **Wrong guess.** The child was at first given every key that any suspect missed. Ten calls that guess a thousand keys a round made that quadratic. Now only the next suspect gets all of them, and a child starts afresh at a million values.
+That was not why their trial never ended, though. The view had evicted keys that the child still had, so the dry run that should have failed them never got far enough. It now waits for those keys.
 
 **Tests.** `a_transaction_that_killed_the_builder_spares_the_standby_…`, `a_transaction_that_killed_a_lone_builder_spares_the_next_…`, which was an expected failure, and `redo/tests/costly/trials.rs`, which replaces K16's two.
 

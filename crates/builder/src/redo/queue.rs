@@ -246,13 +246,19 @@ impl RedoQueue {
         (*took, *pulse, *clock) = (Duration::ZERO, setting.pulse.clone(), setting.clock.clone());
         for _ in 0..self.fitting(self.offer_size, setting.end) {
             let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
-            let is_spent = self.budget.is_spent();
+            let (is_spent, is_held) = (self.budget.is_spent(), self.probation.holds(item, setting.slot.slot));
             // A dry run could stop this process too, so a suspect gets one only once that can end its trial.
-            let dry_run = item
-                .cost
-                .dry_run(setting.env.rules, &self.budget)
-                .filter(|_| is_spent || !self.probation.holds(item, setting.slot.slot));
-            match self.reviewer.rule(item, (setting.env, &state), owed, dry_run, is_spent) {
+            let dry_run = item.cost.dry_run(setting.env.rules, &self.budget).filter(|_| is_spent || !is_held);
+            let mut ruling = self.reviewer.rule(item, (setting.env, &state), owed, dry_run, is_spent);
+            // The child may have copies of keys that the view has let go, and so would never ask for them.
+            if matches!(ruling, Ruling::Run)
+                && is_held
+                && dry_run.is_some()
+                && !self.reviewer.missed.is_empty()
+            {
+                ruling = Ruling::Wait(std::mem::take(&mut self.reviewer.missed));
+            }
+            match ruling {
                 Ruling::Run => {
                     can_next_run = true;
                     break;

@@ -22,7 +22,7 @@ pub enum Ruling {
     Fail(Box<Outcome>),
     /// Another transaction has its nonce, it never had a receipt for one, or the rules have no failed entries.
     Drop,
-    /// It cannot run, and its sender's account is not in memory.
+    /// A ruling needs these keys, which are not in memory.
     Wait(Vec<ChainKey>),
 }
 
@@ -31,6 +31,8 @@ pub struct Reviewer {
     machine: Box<Machine>,
     /// The CPU time of dry runs, for the caller to limit and reset.
     pub took: Duration,
+    /// What the last ruling's run lacked.
+    pub missed: Vec<ChainKey>,
     pub clock: Clock,
     /// Shows that a long dry run is not a hang.
     pub pulse: Pulse,
@@ -46,6 +48,7 @@ impl Reviewer {
         dry_run: Option<DryRun>,
         is_budget_spent: bool,
     ) -> Ruling {
+        self.missed.clear();
         if self.can_run(item, (env, state), owed, dry_run, is_budget_spent) {
             return Ruling::Run;
         }
@@ -86,7 +89,8 @@ impl Reviewer {
         let ending = match catch_unwind(run) {
             Ok(Ok(Some(gas_used))) => Ending::Finished { gas_used },
             Ok(Ok(None)) => Ending::Stopped,
-            Ok(Err(Error::Missing(_))) => {
+            Ok(Err(Error::Missing(keys))) => {
+                self.missed = keys;
                 Ending::Missed { is_new: state.first_missed.get().is_some_and(is_new) }
             }
             Ok(Err(Error::Refused(_))) | Err(_) => return false,
