@@ -87,5 +87,6 @@ fn a_trial_ends_though_its_suspects_always_lack_keys() {
     let mut bench = succeed(&owed, |_, _| false);
     let began = bench.now;
     assert!(bench.finish(&owed).into_iter().eq((1..20).step_by(2)));
-    assert!(bench.now - began < 3 * TIME_BUDGET, "it took {:?}", bench.now - began);
+    // The budget pays for 200 rounds, and each call is allowed nine. A round with a child takes the bench 20 ms.
+    assert!(bench.now - began < 4 * TIME_BUDGET, "it took {:?}", bench.now - began);
 }
