@@ -7,7 +7,7 @@
 **Fix.** The builder tells the standbys the first eight bytes of each hash before a batch reaches its pool. They keep its last 10 to 20 s of those, and try any of them that comes, however much later.
 It also appends them to a file in its data directory, unsynced, for its own next process.
 
-A redo's trial keeps in step with the redo. The child runs each offer just before the builder does, in the same slot. Every key that it has copied is owed until the last suspect is redone, so new work cannot change it,
+A redo's trial keeps in step with the redo. The child runs each offer before the builder does, in the same slot, and goes on to the next meanwhile. Every key that it has copied is owed until the last suspect is redone, so new work cannot change it,
 and a failed entry voids what the child had cleared. No suspect goes on untried. The trial has no timer: its waits for keys count against each transaction's allowance, so the redo's own budget ends it.
 
 | Option | Why not |
@@ -25,6 +25,6 @@ That was not why their trial never ended, though. The view had evicted keys that
 **Tests.** `a_transaction_that_killed_the_builder_spares_the_standby_…`, `a_transaction_that_killed_a_lone_builder_spares_the_next_…`, which was an expected failure, and `redo/tests/costly/trials.rs`, which replaces K16's two.
 
 **Cost.** Each batch waits for one round trip to the standbys, 4 ms at most. A standby keeps about 15 MB at 40,000 tx/s. After a takeover, a resend of what was refused in those seconds has a trial too. Each batch also waits for one write to the page cache, within the same 4 ms.
-After a takeover in a redo, up to 40,960 transactions take turns with their trial instead of overlapping it.
+At first the child and the builder took turns, and `takeover-during-redo` took 6.5 s to redo against 4.4, on three busy cores. So they now overlap.
 
 **Left.** A lone builder's replacement on an empty disk can die once more. A redo's bounded dry runs, on the plain machine, still happen in the builder once its budget is spent. A successor has a new budget, and so tries that transaction first.

@@ -1,10 +1,10 @@
 //! Has a child run each of a redo's suspects just before the builder does, in the same slot and state. No I/O.
 //!
 //! The child keeps copies of the view's values. New transactions may not write those keys, and whatever the redo writes
-//! is copied again.
+//! is copied again. While the builder executes what has been cleared, the child runs ahead on its own writes.
 
 use super::{OwedKeys, RedoStart, chunk::Item};
-use crate::trial::{Attempt, Finding};
+use crate::trial::{Attempt, Finding, Keeps};
 use flotilla_protocol::{Batch, Slot, SlotEnv, StateReader};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
@@ -18,8 +18,7 @@ pub(super) struct Probation {
     pub until: u64,
     /// In this slot, the child has survived everything before this place.
     cleared: (Slot, u64),
-    /// The slot and places of the attempt that is under way, and how it ended.
-    on_trial: Option<(Slot, Vec<u64>)>,
+    on_trial: Option<Trial>,
     pub finding: Option<Finding>,
     /// Something before this place has stopped a child.
     culprit_before: u64,
@@ -33,8 +32,17 @@ pub(super) struct Probation {
     hinted_until: u64,
 }
 
+/// The attempt that is under way.
+struct Trial {
+    slot: Slot,
+    /// Emptied if the builder takes another course than the child did.
+    places: Vec<u64>,
+    is_ahead: bool,
+}
+
 pub(super) enum Verdict {
     /// With the keys that the child lacked: those that the first of the rest waits for, and all.
+    /// The former are left out if it ran ahead.
     Cleared {
         count: usize,
         blocked_on: Vec<ChainKey>,
@@ -55,24 +63,35 @@ impl Probation {
             && (slot != self.cleared.0 || item.place >= self.cleared.1)
     }
 
-    pub fn awaits_child(&self) -> bool {
-        self.on_trial.is_some() && self.finding.is_none()
+    pub fn awaits_child(&self, cursor: u64) -> bool {
+        self.on_trial.is_some() && self.finding.is_none() && cursor >= self.cleared.1
     }
 
-    /// `offer` must not be empty.
+    /// `offer` starts with the redo's next item, or if it `is_ahead`, after those that the last verdict cleared.
     pub fn attempt(
         &mut self,
-        offer: &[&Item],
+        (offer, is_ahead): (&[&Item], bool),
         env: &SlotEnv,
         state: &impl StateReader,
         owed: &mut OwedKeys,
-    ) -> Attempt {
+    ) -> Option<Attempt> {
+        let is_full = self.copied.len() > MAX_COPIED;
+        if offer.is_empty() || self.on_trial.is_some() || (is_full && is_ahead) {
+            return None;
+        }
+        if !is_ahead {
+            self.cleared = (env.slot, 0);
+        }
         let accused = offer.partition_point(|item| item.place < self.culprit_before);
         let offer = if accused > 0 { &offer[..accused.div_ceil(2)] } else { offer };
-        if self.copied.len() > MAX_COPIED {
+        if is_full {
             self.forget_copies();
         }
-        let is_afresh = self.copied.is_empty();
+        let keeps = match (self.copied.is_empty(), is_ahead) {
+            (true, _) => Keeps::Nothing,
+            (false, false) => Keeps::Values,
+            (false, true) => Keeps::Writes,
+        };
         for hints in offer.iter().flat_map(|item| &item.hints) {
             if hints.until > self.hinted_until {
                 self.wanted.extend(hints.keys.iter().filter(|key| !self.copied.contains(key)));
@@ -87,32 +106,31 @@ impl Probation {
             owed.add_read(key, self.until);
             self.copied.insert(*key);
         }
-        self.on_trial = Some((env.slot, offer.iter().map(|item| item.place).collect()));
+        self.on_trial =
+            Some(Trial { slot: env.slot, places: offer.iter().map(|item| item.place).collect(), is_ahead });
         let transactions = offer.iter().filter_map(|item| item.runnable().cloned()).collect();
-        Attempt {
-            env: env.clone(),
-            is_afresh,
-            values,
-            transactions,
-            is_last_chance: self.struck == Some(offer[0].place),
-        }
+        let is_last_chance = !is_ahead && offer.len() == 1 && self.struck == Some(offer[0].place);
+        Some(Attempt { env: env.clone(), keeps, values, transactions, is_last_chance })
     }
 
     /// Takes in the child's finding, if there is one.
     pub fn verdict(&mut self) -> Option<Verdict> {
         let finding = self.finding.take()?;
-        let (slot, places) = self.on_trial.take().expect("a finding follows an attempt");
+        let Trial { slot, places, is_ahead } = self.on_trial.take()?;
         match finding {
-            Finding::Survived { finished: count, blocked_on, missing } => {
+            Finding::Survived { finished: count, mut blocked_on, missing } => {
+                if let Some(last) = places.get(..count)?.last() {
+                    self.cleared = (slot, last + 1);
+                }
+                blocked_on.retain(|_| !is_ahead);
                 metrics::counter!("flotilla_builder_suspects_total").increment(count as u64);
-                self.cleared = (slot, places[..count].last().map_or(0, |last| last + 1));
                 self.asked.extend(&missing);
                 Some(Verdict::Cleared { count, blocked_on, missing })
             }
             Finding::Stopped => {
                 self.forget_copies();
-                self.culprit_before = places[places.len() - 1] + 1;
-                let [alone] = places[..] else { return None };
+                self.culprit_before = places.last()? + 1;
+                let (&[alone], false) = (&places[..], is_ahead) else { return None };
                 (self.struck.replace(alone) == Some(alone)).then_some(Verdict::NextIsGuilty)
             }
             // The redo has no other way to end.
@@ -135,6 +153,7 @@ impl Probation {
         }
         if !was_foreseen {
             self.cleared.1 = 0;
+            self.on_trial.iter_mut().for_each(|trial| trial.places.clear());
         }
         for (chain, changes) in &batch.changes {
             self.wanted.extend(changes.writes.iter().map(|(key, _)| (*chain, *key)));

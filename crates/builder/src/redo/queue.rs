@@ -130,7 +130,7 @@ impl RedoQueue {
     pub fn is_ready(&self, committed: u64) -> bool {
         let has_items = !self.items.is_empty() || self.unloaded == 0;
         has_items
-            && !self.probation.awaits_child()
+            && !self.probation.awaits_child(self.cursor())
             && self.issued_to + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
     }
 
@@ -176,27 +176,25 @@ impl RedoQueue {
     ) -> Progress {
         self.budget.tick(setting.now);
         if let Some(verdict) = self.probation.verdict() {
+            let has_cleared = matches!(verdict, Verdict::Cleared { count: 1.., .. });
             self.apply_verdict(verdict, &mut setting);
-            if self.blocked_on().iter().any(|key| setting.cold.is_wanted(key)) {
-                return Progress::default();
+            let next = self.items.iter().position(|item| self.probation.holds(item, setting.slot.slot));
+            let trial = next
+                .filter(|next| has_cleared && *next > 0)
+                .and_then(|next| self.ask_child(next, &mut setting));
+            if trial.is_some() || self.blocked_on().iter().any(|key| setting.cold.is_wanted(key)) {
+                return Progress { trial, ..Progress::default() };
             }
         }
         let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
         let executes = progress.places == 0 && can_next_run;
         if executes {
-            let next = self.items.iter().take(self.fitting(self.offer_size, setting.end)).enumerate();
-            let next = next.map_while(|(index, item)| {
-                item.runnable().filter(|_| index == 0 || !item.needs_review).and(Some(item))
-            });
-            let is_held = |item: &Item| self.probation.holds(item, setting.slot.slot);
-            if is_held(&self.items[0]) {
-                let attempt =
-                    |owed| self.probation.attempt(&Vec::from_iter(next), setting.slot, setting.view, owed);
-                progress.trial = setting.owed.map(attempt);
-                return progress;
+            let cleared =
+                self.offer(0, setting.end).take_while(|item| !self.probation.holds(item, setting.slot.slot));
+            let offer = Vec::from_iter(cleared.filter_map(|item| item.transaction.clone()));
+            if offer.is_empty() {
+                return Progress { trial: self.ask_child(0, &mut setting), ..progress };
             }
-            let offer =
-                Vec::from_iter(next.map_while(|item| item.transaction.clone().filter(|_| !is_held(item))));
             progress = self.settle(offer.len(), execute(&offer), &mut setting);
             progress.garbage.extend(offer);
         }
@@ -205,6 +203,19 @@ impl RedoQueue {
             self.probation.note_frame(&progress.batch, executes, self.issued_to);
         }
         progress
+    }
+
+    /// The items that can be executed together, after the first `skip`.
+    fn offer(&self, skip: usize, end: u64) -> impl Iterator<Item = &Item> {
+        let next = self.items.range(skip..).take(self.fitting(skip, end)).enumerate();
+        next.map_while(|(index, item)| {
+            item.runnable().filter(|_| index == 0 || !item.needs_review).and(Some(item))
+        })
+    }
+
+    fn ask_child(&mut self, skip: usize, setting: &mut Setting) -> Option<Attempt> {
+        let offer = Vec::from_iter(self.items.range(skip..).take(self.offer(skip, setting.end).count()));
+        self.probation.attempt((&offer, skip > 0), setting.slot, setting.view, setting.owed.as_deref_mut()?)
     }
 
     /// A suspect's waits for keys cost it what they would in the builder, which is all that bounds a trial.
@@ -224,9 +235,9 @@ impl RedoQueue {
         }
     }
 
-    /// How many of the next `most` items, before the place `end`, fit in one frame even if all are dropped.
-    fn fitting(&self, most: usize, end: u64) -> usize {
-        let next = self.items.iter().take(most).take_while(|item| item.place < end);
+    /// How many of the items after the first `skip`, before the place `end`, fit in one frame even if all are dropped.
+    fn fitting(&self, skip: usize, end: u64) -> usize {
+        let next = self.items.range(skip..).take(self.offer_size).take_while(|item| item.place < end);
         // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
         black_box(next.clone().flat_map(|item| &item.transaction).map(Arc::strong_count).sum::<usize>());
         let (mut hashes, mut bytes) = (0, 0);
@@ -244,7 +255,7 @@ impl RedoQueue {
             (Progress::default(), Overlay::new(setting.view), false);
         let Reviewer { took, pulse, clock, .. } = &mut self.reviewer;
         (*took, *pulse, *clock) = (Duration::ZERO, setting.pulse.clone(), setting.clock.clone());
-        for _ in 0..self.fitting(self.offer_size, setting.end) {
+        for _ in 0..self.fitting(0, setting.end) {
             let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
             let (is_spent, is_held) = (self.budget.is_spent(), self.probation.holds(item, setting.slot.slot));
             // A dry run could stop this process too, so a suspect gets one only once that can end its trial.

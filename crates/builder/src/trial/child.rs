@@ -26,12 +26,21 @@ pub(super) struct Round {
     pub params: Params,
     pub env: SlotEnv,
     pub crash_on: Option<Address>,
-    /// Whether the child forgets its values before it adds these.
-    pub is_afresh: bool,
+    pub keeps: Keeps,
+    /// To be added to what it keeps.
     pub values: Vec<(ChainKey, Value)>,
     pub transactions: Signed,
-    /// Then their order and nonces stand, and their writes are not kept.
+    /// Then their order and nonces stand.
     pub is_redo: bool,
+}
+
+/// What a child keeps from earlier rounds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Keeps {
+    Nothing,
+    Values,
+    /// Those too, over the values.
+    Writes,
 }
 
 impl Round {
@@ -46,7 +55,7 @@ impl Round {
             params: params.clone(),
             env: env.clone(),
             crash_on: None,
-            is_afresh: false,
+            keeps: Keeps::Writes,
             values,
             transactions,
             is_redo: false,
@@ -73,20 +82,25 @@ pub(super) fn message(value: &impl Serialize) -> Vec<u8> {
 }
 
 #[derive(Default)]
-pub(super) struct State(HashMap<ChainKey, Value>);
+pub(super) struct State {
+    values: HashMap<ChainKey, Value>,
+    writes: HashMap<ChainKey, Value>,
+}
 
 impl State {
     /// A wrong nonce must not excuse a suspect from its trial, so it is made right.
     fn make_next(&mut self, transaction: &Transaction) {
-        if let Some(value) = self.0.get_mut(&(transaction.home, Key::Account(transaction.signer))) {
-            *value = Value::account(Account { nonce: transaction.nonce(), ..value.as_account() });
+        let key = (transaction.home, Key::Account(transaction.signer));
+        if let Some(value) = self.get(key.0, &key.1) {
+            self.writes
+                .insert(key, Value::account(Account { nonce: transaction.nonce(), ..value.as_account() }));
         }
     }
 }
 
 impl StateReader for State {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.0.get(&(chain, *key)).cloned()
+        self.writes.get(&(chain, *key)).or_else(|| self.values.get(&(chain, *key))).cloned()
     }
 }
 
@@ -113,10 +127,12 @@ pub fn serve_trials() -> io::Result<()> {
 }
 
 pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<Survived> {
-    if round.is_afresh {
-        state.0.clear();
+    match round.keeps {
+        Keeps::Nothing => *state = State::default(),
+        Keeps::Values => state.writes.clear(),
+        Keeps::Writes => {}
     }
-    state.0.extend(round.values);
+    state.values.extend(round.values);
     let ids = round.params.chain_ids;
     let decode =
         |(raw, signer)| Transaction::with_signer(raw, signer, ids).map(Arc::new).map_err(io::Error::other);
@@ -135,10 +151,10 @@ pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> 
         let limits = Limits { time: ends.saturating_duration_since(Instant::now()), order, ..Limits::NONE };
         let Outcome { batch, left_out, .. } =
             executor.execute((&*state, &*state), &round.env, &wave, limits, false);
-        for (chain, changes) in batch.changes.into_iter().filter(|_| !round.is_redo) {
+        for (chain, changes) in batch.changes {
             for (key, value) in changes.writes {
-                state.0.insert((chain, key), value.clone());
-                writes.insert((chain, key), value);
+                state.writes.insert((chain, key), value.clone());
+                writes.extend((!round.is_redo).then_some(((chain, key), value)));
             }
         }
         for (at, verdict) in left_out {
@@ -199,7 +215,7 @@ mod tests {
             params: params.clone(),
             env: RecordHeader::genesis(&params).child(0, 0),
             crash_on: None,
-            is_afresh: false,
+            keeps: Keeps::Writes,
             values,
             transactions: signed.iter().map(|it| (it.raw.clone(), it.signer)).collect(),
             is_redo: false,

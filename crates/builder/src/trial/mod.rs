@@ -16,7 +16,7 @@ mod process;
 mod redo;
 mod sitting;
 
-pub use child::serve_trials;
+pub use child::{Keeps, serve_trials};
 pub use docket::Docket;
 pub use notice::Notices;
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use super::{
     Court,
-    child::{Round, Survived},
+    child::{Keeps, Round, Survived},
     process::exchange,
 };
 use crate::sequencer::RunNews;
@@ -13,8 +13,7 @@ use tokio::{process::Child, sync::mpsc};
 
 pub struct Attempt {
     pub env: SlotEnv,
-    /// Whether the child forgets its values before it adds these.
-    pub is_afresh: bool,
+    pub keeps: Keeps,
     pub values: Vec<(ChainKey, Value)>,
     pub transactions: Vec<Arc<Transaction>>,
     /// There is only one, which has stopped a child before.
@@ -48,12 +47,12 @@ impl Court {
     }
 
     async fn attempt(&self, child: &mut Option<Child>, attempt: Attempt) -> Finding {
-        let Attempt { env, is_afresh, values, transactions, is_last_chance } = attempt;
+        let Attempt { env, keeps, values, transactions, is_last_chance } = attempt;
         if child.is_none() {
             *child = self.start_child(&env, Vec::new()).await;
         }
         let Some(running) = child else { return Finding::NoChild };
-        match exchange(running, Round { is_redo: true, is_afresh, ..self.round(&env, values, &transactions) })
+        match exchange(running, Round { is_redo: true, keeps, ..self.round(&env, values, &transactions) })
             .await
         {
             Ok(survived) => Finding::survived(survived, transactions.len()),
@@ -73,8 +72,8 @@ impl Court {
 pub fn child_in_process() -> impl FnMut(Attempt) -> Finding {
     let params = flotilla_protocol::Params::default();
     let (mut executor, mut state) = (crate::executor::Executor::serial(&params), Default::default());
-    move |Attempt { env, is_afresh, values, transactions, .. }| {
-        let round = Round { is_redo: true, is_afresh, ..Round::new(&params, &env, values, &transactions) };
+    move |Attempt { env, keeps, values, transactions, .. }| {
+        let round = Round { is_redo: true, keeps, ..Round::new(&params, &env, values, &transactions) };
         Finding::survived(super::child::play(&mut executor, &mut state, round).unwrap(), transactions.len())
     }
 }
