@@ -14,6 +14,6 @@
 
 A client that only half closes looks like one that has left. It does so at once, though, so a close within the request's first second ends nothing. Sending an interim response to draw a reset was rejected, since not all clients expect one.
 
-**Tests.** `a_page_ends_after_many_logs_that_do_not_match_and_a_later_search_skips_them` and `a_request_is_abandoned_by_a_later_close_but_not_by_a_half_close`.
+**Tests.** `a_page_ends_after_many_logs_that_do_not_match_and_a_later_search_skips_them` and `a_request_is_abandoned_by_a_later_close_but_not_by_a_half_close`. In `memory.test.mjs`, "reads over HTTP stop when their client gives up" found them running for 198 s before the fix. The eight watchers now have their deposits after 1 s.
 
 **Cost.** Up to 128 MiB of summaries, and a timer for each HTTP request that waits.

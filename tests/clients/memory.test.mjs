@@ -12,6 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { concat, keccak256, toFunctionSelector, toHex } from "viem";
 import WebSocket from "ws";
+import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 // A gateway reuses what earlier tests made it take, so those that allow it least come first.
@@ -34,8 +35,8 @@ async function open(t, gateway) {
 const postAlone = async (gateway, body) =>
   json((await once(request(urlAt(gateway, 1), { method: "POST", agent: new Agent() }).end(JSON.stringify(body)), "response"))[0]);
 
-/** The clock ticks that gateway 0's threads for reads have used, and those of all. */
-function ticks() {
+/** The clock ticks that gateway 0's threads of this name have used, and those of all. */
+function ticks(name = "reads") {
   const tasks = `/proc/${pidsOf("gateway-0")[0]}/task`;
   const used = (/** @type {string} */ stat) => Number(stat.split(") ")[1].split(" ")[11]);
   const threads = readdirSync(tasks).flatMap((task) => {
@@ -45,7 +46,7 @@ function ticks() {
       return []; // It has just ended.
     }
   });
-  return [threads.filter((stat) => stat.includes("(reads)")).reduce((sum, stat) => sum + used(stat), 0), used(readFileSync(`${tasks}/../stat`, "utf8"))];
+  return [threads.filter((stat) => stat.includes(`(${name})`)).reduce((sum, stat) => sum + used(stat), 0), used(readFileSync(`${tasks}/../stat`, "utf8"))];
 }
 
 test("the legs of a run may all name the same bytes", { skip }, async () => {
@@ -176,6 +177,35 @@ test("reads by block and index are not decoded on the threads that serve sends",
   assert.deepEqual(new Set(replies.map((/** @type {any} */ { result }) => result?.hash)), new Set([keccak256(raw)]));
   const [reads, all] = ticks().map((after, nth) => after - before[nth]);
   assert.ok(reads > all / 2, `${reads} of ${all} ticks`);
+});
+
+test("long batches of reads over HTTP do not run on the threads that serve sends", { skip }, async () => {
+  const before = ticks("readers");
+  for (let batch = 0; batch < 30; batch++) assert.ok((await postAlone(0, calls(10_000, "eth_getBalance", [FAUCET.address])))[0].result);
+  const [readers, all] = ticks("readers").map((after, nth) => after - before[nth]);
+  assert.ok(readers > all / 2, `${readers} of ${all} ticks`);
+});
+
+if (!skip) {
+  known("N437", "reads on a socket that has sent do not run on the threads that serve sends", async (t) => {
+    const { socket } = await open(t, 0);
+    const reply = (/** @type {unknown} */ request) => (socket.send(JSON.stringify(request)), once(socket, "message"));
+    await reply(calls(1, "eth_sendRawTransactionSync", [await (await newUser(1)).sign(0)]));
+    const before = ticks("readers");
+    for (let batch = 0; batch < 10; batch++) await reply(calls(10_000, "eth_getBalance", [FAUCET.address]));
+    const [readers, all] = ticks("readers").map((after, nth) => after - before[nth]);
+    assert.ok(readers > all / 2, `N437: ${readers} of ${all} ticks`);
+  });
+}
+
+test("reads over HTTP stop when their client gives up", { skip }, async () => {
+  // Each hashes until its gas is spent, so together they would go on for minutes.
+  const to = `0x${"77".repeat(20)}`;
+  const body = JSON.stringify(calls(5_000, "eth_call", [{ to }, "latest", { [to]: { code: "0x5b6180005f20505f56" } }]));
+  await assert.rejects(fetch(urlAt(0, 1), { method: "POST", body, signal: AbortSignal.timeout(3_000) }), { name: "TimeoutError" });
+  const left = Date.now();
+  for (let last = -1; last !== (last = ticks()[0]); ) await sleep(500);
+  assert.ok(Date.now() - left < 10_000, `they went on for ${Date.now() - left} ms`);
 });
 
 test("an estimate stops when its client leaves", { skip }, async (t) => {

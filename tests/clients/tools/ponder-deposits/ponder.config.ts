@@ -13,7 +13,7 @@ export default createConfig({
       address: "0xfffffffffffffffffffffffffffffffffffffffe",
       filter: { event: "Transfer", args: { to: PAYEE as `0x${string}` } },
       startBlock: Number(START_BLOCK),
-      endBlock: Number(END_BLOCK),
+      endBlock: END_BLOCK ? Number(END_BLOCK) : undefined,
     },
   },
 });
