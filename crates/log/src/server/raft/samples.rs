@@ -1,7 +1,7 @@
 //! Raft's messages for fuzzing. They are only decoded, since one that a voter obeyed could name any address.
 
 use super::{
-    LogId, SnapshotMeta, Types,
+    SnapshotMeta, Types,
     appends::Append,
     farewell::Leave,
     handover::GetFitness,
@@ -60,12 +60,16 @@ struct Packed(#[serde(with = "codec::packed")] AppendEntriesRequest<Types>);
 
 /// Made of what another voter learns from this one, whose log must be growing.
 pub async fn sample_raft_messages(voter: &Peer, params: Params) -> Vec<Bytes> {
-    let standing = voter.call(&GetStanding, PATIENCE).await.unwrap();
-    let (vote, last, mut entries): (_, Option<LogId>, _) = (standing.vote, standing.last(), Vec::new());
-    while entries.len() < 4 {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        entries = voter.call(&GetEntries(last.unwrap()), PATIENCE).await.unwrap();
-    }
+    let (standing, entries) = loop {
+        let standing = voter.call(&GetStanding, PATIENCE).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(2 * params.slot_ms)).await;
+        let Some(last) = standing.last() else { continue };
+        let entries = voter.call(&GetEntries(last), PATIENCE).await.unwrap();
+        if !entries.is_empty() {
+            break (standing, entries);
+        }
+    };
+    let (vote, last) = (standing.vote, standing.last());
     let ledger = Bytes::from(Ledger::genesis(params, standing.configuration.nodes.clone()).encode());
     vec![
         tagged::encode(&standing),
