@@ -173,3 +173,18 @@ test("pending nonces that wait for a redo take no turns from other reads", { ski
   }).finally(() => socket.terminate());
   assert.equal(first.id, "eth_getBlockByNumber");
 });
+
+test("a call or an estimate waits for a redo only if it reads what that may write", { skip }, async () => {
+  const [{ sign }, stranger] = [await nextUser(), { from: `0x${"77".repeat(20)}`, to: `0x${"78".repeat(20)}` }];
+  // It deploys code that stores a word and returns it.
+  const { blockNumber, contractAddress: to } = (await sendSync(0, await sign(0, { to: undefined, gas: 100_000n, data: "0x6a6001805f555f5260205ff35f52600b6015f3" }))).result;
+  await reached("latest", blockNumber);
+  const requests = { eth_call: { to }, eth_estimateGas: { to }, eth_createAccessList: { to }, eth_simulateV1: { blockStateCalls: [{ calls: [{ to }] }] } };
+  const askAll = () => Promise.all(Object.entries(requests).map(([method, call]) => rpc(1, method, call).then((it) => it[0]?.calls ?? it)));
+  const before = await askAll();
+  const [during] = await paused("builder", async () => {
+    await reorg(Number(await rpc(1, "eth_blockNumber")) - Number(blockNumber) + 1);
+    return [askAll(), assert.equal(Number(await rpc(1, "eth_estimateGas", stranger)), 21_000)];
+  });
+  assert.deepEqual(await during, before);
+});

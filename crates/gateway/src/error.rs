@@ -94,6 +94,9 @@ pub enum RpcError {
     /// A `pending` nonce depends on a redo. The gateway tries again for a while.
     #[error("unavailable: the next nonce is not known yet: a redo may still use it")]
     NonceOwed,
+    /// The same for a call.
+    #[error("unavailable: a redo may still change what this call reads")]
+    StateOwed,
     #[error("unavailable: the next nonce is not known yet: an authorization in transaction {0} may use it")]
     NonceCarried(TxHash),
     #[error("internal error: {0}")]
@@ -147,6 +150,7 @@ impl RpcError {
             | Self::Unsealed(_)
             | Self::Unfinal(_)
             | Self::NonceOwed
+            | Self::StateOwed
             | Self::NonceCarried(_) => -32002,
             Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
             _ => -32000,

@@ -1,11 +1,11 @@
-//! The nonces that an unfinished redo may use. Most redos are never asked, so each chain's are read on demand.
+//! The nonces and keys that an unfinished redo may change. Most redos are never asked, so each chain's are read on demand.
 
 use alloy_primitives::{Address, Bytes};
 use flotilla_protocol::{
     Chain, ChainIds, EncodedPart, Key, MAX_CHAINS, Redo, RedoSource, Transaction, Value, authorities,
 };
-use foldhash::HashMap;
-use std::sync::OnceLock;
+use foldhash::{HashMap, HashSet, fast::RandomState};
+use std::{hash::BuildHasher, sync::OnceLock};
 
 /// Those of abandoned transactions, competing ones, and the authorizations in both, and those that an account's code
 /// used in an abandoned frame. It may list some that are dealt with.
@@ -15,6 +15,9 @@ pub struct OwedNonces {
     ids: ChainIds,
     /// Each signer's highest, by chain index.
     read: [OnceLock<HashMap<Address, u64>>; MAX_CHAINS as usize],
+    /// Hashes of the keys that the abandoned frames wrote, by chain index.
+    written: [OnceLock<HashSet<u64>>; MAX_CHAINS as usize],
+    hasher: RandomState,
 }
 
 impl OwedNonces {
@@ -28,6 +31,8 @@ impl OwedNonces {
             ids,
             competing: redo.sources.iter().filter_map(raw).collect(),
             read: [const { OnceLock::new() }; _],
+            written: [const { OnceLock::new() }; _],
+            hasher: RandomState::default(),
         }
     }
 
@@ -36,6 +41,17 @@ impl OwedNonces {
     /// The first question about a chain decodes all of its parts.
     pub fn reaches(&self, chain: Chain, signer: Address, nonce: u64) -> bool {
         self.read[chain.index()].get_or_init(|| self.read(chain)).get(&signer) >= Some(&nonce)
+    }
+
+    pub fn wrote(&self, chain: Chain, key: &Key) -> bool {
+        let read = || {
+            let parts = self.parts.iter().filter(|(on, _)| *on == chain);
+            let writes = parts.flat_map(|(_, part)| part.decode_changes()).flat_map(|(_, it)| it.writes);
+            writes.map(|(key, _)| self.hasher.hash_one(key)).collect()
+        };
+        // Code is stored by its hash, so it cannot change.
+        !matches!(key, Key::Code(_))
+            && self.written[chain.index()].get_or_init(read).contains(&self.hasher.hash_one(key))
     }
 
     /// What cannot be decoded cannot be redone either.

@@ -1,11 +1,11 @@
 //! Balances, nonces, code and storage.
 
 use super::{Api, Reply, reads::arity};
-use crate::{error::RpcError, limits, message::Params, render::Json};
+use crate::{error::RpcError, ledger::OwedNonces, limits, message::Params, render::Json};
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{Branch, Chain, Key, StateReader, Value};
-use std::collections::BTreeMap;
+use flotilla_protocol::{Account, Branch, Chain, Key, StateReader, Value};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// A read of one key.
 pub(super) struct Lookup {
@@ -92,16 +92,27 @@ impl Api {
 
     /// A revoked transaction runs before its signer's new ones, unless it is dropped. So only the redo can tell.
     async fn next_nonce(&self, chain: Chain, signer: Address) -> Result<u64, RpcError> {
+        let read =
+            || async { self.mirror.state(chain, BlockId::pending()).await?.account(chain, signer).await };
+        let (Account { nonce, .. }, owed) = self.with_owed(read).await?;
+        let Some(owed) = owed else { return Ok(nonce) };
+        let is_owed = self.workers.run(move || Ok(owed.reaches(chain, signer, nonce))).await?;
+        if is_owed { Err(RpcError::NonceOwed) } else { Ok(nonce) }
+    }
+
+    /// A read of the newest state, and what a redo may have owed then.
+    pub(super) async fn with_owed<T, F: Future<Output = Result<T, RpcError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<(T, Option<Arc<OwedNonces>>), RpcError> {
         loop {
             // The ledger runs ahead of the state, so it is asked first.
             let before = self.mirror.ledger().map(|ledger| (ledger.open_env().branch, ledger.owed_nonces()));
-            let nonce =
-                self.mirror.state(chain, BlockId::pending()).await?.account(chain, signer).await?.nonce;
+            let value = read().await?;
             let now = self.mirror.ledger()?.open_env().branch;
-            let Some((_, owed)) = before.ok().filter(|(branch, _)| *branch == now) else { continue };
-            let Some(owed) = owed else { return Ok(nonce) };
-            let is_owed = self.workers.run(move || Ok(owed.reaches(chain, signer, nonce))).await?;
-            return if is_owed { Err(RpcError::NonceOwed) } else { Ok(nonce) };
+            if let Some((_, owed)) = before.ok().filter(|(branch, _)| *branch == now) {
+                return Ok((value, owed));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ pub(super) mod suspend;
 
 use super::{Api, Reply};
 use crate::{clients::Connection, error::RpcError, limits, message::Params, mirror::State, render::Json};
+use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, KECCAK256_EMPTY, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{CALL_GAS_CAP, Env, Error, Estimate, Machine, Status, Unsigned};
@@ -76,16 +77,23 @@ impl Api {
         overrides: Overrides,
     ) -> Result<(Unsigned, Env, State), RpcError> {
         let request = params.required(0)?;
-        let mut state = self.mirror.state(chain, params.or_default(1)?).await?;
-        let mut env = self.env_on(state.slot).await?;
+        let (mut env, mut state) = self.setting(chain, params.or_default(1)?).await?;
         overrides.apply(chain, &mut env, &mut state).await?;
         let call = unsigned(chain, request, &env)?;
         Ok((call, env, state))
     }
 
+    /// What calls at this block run in.
+    pub(super) async fn setting(&self, chain: Chain, block: BlockId) -> Result<(Env, State), RpcError> {
+        let (mut state, owed) = self.with_owed(|| self.mirror.state(chain, block)).await?;
+        let env = self.env_on(state.slot).await?;
+        state.redo = owed.filter(|_| state.is_open).map(|owed| (owed, env.coinbase));
+        Ok((env, state))
+    }
+
     /// A slot's environment, which also has the slot's own hashes, since a call may be given a later number. Those
     /// of the open slot are zero.
-    pub(super) async fn env_on(&self, slot: Slot) -> Result<Env, RpcError> {
+    async fn env_on(&self, slot: Slot) -> Result<Env, RpcError> {
         let (real, sealed) = self.mirror.env_and_record(slot).await?;
         let mut env = Env::new(&self.mirror.params, &real);
         let next = sealed.map(|record| record.child(real.branch, 0));

@@ -77,11 +77,10 @@ impl Api {
         if request.block_state_calls.iter().map(|block| block.calls.len()).sum::<usize>() > MOST_CALLS {
             return Err(beyond_limit(MOST_CALLS as u64, "calls"));
         }
-        let mut state = self.mirror.state(chain, base).await?;
+        let (mut env, mut state) = self.setting(chain, base).await?;
         // The newest state lies within the open block, so the first made-up block takes that one's place.
         let is_open = state.is_open;
         let parent = self.mirror.env(state.slot - u64::from(is_open)).await?;
-        let mut env = self.env_on(state.slot).await?;
         let real_hash = env.ancestor_hash.clone();
         let (mut hashes, mut first_time) = (vec![parent.block_hash(chain)], is_open.then_some(env.timestamp));
         let (step, mut gas_left, mut blocks) =
@@ -182,7 +181,7 @@ impl Api {
                 Err(Error::Refused(refusal)) => return Ok(Err(refused(refusal))),
                 result => result?,
             };
-            state.commit(&outcome.access);
+            state.commit(&outcome.access)?;
             let written = size_of_val(&std::mem::take(&mut outcome.access.touches)[..]);
             outcome.executed.journal = Vec::new();
             let logs = outcome.executed.logs.iter().map(|(_, log)| ITEM_BYTES + 5 * log.data.len());

@@ -183,7 +183,7 @@ impl Api {
                     } else {
                         machine.execute(&env, state, &next.transaction)?
                     };
-                    undo.commit(state, &outcome.access);
+                    undo.commit(state, &outcome.access)?;
                     stack.pop();
                 }
                 take(&mut undo).roll_back(state);

@@ -301,8 +301,7 @@ mod tests {
     use flotilla_view::{Shards, Vetter};
     use futures::FutureExt;
 
-    #[tokio::test]
-    async fn it_answers_nothing_until_it_has_applied_the_finality_of_restored_slots() {
+    fn started() -> (Mirror, Tip) {
         let mut chain = spec("chain", Role::Chain);
         let params = Params { chains: 1, ..Params::default() };
         chain.shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
@@ -314,14 +313,35 @@ mod tests {
         let log = LogClient::of(&node);
         let view = SharedView::new(Shards::following(&node.net, log.placements(), Vetter::default()), 1);
         let base = Arc::new(RecordHeader::genesis(&params));
-        let mut tip = Tip::open(base.child(0, 1), params.chains);
+        let tip = Tip::open(base.child(0, 1), params.chains);
         let mirror = Mirror::new(params, log, view, 0);
+        mirror.observe(&Event::Start { base, open: tip.env().clone() });
+        (mirror, tip)
+    }
+
+    #[tokio::test]
+    async fn a_commit_misses_a_fee_recipient_that_has_left_memory() {
+        use flotilla_machine::{Access, Error, Tip};
+        let ((mirror, _), lease) = (started(), Lease { epoch: 0, holder: None });
+        mirror.observe(&Event::CaughtUp { lease, redo: None, redo_cursor: 0 });
+        let tip = Tip {
+            chain: Chain::new(1).unwrap(),
+            coinbase: [1; 20].into(),
+            amount: alloy_primitives::U256::ONE,
+        };
+        let committed =
+            mirror.state_after(Some(0)).unwrap().commit(&Access { tip: Some(tip), ..Access::default() });
+        assert!(matches!(committed, Err(Error::Missing(keys)) if keys == [(tip.chain, tip.key())]));
+    }
+
+    #[tokio::test]
+    async fn it_answers_nothing_until_it_has_applied_the_finality_of_restored_slots() {
+        let (mirror, mut tip) = started();
         let answers_after = |index, event| {
             mirror.observe(&event);
             mirror.reached(index);
             [mirror.ledger().is_ok(), mirror.reach(0).now_or_never().is_some()]
         };
-        answers_after(0, Event::Start { base, open: tip.env().clone() });
         for _ in 0..2 {
             answers_after(0, Event::Sealed { record: tip.seal(1).into(), next: tip.env().clone() });
         }

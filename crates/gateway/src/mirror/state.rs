@@ -1,15 +1,15 @@
 //! The state of all chains at one point, with cold keys fetched on demand.
 
 use super::{Mirror, Source, history::only_as_pending};
-use crate::{clients::hold, error::RpcError};
+use crate::{clients::hold, error::RpcError, ledger::OwedNonces};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes};
-use flotilla_machine::{Access, Overlay};
+use flotilla_machine::{Access, Error, Overlay};
 use flotilla_protocol::{Account, Chain, Key, Slot, StateReader, Value};
 use flotilla_view::{ChainKey, LoadError, Snapshot};
 use std::{
     collections::{HashMap, HashSet},
-    sync::Weak,
+    sync::{Arc, Weak},
 };
 
 /// A key that was fetched can leave the cache before it is read.
@@ -28,6 +28,9 @@ pub struct State {
     pub cold: Option<Box<dyn Fn(ChainKey) -> Value + Send + Sync>>,
     /// Once this has gone every read misses, so work that nobody waits for ends at its next one.
     pub reader: Option<Weak<()>>,
+    /// An unfinished redo, and the fee recipient. A transaction that reads any other key of that redo runs after it, so a
+    /// call that does must wait too.
+    pub redo: Option<(Arc<OwedNonces>, Address)>,
     overrides: HashMap<ChainKey, Value>,
     /// The keys among those that are in each account's storage.
     stored: HashMap<(Chain, Address), Vec<Key>>,
@@ -81,6 +84,7 @@ impl Mirror {
             fetched: HashMap::new(),
             cold: None,
             reader: None,
+            redo: None,
             overrides: HashMap::new(),
             stored: HashMap::new(),
             cleared: HashSet::new(),
@@ -93,11 +97,30 @@ impl State {
     pub fn base(&self) -> Self {
         let (slot, is_open, source, held) = (self.slot, self.is_open, self.source.clone(), self.held.clone());
         let (fetched, cold, reader, overrides, stored, cleared) = Default::default();
-        Self { slot, is_open, source, held, fetched, cold, reader, overrides, stored, cleared }
+        Self {
+            slot,
+            is_open,
+            source,
+            held,
+            fetched,
+            cold,
+            reader,
+            redo: self.redo.clone(),
+            overrides,
+            stored,
+            cleared,
+        }
+    }
+
+    fn is_owed(&self, chain: Chain, key: &Key) -> bool {
+        self.redo.as_ref().is_some_and(|(owed, paid)| *key != Key::Account(*paid) && owed.wrote(chain, key))
     }
 
     /// Fetches keys that a read found missing.
     pub async fn load(&mut self, keys: Vec<ChainKey>) -> Result<(), RpcError> {
+        if keys.iter().any(|(chain, key)| self.is_owed(*chain, key)) {
+            return Err(RpcError::StateOwed);
+        }
         metrics::counter!("flotilla_gateway_cold_keys_total").increment(keys.len() as u64);
         let Some((held, view)) = self.held.as_ref().zip(self.source.view()) else {
             // The open slot of a local history is empty.
@@ -142,12 +165,16 @@ impl State {
     }
 
     /// Applies a transaction that ran on this state, for this reader alone.
-    pub fn commit(&mut self, access: &Access) {
-        let mut overlay = Overlay::new(self);
+    pub fn commit(&mut self, access: &Access) -> Result<(), Error> {
+        // It may have left memory since the run.
+        let read = |(chain, key)| self.get(chain, &key).ok_or_else(|| Error::Missing(vec![(chain, key)]));
+        let coinbase = Coinbase(access.tip.as_ref().map(|tip| read((tip.chain, tip.key()))).transpose()?);
+        let mut overlay = Overlay::new(&coinbase);
         overlay.commit(access);
         for (chain, changes) in overlay.into_changes() {
             changes.writes.into_iter().for_each(|(key, value)| self.set(chain, key, value));
         }
+        Ok(())
     }
 
     pub fn clear_storage(&mut self, chain: Chain, address: Address) {
@@ -155,6 +182,15 @@ impl State {
             self.overrides.remove(&(chain, key));
         }
         self.cleared.insert((chain, address));
+    }
+}
+
+/// All that an overlay asks of its base to commit a transaction.
+struct Coinbase(Option<Value>);
+
+impl StateReader for Coinbase {
+    fn get(&self, _: Chain, _: &Key) -> Option<Value> {
+        self.0.clone()
     }
 }
 
@@ -170,6 +206,7 @@ impl StateReader for State {
             return Some(Value::Absent);
         }
         let known = match &self.held {
+            _ if self.is_owed(chain, key) => None,
             Some(held) => held.get(chain, key),
             None => self.fetched.get(&(chain, *key)).cloned(),
         };

@@ -46,14 +46,14 @@ pub struct Rerun {
 pub struct Undo(Vec<(ChainKey, Value)>);
 
 impl Undo {
-    pub fn commit(&mut self, state: &mut State, access: &Access) {
+    pub fn commit(&mut self, state: &mut State, access: &Access) -> Result<(), flotilla_machine::Error> {
         // Code is kept by its hash, so it can stay.
         let written =
             access.touches.iter().filter(|touch| touch.after.is_some() && !matches!(touch.key, Key::Code(_)));
         self.0.extend(written.map(|touch| ((touch.chain, touch.key), touch.before.clone())));
         let tipped = access.tip.iter().map(|tip| (tip.chain, tip.key()));
         self.0.extend(tipped.filter_map(|(chain, key)| Some(((chain, key), state.get(chain, &key)?))));
-        state.commit(access);
+        state.commit(access)
     }
 
     pub fn roll_back(self, state: &mut State) {
