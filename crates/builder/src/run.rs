@@ -86,7 +86,7 @@ impl Runner {
         let has_room = appender.has_room();
         _ = reporter.try_send(RunNews::LogHasRoom(has_room));
         let mut tasks = JoinSet::new();
-        if let Some(redo) = redo.clone() {
+        if let Some(redo) = redo {
             let (reading, reporter) =
                 (ahead.unwrap_or_else(|| self.read_owed_keys(redo.clone())), reporter.clone());
             let (surveyor, open_frames) = (self.loader.clone(), redo.open_frames.clone());
@@ -108,7 +108,7 @@ impl Runner {
         let runner = self.clone();
         tasks.spawn(self.alarm.guard(async move {
             let error = tokio::select! {
-                Err(error) = runner.publish(linker, redo, &appender, queued, &reporter) => error,
+                Err(error) = runner.publish(linker, &appender, queued, &reporter) => error,
                 error = appender.failed() => error,
                 never = runner.beat(&appender, &reporter, has_room) => match never {},
             };
@@ -124,7 +124,6 @@ impl Runner {
     async fn publish(
         &self,
         mut linker: Linker,
-        mut redo: Option<RedoStart>,
         appender: &Appender,
         mut jobs: mpsc::UnboundedReceiver<Job>,
         reporter: &mpsc::Sender<RunNews>,
@@ -151,10 +150,7 @@ impl Runner {
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());
-                    match redo.as_mut().filter(|redo| redo.cursor < redo_cursor) {
-                        Some(redo) => appender.redone_frame(frame.into(), redo.advance(redo_cursor)).await?,
-                        None => appender.sent_frame(frame.into(), origins).await?,
-                    }
+                    appender.sent_frame(frame.into(), origins).await?;
                 }
                 Step::Seal { next_timestamp, verified, settings, rules } => {
                     let old_rules = linker.tip.env().rules;

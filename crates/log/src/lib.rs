@@ -6,7 +6,6 @@
 
 pub mod disk;
 pub mod ledger;
-mod patch;
 pub mod server;
 pub mod testing;
 

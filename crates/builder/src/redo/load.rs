@@ -123,7 +123,7 @@ impl Loader {
     }
 }
 
-pub(super) fn frame_of(source: &RedoSource) -> Option<FrameHash> {
+fn frame_of(source: &RedoSource) -> Option<FrameHash> {
     if let RedoSource::Abandoned { frame, .. } = source { Some(*frame) } else { None }
 }
 

@@ -32,7 +32,7 @@ pub use queue::{Progress, RUN_AHEAD, RedoQueue, Setting};
 pub use slots::Slots;
 pub use survey::{Survey, Surveys};
 
-use flotilla_protocol::{FrameHash, Redo, RedoSource};
+use flotilla_protocol::{Redo, RedoSource};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -50,15 +50,6 @@ impl RedoStart {
     /// The sources that are left, each with its first place.
     pub fn sources(&self) -> impl Iterator<Item = (u64, RedoSource)> {
         self.redo.remaining(self.cursor)
-    }
-
-    /// Moves the cursor on, and gives the abandoned frames that had the places in between.
-    pub fn advance(&mut self, cursor: u64) -> Vec<FrameHash> {
-        let passed = self.redo.remaining(std::mem::replace(&mut self.cursor, cursor));
-        passed
-            .take_while(|(place, _)| *place < cursor)
-            .filter_map(|(_, source)| load::frame_of(&source))
-            .collect()
     }
 
     /// The sources that list the keys of those. A slot lists each read once, perhaps in a frame that is already redone.

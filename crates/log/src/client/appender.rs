@@ -14,9 +14,8 @@ use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
     messages::{ItemPlace, StoresUnder},
-    patch::Patch,
 };
-use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, FrameHash, Lease, Origins, Seal};
+use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, Lease, Origins, Seal};
 use futures::{
     StreamExt, TryStreamExt,
     future::join_all,
@@ -33,15 +32,12 @@ use std::{
 };
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
-    task::spawn_blocking,
     time::{Instant, sleep},
 };
 
 const QUEUE: usize = 16;
 /// The most items that are being uploaded or proposed at once.
 const WINDOW: usize = 64;
-/// A smaller body crosses a slow link in less time than a patch adds.
-const LEAST_PATCHED: usize = 32 << 10;
 const MAX_PROPOSALS: usize = 8;
 /// How often a frame that met a full log is offered again.
 const FULL_PAUSE: Duration = Duration::from_millis(25);
@@ -83,7 +79,7 @@ enum Input {
 }
 
 enum Unstored {
-    Frame(Arc<Frame>, Arc<Origins>, Vec<FrameHash>),
+    Frame(Arc<Frame>, Arc<Origins>),
     Seal(Item),
 }
 
@@ -143,16 +139,7 @@ impl Appender {
 
     /// The same, for a frame whose followers are to learn its origins.
     pub async fn sent_frame(&self, frame: Arc<Frame>, origins: Origins) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Frame(frame, origins.into(), Vec::new()))).await
-    }
-
-    /// The same, for a frame that redoes transactions of these abandoned frames.
-    pub async fn redone_frame(
-        &self,
-        frame: Arc<Frame>,
-        abandoned: Vec<FrameHash>,
-    ) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Frame(frame, Arc::default(), abandoned))).await
+        self.queue(Input::Append(Unstored::Frame(frame, origins.into()))).await
     }
 
     /// Queues a seal.
@@ -263,17 +250,16 @@ impl Pipeline {
 
     async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
         match input {
-            Unstored::Frame(frame, origins, abandoned) => {
+            Unstored::Frame(frame, origins) => {
                 let (body, hash) = (Body::pack(&frame), frame.header.hash());
                 self.log.0.unfinal.lock().insert(hash, &body);
-                let patch = self.patch(&body, &abandoned).await;
                 let started = Instant::now();
                 let (stores, leader) = (&self.log.0.stores, self.log.0.leader.last_known());
                 let choice =
                     Choice { stores, safety: &stores.safety(), leader: leader.name(), frame: hash, turn };
                 let upload =
                     Upload { choice, hedging: &self.hedging, body: body.packed, origins: origins.clone() };
-                let holders = upload.run(self.large_body, patch).await;
+                let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
                 let (header, holders) = (frame.header.clone().into(), holders.map_err(AppendError::Invalid)?);
                 Ok(match origins.is_empty() {
@@ -283,15 +269,6 @@ impl Pipeline {
             }
             Unstored::Seal(seal) => Ok(seal),
         }
-    }
-
-    async fn patch(&self, body: &Body, abandoned: &[FrameHash]) -> Option<Patch> {
-        let held = abandoned.iter().filter_map(|hash| self.log.0.unfinal.lock().get(hash));
-        let (frame, bases) = (body.frame.clone(), Vec::from_iter(held.map(|base| base.frame)));
-        if bases.is_empty() || body.packed.len() < LEAST_PATCHED {
-            return None;
-        }
-        spawn_blocking(move || Patch::new(&frame, &bases)).await.ok()?.ok()
     }
 
     /// How many of the items are now known to be in the log.

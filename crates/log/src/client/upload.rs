@@ -19,8 +19,7 @@ use super::{
 use crate::{
     COPIES,
     ledger::StoreId,
-    messages::{Piece, PutBody, PutPatch, Share, StoreError},
-    patch::Patch,
+    messages::{Piece, PutBody, Share, StoreError},
 };
 use bytes::Bytes;
 use flotilla_protocol::Origins;
@@ -34,15 +33,13 @@ use std::{
 };
 use tokio::{
     task::JoinHandle,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
 /// A smaller body always goes whole.
 const MIDDLING_BODY: usize = 48 << 10;
 /// From this size a body always goes in thirds. It takes nearly 5 ms to cross a slow link whole.
 pub(super) const LARGE_BODY: usize = 160 << 10;
-/// A body is sent whole if its patch takes this much longer than a body should.
-const PATCH_WAIT: Duration = Duration::from_millis(300);
 /// How soon to try again after a node has failed, or the budget has run out.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 /// The wait doubles with each attempt, this many times.
@@ -95,7 +92,7 @@ fn ids(stores: &[Arc<Store>]) -> Vec<StoreId> {
 
 impl Upload<'_> {
     /// Returns the body's holders once enough have synced it. The last copy goes on being sent.
-    pub async fn run(&self, large: usize, patch: Option<Patch>) -> Result<Vec<StoreId>, String> {
+    pub async fn run(&self, large: usize) -> Result<Vec<StoreId>, String> {
         let mut holders = self.choice.choose(COPIES, |_| false);
         // A body that merely has to wait for its turn must not use up the budget.
         while !self.choice.is_safe(&ids(&holders)) && holders.len() < COPIES {
@@ -104,12 +101,10 @@ impl Upload<'_> {
         }
         let slow = self.hedging.lock().lags.lock().slow();
         let (holders, spare) = self.pass_over(&slow, large).unwrap_or((holders, None));
-        let patched = self.send_patch(&holders, patch).await;
         let (started, mut progress) = (Instant::now(), Progress::default());
-        let fixed =
-            if patched.is_some() { Some(Route::Whole) } else { self.fixed_route(&holders, &slow, large) };
+        let fixed = self.fixed_route(&holders, &slow, large);
         let route = fixed.unwrap_or_else(|| self.hedging.lock().routes.choose());
-        self.send(&mut progress, &holders, spare, patched, route);
+        self.send(&mut progress, &holders, spare, route);
         let mut due = started + self.patience();
         while !self.choice.is_safe(&progress.synced) {
             let backoff = 1 << progress.resends.min(MAX_DOUBLINGS);
@@ -153,18 +148,6 @@ impl Upload<'_> {
         self.hedging.lock().waits.patience() + crossing_time(queued.max(self.body.len()) as u64)
     }
 
-    /// Gives the holder that now has the body.
-    async fn send_patch(&self, holders: &[Arc<Store>], patch: Option<Patch>) -> Option<StoreId> {
-        let (patch, relay) = (patch?, self.best_relay(holders, &Progress::default())?);
-        let (store, bytes) =
-            (holders.iter().find(|store| store.id == relay && is_well(store))?, patch.bytes());
-        let answer =
-            timeout(PATCH_WAIT + self.patience(), tokio::spawn(store.put(PutPatch { patch }, bytes))).await;
-        let is_stored = matches!(answer, Ok(Ok(Ok(()))));
-        metrics::counter!("flotilla_log_patches_total", "stored" => is_stored.to_string()).increment(1);
-        is_stored.then_some(relay)
-    }
-
     /// The holders and a spare, if there are enough well nodes to choose from.
     fn pass_over(&self, slow: &[StoreId], large: usize) -> Option<(Vec<Arc<Store>>, Spare)> {
         let mut holders = self.choice.choose(COPIES + 2, |_| false);
@@ -190,24 +173,16 @@ impl Upload<'_> {
     }
 
     /// Only this first choice of holders passes the body on, so no follower gets it twice.
-    fn send(
-        &self,
-        progress: &mut Progress,
-        holders: &[Arc<Store>],
-        spare: Spare,
-        patched: Option<StoreId>,
-        route: Route,
-    ) {
+    fn send(&self, progress: &mut Progress, holders: &[Arc<Store>], spare: Spare, route: Route) {
         let in_pieces = route == Route::Thirds;
         let (all, relay) = (ids(holders), self.best_relay(holders, progress).filter(|_| !in_pieces));
         let targets = [&all[..], &ids(spare.as_slice())].concat();
         for (place, store) in holders.iter().enumerate() {
             let piece = match in_pieces {
-                _ if patched.is_some() => None,
                 true => Some(Piece::of(&self.body, place, all.len())),
                 false => (relay == Some(store.id)).then(|| Piece::whole(&self.body)),
             };
-            let relay_to = if piece.is_some() || patched == Some(store.id) { &targets[..] } else { &[] };
+            let relay_to = if piece.is_some() { &targets[..] } else { &[] };
             self.put(progress, store, piece, relay_to, Some(Share::among(&all, store.id)));
         }
         spare.iter().for_each(|spare| self.put(progress, spare, None, &[], None));
@@ -314,55 +289,5 @@ impl Upload<'_> {
             }
             (id, answer)
         }));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{
-        messages::GetBody,
-        testing::{TestLog, made_up_frame},
-    };
-    use flotilla_net::testing::{TestCluster, specs};
-    use flotilla_protocol::{Chain, FrameHash, Params, Part, RecordHeader, Tip, cluster::Role};
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn any_log_node_expands_a_patch_and_a_body_goes_whole_if_none_can() {
-        let (params, chain) = (Params::default(), Chain::new(1).unwrap());
-        let nodes = TestCluster::new(params.clone(), [specs(Role::Log, 5), specs(Role::Builder, 1)].concat());
-        let log = TestLog::start_in(nodes, Default::default()).await;
-        let builder = log.client("builder-0");
-        let epoch = builder.take_epoch(0).await.unwrap().epoch;
-        let (appender, mut tip) =
-            (builder.appender(epoch), Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains));
-        let hashes = Vec::from_iter((0..2_000).map(|_| FrameHash::from(rand::random::<[u8; 32]>())));
-        let frame = |tip: &mut Tip, number, hashes: &[FrameHash]| {
-            let part = Part { dropped: hashes.into(), ..Part::new(chain, number) };
-            made_up_frame(tip, epoch, 0, [(chain, part.encode().1.0)])
-        };
-        let bases = Vec::from_iter(hashes.chunks(1_000).map(|half| frame(&mut tip, 0, half)));
-        for base in &bases {
-            appender.frame(base.clone()).await.unwrap();
-        }
-        appender.flush().await.unwrap();
-
-        let (whole, unsent) = (frame(&mut tip.clone(), 1, &hashes), frame(&mut tip.clone(), 2, &hashes));
-        let patch = Patch::new(&whole, &bases).unwrap();
-        assert!(patch.bytes() < whole.body[0].0.len() / 10);
-        assert!(patch.clone().expand(&[bases[1].clone(), bases[0].clone()]).is_err());
-        for store in builder.0.stores.all().iter() {
-            store.put(PutPatch { patch: patch.clone() }, 0).await.unwrap();
-            let body = store.peer.call(&GetBody(whole.header.hash()), Duration::from_secs(9)).await;
-            assert!(body.unwrap().unwrap().unwrap().ends_with(&whole.body[0].0));
-        }
-
-        builder.0.unfinal.lock().insert(unsent.header.hash(), &crate::body::Body::pack(&unsent));
-        for base in [&bases[0], &unsent] {
-            let redone = frame(&mut tip, 3, &hashes);
-            appender.redone_frame(redone.clone(), vec![base.header.hash()]).await.unwrap();
-            appender.flush().await.unwrap();
-            assert_eq!(log.operator().read_frame(redone.header.hash()).await, Ok(redone));
-        }
     }
 }

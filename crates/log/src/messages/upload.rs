@@ -1,7 +1,7 @@
 //! A new body's way from the builder to its holders and the followers.
 
 use super::StoreError;
-use crate::{ledger::StoreId, patch::Patch};
+use crate::ledger::StoreId;
 use bytes::Bytes;
 use flotilla_protocol::{FrameHash, Origins, codec, request};
 use serde::{Deserialize, Serialize};
@@ -26,13 +26,6 @@ pub struct PutBody {
     pub origins: Arc<Origins>,
 }
 request!(PutBody, "log.put", Result<(), StoreError>);
-
-/// The builder asks this of one holder, before any [`PutBody`]. It is answered once the node has synced the whole body.
-#[derive(Serialize, Deserialize)]
-pub struct PutPatch {
-    pub patch: Patch,
-}
-request!(PutPatch, "log.patch", Result<(), StoreError>);
 
 /// From one holder to another, and answered like a [`PutBody`].
 #[derive(Serialize, Deserialize)]

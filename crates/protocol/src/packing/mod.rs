@@ -18,7 +18,6 @@
 mod envelope;
 mod mappings;
 mod pack;
-mod patch;
 mod reader;
 mod source;
 mod unpack;
