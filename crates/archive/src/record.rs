@@ -13,7 +13,10 @@ use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, Record, RecordHash, RecordHeader, Slot, SlotInfo,
     codec::{self, DecodeError},
 };
-use futures::future::try_join_all;
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use object_store::{PutPayload, path::Path};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
@@ -43,6 +46,15 @@ impl Archive {
     /// `record` must have all its chains. A whole object in its slot stays, and must be the same record. A damaged one
     /// is set aside.
     pub async fn write(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
+        self.prepare(info, record).await?.await
+    }
+
+    /// The part of a [write](Self::write) that changes nothing. Gives the rest.
+    pub async fn prepare(
+        &self,
+        info: SlotInfo,
+        record: Record,
+    ) -> Result<impl Future<Output = Result<(), ArchiveError>>, ArchiveError> {
         let (slot, hash) = (info.header.slot(), info.header.hash());
         let bytes = encoded(info, record).await?;
         // Neither archive gets a record that the other contradicts.
@@ -54,7 +66,7 @@ impl Archive {
         }
         let writes =
             needs.into_iter().map(|(store, need)| self.stored(store, slot).write(need, bytes.clone()));
-        futures::future::join_all(Vec::from_iter(writes)).await.into_iter().collect()
+        Ok(join_all(Vec::from_iter(writes)).map(Result::from_iter))
     }
 
     /// Writes `record` over one of another history, whose bytes are set aside.

@@ -16,15 +16,20 @@ use crate::{
 use flotilla_archive::{BULK_TIMEOUT, Token};
 use flotilla_net::Node;
 use flotilla_protocol::{RecordHeader, Rules, Slot};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::join, stream::FuturesOrdered};
 use std::{sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::{
+    sync::{Semaphore, SetOnce, watch},
+    time::timeout,
+};
 
 /// A write or a check may take this long, a second more for each [`CHECK_RATE`] bytes, and as long as the record has waited.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_RATE: u64 = 5 << 20;
-/// Records are read back while the next are written.
-const CHECKS_AT_ONCE: usize = 4;
+/// One is prepared while another is written,
+const RECORDS_IN_MEMORY: usize = 2;
+/// and the rest are read back meanwhile.
+const RECORDS_AT_ONCE: usize = 6;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
@@ -47,41 +52,66 @@ pub(super) struct Archiver<'a> {
 }
 
 impl Archiver<'_> {
-    /// `slots` are the oldest that are not archived. Adds to `done` those that now are, up to the first that fails.
+    /// Works until the leader's newest `duties` have no more slots for this node. Adds to `done` those that are now
+    /// archived, up to the first that fails.
     pub async fn archive(
         &self,
-        slots: Vec<Slot>,
-        duties: &Duties,
+        mut duties: watch::Receiver<Option<Arc<Duties>>>,
         done: &mut Vec<Slot>,
     ) -> Result<(), (Slot, Failure)> {
-        let token = &Token::new(&self.node.spec.name);
-        stream::iter(slots)
-            .then(|slot| self.write(slot, token, duties).map_err(move |failure| (slot, failure)))
-            .map_ok(|header| async move {
-                let slot = header.slot();
-                self.commit(&header, token, duties).await.map(|()| slot).map_err(|failure| (slot, failure))
-            })
-            .try_buffered(CHECKS_AT_ONCE)
-            .map_ok(|slot| done.push(slot))
-            .boxed()
-            .try_collect()
-            .await
+        let (token, places) = (&Token::new(&self.node.spec.name), Semaphore::new(RECORDS_IN_MEMORY));
+        let (mut running, mut newest, mut parent) = (FuturesOrdered::new(), 0, None);
+        loop {
+            let next = duties.borrow_and_update().clone().and_then(|duties| {
+                let slot = *duties.to_archive.iter().find(|slot| **slot > newest && !done.contains(slot))?;
+                (running.len() < RECORDS_AT_ONCE).then_some((slot, duties))
+            });
+            let placed = async { Some((next?, places.acquire().await.ok()?)) };
+            tokio::select! {
+                biased;
+                Some(ended) = running.next() => done.push(ended?),
+                Some(((slot, duties), place)) = placed => {
+                    let written = Arc::new(SetOnce::new());
+                    let parent = parent.replace(written.clone());
+                    let work = async move {
+                        let header = self.write(slot, parent, &duties).await?;
+                        _ = written.set(());
+                        drop(place);
+                        self.commit(&header, token, &duties).await.map(|()| slot)
+                    };
+                    running.push_back(work.map_err(move |failure| (slot, failure)).boxed());
+                    newest = slot;
+                }
+                Ok(()) = duties.changed(), if !running.is_empty() => {}
+                else => return Ok(()),
+            }
+        }
     }
 
-    async fn write(&self, slot: Slot, token: &Token, duties: &Duties) -> Result<Arc<RecordHeader>, Failure> {
+    /// `parent` is set once the record before is written, unless that was archived already.
+    async fn write(
+        &self,
+        slot: Slot,
+        parent: Option<Arc<SetOnce<()>>>,
+        duties: &Duties,
+    ) -> Result<Arc<RecordHeader>, Failure> {
         let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
         let header = info.header.clone();
         let record = self.log.read_record(slot, header.hash(), self.node.cluster.params.all_chains()).await?;
-        self.prove(&header, duties).await?;
-        let write = async {
-            self.archive.write(info, record).await?;
-            self.archive.leave_token(token).await
-        };
-        timeout(self.patience(&header, duties), write).await.or(Err(ArchiveError::Silent))??;
-        Ok(header)
+        let patience = self.patience(&header, duties);
+        let preparing = within(patience, self.archive.prepare(info, record));
+        let (proof, write) = join(self.prove(&header, duties), preparing).await;
+        // Only in the log's own archive does another record in this slot stop the node.
+        proof?;
+        let write = write?;
+        if let Some(parent) = parent {
+            parent.wait().await;
+        }
+        within(patience, write).await.map(|()| header)
     }
 
     async fn commit(&self, header: &RecordHeader, token: &Token, duties: &Duties) -> Result<(), Failure> {
+        within(self.patience(header, duties), self.archive.leave_token(token)).await?;
         self.confirm(header, token, duties).await?;
         // If the mount was swapped meanwhile, this record must not make the other archive pass for the log's.
         self.prove(header, duties).await?;
@@ -92,7 +122,7 @@ impl Archiver<'_> {
     async fn prove(&self, header: &RecordHeader, duties: &Duties) -> Result<(), Failure> {
         let all = std::slice::from_ref(self.archive);
         let proof = ownership::prove(self.node, self.log, all, self.archive, duties.archived);
-        Ok(timeout(self.patience(header, duties), proof).await.or(Err(ArchiveError::Silent))??)
+        within(self.patience(header, duties), proof).await
     }
 
     /// Each try gets longer than the last, so a slow archive is not taken for a silent one for ever.
@@ -123,6 +153,13 @@ impl Archiver<'_> {
         }
         Err(Failure::Unconfirmed(refusals))
     }
+}
+
+async fn within<T, E: Into<Failure>>(
+    patience: Duration,
+    call: impl Future<Output = Result<T, E>>,
+) -> Result<T, Failure> {
+    timeout(patience, call).await.or(Err(ArchiveError::Silent))?.map_err(Into::into)
 }
 
 /// The live nodes whose reading counts: those on other hosts or, if the log has only one host, all others.

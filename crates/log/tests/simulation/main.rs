@@ -6,6 +6,7 @@
 #![allow(unexpected_cfgs, reason = "tokio_unstable is Tokio's own flag")]
 
 mod actors;
+mod archive;
 mod bodies;
 mod dice;
 mod disk;

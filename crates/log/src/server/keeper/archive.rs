@@ -17,9 +17,7 @@ impl Keeper {
         loop {
             let duties = self.fresh_duties().await;
             done.retain(|slot| *slot > duties.archived);
-            let pending: Vec<_> =
-                duties.to_archive.iter().copied().filter(|slot| !done.contains(slot)).collect();
-            match archiver.archive(pending, &duties, &mut done).await {
+            match archiver.archive(self.duties.subscribe(), &mut done).await {
                 Ok(()) => {}
                 Err((_, Failure::Archive(error @ ArchiveError::OtherRecord(_)))) => return Err(error.into()),
                 Err((slot, error)) => {
