@@ -358,3 +358,31 @@ fn known_k22_two_voters_of_three_serve_after_one_of_them_crashes() {
         assert!(world.operator.status().await.is_ok(), "K22: the log waits for the third voter");
     });
 }
+
+/// Only one of the two keeps the farewell, so each is tried.
+#[test]
+#[should_panic(expected = "N577:")]
+fn known_n577_a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
+    let serves = ["log-0", "log-1"].map(|crashed| {
+        crate::simulate(0, async |dice| {
+            let mut world = World::new(dice, 3, 0);
+            world.settle().await;
+            let [stopped, crashed] = ["log-2", crashed].map(Name::from);
+            // The first to answer keeps it.
+            world
+                .net
+                .weather
+                .lock()
+                .slow
+                .insert(("log-1".into(), stopped.clone()), Duration::from_millis(20));
+            world.stop(&stopped).await;
+            more_receipts(&world).await;
+            world.cut_power(&crashed);
+            world.start(&stopped);
+            sleep(Duration::from_secs(30)).await;
+            world.operator.status().await.is_ok()
+        })
+    });
+    assert!(serves.contains(&true), "the farewell counts for nothing");
+    assert_eq!(serves, [true; 2], "N577: the log waits for the voter that kept the farewell");
+}
