@@ -204,6 +204,30 @@ fn a_node_that_was_cut_off_is_not_ready_until_it_has_the_bodies_that_it_missed()
 }
 
 #[test]
+fn nor_is_one_that_was_cut_off_too_briefly_to_count_as_dead() {
+    let runs = for_seeds(seeds(0..24), async |dice| {
+        let world = calm_world(dice.clone(), 0).await?;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let absent = world.disks.keys().find(|name| ***name != *leader).unwrap();
+        let ready = &world.ready[absent];
+        ready.wait().await;
+        cut(&world, |name| name == absent, |name| name != absent);
+        sleep(Duration::from_millis(600) + dice.millis(2000)).await;
+        let missed = world.stored_on(&leader);
+        world.calm();
+        world.net.weather.lock().muted = Some((absent.clone(), "log.body"));
+        // A report that the cut lost is repeated after two seconds.
+        sleep(Duration::from_millis(2200)).await;
+        assert!(!ready.get(), "it is ready without them");
+        world.calm();
+        timeout(Duration::from_secs(30), ready.wait()).await.expect("a refill");
+        assert!(missed.is_subset(&world.stored_on(absent)));
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
 fn the_copies_of_a_live_holder_with_a_hung_disk_are_made_up() {
     let runs = for_seeds(seeds(0..12), async |dice| {
         let (mut world, hung) = (calm_world(dice, 1).await?, Name::from("log-3"));

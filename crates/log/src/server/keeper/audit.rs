@@ -60,12 +60,23 @@ impl Keeper {
         }
     }
 
-    /// Waits until the leader may count this node as dead. After a pause, an answer can come before the timeout.
+    /// Waits until the leader may count this node as dead, or it is back from a shorter silence and lacks frames.
     async fn absence(&self) {
         let mut heard = Instant::now();
-        while timeout(STORE_TIMEOUT, self.fresh_duties()).await.is_ok() && heard.elapsed() < STORE_TIMEOUT {
+        // After a pause, an answer can come before the timeout.
+        while let Ok(duties) = timeout(STORE_TIMEOUT, self.fresh_duties()).await
+            && heard.elapsed() < STORE_TIMEOUT
+            && (heard.elapsed() < 2 * REPORT_INTERVAL || self.has_its_share(&duties).await)
+        {
             heard = Instant::now();
         }
+    }
+
+    /// Of the unfinal frames. False if that cannot be found out.
+    async fn has_its_share(&self, duties: &Duties) -> bool {
+        let listing = timeout(STORE_TIMEOUT, self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO));
+        let Ok(Ok(unfinal)) = listing.await else { return false };
+        self.missing(&unfinal, duties, &Debts::default()).await.0.is_empty()
     }
 
     /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
