@@ -1,7 +1,5 @@
 # N157: with one slow disk, the log never elected a leader
 
-**Still open** for syncs of 2 s: see [health](../health.md).
-
 **Found by** a model tester of the core. One follower's syncs took 300 ms. When the leader died, the two others elected nobody.
 
 **Cause.** A round takes several syncs, and the timeout was fixed at about 225 ms. So each round was cut off by the next.
@@ -10,6 +8,8 @@
 
 **Not chosen.** A longer timeout slows every failover.
 
-**Left.** A vote's call still times out after 1 s, so disks whose syncs always take longer elect nobody.
+**Syncs of 2 s.** After [a second fix](../health.md), 8 of 48 seeds still elected nobody within 30 s. A round took five syncs, because openraft stores each vote again once it has won, and handles no message meanwhile. That second write shuts out no leader that the first does not, and a restarted voter never resumes its office. So it now changes only memory. `so_do_voters_whose_syncs_all_take_two_seconds` runs those 48 seeds.
+
+**Left.** A vote's call times out after 4 s, so disks whose syncs always take about that long elect nobody.
 
 **Test.** `slow_disks_still_elect_a_leader`. **Cost.** A third round begins about 0.4 s later than it did.

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     body::Body,
     ledger::{FrameRef, Notice, RESTORE_STRIDE},
-    messages::{CUTTER_SALT, Cursor, Gap, Lead, Subscribe},
+    messages::{CUTTER_SALT, Cursor, Gap, Lead},
 };
 use flotilla_protocol::{
     Epoch, Event, Extract, Frame, LogIndex, Origins, RecordHeader, Session, Slot, SlotEnv,
@@ -222,8 +222,7 @@ impl Feed {
     async fn introduce(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<Cursor, OtherHistory> {
         let (index, base) = (given.index, given.base);
         let send = async |event| _ = out.send((index, Notice::Other(event), None)).await;
-        let (request, leader) = (Subscribe { with_frames: self.with_frames }, &self.log.0.leader);
-        let (replay, reached) = persist(|| leader.call(&request, Duration::ZERO)).await;
+        let (replay, reached) = persist(|| self.log.replay(self.with_frames)).await;
         self.compare(given, &replay).await?;
         for notice in replay {
             match notice {

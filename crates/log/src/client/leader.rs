@@ -4,7 +4,10 @@
 //! proves to lead. So a paused leader costs no more than the election, and an overloaded one gets no retries.
 
 use super::{Contacts, LogError};
-use crate::messages::{AwaitLead, Cursor, IDLE_POLL, NotLeader};
+use crate::{
+    ledger::Outcome,
+    messages::{AwaitLead, Cursor, IDLE_POLL, NotLeader, Propose},
+};
 use flotilla_net::{CallError, Peer, Refusal};
 use flotilla_protocol::rpc::Request;
 use futures::{
@@ -22,6 +25,7 @@ use tokio::{
 /// How long past its due time an answer may be before a search starts.
 const PATIENCE: Duration = Duration::from_millis(150);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const LONGEST_WRITE: Duration = Duration::from_secs(16);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// This often a search takes in every log node that the roster has by then. Calls that overlap can keep one going for ever.
 const WIDEN_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,6 +38,8 @@ pub(crate) struct Leader {
     search: Mutex<Option<WeakShared<Search>>>,
     /// How far this client has followed the log. Searches tell the voters, who must not serve if they lack that.
     pub seen: Seen,
+    /// How much longer than other calls a write may take, because earlier ones were slow.
+    slack: Mutex<Duration>,
 }
 
 type Seen = Arc<Mutex<Option<Cursor>>>;
@@ -42,7 +48,7 @@ type Search = BoxFuture<'static, Peer>;
 impl Leader {
     pub fn new(contacts: Arc<Contacts>) -> Self {
         let finder = Finder { known: watch::Sender::new(contacts.voters()[0].clone()), contacts };
-        Self { finder, search: Mutex::default(), seen: Seen::default() }
+        Self { finder, search: Mutex::default(), seen: Seen::default(), slack: Mutex::default() }
     }
 
     /// The voter that was last found to lead.
@@ -63,26 +69,55 @@ impl Leader {
     where
         R: Request<Response = Result<T, NotLeader>>,
     {
+        self.call_with(request, hold, &Mutex::default()).await
+    }
+
+    /// Each repeat of a write waits for a commit of its own. So on slow disks, a fixed limit would leave all unanswered.
+    pub async fn write(&self, request: &Propose) -> Result<Outcome, LogError> {
+        self.call_with(request, Duration::ZERO, &self.slack).await
+    }
+
+    async fn call_with<T, R>(
+        &self,
+        request: &R,
+        hold: Duration,
+        slack: &Mutex<Duration>,
+    ) -> Result<T, LogError>
+    where
+        R: Request<Response = Result<T, NotLeader>>,
+    {
+        let extra = *slack.lock();
+        let limit = hold + ATTEMPT_TIMEOUT + extra;
         let attempts = async {
             loop {
-                let target = self.last_known();
+                let (target, sent) = (self.last_known(), Instant::now());
+                let note = || {
+                    *slack.lock() = (2 * sent.elapsed()).min(LONGEST_WRITE).saturating_sub(ATTEMPT_TIMEOUT)
+                };
                 tokio::select! {
-                    biased;
-                    answer = target.call(request, hold + ATTEMPT_TIMEOUT) => match answer {
-                        Ok(Ok(response)) => return Ok(response),
-                        Err(CallError::Refused(refusal)) => return Err(LogError::Denied(refusal)),
-                        _ if !self.is(&target) => {}
-                        _ => {
-                            if self.finds(&target).await {
-                                sleep(RETRY_PAUSE).await;
-                            }
-                        }
-                    },
-                    () = self.replaced(&target, hold + PATIENCE) => {}
+                                    biased;
+                                    answer = target.call(request, limit) => match answer {
+                                        Ok(Ok(response)) => {
+                 note();
+                 return Ok(response);
                 }
+                                        Err(CallError::Refused(refusal)) => return Err(LogError::Denied(refusal)),
+                                        _ if !self.is(&target) => {}
+                                        _ => {
+                                            if self.finds(&target).await {
+                                                // It answers others at once, so the call was slow, and the link not cut.
+                                                if (limit..limit + PATIENCE).contains(&sent.elapsed()) {
+                                                    note();
+                                                }
+                                                sleep(RETRY_PAUSE).await;
+                                            }
+                                        }
+                                    },
+                                    () = self.replaced(&target, hold + PATIENCE) => {}
+                                }
             }
         };
-        timeout(GIVE_UP_AFTER, attempts).await.unwrap_or(Err(LogError::Unavailable))
+        timeout(GIVE_UP_AFTER + extra, attempts).await.unwrap_or(Err(LogError::Unavailable))
     }
 
     /// Returns once another voter is known to lead. After `patience` it searches.

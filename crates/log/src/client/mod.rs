@@ -18,6 +18,7 @@ mod placement;
 mod read;
 mod reconfigure;
 mod records;
+mod replay;
 mod safety;
 mod settings;
 mod stores;
@@ -264,7 +265,7 @@ impl LogClient {
     }
 
     async fn propose_after(&self, after: Option<ItemPlace>, command: Command) -> Result<Applied, LogError> {
-        self.0.leader.call(&Propose { command, after }, Duration::ZERO).await?.map_err(LogError::Refused)
+        self.0.leader.write(&Propose { command, after }).await?.map_err(LogError::Refused)
     }
 
     /// The log nodes whose disks are too full for new frames.

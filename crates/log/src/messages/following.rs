@@ -15,8 +15,18 @@ const RECORDS_BEAT: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 pub struct Subscribe {
     pub with_frames: bool,
+    /// A long replay is then left out, and the caller asks for its [`Pages`]. 0.4.0 has none.
+    #[serde(default)]
+    pub reads_pages: bool,
 }
 request!(Subscribe, "log.subscribe", Result<(Vec<Notice>, Cursor), NotLeader>);
+
+/// The same as a stream, for a replay that may not fit in one message.
+#[derive(Serialize, Deserialize)]
+pub struct Pages {
+    pub with_frames: bool,
+}
+request!(Pages, "log.pages", Result<(Vec<Notice>, Cursor), NotLeader>);
 
 /// How far a follower has come, and on which history.
 #[derive(Clone, Copy, Serialize, Deserialize)]

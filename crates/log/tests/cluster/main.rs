@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod archive;
+mod backlog;
 mod basics;
 mod faults;
 mod lineage;

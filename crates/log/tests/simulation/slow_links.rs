@@ -1,7 +1,6 @@
 //! Round trips between voters that are as long as the leader's lease, or longer.
 
 use crate::{cut, dice::Dice, for_seeds, network::Name, seeds, world::World};
-use rayon::prelude::*;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -203,22 +202,22 @@ fn voters_whose_syncs_all_take_over_a_second_elect_a_leader_and_keep_it() {
 }
 
 #[test]
-#[should_panic(expected = "N157:")]
-fn known_n157_voters_whose_syncs_all_take_two_seconds_elect_a_leader_and_keep_it() {
-    let fails = |seed: &u64| {
-        let run = || crate::simulate(*seed, async |dice| elect_a_leader_and_keep_it(2000, dice).await);
-        let Err(panic) = std::panic::catch_unwind(run) else { return false };
-        let cause = panic.downcast_ref::<String>().expect("a failure of another kind");
-        assert!(
-            ["never saw a leader", "never saw the leader", "it was replaced"]
-                .iter()
-                .any(|it| cause.contains(it)),
-            "{cause}"
-        );
-        true
-    };
-    let failed = (0..48).into_par_iter().filter(fails).count();
-    assert_eq!(failed, 0, "N157: seeds with no lasting leader");
+fn so_do_voters_whose_syncs_all_take_two_seconds() {
+    for_seeds(seeds(0..48), async |dice| elect_a_leader_and_keep_it(2000, dice).await);
+}
+
+#[test]
+fn finality_goes_on_though_every_commit_outlasts_the_usual_limit_for_a_call() {
+    for_seeds(seeds(0..4), async |dice| {
+        let world = World::with_snapshots(dice.clone(), dice.pick(&[3, 5]), 0, &[1 << 20]);
+        world.oracle.lock().careful = true;
+        world.wait_for("a final slot", |status| status.finalized > 0).await;
+        world.disks.values().for_each(|disk| disk.lock().lag_ms = 2000);
+        sleep(Duration::from_secs(30)).await;
+        let before = world.wait_for("the leader", |_| true).await;
+        sleep(Duration::from_secs(30)).await;
+        world.wait_for("finality", |status| status.finalized > before.finalized + 2).await;
+    });
 }
 
 async fn elect_a_leader_and_keep_it(lag_ms: u64, dice: Dice) {
@@ -229,6 +228,7 @@ async fn elect_a_leader_and_keep_it(lag_ms: u64, dice: Dice) {
     let elected = world.wait_for("a leader", |_| true).await;
     sleep(Duration::from_secs(20)).await;
     assert_eq!(world.wait_for("the leader", |_| true).await.leader, elected.leader, "it was replaced");
+    world.wait_for("a commit", |status| status.index > elected.index).await;
 }
 
 #[test]

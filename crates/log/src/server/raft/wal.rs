@@ -289,7 +289,13 @@ impl RaftLogStorage<Types> for Wal {
         self.clone()
     }
 
+    /// That a vote has won need not last, since the vote itself shuts out all lower ones. Raft does nothing else meanwhile,
+    /// so storing that would cost an election two more syncs.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        if vote.committed && self.standing().0 == (Vote { committed: false, ..*vote }) {
+            self.state.lock().vote = *vote;
+            return Ok(());
+        }
         self.change_durably(Change::Vote(*vote)).await
     }
 

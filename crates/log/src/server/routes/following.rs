@@ -11,12 +11,13 @@ use crate::{
 };
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::{Event, LogIndex};
-use futures::stream;
+use futures::{FutureExt, stream};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// About the size of a notice of roots, or of a seal that has its ancestors.
 const RECORD_NOTICE_BYTES: usize = 20 << 10;
+const PAGE_NOTICES: usize = 512;
 /// It outlasts an election, so that one moves few followers.
 const LONGEST_WITHOUT_LEADER: Duration = Duration::from_secs(1);
 
@@ -30,17 +31,18 @@ impl Boot {
 }
 
 pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
-    let (boot, timed) = (Boot(rand::random(), Instant::now()), voter.clone());
+    let (boot, timed, paged) = (Boot(rand::random(), Instant::now()), voter.clone(), voter.clone());
     Routes(router, voter.clone())
-        .add(None, |voter, _, Subscribe { with_frames }| async move {
-            begin_history(&voter).await?;
-            voter
-                .read_confirmed(|ledger| {
-                    (ledger.replay(with_frames), Cursor { index: ledger.index(), mark: ledger.mark() })
-                })
-                .await
+        .add(None, |voter, _, Subscribe { with_frames, reads_pages }| async move {
+            let (notices, reached) = replay(&voter, with_frames).await?;
+            let is_long = notices.iter().filter(|notice| is_large(notice)).count() > PAGE_NOTICES;
+            Ok((if is_long && reads_pages { Vec::new() } else { notices }, reached))
         })
         .0
+        .stream_if(
+            |_| true,
+            move |_, request| pages(paged.clone(), request).map(stream::iter).flatten_stream(),
+        )
         .route(move |GetUptime| std::future::ready(timed.lead(|_, _| boot.uptime(Instant::now()))))
         .stream_if(
             |_| true,
@@ -55,6 +57,27 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
                 })
             },
         )
+}
+
+fn is_large(notice: &Notice) -> bool {
+    matches!(notice, Notice::Other(Event::Sealed { .. } | Event::Verified { .. }))
+}
+
+type Replay = Result<(Vec<Notice>, Cursor), NotLeader>;
+
+async fn replay(voter: &Voter, with_frames: bool) -> Replay {
+    begin_history(voter).await?;
+    let reached = |ledger: &Ledger| Cursor { index: ledger.index(), mark: ledger.mark() };
+    voter.read_confirmed(|ledger| (ledger.replay(with_frames), reached(ledger))).await
+}
+
+async fn pages(voter: Arc<Voter>, Pages { with_frames }: Pages) -> Vec<Replay> {
+    match replay(&voter, with_frames).await {
+        Ok((notices, reached)) => {
+            notices.chunks(PAGE_NOTICES).map(|page| Ok((page.into(), reached))).collect()
+        }
+        Err(NotLeader) => vec![Err(NotLeader)],
+    }
 }
 
 struct Pusher {
@@ -86,13 +109,10 @@ impl Pusher {
         } else {
             news.status = Some(self.voter.feed.read(|ledger| ledger.status(String::new())));
             // Hundreds of followers of records are woken at once, and frames must not wait behind them.
-            let is_large = |(_, notice): &&(_, Abridged)| {
-                matches!(
-                    notice,
-                    Abridged::Whole(Notice::Other(Event::Sealed { .. } | Event::Verified { .. }))
-                )
-            };
-            self.shelves.pacer.pace(news.notices.iter().filter(is_large).count() * RECORD_NOTICE_BYTES).await;
+            let large =
+                news.notices.iter().filter(|(_, it)| matches!(it, Abridged::Whole(whole) if is_large(whole)));
+            let bytes = large.count() * RECORD_NOTICE_BYTES;
+            self.shelves.pacer.pace(bytes).await;
         }
         Ok(Ok(news))
     }
