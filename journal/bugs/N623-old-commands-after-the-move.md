@@ -1,5 +1,11 @@
-# N623: 0.4.0's commands work just after the move to rules 5 (open)
+# N623: 0.4.0's commands work just after the move to rules 5
 
 **Found by** a model tester of the operator's tools. `reorg`, `pause` and `vouch` exited 0. No harm was seen.
 
-**Cause.** The leader raises its own version only when its next `Attend` returns, up to 2 s later. There is no fix or test yet.
+**Cause.** The leader raises its own version only when its next `Attend` returns, up to 2 s later.
+
+**Fix.** Each voter raises its version as it applies an entry, before it answers the proposer.
+
+**Test.** `the_leader_shuts_out_earlier_releases_as_soon_as_the_move_to_new_rules_is_committed`. It failed without the fix.
+
+**Cost.** One more lock of the ledger for each entry. Nodes that do not vote still learn of the move from the leader, up to 2 s later.

@@ -6,7 +6,7 @@
 use super::{LogClient, LogError};
 use crate::{
     ledger::{Change, FrameRef},
-    messages::{ChangeNodes, Found, HasBodies, ListUnfinal, Lookup, Obstacle, Retire, Step},
+    messages::{CHANGE_LEASE, ChangeNodes, Found, HasBodies, ListUnfinal, Lookup, Obstacle, Retire, Step},
 };
 use flotilla_protocol::Slot;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -77,7 +77,18 @@ impl LogClient {
         take(Step::Begin).await?;
         let making = async {
             take(Step::AwaitBuilder).await?;
-            take(Step::Make(self.await_copies().await?)).await
+            let renewing = async {
+                loop {
+                    sleep(CHANGE_LEASE / 4).await;
+                    take(Step::Begin).await?;
+                }
+            };
+            let through = tokio::select! {
+                biased;
+                copied = self.await_copies() => copied,
+                failure = renewing => failure,
+            };
+            take(Step::Make(through?)).await
         };
         let (made, ended) = (making.await, take(Step::End).await);
         // A step whose answer was lost may have been taken, but none can be once the change has ended.

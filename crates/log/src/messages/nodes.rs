@@ -8,6 +8,7 @@ use flotilla_protocol::{
     request,
 };
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Linearizable.
 #[derive(Serialize, Deserialize)]
@@ -85,6 +86,9 @@ impl LogNodes {
         }
     }
 }
+
+/// The leader ends a change that has had no step for this long.
+pub const CHANGE_LEASE: Duration = Duration::from_secs(20);
 
 /// The operator takes each change through these in order. Each may be repeated, at any leader.
 #[derive(Clone, Copy, Serialize, Deserialize)]

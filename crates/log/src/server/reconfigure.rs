@@ -7,12 +7,13 @@ use super::{Voter, raft::set_members, routes::write};
 use crate::{
     client::Safety,
     ledger::{Change, Command, MembersCommand, StoreAddress},
-    messages::{ChangeNodes, LogNodes, NotLeader, Obstacle, Step, StoreInfo},
+    messages::{CHANGE_LEASE, ChangeNodes, LogNodes, NotLeader, Obstacle, Step, StoreInfo},
 };
 use flotilla_net::{Revocations, control::IsAmong};
 use flotilla_protocol::{Slot, cluster::VOTERS};
 use futures::future::join_all;
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use tokio::time::sleep;
 
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -41,6 +42,7 @@ pub(super) async fn take(
     }
     // Each step writes this again. Once it is committed, so is whatever an earlier step left on its way.
     record(voter, MembersCommand::Change { version, change, voters: nodes.voters().count() }).await?;
+    voter.steps.send_replace(());
     let (name, nodes, mut voters) =
         (&subject.address.name, voter.log_nodes()?, voter.wal.configuration().voters);
     match (step, change.filter(|change| !nodes.has_made(*change))) {
@@ -70,6 +72,23 @@ pub(super) async fn take(
         _ => None,
     };
     Ok(set_members(voter.leading_raft()?, voters, learner).await?)
+}
+
+/// Ends a change whose operator has gone, as that would have. A node that is being removed counts as dead until then.
+pub(super) async fn end_abandoned(voter: &Voter) -> Infallible {
+    let (mut steps, mut leading) = (voter.steps.subscribe(), voter.leading.subscribe());
+    loop {
+        tokio::select! {
+            biased;
+            _ = steps.changed() => continue,
+            _ = leading.changed() => continue,
+            () = sleep(CHANGE_LEASE) => {}
+        }
+        if let Ok(LogNodes { version, change: Some(change), .. }) = voter.log_nodes() {
+            tracing::warn!(?change, "ending a change of the log's nodes, whose command has stopped");
+            _ = take(voter, ChangeNodes { version, change, step: Step::End }).await;
+        }
+    }
 }
 
 pub(super) async fn retire(voter: &Voter, name: String) -> Result<(), Obstacle> {

@@ -63,6 +63,8 @@ pub(super) struct Voter {
     presence: Mutex<Option<(Presence, Instant)>>,
     /// Held while an operator's revocation or change of nodes is checked and written.
     pub operating: tokio::sync::Mutex<()>,
+    /// Sent on at each step of a change of nodes.
+    pub steps: watch::Sender<()>,
     /// Held while a node's entry in the roster is compared and written.
     pub enrolling: tokio::sync::Mutex<()>,
     /// This node's own client.
@@ -96,7 +98,7 @@ impl Voter {
     ) -> Result<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>), Error> {
         let genesis = crate::genesis(&node.cluster.params, &node.net.roster.founders());
         let wal = Wal::open(host.disk.clone(), &genesis, halt).await?;
-        let machine = Machine::new(wal.clone(), store, &genesis)?;
+        let machine = Machine::new(wal.clone(), store, &genesis, node.net.version.clone())?;
         machine.feed.read(|ledger| node.net.revoked.add(ledger.revocations()));
         let trust = Arc::<Trust>::default();
         let incarnations = Arc::new(raft::Incarnations::new(node.spec.name.clone(), node.net.clock.now()));
@@ -125,6 +127,7 @@ impl Voter {
             mandate: Mutex::default(),
             presence: Mutex::default(),
             operating: Default::default(),
+            steps: Default::default(),
             enrolling: Default::default(),
             log,
             reports: Reports::default(),
@@ -163,6 +166,7 @@ impl Voter {
             () = self.rejoin.incarnations.replaced() => Err(Error::Replaced),
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_raft(raft)) => ended.map(drop),
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
+            never = super::reconfigure::end_abandoned(&self) => match never {},
             never = time::keep(&self) => never,
             never = self.stalls.measure() => match never {},
             never = self.ready.on_stop(self.leave(raft)) => match never {},

@@ -1,6 +1,10 @@
 use crate::support::*;
-use flotilla_log::{AppendError, LogError, RecordReader, Rejection, Select, testing::made_up_frame};
-use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Tip};
+use flotilla_log::{
+    AppendError, LogError, RecordReader, Rejection, Select,
+    testing::{TestLog, made_up_frame},
+};
+use flotilla_net::testing::TestCluster;
+use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Seal, Tip};
 use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -210,4 +214,18 @@ async fn a_search_for_the_leader_takes_in_voters_that_are_heard_of_late() {
         ask().await
     };
     tokio::join!(ask(), later);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_shuts_out_earlier_releases_as_soon_as_the_move_to_new_rules_is_committed() {
+    let mut config = config(1);
+    config.params.rules = Rules::V4;
+    let log = TestLog::stopped(TestCluster::of(config), Default::default());
+    let leader = log.nodes.node("log-0");
+    tokio::spawn(flotilla_log::run(leader.clone()));
+    let builder = Builder::take_over(log.client("builder-0")).await;
+    assert!(!leader.net.version.has_reached(Rules::V5));
+    builder.appender.seal(Seal { rules: Rules::V5, ..builder.tip.plain_seal(1) }).await.unwrap();
+    builder.appender.flush().await.unwrap();
+    assert!(leader.net.version.has_reached(Rules::V5));
 }

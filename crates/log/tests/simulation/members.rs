@@ -227,3 +227,23 @@ fn under_rules_4_an_upgrade_does_not_wait_for_a_revoked_node_that_only_hints_nam
         assert_eq!(absent, ["verifier-0", "verifier-1", "verifier-2", "verifier-4"]);
     });
 }
+
+#[test]
+fn a_change_is_called_off_only_once_its_operator_has_gone() {
+    for_seeds(seeds(0..4), async |dice| {
+        let mut world = serving(World::new(dice.clone(), 3, 1)).await;
+        // Its check of the copies cannot end.
+        world.net.weather.lock().muted = Some((Caller::operator().name, "log.unfinal"));
+        let removal = timeout(Duration::from_secs(30), world.operator.change_nodes(RemoveStore(3)));
+        assert!(removal.await.is_err());
+        assert_eq!(world.operator.log_nodes().await.unwrap().change, Some(RemoveStore(3)));
+        if dice.chance(0.5) {
+            world.cut_power(&world.wait_for("the leader", |_| true).await.leader.into());
+        }
+        sleep(Duration::from_secs(25)).await;
+        let nodes = world.operator.log_nodes().await.unwrap();
+        assert_eq!((nodes.change, nodes.stores[3].alive), (None, true));
+        world.settle().await;
+        world.operator.change_nodes(RemoveStore(3)).await.unwrap();
+    });
+}

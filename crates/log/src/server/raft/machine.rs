@@ -9,6 +9,7 @@ use crate::{
     server::{Error, feed::Feed, store::Store},
 };
 use bytes::Bytes;
+use flotilla_net::ClusterVersion;
 use futures::{FutureExt, Stream, TryStreamExt, future::BoxFuture};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
@@ -26,6 +27,7 @@ pub(in crate::server) struct Machine {
     pub voters: watch::Sender<BTreeSet<u64>>,
     store: Arc<Store>,
     wal: Wal,
+    version: ClusterVersion,
     applied: SnapshotMeta,
     /// The write of the newest final slot's listing.
     listing: PendingWrite,
@@ -33,7 +35,12 @@ pub(in crate::server) struct Machine {
 
 impl Machine {
     /// Fails if the disk is from a cluster with another genesis.
-    pub fn new(wal: Wal, store: Arc<Store>, genesis: &Ledger) -> Result<Self, Error> {
+    pub fn new(
+        wal: Wal,
+        store: Arc<Store>,
+        genesis: &Ledger,
+        version: ClusterVersion,
+    ) -> Result<Self, Error> {
         let Snapshot { meta, snapshot } = wal.snapshot();
         let ledger = Ledger::decode(&snapshot)?;
         if ledger.params() != genesis.params() {
@@ -45,6 +52,7 @@ impl Machine {
             voters,
             store,
             wal,
+            version,
             applied: meta,
             listing: Mutex::default(),
         })
@@ -87,6 +95,7 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Blank => (Ok(Applied::Done), Vec::new()),
             };
             self.feed.read(Ledger::check_version).map_err(io::Error::other)?;
+            self.version.raise(self.feed.read(Ledger::rules));
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
