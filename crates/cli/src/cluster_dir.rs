@@ -13,7 +13,7 @@
 //! | `history/` | what the newest `load` recorded |
 //! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes, and which voters have seen the network run |
 
-use crate::{files, local::LOOPBACK};
+use crate::{files, local::LOOPBACK, revocations_file::read_revocations};
 use alloy_primitives::B256;
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
@@ -330,10 +330,6 @@ impl ClusterDir {
 
 fn split_options(url: &str) -> (&str, &str) {
     url.split_at(url.find('?').unwrap_or(url.len()))
-}
-
-pub fn read_revocations(path: &Path) -> Result<Revocations> {
-    if path.exists() { files::read_json(path) } else { Ok(Revocations::default()) }
 }
 
 fn check_version(path: &Path, found: u32, supported: u32) -> Result<()> {

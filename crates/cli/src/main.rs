@@ -22,6 +22,7 @@ mod node_lock;
 mod operator;
 mod origin;
 mod pauses;
+mod revocations_file;
 mod roster_file;
 mod startup;
 mod well_known;

@@ -13,7 +13,14 @@ const FILE: &str = "roster.json";
 const VOTERS_FILE: &str = "voters.json";
 
 #[derive(Serialize, Deserialize)]
+enum Format {
+    #[serde(rename = "roster/1")]
+    First,
+}
+
+#[derive(Serialize, Deserialize)]
 struct Kept {
+    format: Format,
     /// The hash of its genesis, since another network may be given the same directory.
     network: B256,
     hints: Hints,
@@ -23,7 +30,7 @@ fn network(node: &Node) -> B256 {
     RecordHeader::genesis(&node.cluster.params).hash()
 }
 
-/// The node can do without a file that is damaged.
+/// The node can do without a file that is damaged, or in another format.
 pub fn load(node: &Node) {
     let path = node.data_dir.join(FILE);
     match path.exists().then(|| files::read_json::<Kept>(&path)) {
@@ -41,8 +48,11 @@ pub async fn keep(node: Node) {
     let mut kept = node.net.roster.hints();
     loop {
         kept = node.net.roster.wait_for(|roster| Some(roster.hints()).filter(|hints| *hints != kept)).await;
-        files::keep_json(node.data_dir.join(FILE), Kept { network: network(&node), hints: kept.clone() })
-            .await;
+        files::keep_json(
+            node.data_dir.join(FILE),
+            Kept { format: Format::First, network: network(&node), hints: kept.clone() },
+        )
+        .await;
         let for_old_release = node.data_dir.join(VOTERS_FILE);
         if node.net.version.has_reached(Rules::V5) || node.cluster.params.rules >= Rules::V5 {
             _ = tokio::fs::remove_file(for_old_release).await;

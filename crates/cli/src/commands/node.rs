@@ -1,8 +1,10 @@
 //! `flotilla node`: runs one role until it fails or is stopped.
 
 use crate::{
-    cluster_dir::{ClusterDir, REVOCATIONS_FILE, read_revocations},
-    files, local, monitor, node_lock, roster_file,
+    cluster_dir::{ClusterDir, REVOCATIONS_FILE},
+    files, local, monitor, node_lock,
+    revocations_file::{contents, read_revocations},
+    roster_file,
 };
 use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
@@ -72,8 +74,9 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         let net = dir.network(&name)?;
         let revocations_file = data_dir.join(REVOCATIONS_FILE);
         net.revoked.add(&read_revocations(&revocations_file)?);
+        let version = net.version.clone();
         // So that the node honours them from its next start on, before the log answers.
-        let keep = |revocations: Revocations| files::keep_json(revocations_file.clone(), revocations);
+        let keep = |revoked: Revocations| files::keep_json(revocations_file.clone(), contents(revoked, version.has_reached(Rules::V5)));
         let node = Node::new(spec, &cluster, data_dir, net);
         roster_file::load(&node);
         let terminations = signal(SignalKind::terminate())?;

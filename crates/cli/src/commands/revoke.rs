@@ -1,8 +1,9 @@
 //! `flotilla revoke`: shuts a node's keys or the operator's out of a running cluster, and makes a new one.
 
-use crate::{cluster_dir::ClusterDir, files, operator::Operator};
+use crate::{cluster_dir::ClusterDir, files, operator::Operator, revocations_file::contents};
 use anyhow::{Context, Result, ensure};
 use flotilla_net::{Authority, Caller, Generation, Identity, OPERATOR};
+use flotilla_protocol::Rules;
 use std::sync::Arc;
 
 #[derive(clap::Args)]
@@ -47,7 +48,8 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
             revocations.0.insert(listed.clone(), revocations.least(&listed) + 1);
             log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
             println!("revoked every key of {name}");
-            files::write_json(&dir.revocations_file(), &revocations)?;
+            let is_past_rules_4 = log.releases().await.is_ok_and(|network| network.rules >= Rules::V5);
+            files::write_json(&dir.revocations_file(), &contents(revocations.clone(), is_past_rules_4))?;
         }
         // The log may be waiting for this very node.
         Err(error)

@@ -47,7 +47,10 @@ fn two_revocations_at_once_leave_a_quorum() {
     silent.resume();
     assert_eq!(revoked.len(), 1);
     let listed = Identity::load(&cluster.dir.path().join("keys"), "operator").unwrap().listed_as(revoked[0]);
-    assert_eq!(read_json(&cluster.dir.path().join("revoked.json")), serde_json::json!({listed: 1}));
+    assert_eq!(
+        read_json(&cluster.dir.path().join("revoked.json"))["revoked"],
+        serde_json::json!({listed: 1})
+    );
     await_service(&cluster, 0);
 }
 
