@@ -3,7 +3,7 @@
 #![cfg(target_os = "linux")]
 
 use crate::{
-    SWAP_ON,
+    FEE_ON, SWAP_ON, fees_paid,
     harness::{Cluster, Restarted, exits, until},
     trade,
 };
@@ -93,11 +93,17 @@ fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vou
     std::thread::sleep(Duration::from_secs(3));
     assert!(exits(0, &mut cluster.command(&["status"])).contains("time stopped at"));
     assert_eq!(cluster.status()["sealed_slot"], stopped["sealed_slot"]);
+    let is_well =
+        |node: &Value| node["state"] == "ready" || node["role"] == "builder" || node["role"] == "gateway";
+    status_once(&cluster, "the rest are ready", |status| {
+        status["nodes"].as_array().unwrap().iter().all(is_well)
+    });
     // With no builder a gateway is not ready, but it serves reads.
     let http = Http::new(&cluster.url(0), Duration::from_secs(30));
     until("a read", || {
-        http.call::<Value>(Some(SWAP_ON), "eth_getBalance", json!([Address::ZERO, "latest"])).ok()
+        http.call::<Value>(Some(FEE_ON), "eth_getBalance", json!([Address::ZERO, "latest"])).ok()
     });
+    assert_eq!(fees_paid(&cluster.gateway(0), "latest"), 3);
 
     exits(0, &mut cluster.command(&["vouch", "--time"]));
     assert_final_time(&cluster, 3, 1);
