@@ -21,7 +21,7 @@ A second later the backlog took 6.1 µs each, with no reuse. So "Remove the reus
 A redo's frames no longer count towards those 8. Loopback never commits that slowly, so only a test in simulated time shows the change, and it has not been timed on real links.
 
 **Patches may cost more than they save.** One holder fetches the bases that it lacks, expands the patch and syncs it, and only then relays the whole body over one connection to each of the others.
-Other large frames go in thirds. Patches stay, since the two ways have not been compared on real links. 1a23b653 removes them.
+Other large frames go in thirds. The two ways were never compared on real links. Patches also needed the same zstd output on both nodes, and a slow one held all later frames for over 300 ms. So they were removed after 0.4.0, which has their code. A redo now sends whole bodies over the builder's link. A builder of 0.4.0 does so too once its patch is refused.
 
 ## Timed on one machine
 

@@ -76,6 +76,10 @@ impl StoreDir {
         self.0.join("history")
     }
 
+    pub fn bookmark(&self) -> PathBuf {
+        self.0.join("bookmark")
+    }
+
     pub fn tallies(&self) -> PathBuf {
         self.0.join("tallies")
     }

@@ -22,6 +22,7 @@ pub mod genesis;
 
 mod archivist;
 mod blocks;
+mod bookmark;
 mod budget;
 mod database;
 mod error;
@@ -177,6 +178,7 @@ async fn work(keeper: Keeper, disk: Progress, publisher: follow::Publisher) -> R
     let ((caught_up, progress), (applied, sealed)) = (watch::channel(false), watch::channel(0));
     tokio::select! {
         stopped = serve(ledger, &keeper, publisher, caught_up, applied) => stopped,
+        never = bookmark::keep(&keeper.log, StoreDir::of(&keeper.node.data_dir)) => match never {},
         never = readiness::report(&keeper.node, &keeper.log, keeper.placements.clone(), keeper.published.clone(), progress, sealed) => match never {},
     }
 }

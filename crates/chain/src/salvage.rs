@@ -58,6 +58,7 @@ impl ChainDisk {
             newest_final: (self.slot, self.record),
             sealed: sealed.unwrap_or_default(),
             has_shards: !self.shards.is_empty(),
+            bookmark: crate::bookmark::read(&self.dir),
         }
     }
 

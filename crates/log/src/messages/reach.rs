@@ -2,7 +2,7 @@
 
 use super::{Cursor, NotLeader};
 use crate::ledger::SlotInfo;
-use flotilla_protocol::{Placement, RecordHash, Slot, cluster::Role, request};
+use flotilla_protocol::{LogIndex, Placement, RecordHash, Slot, cluster::Role, request};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -54,6 +54,9 @@ pub struct Reach {
     /// The role of each node on the roster, once the log has recorded that.
     #[serde(default)]
     pub enrolled: Option<BTreeMap<String, Role>>,
+    /// As in its [status](crate::Status::index). 0.4.0 does not say.
+    #[serde(default)]
+    pub index: Option<LogIndex>,
 }
 
 /// How far a chain node's disk has come.
@@ -66,6 +69,10 @@ pub struct Progress {
     /// Tells a store at genesis from an empty one. 0.4.0 does not say.
     #[serde(default)]
     pub has_shards: bool,
+    /// The branch and index of the last [status](crate::Status) that it stored, which counts the open slot's frames. This
+    /// pair only rises too. 0.4.0 keeps none.
+    #[serde(default)]
+    pub bookmark: (flotilla_protocol::Branch, LogIndex),
 }
 
 impl Progress {

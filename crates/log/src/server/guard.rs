@@ -13,6 +13,7 @@ use super::{
     ownership::{Witnesses, ends_of},
     raft::{LogId, is_empty},
     reach::GetHeld,
+    revocations::forgotten,
     trust::Doubts,
     voter::Voter,
 };
@@ -59,7 +60,7 @@ struct Heard {
     /// By name.
     chain_nodes: BTreeMap<String, Progress>,
     /// What each of those has seen revoked.
-    revocations: Vec<Revocations>,
+    revocations: BTreeMap<String, Revocations>,
     /// Whether the archive is no further than the log, or why that is not known. `None` before the first try.
     archive: Option<Result<(), String>>,
 }
@@ -133,11 +134,10 @@ impl<'a> Guard<'a> {
             heard.send_modify(|heard| {
                 // A restored log has forgotten them. One node's word could shut every other out.
                 let is_sole = holders.len() == 1 && !doubts.is_empty();
-                let seconds = if is_sole { slice::from_ref(&revoked) } else { &heard.revocations };
-                for second in seconds {
+                for second in heard.revocations.values().chain(is_sole.then_some(&revoked)) {
                     self.node.net.revoked.add(&revoked.common(second));
                 }
-                heard.revocations.push(revoked);
+                heard.revocations.insert(holder.name.clone(), revoked);
                 heard.chain_nodes.insert(holder.name.clone(), progress);
             });
         };
@@ -277,6 +277,9 @@ impl<'a> Guard<'a> {
                     reach.check_covers(progress.newest_final.0, name)?;
                     missing.extend(self.objection(name, progress, &reach).await);
                 }
+                if reach.sealed.is_none() {
+                    missing.extend(forgotten(self.voter, self.node, &heard.revocations).await);
+                }
                 let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
                 if is_emptied && !reach.is_new && !self.has_disks_back(doubts) {
                     missing.extend(self.unheard_builders(&request, &reach));
@@ -287,8 +290,8 @@ impl<'a> Guard<'a> {
                         return Err(Error::SecondGenesis);
                     }
                     let all = heard.chain_nodes.values().chain(unlisted.values());
-                    let ahead = all.filter(|node| reach.lacks_sealed(node));
-                    let lost_branch = ahead.map(|node| node.sealed.0).max();
+                    let ahead = all.filter(|node| reach.lacks_sealed(node) || reach.lacks_events(node));
+                    let lost_branch = ahead.map(|node| node.sealed.0.max(node.bookmark.0)).max();
                     let may_have_lost = has_passed_over || is_emptied && is_vouched || lost_branch.is_some();
                     // Another voter's clearing may have come meanwhile, and a leader may serve already.
                     let branch = (doubts.iter().max_by_key(|doubt| doubt.branch_after(0)))
@@ -363,10 +366,16 @@ impl<'a> Guard<'a> {
         if slot > 0 && self.is_other(slot, hash, reach).await {
             return Some(format!("{name} to have the log's slot {slot}, and not another"));
         }
-        reach.lacks_sealed(progress).then(|| {
-            format!(
+        if reach.lacks_sealed(progress) {
+            return Some(format!(
                 "the voters' disks that have slot {}, which {name} saw sealed (`flotilla restore` can bring it back)",
                 progress.sealed.1
+            ));
+        }
+        reach.lacks_events(progress).then(|| {
+            format!(
+                "the voters' disks that have event number {}, which {name} saw committed",
+                progress.bookmark.1
             )
         })
     }
@@ -514,6 +523,11 @@ impl Reach {
         }
     }
 
+    /// A restore has dealt with the unsealed frames of earlier histories.
+    fn lacks_events(&self, node: &Progress) -> bool {
+        self.has_served() && self.index.is_some_and(|index| node.bookmark > (self.branch, index))
+    }
+
     fn check_covers(&self, slot: Slot, holder: &str) -> Result<(), Error> {
         if slot > self.finalized {
             return Err(Error::Behind { finalized: self.finalized, holder: holder.into(), slot });
@@ -528,7 +542,7 @@ pub(super) fn loss(ledger: &Ledger, follower: &str, seen: Cursor) -> String {
         "the log has gone back, because most voters' disks are empty or old: it lacks events that {follower} was \
          given, up to number {}. It is at number {}, in slot {}, and receipts that it lacks are void. Stop every \
          node. Then put the newest disks back and move the other voters' directories aside, or start all as they \
-         are to give those receipts up",
+         are, and vouch if they ask, to give those receipts up",
         seen.index,
         ledger.index(),
         ledger.sealed_slot() + 1,

@@ -67,6 +67,7 @@ async fn of_feed(
         branch: status.branch,
         sealed: (!feed.read(Ledger::awaits_branch)).then_some(status.sealed),
         first_branch: feed.read(|ledger| ledger.history().branch),
+        index: Some(status.index),
         finalized: status.finalized,
         archived: status.archived,
         anchor,

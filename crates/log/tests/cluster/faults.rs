@@ -303,12 +303,6 @@ async fn a_log_that_has_forgotten_revocations_takes_those_that_two_chain_nodes_r
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "K28:")]
-async fn known_k28_with_no_archive_a_revocation_outlasts_all_disks_but_one_chain_nodes() {
-    assert_eq!(revoked_after_a_restore([&["key"], &[]]).await, ["key", "own"], "K28: the key counts again");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_cold_start_waits_for_a_node_that_only_the_config_gives_shards_if_that_may_be_the_newer() {
     let mut config = config(1);
     config.nodes.extend(specs(Role::Chain, 2));

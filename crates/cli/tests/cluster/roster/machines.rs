@@ -13,6 +13,7 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    process::Command,
     time::Duration,
 };
 
@@ -77,7 +78,7 @@ impl Machines {
     }
 
     /// Gives the new nodes their machines, and names them.
-    fn plan(&mut self, roles: &str, flags: &str) -> Vec<String> {
+    pub fn plan(&mut self, roles: &str, flags: &str) -> Vec<String> {
         let list = self.home("list.toml");
         let machine = |role| {
             let (host, zone) = (self.new_host(), self.hosts % 3);
@@ -136,6 +137,11 @@ impl Machines {
     pub fn edit(&mut self, name: &str, change: impl Fn(&mut NodeSpec)) {
         self.signal(name, Signal::TERM);
         assert!(self.running.remove(name).unwrap().0.wait().unwrap().success());
+        self.start_edited(name, change);
+    }
+
+    /// The same for one that is not running.
+    pub fn start_edited(&mut self, name: &str, change: impl Fn(&mut NodeSpec)) {
         for dir in [&self.home(name), self.operator.dir.path()] {
             edit_config(dir, |config| config.nodes.iter_mut().filter(|it| it.name == name).for_each(&change));
         }
@@ -177,8 +183,18 @@ impl Machines {
         fs::remove_dir_all(self.home(name).join("data")).unwrap();
     }
 
+    pub fn back_up(&self, name: &str) {
+        exits(0, Command::new("cp").args(["-r", "data", "backup"]).current_dir(self.home(name)));
+    }
+
+    pub fn start_from_backup(&mut self, name: &str) {
+        self.lose_disk(name);
+        fs::rename(self.home(name).join("backup"), self.home(name).join("data")).unwrap();
+        self.start(name);
+    }
+
     /// Why it is not ready, if so.
-    fn trouble(&self, name: &str) -> Option<String> {
+    pub fn trouble(&self, name: &str) -> Option<String> {
         let NodeSpec { host, metrics_port, .. } = self.config().node(name).unwrap().clone();
         let request = ureq::get(format!("http://{host}:{metrics_port}/ready")).config();
         match request.proxy(None).http_status_as_error(false).build().call() {
@@ -206,14 +222,19 @@ impl Machines {
         until(&format!("{name} says {words:?}"), || self.trouble(name).filter(|said| said.contains(words)));
     }
 
-    /// Every node that was started is ready, every gateway takes a payment and reads it back, and all payments are final.
-    pub fn serves(&mut self) {
-        Vec::from_iter(self.running.keys().cloned()).iter().for_each(|name| self.await_ready(name));
+    /// Every gateway gives a receipt.
+    pub fn pays(&mut self) {
         for url in self.config().gateway_urls() {
             let signed = payment(0, self.payments, 1, 1);
             until(&format!("{url} gives a receipt"), || Gateway::at(&url).offer(&signed));
             self.payments += 1;
         }
+    }
+
+    /// Every node that was started is ready, every gateway takes a payment and reads it back, and all payments are final.
+    pub fn serves(&mut self) {
+        Vec::from_iter(self.running.keys().cloned()).iter().for_each(|name| self.await_ready(name));
+        self.pays();
         let (home, question) = (payment(0, 0, 1, 1).home, json!([dev_accounts()[0].address, "finalized"]));
         for url in self.config().gateway_urls() {
             let gateway = Http::new(&url, Duration::from_secs(30));

@@ -3,10 +3,14 @@
 mod machines;
 mod seeded;
 
-use crate::harness::{exits, until};
+use crate::{
+    gateways::payment,
+    harness::{Gateway, until},
+};
 use flotilla_protocol::{Rules, cluster::Role};
 use machines::{FOUNDERS, Machines};
-use std::{fs, process::Command};
+use rustix::process::Signal;
+use std::{collections::BTreeSet, fs, thread::sleep, time::Duration};
 
 fn leader(network: &Machines) -> String {
     network.operator.status()["log_leader"].as_str().unwrap().into()
@@ -108,9 +112,7 @@ fn back_to_before_a_move(survivors: &[&str]) -> Machines {
     let mut network = Machines::up("");
     let old = ["log-0", "log-1", "log-2", "chain-0", "chain-1"];
     network.cut_power();
-    for name in old {
-        exits(0, Command::new("cp").args(["-r", "data", "backup"]).current_dir(network.home(name)));
-    }
+    old.iter().for_each(|name| network.back_up(name));
     network.start_all();
     network.serves();
     let added = network.add(Role::Chain);
@@ -122,11 +124,7 @@ fn back_to_before_a_move(survivors: &[&str]) -> Machines {
         network.start(name);
         network.await_trouble(name, "[log]");
     }
-    for name in old {
-        network.lose_disk(name);
-        fs::rename(network.home(name).join("backup"), network.home(name).join("data")).unwrap();
-        network.start(name);
-    }
+    old.iter().for_each(|name| network.start_from_backup(name));
     network
 }
 
@@ -142,8 +140,87 @@ fn known_n505_voters_and_holders_from_backups_wait_though_no_other_node_runs() {
     for _ in 0..20 {
         let status = network.operator.command(&["status"]).output().unwrap().status;
         assert!(!status.success(), "N505: the log serves from the backups");
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        sleep(Duration::from_secs(1));
     }
+}
+
+#[test]
+fn voters_from_backups_that_lack_only_the_open_slots_receipts_wait_for_a_vouch() {
+    let mut network = Machines::stopped("");
+    network.edit_own_config(|config| config.params.slot_ms = 10_000);
+    network.names().iter().for_each(|name| network.give(name, &["config.toml"]));
+    network.start_all();
+    network.pays();
+    crate::operations::await_slots(&network.operator, 1);
+    for voter in FOUNDERS {
+        network.signal(voter, Signal::STOP);
+        network.back_up(voter);
+        network.signal(voter, Signal::CONT);
+    }
+    let (bookmark, mut seen) = (network.home("chain-0").join("data/chain-0/store/bookmark"), BTreeSet::new());
+    for _ in 0..25 {
+        seen.insert(fs::read(&bookmark).ok());
+        if seen.len() < 6 {
+            network.pays();
+            sleep(Duration::from_millis(200));
+        }
+    }
+    network.cut_power();
+    FOUNDERS.iter().for_each(|voter| network.start_from_backup(voter));
+    network.names().iter().filter(|name| !FOUNDERS.contains(&&***name)).for_each(|name| network.start(name));
+    until("the log waits", || {
+        let trouble = network.trouble("log-0").expect("the log serves without those receipts");
+        trouble.contains("waits for the voters' disks that have").then_some(())
+    });
+    network.run("vouch");
+    assert_ne!(network.operator.status()["branch"], 0);
+}
+
+/// So a twin's answer cannot excuse a silent holder.
+#[test]
+fn voters_and_one_holder_from_backups_wait_for_its_twin() {
+    let mut network = Machines::up("");
+    let old = ["log-0", "log-1", "log-2", "chain-0"];
+    network.cut_power();
+    old.iter().for_each(|name| network.back_up(name));
+    network.start_all();
+    network.serves();
+    network.cut_power();
+    old.iter().for_each(|name| network.start_from_backup(name));
+    network.await_trouble("log-0", "waits for chain-1.");
+}
+
+#[test]
+#[should_panic(expected = "U32:")]
+fn known_u32_the_log_serves_after_a_power_cut_that_one_holder_does_not_survive() {
+    let mut network = Machines::up("");
+    network.cut_power();
+    network.names().iter().filter(|name| *name != "chain-1").for_each(|name| network.start(name));
+    until("the log serves", || {
+        let Some(trouble) = network.trouble("log-0") else { return Some(()) };
+        assert!(!trouble.contains("waits for chain-1."), "U32: {trouble}");
+        None
+    });
+}
+
+#[test]
+#[should_panic(expected = "N637:")]
+fn known_n637_a_builder_that_moves_before_its_first_start_is_reached_by_every_gateway() {
+    let mut network = Machines::up("");
+    let [builder, gateway] = &network.plan("builder gateway", "--add")[..] else { unreachable!() };
+    let host = network.new_host();
+    network.start_edited(builder, |node| node.host = host.clone());
+    network.start(gateway);
+    network.serves();
+    ["builder-0", "builder-1"].iter().for_each(|name| network.kill(name));
+    let urls = network.config().gateway_urls();
+    let [first, added] = [&urls[0], &urls[urls.len() - 1]].map(|url| Gateway::at(url));
+    until("the added builder leads", || first.offer(&payment(2, 0, 3, 1)));
+    let is_served = |_| {
+        sleep(Duration::from_secs(1));
+        added.offer(&payment(2, 1, 3, 1)).is_some()
+    };
+    assert!((0..5).any(is_served), "N637: the gateway that was planned with it gives no receipt");
 }
 
 #[test]

@@ -1,0 +1,10 @@
+# K1: voters from backups served without the open slot's receipts (fixed in part)
+
+- **Found by:** a model tester of the log.
+- **Showed:** after a full stop, most voters started from backups that had every seal. The log served, and later receipts were void with no reorg.
+- **Cause:** chain nodes are the witnesses that a starting log waits for, and their disks told only of seals.
+- **Fix:** each pushed status already counts the frames. A chain node now keeps that branch and index in `store/bookmark`, and a log that is short of it waits. A vouch then begins a new branch, so clients see a reorg. A damaged bookmark counts as none.
+- **Not chosen:** gateways know of each receipt, but the log does not wait for them, and a sync before each receipt would slow every send.
+- **Left:** statuses come twice a second, so backups that lack only the last half second pass. So do backups of every disk (`known_k1_old_disks_…`), which nothing can tell from a power cut.
+- **Test:** `voters_from_backups_that_lack_only_the_open_slots_receipts_wait_for_a_vouch`. Without the fix the log served.
+- **Cost:** each chain node syncs one sector for each status that has news, or about three times a second.
