@@ -6,7 +6,7 @@
 
 use super::{AUDIT_INTERVAL, Keeper, REPORT_INTERVAL, readiness::Refill};
 use crate::{
-    COPIES,
+    COPIES, LogError,
     messages::{Duties, Found, ListUnfinal, Lookup, StoreInfo},
     server::{
         Error,
@@ -62,21 +62,26 @@ impl Keeper {
 
     /// Waits until the leader may count this node as dead, or it is back from a shorter silence and lacks frames.
     async fn absence(&self) {
-        let mut heard = Instant::now();
+        let (mut heard, mut finalized) = (Instant::now(), self.last_duties().await.finalized);
         // After a pause, an answer can come before the timeout.
         while let Ok(duties) = timeout(STORE_TIMEOUT, self.fresh_duties()).await
             && heard.elapsed() < STORE_TIMEOUT
-            && (heard.elapsed() < 2 * REPORT_INTERVAL || self.has_its_share(&duties).await)
+            && (heard.elapsed() < 2 * REPORT_INTERVAL
+                || timeout(STORE_TIMEOUT, self.has_share_after(finalized, &duties)).await == Ok(Ok(true)))
         {
-            heard = Instant::now();
+            (heard, finalized) = (Instant::now(), duties.finalized);
         }
     }
 
-    /// Of the unfinal frames. False if that cannot be found out.
-    async fn has_its_share(&self, duties: &Duties) -> bool {
-        let listing = timeout(STORE_TIMEOUT, self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO));
-        let Ok(Ok(unfinal)) = listing.await else { return false };
-        self.missing(&unfinal, duties, &Debts::default()).await.0.is_empty()
+    /// Whether this node has all that it should of the frames after a final slot.
+    async fn has_share_after(&self, slot: Slot, duties: &Duties) -> Result<bool, LogError> {
+        let mut frames = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await?;
+        for slot in slot + 1..=self.log.status().await?.finalized {
+            if let Found::OnLog(listing) = self.log.lookup(Lookup { slot, with_frames: true }).await? {
+                frames.extend_from_slice(&listing.frames);
+            }
+        }
+        Ok(self.missing(&frames, duties, &Debts::default()).await.0.is_empty())
     }
 
     /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
