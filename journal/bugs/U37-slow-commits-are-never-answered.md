@@ -5,6 +5,6 @@
 - **Cause:** a call to the leader is given up after 2 s. A repeated write waits for a commit of its own, so when each takes longer, the builder never hears that any has landed. Its window then fills for good.
 - **Fix:** a client's limit for writes follows twice what the last one took, from 2 to 16 s. A timeout raises it only if that leader still answers a search at once, so a cut link is given up as soon as before.
 - **Not chosen:** a long fixed limit, which a lost message would cost in full.
-- **Test:** `so_do_voters_whose_syncs_all_take_two_seconds` failed in those two seeds without the fix.
+- **Test:** `so_do_nearly_all_voters_whose_syncs_take_two_seconds` failed in those two seeds without the fix.
 - **Left:** a test of lasting progress showed a second cause (`known_u37_…`). The epoch reached 10 in 90 s, and finality stood still. By reading, a body waits for two or three syncs, and a builder that cannot store one for 3 s gives way to a standby that does no better. More patience for a builder that gets its job back has not been tried.
 - **Cost:** two uncontended locks for each proposal. The first seed was not kept, so that this was its cause is inferred.

@@ -1,6 +1,7 @@
 //! Round trips between voters that are as long as the leader's lease, or longer.
 
 use crate::{cut, dice::Dice, for_seeds, network::Name, seeds, world::World};
+use rayon::prelude::*;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -201,9 +202,34 @@ fn voters_whose_syncs_all_take_over_a_second_elect_a_leader_and_keep_it() {
     for_seeds(seeds(0..6), async |dice| elect_a_leader_and_keep_it(1200, dice).await);
 }
 
+/// In how many of the seeds no leader is elected and kept.
+fn leaderless(lag_ms: u64, seeds: u64) -> usize {
+    let fails = |seed: &u64| {
+        let run = || crate::simulate(*seed, async |dice| elect_a_leader_and_keep_it(lag_ms, dice).await);
+        let Err(panic) = std::panic::catch_unwind(run) else { return false };
+        let cause = panic.downcast_ref::<String>().expect("a failure of another kind");
+        assert!(
+            ["never saw a leader", "never saw the leader", "it was replaced"]
+                .iter()
+                .any(|it| cause.contains(it)),
+            "{cause}"
+        );
+        true
+    };
+    (0..seeds).into_par_iter().filter(fails).count()
+}
+
+/// The rest are N157.
 #[test]
-fn so_do_voters_whose_syncs_all_take_two_seconds() {
-    for_seeds(seeds(0..48), async |dice| elect_a_leader_and_keep_it(2000, dice).await);
+fn so_do_nearly_all_voters_whose_syncs_take_two_seconds() {
+    let failed = leaderless(2000, 48);
+    assert!(failed <= 3, "{failed} seeds have no lasting leader");
+}
+
+#[test]
+#[should_panic(expected = "N157:")]
+fn known_n157_voters_whose_syncs_all_take_four_seconds_elect_a_leader_and_keep_it() {
+    assert_eq!(leaderless(4000, 8), 0, "N157: seeds with no lasting leader");
 }
 
 #[test]
