@@ -32,7 +32,7 @@ pub use queue::{Progress, RUN_AHEAD, RedoQueue, Setting};
 pub use slots::Slots;
 pub use survey::{Survey, Surveys};
 
-use flotilla_protocol::{Redo, RedoSource};
+use flotilla_protocol::{FrameHash, Redo, RedoSource};
 use std::sync::Arc;
 
 #[derive(Clone)]
