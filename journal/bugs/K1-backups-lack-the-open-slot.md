@@ -1,6 +1,6 @@
 # K1: voters from backups served without the open slot's receipts (fixed in part)
 
-- **Found by:** a model tester of the log.
+- **Found by:** a model, before 0.4.0, which listed it as a known issue.
 - **Showed:** after a full stop, most voters started from backups that had every seal. The log served, and later receipts were void with no reorg.
 - **Cause:** chain nodes are the witnesses that a starting log waits for, and their disks told only of seals.
 - **Fix:** each pushed status already counts the frames. A chain node now keeps that branch and index in `store/bookmark`, and a log that is short of it waits. A vouch then begins a new branch, so clients see a reorg. A damaged bookmark counts as none.

@@ -6,7 +6,7 @@
 
 **Fix.** A node that has had no answer to its reports for 3 s, after which the leader counts it as dead, begins that check again. This covers cuts, pauses and hung disks.
 
-**Shorter cuts.** Those left it ready while its audits fetched what it had missed, however long that took. Now an answer that is a whole interval late makes the node list the unfinal frames, and it begins the check again if it lacks any of its share. Beginning it at every late answer was rejected: each election would leave no log node ready. `nor_is_one_that_was_cut_off_too_briefly_to_count_as_dead` failed in all 13 seeds that run it without this.
+**Shorter cuts.** Those left it ready while its audits fetched what it had missed, however long that took. Now an answer that is a whole interval late makes the node list the frames since its last, and it begins the check again if it lacks any of its share. Beginning it at every late answer was rejected: each election would leave no log node ready. `nor_is_one_that_was_cut_off_too_briefly_to_count_as_dead` failed in all 13 seeds that run it without this. A first fix looked only at unfinal frames, and missed those that had become final during the cut. The test at first also looked 0.5 s after the cut, before a lost report is repeated, which this fix does not meet.
 
 **Left.** A node cannot know what it has missed until it hears from the leader. So it is still ready during a cut of under 3 s, and until its first answers afterwards. The newest frames lack their third copy for about as long with no fault.
 
