@@ -9,6 +9,6 @@ Comparing delivered bytes was not built: a standby sends too few to show what it
 
 **Wrong guess.** That alone was not enough. The leader forgets a report after 0.5 s, so over a slower link the standby never saw an unbroken run of defeats. It now remembers this one delay between reports.
 
-**Test.** `a_builder_whose_every_link_is_slow_gives_way` uses whole builders, and replaces an expected failure that used the meters alone.
+**Test.** `a_builder_whose_every_link_is_slow_gives_way` uses whole builders, and replaces an expected failure that used the meters alone. It fails if the standby forgets the delay.
 
 **Cost.** A load that fills every builder's link until round trips pass 300 ms moves the job every 30 s.

@@ -23,8 +23,9 @@ and a failed entry voids what the child had cleared. No suspect goes on untried.
 That was not why their trial never ended, though. The view had evicted keys that the child still had, so the dry run that should have failed them never got far enough. It now waits for those keys.
 
 **Tests.** `a_transaction_that_killed_the_builder_spares_the_standby_…`, `a_transaction_that_killed_a_lone_builder_spares_the_next_…`, which was an expected failure, and `redo/tests/costly/trials.rs`, which replaces K16's two.
+Two of its five were seen to fail, with keys left unowed and with writes left uncopied. None fails if a failed entry voids nothing.
 
 **Cost.** Each batch waits for one round trip to the standbys, 4 ms at most. A standby keeps about 15 MB at 40,000 tx/s. After a takeover, a resend of what was refused in those seconds has a trial too. Each batch also waits for one write to the page cache, within the same 4 ms.
-At first the child and the builder took turns, and `takeover-during-redo` took 6.5 s to redo against 4.4, on three busy cores. So they now overlap.
+At first the child and the builder took turns, and `takeover-during-redo` took 6.5 s to redo against 4.4, on three busy cores. So they now overlap. It then took 7.3, 4.8 and 5.5 s, against 6.2 and 3.4 before the fix, under a load too uneven to tell them apart.
 
 **Left.** A lone builder's replacement on an empty disk can die once more. A redo's bounded dry runs, on the plain machine, still happen in the builder once its budget is spent. A successor has a new budget, and so tries that transaction first.

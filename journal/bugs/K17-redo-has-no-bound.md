@@ -9,7 +9,7 @@ A call that turns costly holds it open until it is overdue, and transactions wit
 which is worse. [The journal of costly redos](../costly-redos.md) has the options.
 
 **Fixed in part.** Every call that diverged could take 20 ms free of charge. What it takes over 6 ms now comes from a shared 2 s, and then counts as an excess. That margin is apart from the main budget, so that one costly call does not cost the others theirs.
-Below 6 ms neither the engine nor a frame gives a time, so nothing shows that a call has slowed. `calls_that_each_turn_a_little_slower_share_a_budget_too` tests it.
+Below 6 ms neither the engine nor a frame gives a time, so nothing shows that a call has slowed. `calls_that_each_turn_a_little_slower_share_a_budget_too` fails without it.
 
 **Cost.** Once both are spent, a call that diverges and takes 6 to 20 ms, beyond its own allowance, fails where it used to run.
 

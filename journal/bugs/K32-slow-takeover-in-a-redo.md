@@ -20,7 +20,7 @@ fails if a part leaves such reads out. `a_redo_may_have_old_frames_only_if_it_be
 Each standby reads the abandoned frames from the log at every reorg.
 
 **Second fix.** A standby decodes each frame anyway, so it keeps the fingerprints of its keys and its senders until the slot is final. A takeover merges those, and reads and decodes nothing.
-`a_standby_that_takes_over_serves_strangers_without_reading_…` shows that. It costs a standby about 100 bytes for each unfinal transaction, and the decoding of senders. One running index would save the merge too, but would add a hash table's work to a standby that is already behind.
+`a_standby_that_takes_over_serves_strangers_without_reading_…` fails without that. It costs a standby about 100 bytes for each unfinal transaction, and the decoding of senders. One running index would save the merge too, but would add a hash table's work to a standby that is already behind.
 
 **Left.** The merge still grows with the redo, and a builder must read the frames that it built itself (`known_k32_…`). Nothing bounds how far a standby lags. The overloaded case has not been timed again.
 A frame that an earlier release built may leave out the read. So signatures are still recovered, on all cores, if the reorg forks before rules 3, or if the builder starts during the redo on a network that began before them.

@@ -8,6 +8,6 @@
 
 **Not done.** Skipping the trial of forwarded sends after SIGTERM. They can include a resend of one that the old builder had convicted, or the one that kills it as it stops.
 
-**Test.** `a_standby_is_warm_only_once_it_has_what_its_replay_read`. The delay has not been measured again.
+**Test.** `a_standby_is_warm_only_once_it_has_what_its_replay_read` fails without the fix. The delay has not been measured again.
 
 **Cost.** A standby that starts while a shard is down is ready about 3 s later.

@@ -8,7 +8,7 @@
 The redo's own transactions are still exempt: code that the view lacks counts as the most that it can be, and a guess must not push a revoked transaction into another slot.
 Counting the frames by their gas instead would stop every send after a takeover.
 
-**Test.** `a_takeover_gives_new_transactions_no_more_of_a_redone_slots_code` replaces the expected failure, which used the budget alone.
+**Test.** `a_takeover_gives_new_transactions_no_more_of_a_redone_slots_code` replaces the expected failure, which used the budget alone. It fails without the fix. The tester's case now reads 340 MiB.
 
 **Cost.** Code that both builders read counts twice in that slot.
 

@@ -12,7 +12,7 @@ The network's version is the newest of the open slot's rules and the marks, so i
 | Move only when no receipt is unfinal | Sends would stop for five slots at every upgrade, or for as long as finality stalls. |
 | Refuse a reorg across the change | A rejected record's reorg cannot be refused. |
 
-**Tests.** `a_slot_is_redone_under_the_rules_that_it_had_…` was the expected failure. `a_redo_across_a_change_of_rules_…` runs a whole builder.
+**Tests.** `a_slot_is_redone_under_the_rules_that_it_had_…` was the expected failure. `a_redo_across_a_change_of_rules_…` runs a whole builder. It still passes if seals ignore the marks, since its old payment is in the first slot. In the tester's case, 0 of 5 receipts now change.
 
 **Cost.** New transactions that land in a redone slot get its old rules too.
 
