@@ -5,10 +5,11 @@
 //! of one TCP connection. Bulk methods have connections of their own, so that nothing else queues behind them.
 
 mod lookup;
+pub(crate) mod relay;
 
 use crate::{
-    Address, CallError, Caller, Channel, Identity, Mismatch, Revoked, Roster, Transport, Tunnel,
-    connection::Connection, handshake, isolation::Isolation, revocation::PeerKey, wire,
+    Address, CallError, Caller, Channel, ClusterVersion, Identity, Mismatch, Revoked, Roster, Transport,
+    Tunnel, connection::Connection, handshake, isolation::Isolation, revocation::PeerKey, wire,
 };
 use bytes::Bytes;
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -18,7 +19,6 @@ use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
 use std::{
     collections::{BTreeMap, HashMap},
     io,
-    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -26,7 +26,6 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    net::TcpStream,
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
@@ -46,7 +45,10 @@ const CHAIN_RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 /// The nodes that turned the last attempt to connect away for a reason that lasts.
 pub(crate) type Mismatched = watch::Sender<BTreeMap<String, Mismatch>>;
 
+type Opened = (TlsStream<wire::Socket>, PeerKey);
+
 pub(crate) struct TlsTransport {
+    version: ClusterVersion,
     role: Option<Role>,
     mismatched: Mismatched,
     revoked: Revoked,
@@ -63,8 +65,10 @@ impl TlsTransport {
         mismatched: Mismatched,
         revoked: Revoked,
         roster: Roster,
+        version: ClusterVersion,
     ) -> Self {
         Self {
+            version,
             role: identity.holder.role,
             mismatched,
             revoked,
@@ -80,6 +84,8 @@ impl Transport for TlsTransport {
     fn channel(&self, to: &NodeSpec) -> Arc<dyn Channel> {
         let new = || Pool {
             dialer: Dialer {
+                role: self.role,
+                version: self.version.clone(),
                 to: to.clone(),
                 pause: match (self.role, to.role) {
                     (Some(Role::Chain), Role::Log) => CHAIN_RECONNECT_PAUSE,
@@ -181,6 +187,8 @@ impl Pool {
 }
 
 struct Dialer {
+    role: Option<Role>,
+    version: ClusterVersion,
     to: NodeSpec,
     pause: Duration,
     lookups: Mutex<BTreeMap<Address, Arc<lookup::Lookup>>>,
@@ -208,7 +216,7 @@ impl Dialer {
         attempt
     }
 
-    async fn connect(&self) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
+    async fn connect(self: &Arc<Self>) -> io::Result<Opened> {
         let moved = self.roster.moved_to(&self.to);
         let tries_old = moved.is_some() && self.tries_old_address.fetch_not(Relaxed);
         let address = moved.filter(|_| !tries_old).unwrap_or_else(|| Address::of(&self.to));
@@ -216,7 +224,7 @@ impl Dialer {
         let (name, Address { host, port }) = (&self.to.name, &address);
         let opening = async {
             let addresses = lookup.addresses(host, *port).await?;
-            timeout(CONNECT_TIMEOUT, self.shake_hands(&addresses)).await?
+            timeout(CONNECT_TIMEOUT, Box::pin(self.reach(&addresses))).await?
         };
         let explain = |error: io::Error| {
             io::Error::new(error.kind(), format!("cannot reach {name} at {host}:{port}: {error}"))
@@ -224,27 +232,31 @@ impl Dialer {
         opening.await.inspect(|_| self.tries_old_address.store(tries_old, Relaxed)).map_err(explain)
     }
 
-    /// Succeeds only if the other end has a key of the node that is dialled, which is not revoked.
+    /// Succeeds only if the other end has a key of `holder`, which is not revoked.
     async fn authenticate(
         &self,
         connector: &TlsConnector,
-        addresses: &[SocketAddr],
-    ) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
-        let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
-        let stream = connector.connect(name, wire::socket(TcpStream::connect(addresses).await?)?).await?;
+        holder: Caller,
+        socket: wire::Socket,
+    ) -> io::Result<Opened> {
+        let name = holder.server_name().map_err(io::Error::other)?;
+        let stream = connector.connect(name, socket).await?;
         let key = PeerKey::of(stream.get_ref().1, &self.revoked)?;
         key.check().map(|()| (stream, key))
     }
 
-    async fn shake_hands(&self, addresses: &[SocketAddr]) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
+    async fn shake_hands<F>(&self, dial: impl Fn() -> F) -> io::Result<Opened>
+    where
+        F: Future<Output = io::Result<wire::Socket>>,
+    {
         self.isolation.wait_out().await;
-        let opened = self.authenticate(&self.connector, addresses).await;
+        let opened = self.authenticate(&self.connector, Caller::node(&self.to), dial().await?).await;
         let cause = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         if let Some(AlertReceived(NoApplicationProtocol)) = cause {
             // The alert comes before any certificate. A handshake that names no network shows who listens there.
             let mut unnamed = rustls::ClientConfig::clone(self.connector.config());
             unnamed.alpn_protocols.clear();
-            self.authenticate(&Arc::new(unnamed).into(), addresses).await?;
+            self.authenticate(&Arc::new(unnamed).into(), Caller::node(&self.to), dial().await?).await?;
             return Err(self.note(Mismatch::Params));
         }
         let (mut stream, key) = opened?;

@@ -1,6 +1,6 @@
 //! What every node answers, whatever its role.
 
-use crate::{Address, Caller, Hints, Member, Node, Peer, Revocations, Router, introduce};
+use crate::{Address, Caller, Hints, Member, Node, Peer, Revocations, Router, client::relay, introduce};
 use flotilla_protocol::{cluster::Role, request};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -104,6 +104,10 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         tracing::info!("drained by the operator");
         let ready = draining.clone();
         async move { ready.stop().await }
+    };
+    let router = match node.spec.role {
+        Role::Log => relay::add_route(router, node.net.roster.clone()),
+        _ => router,
     };
     introduce::add_route(router, node)
         .route_operator(drain)

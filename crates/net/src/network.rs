@@ -100,13 +100,14 @@ pub struct Network {
 impl Network {
     pub fn new(identity: Identity) -> Self {
         let (isolation, mismatched) = (Isolation::default(), Mismatched::default());
-        let (revoked, roster) = (Revoked::default(), Roster::default());
+        let (revoked, roster, version) = (Revoked::default(), Roster::default(), ClusterVersion::default());
         let transport = Arc::new(TlsTransport::new(
             &identity,
             isolation.clone(),
             mismatched.clone(),
             revoked.clone(),
             roster.clone(),
+            version.clone(),
         ));
         Self {
             holder: identity.holder.clone(),
@@ -116,7 +117,7 @@ impl Network {
             mismatched,
             revoked,
             roster,
-            version: ClusterVersion::default(),
+            version,
             clock: WallClock::default(),
             alarm: Alarm::default(),
         }

@@ -29,14 +29,14 @@ pub enum Refusal {
 
 type Outcome = Result<Bytes, Refusal>;
 type Handler<T> = Box<dyn Fn(&Caller, &[u8]) -> Result<T, Refusal> + Send + Sync>;
-type TunnelHandler = Box<dyn Fn(&Caller, &[u8], Tunnel) -> Option<BoxFuture<'static, ()>> + Send + Sync>;
+type TunnelHandler = Box<dyn Fn(&[u8], Tunnel) -> Option<BoxFuture<'static, ()>> + Send + Sync>;
 
 /// Each request runs as its own task, so handlers may wait but must not block.
 #[derive(Default)]
 pub struct Router {
     handlers: HashMap<&'static [u8], Handler<BoxFuture<'static, Bytes>>>,
     streams: HashMap<&'static [u8], Handler<BoxStream<'static, Bytes>>>,
-    tunnels: Option<TunnelHandler>,
+    tunnels: HashMap<Role, TunnelHandler>,
 }
 
 fn admit<R: Request>(is_allowed: bool, body: &[u8]) -> Result<R, Refusal> {
@@ -129,16 +129,15 @@ impl Router {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        self.tunnels = Some(Box::new(move |caller, opening, tunnel| {
-            let opening = tagged::decode(opening).ok().filter(|_| caller.role == Some(role))?;
-            Some(handler(opening, tunnel).boxed())
-        }));
+        let handler: TunnelHandler =
+            Box::new(move |opening, tunnel| Some(handler(tagged::decode(opening).ok()?, tunnel).boxed()));
+        self.tunnels.insert(role, handler);
         self
     }
 
     pub(crate) async fn serve_tunnel(&self, caller: &Caller, mut tunnel: Tunnel) -> std::io::Result<()> {
         let opening = tunnel.read_opening().await?;
-        let serving = self.tunnels.as_ref().and_then(|handler| handler(caller, &opening, tunnel));
+        let serving = caller.role.and_then(|role| self.tunnels.get(&role)?(&opening, tunnel));
         serving.ok_or(std::io::ErrorKind::PermissionDenied)?.await;
         Ok(())
     }

@@ -5,7 +5,7 @@
 use crate::{isolation::Isolation, revocation::PeerKey, tagged, traffic};
 use futures::{
     FutureExt,
-    future::{BoxFuture, Fuse, FusedFuture},
+    future::{BoxFuture, Fuse, FusedFuture, select},
 };
 use serde::Serialize;
 use std::{
@@ -21,7 +21,7 @@ use tokio::{
 /// No message starts with this.
 pub(crate) const TUNNEL: u8 = 0xff;
 
-trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 /// One task must do both its reading and its writing, and flush what it writes.
@@ -29,7 +29,8 @@ pub struct Tunnel {
     stream: Box<dyn Stream>,
     isolation: Isolation,
     checks: Interval,
-    revocation: Fuse<BoxFuture<'static, io::Error>>,
+    /// Its key's revocation, or whatever else closes it.
+    end: Fuse<BoxFuture<'static, io::Error>>,
     /// It has had an opening, so what it carries is not counted as messages are.
     is_opaque: bool,
 }
@@ -46,9 +47,14 @@ impl Tunnel {
             stream: Box::new(stream),
             isolation,
             checks,
-            revocation: key.revocation().boxed().fuse(),
+            end: key.revocation().map(|_| io::ErrorKind::PermissionDenied.into()).boxed().fuse(),
             is_opaque: false,
         }
+    }
+
+    /// Closes it with the error that `end` gives.
+    pub(crate) fn until(self, end: impl Future<Output = io::Error> + Send + 'static) -> Self {
+        Self { end: select(self.end, end.boxed()).map(|first| first.factor_first().0).boxed().fuse(), ..self }
     }
 
     pub(crate) async fn write_opening(&mut self, opening: &impl Serialize) -> io::Result<()> {
@@ -67,8 +73,11 @@ impl Tunnel {
     }
 
     fn poll_stream(&mut self, cx: &mut Context) -> Poll<io::Result<Pin<&mut dyn Stream>>> {
-        if self.revocation.is_terminated() || self.revocation.poll_unpin(cx).is_ready() {
+        if self.end.is_terminated() {
             return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()));
+        }
+        if let Poll::Ready(error) = self.end.poll_unpin(cx) {
+            return Poll::Ready(Err(error));
         }
         while self.isolation.is_on() {
             ready!(self.checks.poll_tick(cx));

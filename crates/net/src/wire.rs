@@ -4,7 +4,7 @@
 //! name, then the body. Bodies are [`tagged`](crate::tagged). This framing and the encoding of a refusal
 //! never change, so any release can read why another turns it away.
 
-use crate::{CallError, Refusal, isolation::Isolation, traffic};
+use crate::{CallError, Refusal, isolation::Isolation, traffic, tunnel::Stream};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 pub use flotilla_protocol::MAX_MESSAGE_BYTES;
 use flotilla_protocol::codec;
@@ -22,12 +22,20 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// How much TLS encrypts before it writes. Each write ends in a short packet.
 pub(crate) const WRITE_BYTES: usize = 512 << 10;
 
-pub(crate) type Socket = BufReader<TcpStream>;
+pub(crate) type Socket = BufReader<Box<dyn Stream>>;
 
-/// Readies a connection for TLS, which would otherwise make a system call for every 4 KiB that it reads.
+pub(crate) async fn dial(addresses: &[std::net::SocketAddr]) -> io::Result<Socket> {
+    socket(TcpStream::connect(addresses).await?)
+}
+
 pub(crate) fn socket(connection: TcpStream) -> io::Result<Socket> {
     connection.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(64 << 10, connection))
+    Ok(buffered(connection))
+}
+
+/// Readies a connection for TLS, which would otherwise make a system call for every 4 KiB that it reads.
+pub(crate) fn buffered(connection: impl Stream + 'static) -> Socket {
+    BufReader::with_capacity(64 << 10, Box::new(connection))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use flotilla_net::{
     write_keys,
 };
 use flotilla_protocol::{
-    Params,
+    Params, Rules,
     cluster::{NodeSpec, Role},
     request,
 };
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
     task::JoinHandle,
     time::sleep,
 };
@@ -330,4 +331,47 @@ async fn other_parameters_count_only_from_a_node_that_proves_who_it_is() {
     assert_eq!(mismatch(&test, &[]).await, Some(Mismatch::Params));
     assert_eq!(mismatch(&strangers, &[]).await, None);
     assert_eq!(mismatch(&test, &["log-0"]).await, None);
+}
+
+/// The gateway's way to the builder leads to a port that stays silent until the link heals.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals() {
+    let nodes = [Role::Log, Role::Builder, Role::Gateway].map(|role| specs(role, 1)).concat();
+    let test = TestCluster::new(Params::default(), nodes);
+    let (_voter, builder) = (start(&test).await, test.node("builder-0"));
+    let router =
+        Router::new().route_role(Role::Gateway, |caller, WhoAmI| async move { caller.name.to_string() });
+    tokio::spawn(async move { builder.serve(router).await });
+    let (link, mut config) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), (*test.cluster).clone());
+    let port = std::mem::replace(&mut config.nodes[1].port, link.local_addr().unwrap().port());
+    let gateway = test.node_with("gateway-0", &config).net;
+    let peer = gateway.peer(&config.nodes[1]);
+    assert!(peer.call(&WhoAmI, Duration::from_secs(1)).await.is_err(), "voters of 0.4.0 do not relay");
+
+    gateway.version.raise(Rules::V5);
+    assert_eq!(peer.call(&WhoAmI, LONG).await.unwrap(), "gateway-0");
+
+    let (carried, mut has_carried) = tokio::sync::watch::channel(0);
+    tokio::spawn(async move {
+        while let Ok((near, _)) = link.accept().await {
+            let (mut from_far, mut to_far) =
+                TcpStream::connect(("127.0.0.1", port)).await.unwrap().into_split();
+            let ((from_near, mut to_near), carried) = (near.into_split(), carried.clone());
+            tokio::spawn(async move { tokio::io::copy(&mut from_far, &mut to_near).await });
+            tokio::spawn(async move {
+                let bytes = tokio::io::copy(&mut from_near.take(8_000), &mut to_far).await;
+                carried.send_modify(|most| *most = bytes.unwrap_or(0).max(*most));
+            });
+        }
+    });
+    let calls = async {
+        loop {
+            _ = peer.call(&Echo(vec![0; 8_000].into(), Duration::ZERO), LONG).await;
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        _ = tokio::time::timeout(LONG, calls) => panic!("its calls still pass through the voter"),
+        _ = has_carried.wait_for(|bytes| *bytes == 8_000) => {}
+    }
 }

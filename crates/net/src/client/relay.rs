@@ -1,0 +1,110 @@
+//! A way round one cut link.
+//!
+//! Only the builder and the log's leader can decide a send that a gateway has forwarded. So a gateway that cannot reach
+//! such a node has a voter pass its bytes on. TLS still runs from end to end.
+
+use super::{CONNECT_TIMEOUT, Dialer, Opened, lookup::Lookup};
+use crate::{Caller, Roster, Router, Tunnel, wire};
+use flotilla_protocol::{
+    Rules,
+    cluster::{NodeSpec, Role},
+};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::ready, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{
+    io::copy_bidirectional,
+    time::{sleep, timeout},
+};
+
+/// How long the direct way is tried alone.
+const HEAD_START: Duration = Duration::from_millis(300);
+/// How often a relayed connection tries the direct way, to close once that works.
+const DIRECT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A tunnel's opening. The voter finds the address itself.
+#[derive(Serialize, Deserialize)]
+struct Relay {
+    to: String,
+}
+
+fn decides_sends(node: &NodeSpec) -> bool {
+    matches!(node.role, Role::Builder | Role::Log)
+}
+
+async fn socket_to(node: &NodeSpec) -> io::Result<wire::Socket> {
+    wire::dial(&Lookup::default().addresses(&node.host, node.port).await?).await
+}
+
+pub(crate) fn add_route(router: Router, roster: Roster) -> Router {
+    router.tunnels(Role::Gateway, move |Relay { to }, mut tunnel| {
+        let target = roster.get(&to).filter(decides_sends);
+        let pass_on = async move {
+            let mut socket =
+                timeout(CONNECT_TIMEOUT, socket_to(&target.ok_or(ErrorKind::NotFound)?)).await??;
+            copy_bidirectional(&mut tunnel, &mut socket).await
+        };
+        pass_on.map(move |ended| tracing::debug!(to, ?ended, "stopped relaying"))
+    })
+}
+
+impl Dialer {
+    /// Connects directly, or else through a voter.
+    pub(super) async fn reach(self: &Arc<Self>, addresses: &[SocketAddr]) -> io::Result<Opened> {
+        let direct = self.directly(addresses);
+        if self.role != Some(Role::Gateway)
+            || !decides_sends(&self.to)
+            || !self.version.has_reached(Rules::V5)
+        {
+            return direct.await;
+        }
+        let relayed = sleep(HEAD_START).then(|()| self.through_any_voter(addresses));
+        tokio::select! {
+            biased;
+            opened = direct => match opened {
+                Err(cut) if matches!(cut.kind(), ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable) => {
+                    self.through_any_voter(addresses).await.ok_or(cut)
+                }
+                opened => opened,
+            },
+            Some(opened) = relayed => Ok(opened),
+        }
+    }
+
+    async fn directly(&self, addresses: &[SocketAddr]) -> io::Result<Opened> {
+        self.shake_hands(|| wire::dial(addresses)).await
+    }
+
+    async fn through_any_voter(self: &Arc<Self>, addresses: &[SocketAddr]) -> Option<Opened> {
+        let voters = self.roster.voters().into_iter().filter(|voter| voter.name != self.to.name);
+        let attempts = FuturesUnordered::from_iter(voters.map(|voter| async move {
+            let socket =
+                |tunnel: Tunnel| wire::buffered(tunnel.until(self.clone().healed(addresses.to_vec())));
+            let opened = self.shake_hands(|| self.tunnel_through(&voter).map_ok(socket)).await.ok()?;
+            tracing::warn!(to = self.to.name, through = voter.name, "cannot reach a node directly");
+            Some(opened)
+        }));
+        attempts.filter_map(ready).next().await
+    }
+
+    async fn tunnel_through(&self, voter: &NodeSpec) -> io::Result<Tunnel> {
+        let (stream, key) =
+            self.authenticate(&self.connector, Caller::node(voter), socket_to(voter).await?).await?;
+        let mut tunnel = Tunnel::new(stream, key, self.isolation.clone());
+        tunnel.write_opening(&Relay { to: self.to.name.clone() }).await.map(|()| tunnel)
+    }
+
+    async fn healed(self: Arc<Self>, addresses: Vec<SocketAddr>) -> io::Error {
+        loop {
+            sleep(DIRECT_INTERVAL).await;
+            if let Ok(Ok(_)) = timeout(CONNECT_TIMEOUT, self.directly(&addresses)).await {
+                return io::Error::other("the direct link works again");
+            }
+        }
+    }
+}
