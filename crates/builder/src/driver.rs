@@ -241,6 +241,7 @@ mod tests {
                 mpsc::channel(1).0,
                 None,
                 flotilla_protocol::ChainIds::TEST,
+                Default::default(),
             )
             .into(),
             standing,

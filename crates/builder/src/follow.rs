@@ -104,6 +104,9 @@ impl Following {
                 }
                 _ = checks.tick() => {
                     takeover.try_join_next();
+                    if follower.builder_silence().is_none() {
+                        _ = self.sequencer.try_send(Input::Leaderless);
+                    }
                     // While the log has no time, it refuses every builder's seals.
                     let may_take = takeover.is_empty() && *has_time.borrow();
                     if let Some(epoch) = self.epoch_to_succeed(&follower, lease.as_ref()).filter(|_| may_take) {

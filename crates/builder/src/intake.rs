@@ -1,14 +1,17 @@
 //! The gateways' end of the builder: batches in, in order and once each, and refusals and reports out.
 
 use crate::{
+    admission::RETRY_AFTER,
+    lobby::{Claim, Lobby, Seat},
     pending::{NO_EXPIRY, Pending, Session},
     prefetch::{Arrival, Predictor},
     trial::{Docket, Notices},
 };
 use alloy_primitives::TxHash;
+use flotilla_lanes::Tuning;
 use flotilla_net::Roster;
 use flotilla_protocol::{
-    ChainIds, Epoch, LogIndex, Refusal, Transaction,
+    ChainIds, Epoch, LogIndex, Overload, Refusal, Transaction,
     cluster::Role,
     rpc::builder::{AwaitPressure, Greet, NotBuilding, Pressure, Refusals, Refused, Submission, Submit},
 };
@@ -22,7 +25,7 @@ use std::{
 use tokio::{
     sync::{Notify, mpsc, watch},
     task::spawn_blocking,
-    time::{timeout, timeout_at},
+    time::{sleep, timeout, timeout_at},
 };
 
 /// A gateway may learn of an epoch before its holder does. Its request waits this long.
@@ -30,8 +33,10 @@ const EPOCH_WAIT: Duration = Duration::from_millis(200);
 /// How long a new epoch's first batches wait for every gateway to name its suspects. It adds to a takeover only while a
 /// gateway is down or behind.
 const GREETING_WAIT: Duration = Duration::from_millis(300);
-/// How long a request waits for its turn, for refusals or for a report.
+/// How long a request waits for its turn or for refusals.
 const LONG_POLL: Duration = Duration::from_secs(1);
+/// How often a session's lobby is searched for sends that are late.
+const LOBBY_SWEEP: Duration = Duration::from_millis(25);
 /// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
 const INLINE_DECODE: usize = 64;
 /// The most refusals in one answer.
@@ -45,6 +50,7 @@ pub struct Intake {
     arrivals: mpsc::Sender<Arrival>,
     trials: Option<Trials>,
     chain_ids: ChainIds,
+    tuning: Tuning,
 }
 
 /// Where suspect transactions go instead of the sequencer.
@@ -69,6 +75,7 @@ struct Desk {
 #[derive(Default)]
 struct Line {
     next_sequence: watch::Sender<u64>,
+    lobby: Mutex<Lobby>,
     mail: watch::Sender<Mail>,
 }
 
@@ -86,8 +93,16 @@ impl Intake {
         arrivals: mpsc::Sender<Arrival>,
         trials: Option<Trials>,
         chain_ids: ChainIds,
+        tuning: Tuning,
     ) -> Self {
-        Self { desk: watch::Sender::new(None), predictor: predictor.into(), arrivals, trials, chain_ids }
+        Self {
+            desk: watch::Sender::new(None),
+            predictor: predictor.into(),
+            arrivals,
+            trials,
+            chain_ids,
+            tuning,
+        }
     }
 
     pub fn serve(&self, epoch: Option<Epoch>) {
@@ -111,25 +126,29 @@ impl Intake {
     }
 
     pub async fn submit(&self, request: Submit) -> Result<(), NotBuilding> {
-        let Submit { epoch, session, sequence, transactions } = request;
+        let Submit { epoch, session, sequence, transactions, counted_at } = request;
         let desk = self.desk(epoch).await?;
+        let line = desk.line(session);
+        let transit = counted_at.map_or(Duration::ZERO, |at| desk.opened.elapsed().saturating_sub(at));
+        let claims = {
+            // Under this lock, or a late copy could get new claims for sends that the pool has taken.
+            let mut lobby = line.lobby.lock();
+            if *line.next_sequence.borrow() > sequence {
+                return Ok(());
+            }
+            lobby.enter((sequence, &transactions), transit, &self.tuning, now())
+        };
         if let Some(trials) = &self.trials {
             desk.await_greetings(&trials.roster).await;
         }
-        let line = desk.line(session);
-        if *line.next_sequence.borrow() > sequence {
-            return Ok(());
-        }
         let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
         let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
-        // A wait for a decoder counts towards the deadline too.
-        let arrived = Instant::now();
         if let Some(trials) = &self.trials {
             trials.notices.send(&transactions).await;
         }
         let ids = self.chain_ids;
         let prepare = move || {
-            let (mut transactions, malformed) = decode(transactions, session, arrived, ids);
+            let (mut transactions, malformed) = decode(transactions.into_iter().zip(claims), session, ids);
             // Predicting a suspect's keys may be what stopped the last builder.
             let suspects = docket.map(|docket| docket.lock().separate(&mut transactions));
             let missing = predictor.missing(&mut transactions);
@@ -149,15 +168,19 @@ impl Intake {
             if is_first_copy {
                 *next += 1;
                 if let Some(trials) = &self.trials {
+                    // The docket answers for those that it keeps.
+                    transactions.retain(|pending| pending.claim.as_ref().is_none_or(Claim::take));
                     let mut docket = trials.docket.lock();
                     docket.hold(epoch, &mut transactions);
+                    transactions.iter().flat_map(|pending| &pending.claim).for_each(Claim::give_back);
                     if docket.has_untried() {
                         trials.summons.notify_one();
                     }
                 }
                 place.send(Arrival { epoch, transactions, missing });
                 // No builder would execute these, so they need not wait for the log.
-                line.post(0, malformed);
+                let malformed = malformed.into_iter().filter(|(claim, ..)| claim.take());
+                line.post(0, malformed.map(|(_, hash, refusal)| (hash, refusal)).collect());
             }
             is_first_copy
         });
@@ -175,7 +198,13 @@ impl Intake {
             false
         });
         let mut mail = line.mail.subscribe();
-        let unseen = mail.wait_for(|mail| !mail.refusals.is_empty());
+        let unseen = async {
+            tokio::select! {
+                biased;
+                never = self.sweep_lobby(&desk, &line) => never,
+                mail = mail.wait_for(|mail| !mail.refusals.is_empty()) => mail,
+            }
+        };
         Ok(match timeout(LONG_POLL, unseen).await {
             Ok(Ok(mail)) if mail.collected == request.seen => Refused {
                 through: mail.through,
@@ -185,16 +214,23 @@ impl Intake {
         })
     }
 
+    async fn sweep_lobby(&self, desk: &Desk, line: &Line) -> ! {
+        let refusal = Overload::Execution.retry_in(RETRY_AFTER);
+        loop {
+            let next = *line.next_sequence.borrow();
+            let late = line.lobby.lock().refuse_late(next, desk.is_recovering(), &self.tuning, now());
+            late.iter().for_each(|_| count(&refusal));
+            line.post(0, late.into_iter().map(|hash| (hash, refusal.clone())).collect());
+            sleep(LOBBY_SWEEP).await;
+        }
+    }
+
     /// Tells every session that sent each of these transactions.
     pub fn refuse(&self, epoch: Epoch, through: LogIndex, refusals: Vec<(Pending, Refusal)>) {
         let Some(desk) = self.desk.borrow().clone().filter(|desk| desk.epoch == epoch) else { return };
-        metrics::counter!("flotilla_builder_refusals_total").increment(refusals.len() as u64);
         let mut by_session = HashMap::<_, Vec<_>>::default();
         for (pending, refusal) in refusals {
-            if let Refusal::Overloaded { reason, .. } = refusal {
-                metrics::counter!("flotilla_builder_overloaded_total", "reason" => reason.name())
-                    .increment(1);
-            }
+            count(&refusal);
             for session in pending.sessions {
                 by_session.entry(session).or_default().push((pending.transaction.hash, refusal.clone()));
             }
@@ -203,9 +239,20 @@ impl Intake {
     }
 
     pub async fn pressure(&self, request: AwaitPressure) -> Result<(u64, Pressure), NotBuilding> {
-        let mut pressure = self.desk(request.epoch).await?.pressure.subscribe();
-        _ = timeout(LONG_POLL, pressure.wait_for(|(edition, _)| *edition > request.seen)).await;
-        Ok(pressure.borrow().clone())
+        let (desk, patience) = (self.desk(request.epoch).await?, 2 * self.tuning.heartbeat);
+        _ = timeout(patience, desk.pressure.subscribe().wait_for(|(edition, _)| *edition > request.seen))
+            .await;
+        // The execution thread is held up. Silence would look like a takeover, for which sends wait longer.
+        desk.pressure.send_if_modified(|(edition, pressure)| {
+            let is_overdue = *edition == request.seen && *edition > 0;
+            if is_overdue {
+                *edition += 1;
+                pressure.delay += patience;
+            }
+            is_overdue
+        });
+        let (edition, pressure) = desk.pressure.borrow().clone();
+        Ok((edition, Pressure { clock: Some(desk.opened.elapsed()), ..pressure }))
     }
 
     pub fn report(&self, pressure: Pressure) {
@@ -223,6 +270,12 @@ impl Intake {
 }
 
 impl Desk {
+    /// Until the first report, the takeover is under way.
+    fn is_recovering(&self) -> bool {
+        let (edition, pressure) = &*self.pressure.borrow();
+        *edition == 0 || pressure.is_recovering
+    }
+
     async fn await_greetings(&self, roster: &Roster) {
         if self.opened.elapsed() >= GREETING_WAIT {
             return;
@@ -249,24 +302,36 @@ impl Line {
     }
 }
 
+/// By tokio's clock, which tests can move.
+fn now() -> Instant {
+    tokio::time::Instant::now().into_std()
+}
+
+fn count(refusal: &Refusal) {
+    metrics::counter!("flotilla_builder_refusals_total").increment(1);
+    if let Refusal::Overloaded { reason, .. } = refusal {
+        metrics::counter!("flotilla_builder_overloaded_total", "reason" => reason.name()).increment(1);
+    }
+}
+
 fn decode(
-    submissions: Vec<Submission>,
+    submissions: impl Iterator<Item = (Submission, Claim)>,
     session: Session,
-    arrived: Instant,
     ids: ChainIds,
-) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
-    let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
-    for Submission { raw, signer, hash, lane, waited_ms, expires_at_ms } in submissions {
+) -> (Vec<Pending>, Vec<(Claim, TxHash, Refusal)>) {
+    let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.size_hint().0), Vec::new());
+    for (submission, claim) in submissions.filter(|(_, claim)| !claim.is_refused()) {
+        let Submission { raw, signer, hash, lane, expires_at_ms, .. } = submission;
         match Transaction::with_signer_and_hash(raw, signer, hash, ids) {
             Ok(transaction) => {
+                let Seat { since, arrived, met_fault, .. } = *claim.seat();
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
-                pending.lane = lane;
-                pending.since =
-                    arrived.checked_sub(Duration::from_millis(waited_ms.into())).unwrap_or(arrived);
+                (pending.lane, pending.since, pending.met_fault) = (lane, since, met_fault);
                 pending.expires_at_ms = expires_at_ms.unwrap_or(NO_EXPIRY);
+                pending.claim = Some(claim);
                 decoded.push(pending);
             }
-            Err(refusal) => malformed.push((hash, refusal)),
+            Err(refusal) => malformed.push((claim, hash, refusal)),
         }
     }
     (decoded, malformed)
@@ -275,19 +340,8 @@ fn decode(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::sign;
+    use crate::testing::{sign, submission};
     use flotilla_net::testing;
-
-    fn submission(it: &Arc<Transaction>) -> Submission {
-        Submission {
-            raw: it.raw.clone(),
-            signer: it.signer,
-            hash: it.hash,
-            lane: Default::default(),
-            waited_ms: 0,
-            expires_at_ms: None,
-        }
-    }
 
     fn serving() -> (Intake, mpsc::Receiver<Arrival>) {
         let (sequencer, inputs) = mpsc::channel(8);
@@ -297,16 +351,74 @@ mod tests {
             sequencer,
             None,
             ChainIds::TEST,
+            Tuning::default(),
         );
         intake.serve(Some(1));
         (intake, inputs)
     }
 
+    fn batch(sequence: u64, counted_at: Option<Duration>) -> Submit {
+        let transactions = vec![submission(&sign(0, sequence, Default::default(), 1))];
+        Submit { epoch: 1, session: 1, sequence, transactions, counted_at }
+    }
+
+    async fn refused(intake: &Intake, seen: u64) -> usize {
+        intake.refusals(Refusals { epoch: 1, session: 1, seen }).await.unwrap().refusals.len()
+    }
+
+    /// How many sends the execution thread would get now.
+    fn taken(inputs: &mut mpsc::Receiver<Arrival>) -> usize {
+        let sends = std::iter::from_fn(|| inputs.try_recv().ok()).flat_map(|arrival| arrival.transactions);
+        sends.filter(|pending| pending.claim.as_ref().unwrap().take()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sends_are_refused_in_time_while_the_execution_thread_stands_still_and_never_reach_it_later() {
+        let ((intake, mut inputs), began) = (serving(), now());
+        intake.report(Pressure::default());
+        intake.submit(batch(0, None)).await.unwrap();
+        assert_eq!(taken(&mut inputs), 1);
+        for sequence in 1..=8 {
+            intake.submit(batch(sequence, None)).await.unwrap();
+        }
+        let timed = async { (refused(&intake, 0).await, (now() - began).as_millis()) };
+        let (beyond_the_queue, (count, millis)) = tokio::join!(intake.submit(batch(9, None)), timed);
+        assert!(beyond_the_queue.is_err() && count == 9 && (600..700).contains(&millis), "{count}, {millis}");
+        assert_eq!(taken(&mut inputs), 0);
+
+        assert_eq!(refused(&intake, 9).await, 0);
+        for retried in [0, 9] {
+            intake.submit(batch(retried, None)).await.unwrap();
+        }
+        assert_eq!((taken(&mut inputs), refused(&intake, 9).await), (0, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deadline_counts_the_way_to_the_builder() {
+        let ((intake, mut inputs), ms) = (serving(), Duration::from_millis);
+        sleep(ms(900)).await;
+        let mut slow = batch(0, Some(ms(500)));
+        slow.transactions[0].waited_ms = 30;
+        intake.submit(slow).await.unwrap();
+        assert_eq!(now() - inputs.try_recv().unwrap().transactions[0].since, ms(430));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reports_go_on_while_the_execution_thread_stands_still() {
+        let (intake, _inputs) = serving();
+        intake.report(Pressure::default());
+        for seen in 1..4 {
+            let (edition, pressure) = intake.pressure(AwaitPressure { epoch: 1, seen }).await.unwrap();
+            assert_eq!((edition, pressure.delay), (seen + 1, Duration::from_millis(100 * seen)));
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_session_goes_on_after_any_silence() {
         let (intake, inputs) = serving();
-        let submit =
-            |session, sequence| intake.submit(Submit { epoch: 1, session, sequence, transactions: vec![] });
+        let submit = |session, sequence| {
+            intake.submit(Submit { epoch: 1, session, sequence, transactions: vec![], counted_at: None })
+        };
         submit(1, 0).await.unwrap();
         tokio::time::sleep(Duration::from_secs(86_400)).await;
         for (session, sequence) in [(2, 0), (1, 0), (1, 1)] {
@@ -327,13 +439,13 @@ mod tests {
             roster: Default::default(),
         };
         trials.roster.start_from(&testing::cluster(Default::default(), testing::specs(Role::Gateway, 3)));
-        let intake = Intake::new(predictor, sequencer, Some(trials), ChainIds::TEST);
+        let intake = Intake::new(predictor, sequencer, Some(trials), ChainIds::TEST, Tuning::default());
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
         let transactions = [&poison, &other].map(submission).into();
         let early = async {
             intake.greet(Greet { epoch: 1, session: 1, suspects: Vec::new() }).await?;
-            intake.submit(Submit { epoch: 1, session: 1, sequence: 0, transactions }).await
+            intake.submit(Submit { epoch: 1, session: 1, sequence: 0, transactions, counted_at: None }).await
         };
         let late = async {
             tokio::time::sleep(GREETING_WAIT / 2).await;

@@ -28,6 +28,7 @@ mod follow;
 mod gate;
 mod head;
 mod intake;
+mod lobby;
 mod offload;
 mod outbox;
 mod overlap;
@@ -169,7 +170,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         court,
     };
     let intake =
-        Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials, chain_ids));
+        Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials, chain_ids, tuning));
     let builders = net.roster.with_role(Role::Builder).into_iter().map(|builder| builder.name).collect();
     let following = Following {
         chain_ids,

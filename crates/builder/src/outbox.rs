@@ -46,6 +46,11 @@ impl Outbox {
         self.steps.len()
     }
 
+    /// How many new transactions those steps hold.
+    pub fn transactions(&self) -> usize {
+        self.steps.iter().map(|step| step.included.len()).sum()
+    }
+
     /// How many refusals wait for the log. Those that a redo holds are bounded by what gateways keep pending.
     pub fn refusals(&self) -> usize {
         self.queue.len()

@@ -1,5 +1,6 @@
 //! A transaction that a gateway has handed over, from then until its outcome is committed.
 
+use crate::lobby::Claim;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane};
@@ -39,6 +40,10 @@ pub struct Pending {
     pub arrived: Instant,
     /// What its deadline counts from: when it reached the gateway, or when its sender's earlier ones did.
     pub since: Instant,
+    /// See [`crate::lobby::Seat::met_fault`].
+    pub met_fault: bool,
+    /// Until it reaches the pool.
+    pub claim: Option<Claim>,
     /// The Unix time from which it is never offered to the engine.
     pub expires_at_ms: u64,
     /// The engine has run it off to the side.
@@ -68,6 +73,8 @@ impl Pending {
             missing: 0..0,
             arrived,
             since: arrived,
+            met_fault: false,
+            claim: None,
             expires_at_ms: NO_EXPIRY,
             is_long: false,
             place: 0,

@@ -45,6 +45,8 @@ pub enum Input {
     /// The cache may be wrong. An [`Event::Start`] follows.
     Distrust,
     Time(Clock),
+    /// No leader of the log has lately been heard from.
+    Leaderless,
     Submitted {
         epoch: Epoch,
         transactions: Vec<Pending>,
@@ -254,6 +256,7 @@ impl Sequencer {
                 self.head.view.forget(self.head.view.final_slot());
             }
             Input::Time(clock) => head.clock = clock,
+            Input::Leaderless => self.term.iter_mut().for_each(|term| term.leaderless_at = Some(now)),
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
                     term.submit(head, transactions, now);

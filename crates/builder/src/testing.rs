@@ -5,7 +5,7 @@ use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEip7702, TxEnvel
 use alloy_eips::{Encodable2718, eip7702::Authorization};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, bytes};
 use flotilla_machine::exit;
-use flotilla_protocol::{Chain, ChainIds, Params, Transaction};
+use flotilla_protocol::{Chain, ChainIds, Params, Transaction, rpc::builder::Submission};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{sync::Arc, time::Instant};
 
@@ -104,4 +104,15 @@ fn signature(user: u8, hash: B256) -> Signature {
 
 pub fn pending(user: u8, nonce: u64, session: Session, now: Instant) -> Pending {
     Pending::new(sign(user, nonce, Address::ZERO, 0), session, now)
+}
+
+pub fn submission(it: &Arc<Transaction>) -> Submission {
+    Submission {
+        raw: it.raw.clone(),
+        signer: it.signer,
+        hash: it.hash,
+        lane: Default::default(),
+        waited_ms: 0,
+        expires_at_ms: None,
+    }
 }

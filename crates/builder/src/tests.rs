@@ -12,7 +12,7 @@ use flotilla_protocol::{
     Transaction, Value,
     cluster::{NodeSpec, Role},
     rpc::{
-        builder::{NotBuilding, Refusals, Refused, Submission, Submit},
+        builder::{NotBuilding, Refusals, Refused, Submit},
         shard::{Read, ShardError, Values},
     },
 };
@@ -133,16 +133,13 @@ impl Rig {
 
     async fn submit(&self, session: u64, sequence: u64, transactions: &[Arc<Transaction>]) {
         let (builder, epoch) = self.builder();
-        let submission = |tx: &Arc<Transaction>| Submission {
-            lane: Default::default(),
-            waited_ms: 0,
-            expires_at_ms: None,
-            raw: tx.raw.clone(),
-            signer: tx.signer,
-            hash: tx.hash,
+        let request = Submit {
+            epoch,
+            session,
+            sequence,
+            transactions: transactions.iter().map(crate::testing::submission).collect(),
+            counted_at: None,
         };
-        let request =
-            Submit { epoch, session, sequence, transactions: transactions.iter().map(submission).collect() };
         let insist = async { while builder.call(&request, PATIENCE).await.unwrap() == Err(NotBuilding) {} };
         timeout(PATIENCE, insist).await.expect("the batch was never taken");
     }

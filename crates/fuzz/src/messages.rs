@@ -129,7 +129,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
         seed_of(&AwaitPressure { epoch: 1, seen: 0 }),
         seed_of(&Parts::of(chain, 1, None)),
         seed_of(&read),
-        seed_of(&Submit { epoch: 1, session: 1, sequence: 0, transactions }),
+        seed_of(&Submit { epoch: 1, session: 1, sequence: 0, transactions, counted_at: None }),
         seed_of(&Locate(chains.iter().map(|chain| Sought::new(chain, hash, 0)).collect())),
         seed_of(&Relay { placement: 0, requests: vec![(0, read)] }),
         seed_of(&Relay { placement: 0, requests: vec![(0, Progress), (1, Progress)] }),

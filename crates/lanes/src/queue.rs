@@ -46,11 +46,13 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Removes the late items from the front of each [congested](Lines::congested) line.
-    pub fn take_late(&mut self, is_late: impl Fn(&T) -> bool) -> Vec<T> {
-        let mut late = Vec::new();
-        for line in self.lines.congested() {
-            while let Some(item) = self.lines.queue(line).pop_front_if(|item| is_late(item)) {
+    /// Removes the late items from the front of each line. `is_late` is told whether that is [congested](Lines::congested).
+    pub fn take_late(&mut self, is_late: impl Fn(&T, bool) -> bool) -> Vec<T> {
+        let (mut late, congested) = (Vec::new(), self.lines.congested());
+        for (line, _) in self.lines.order() {
+            while let Some(item) =
+                self.lines.queue(line).pop_front_if(|item| is_late(item, congested.contains(&line)))
+            {
                 self.lines.leave(line, 1);
                 late.push(item);
             }

@@ -279,7 +279,10 @@ async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Inst
         let until = BATCH_INTERVAL * (sequence + 1) + Duration::from_millis(session);
         let due = std::iter::from_fn(|| lane.next_if(|(due, _)| *due <= until));
         let transactions = due.map(|(_, submission)| submission).collect();
-        Some((start + until, Submit { epoch, session, sequence: sequence.into(), transactions }))
+        Some((
+            start + until,
+            Submit { epoch, session, sequence: sequence.into(), transactions, counted_at: None },
+        ))
     });
     let (builder, window) = (&builder, &window);
     let admit = |(due, batch): (Instant, Submit)| async move {

@@ -28,8 +28,6 @@ pub const RETRY_GAP: Duration = Duration::from_millis(1);
 const MAX_UNCONFIRMED: usize = 64;
 const MAX_OVERDUE: usize = 8;
 const OVERDUE: Duration = Duration::from_millis(200);
-/// A log that confirms nothing for this long has stalled, as in an election.
-const LOG_STALL: Duration = Duration::from_millis(400);
 /// A shorter slot lasts up to this long while a long call runs that has lost a result to a seal.
 const HELD_SLOT: Duration = Duration::from_secs(1);
 /// One included transaction in this many has its wait recorded.
@@ -82,9 +80,7 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         self.follow_redo(head, now);
-        if self.outbox.silence(now) >= LOG_STALL && !self.gauge.is_swamped(now) {
-            self.gauge.disturb(now);
-        }
+        self.follow_log(now);
         self.give_up_waits(head, now);
         self.pool.expire(now);
         if self.seal_due(head, now).is_some_and(|due| due <= now) {
@@ -122,7 +118,7 @@ impl Term {
             let evicted = self.pool.evict_all();
             self.shed(evicted, Overload::LogFull);
         }
-        if let Some(cutoff) = now.checked_sub(self.gauge.deadline(now)) {
+        if let Some(cutoff) = now.checked_sub(self.deadline(now)) {
             self.refuse_late(head, cutoff, now);
         }
         let evicted = self.pool.evict_early_excess(|pending| pending.may_be_funded(&head.view));

@@ -51,6 +51,8 @@ pub struct Term {
     reserving: Option<TxHash>,
     /// False while the log's disks are nearly full.
     pub log_has_room: bool,
+    /// When the log was last found to have no leader.
+    pub leaderless_at: Option<Instant>,
 }
 
 struct Run {
@@ -134,6 +136,7 @@ impl Term {
             trusted,
             reserving: None,
             log_has_room: true,
+            leaderless_at: None,
         }
     }
 
@@ -152,8 +155,9 @@ impl Term {
         transactions.into_iter().for_each(|pending| self.consider(pending, room));
     }
 
-    fn receive(&mut self, transactions: &mut [Pending], now: Instant) {
+    fn receive(&mut self, transactions: &mut Vec<Pending>, now: Instant) {
         self.gauge.submitted(transactions, now);
+        transactions.retain_mut(|pending| pending.claim.take().is_none_or(|claim| claim.take()));
         for pending in transactions {
             self.excuse(pending, now);
             self.pool.number(pending);

@@ -7,6 +7,8 @@ use super::{Term, redo::Redoing};
 use crate::{head::Head, pending::Pending, pool::FRAME_TRANSACTIONS, redo::Forecast};
 use std::time::{Duration, Instant};
 
+/// A log that confirms nothing for this long may have stalled, as in an election.
+const LOG_STALL: Duration = Duration::from_millis(400);
 /// A redo counts as a fault for this long after its reorg. With the recovery, that ends inside promise 8's 10 s.
 const REORG_FAULT: Duration = Duration::from_secs(6);
 /// A forecast must leave this much of the longest wait to spare.
@@ -48,16 +50,38 @@ impl Term {
         self.spare(now.checked_sub(self.gauge.deadline(now)).filter(|_| fits == Some(true)), now);
     }
 
+    /// A log that confirms nothing has stalled if it has lost its leader, or has too little to do for load to be the cause.
+    pub(super) fn follow_log(&mut self, now: Instant) {
+        let silence = self.outbox.silence(now);
+        let lost_leader = self.leaderless_at.is_some_and(|at| now <= at + silence);
+        if silence >= LOG_STALL && !self.gauge.is_swamped(now) && (lost_leader || !self.is_log_loaded()) {
+            self.gauge.disturb(now);
+        }
+    }
+
+    /// How long a send may wait for its turn. What a loaded log is adding to each commit comes out of that.
+    pub(super) fn deadline(&self, now: Instant) -> Duration {
+        let slow_since = self.outbox.waiting_since().map(|since| since + self.gauge.tuning.prompt_path);
+        let counted =
+            slow_since.filter(|at| *at < now && !self.gauge.is_recovering(now) && self.is_log_loaded());
+        self.gauge.deadline(now).saturating_sub(counted.map_or(Duration::ZERO, |at| now - at))
+    }
+
+    fn is_log_loaded(&self) -> bool {
+        self.outbox.transactions() >= FRAME_TRANSACTIONS
+    }
+
     /// Whether the redo gets long turns. After a takeover, promise 10 needs new sends served promptly.
     pub(super) fn favours_redo(&self) -> bool {
         self.gauge.is_holding && self.has_full_frame() && self.trusted.is_none()
     }
 
-    /// One that comes after even the longer deadline was held up by a fault: a takeover, its trial or a cut link. A
-    /// refusal would be late too, so it waits for any redo, or else its clock starts here.
+    /// If a fault has held a send up past even the longer deadline, a refusal would be late too. So it waits for any
+    /// redo, or else its clock starts here. One that was only slow to come keeps its clock.
     pub(super) fn excuse(&mut self, pending: &mut Pending, now: Instant) {
         let (waited, tuning) = (now.saturating_duration_since(pending.since), self.gauge.tuning);
-        if waited < tuning.recovering.deadline {
+        let met_fault = pending.met_fault || self.gauge.is_recovering(pending.since);
+        if waited < tuning.recovering.deadline || !met_fault {
             return;
         }
         if self.run.redo.is_some() && waited + tuning.recovering.deadline < tuning.longest_wait {

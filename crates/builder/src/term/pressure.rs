@@ -49,8 +49,13 @@ impl Gauge {
         self.swamped_at.is_some_and(|at| now < at + self.tuning.linger)
     }
 
+    /// For a time in the past: whether it has been at any time since.
+    pub fn is_recovering(&self, at: Instant) -> bool {
+        at < self.recovers_at
+    }
+
     pub fn deadline(&self, now: Instant) -> Duration {
-        self.tuning.patience(now < self.recovers_at).deadline
+        self.tuning.patience(self.is_recovering(now)).deadline
     }
 
     pub fn submitted(&mut self, batch: &[Pending], now: Instant) {
@@ -85,6 +90,13 @@ impl Gauge {
             return None;
         }
         self.reported = Some((now, is_quiet));
-        Some(Pressure { backlog, is_recovering: now < self.recovers_at, is_paced, is_halted, delay })
+        Some(Pressure {
+            backlog,
+            is_recovering: self.is_recovering(now),
+            is_paced,
+            is_halted,
+            delay,
+            clock: None,
+        })
     }
 }

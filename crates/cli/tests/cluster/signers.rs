@@ -15,7 +15,13 @@ use std::{fs, time::Duration};
 async fn submit(cluster: &Cluster, submission: Submission) {
     let builder = cluster.peer("gateway-1", cluster.status()["active_builder"].as_str().unwrap());
     for epoch in 1..100 {
-        let batch = Submit { epoch, session: 1, sequence: 0, transactions: vec![submission.clone()] };
+        let batch = Submit {
+            epoch,
+            session: 1,
+            sequence: 0,
+            transactions: vec![submission.clone()],
+            counted_at: None,
+        };
         if builder.call(&batch, Duration::from_secs(30)).await.unwrap().is_ok() {
             return;
         }

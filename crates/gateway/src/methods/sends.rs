@@ -147,16 +147,17 @@ impl Api {
     fn await_entry<'a>(
         &'a self,
         connection: &'a Connection,
-        Sent { outcome, is_repeat, .. }: Sent,
+        Sent { outcome, is_repeat, answering, .. }: Sent,
     ) -> impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a> {
         let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
-        outcome.then(move |outcome| match outcome {
+        let entry = outcome.then(move |outcome| match outcome {
             Outcome::Executed(entry, origin) => ready(Ok((*entry, origin))).right_future(),
             Outcome::ExecutedEarlier(entry, origin) => {
                 Box::pin(self.confirm(connection, *entry)).map_ok(move |entry| (entry, origin)).left_future()
             }
             failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
-        })
+        });
+        entry.inspect(move |_| drop(answering))
     }
 
     /// Answers with the hash.

@@ -3,17 +3,18 @@
 //! It lasts for one epoch. The follower starts a new one only after applying every frame of the old builder,
 //! so what is still pending then is exactly what that builder did not publish.
 
-use super::{Outcome, Sender};
+use super::{Outcome, Sender, builder_clock::BuilderClock};
 use alloy_primitives::TxHash;
 use flotilla_net::Peer;
 use flotilla_protocol::{
     Chain, Epoch, Lease,
     rpc::{
         Request,
-        builder::{AwaitPressure, Greet, NotBuilding, Refusals, Submit},
+        builder::{AwaitPressure, Greet, NotBuilding, Refusals, Refused, Submit},
     },
 };
 use futures::{StreamExt, stream, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use std::{
     convert::Infallible,
     future::pending,
@@ -32,6 +33,7 @@ const BUSY: usize = 16;
 /// Longer than the builder's long poll for refusals.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const ANSWERS_AT_ONCE: usize = 256;
 const LOOKUPS_AT_ONCE: usize = 256;
 
 impl Sender {
@@ -66,6 +68,7 @@ impl Sender {
         self.unanswered_sweeps.store(0, Relaxed);
         self.tell_readiness();
 
+        let clock = Mutex::<BuilderClock>::default();
         let submit = async {
             let (mut in_flight, mut sequence) = (FuturesUnordered::new(), 0);
             let mut due = tokio::time::Instant::now();
@@ -81,7 +84,8 @@ impl Sender {
                     let is_full = transactions.iter().map(|it| it.raw.len()).sum::<usize>() >= BATCH_BYTES;
                     // Shorter than the chunks' gap, so that it only joins those of several threads.
                     due = if is_full || !is_busy { now } else { now + LEAST_GAP / 2 };
-                    let batch = Submit { epoch, session, sequence, transactions };
+                    let counted_at = clock.lock().at(now.into_std());
+                    let batch = Submit { epoch, session, sequence, transactions, counted_at };
                     sequence += 1;
                     in_flight.push(async move { insist(peer, &batch).await });
                 }
@@ -97,34 +101,40 @@ impl Sender {
             never = submit => never,
             never = self.collect_refusals(peer, Refusals { epoch, session, seen: 0 }) => never,
             never = self.recover_missed_receipts() => never,
-            never = self.follow_pressure(peer, epoch) => never,
+            never = self.follow_pressure(peer, epoch, &clock) => never,
         }
     }
 
-    async fn follow_pressure(&self, peer: &Peer, epoch: Epoch) -> Infallible {
+    async fn follow_pressure(&self, peer: &Peer, epoch: Epoch, clock: &Mutex<BuilderClock>) -> Infallible {
         let mut seen = 0;
         loop {
+            let asked = Instant::now();
             let (edition, pressure) = insist(peer, &AwaitPressure { epoch, seen }).await;
+            pressure.clock.into_iter().for_each(|reading| clock.lock().note(reading, asked..=Instant::now()));
             self.unanswered_sweeps.store(0, Relaxed);
             if std::mem::replace(&mut seen, edition) < edition {
-                tracing::trace!(?pressure, "reported");
+                tracing::trace!(?pressure, lag = ?self.lag.excess(), "reported");
                 self.pending().hear(epoch, pressure, self.lag.excess(), Instant::now());
             }
         }
     }
 
-    async fn collect_refusals(&self, peer: &Peer, mut request: Refusals) -> Infallible {
-        loop {
+    /// It asks for more while earlier ones wait for the follower, or each would wait out its lag twice.
+    async fn collect_refusals(&self, peer: &Peer, request: Refusals) -> Infallible {
+        let epoch = request.epoch;
+        let answers = stream::unfold(request, |mut request| async move {
             let refused = insist(peer, &request).await;
             request.seen += refused.refusals.len() as u64;
-            metrics::counter!("flotilla_gateway_builder_refusals_total")
-                .increment(refused.refusals.len() as u64);
+            Some((refused, request))
+        });
+        let pass_on = |Refused { through, refusals }| async move {
+            metrics::counter!("flotilla_gateway_builder_refusals_total").increment(refusals.len() as u64);
             // If another copy of one of these executed, its frame resolves it first.
-            self.mirror.reach(refused.through).await;
-            for (hash, refusal) in refused.refusals {
-                self.pending().refused(request.epoch, hash, refusal);
-            }
-        }
+            self.mirror.reach(through).await;
+            refusals.into_iter().for_each(|(hash, refusal)| self.pending().refused(epoch, hash, refusal));
+        };
+        answers.for_each_concurrent(ANSWERS_AT_ONCE, pass_on).await;
+        unreachable!("the answers never end")
     }
 
     /// After the follower has skipped frames, looks for what was forwarded in the history. The builder still has the rest.

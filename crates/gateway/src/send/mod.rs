@@ -7,6 +7,7 @@
 //! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
+mod builder_clock;
 mod confirm;
 mod drain;
 mod expiry;
@@ -83,6 +84,8 @@ pub struct Sender {
     unanswered_sweeps: AtomicU32,
     /// It takes no new sends, because it is about to stop.
     is_draining: AtomicBool,
+    /// Each [`Sent`] holds a clone.
+    answering: Arc<()>,
     recovery: recover::Threads,
     lag: Lag,
     pub steady: Steady,
@@ -107,6 +110,8 @@ pub struct Sent {
     pub is_repeat: bool,
     /// It [may have executed](Sender::may_have_executed) already.
     pub was_known: bool,
+    /// Keep it until the answer is known. A gateway that is stopping waits for that.
+    pub answering: Arc<()>,
 }
 
 impl Sender {
@@ -127,6 +132,7 @@ impl Sender {
             resumed: Notify::new(),
             unanswered_sweeps: AtomicU32::new(u32::MAX),
             is_draining: AtomicBool::new(false),
+            answering: Arc::default(),
             lag: Lag::default(),
             steady: Steady::since(Instant::now()),
             silent_sweeps: AtomicU32::new(0),
@@ -153,11 +159,11 @@ impl Sender {
     pub fn send(self: &Arc<Self>, transaction: Transaction, terms: Terms) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let expires_at_ms = expiry::signed_expiries(&transaction).chain(terms.expires_at_ms).min();
-        let mut pending = self.pending();
+        let (answering, mut pending) = (self.answering.clone(), self.pending());
         let was_known = pending.may_have_executed(&hash);
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
         if let Some(outcome) = pending.watch(&hash) {
-            return Ok(Sent { outcome, is_repeat: true, was_known });
+            return Ok(Sent { outcome, is_repeat: true, was_known, answering });
         }
         self.check_service(hash)?;
         if let Some(refusal) = terms.refusal {
@@ -168,7 +174,7 @@ impl Sender {
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
-        Ok(Sent { outcome, is_repeat: false, was_known })
+        Ok(Sent { outcome, is_repeat: false, was_known, answering })
     }
 
     fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {

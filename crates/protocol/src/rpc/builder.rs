@@ -15,6 +15,9 @@
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!
+//! A send that meets its deadline before it reaches the pool is refused at once, as its gateway would have refused it.
+//! That says nothing of other copies.
+//!
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
 //! transaction in a frame, provided that it has not since sent the transaction to a later builder. Earlier builders do
 //! not matter: the log takes no frame of theirs after the new epoch's entry.
@@ -46,6 +49,9 @@ pub struct Submit {
     pub sequence: u64,
     #[serde(with = "crate::codec::packed")]
     pub transactions: Vec<Submission>,
+    /// When the gateway counted their waits, by the builder's [clock](Pressure::clock). The time since then counts too.
+    #[serde(default)]
+    pub counted_at: Option<Duration>,
 }
 request!(Submit, "builder.submit", Result<(), NotBuilding>);
 
@@ -127,9 +133,12 @@ pub struct Pressure {
     /// What a transaction now takes to reach the pool, and a frame to be committed.
     #[serde(default)]
     pub delay: Duration,
+    /// How long the builder had served this epoch when it answered.
+    #[serde(default)]
+    pub clock: Option<Duration>,
 }
 
-/// Waits up to a second for a report newer than edition `seen`, and returns it with its edition.
+/// Waits briefly for a report newer than edition `seen`, and returns it with its edition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitPressure {
     pub epoch: Epoch,

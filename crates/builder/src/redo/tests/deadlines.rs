@@ -1,6 +1,7 @@
 //! Whatever a transaction waits for, it has its outcome in time.
 
 use super::*;
+use crate::{lobby::Lobby, testing::submission};
 use flotilla_protocol::ChainIds;
 
 const REDO: u64 = 16;
@@ -146,4 +147,45 @@ fn when_it_takes_the_nonce_of_one_that_the_redo_has_failed() {
     bench.load(&failed);
     bench.submit([&send]);
     expect_refusal(&mut bench, &send, |_| {});
+}
+
+#[test]
+fn a_send_that_comes_late_gets_a_new_clock_only_after_a_fault() {
+    for met_fault in [false, true] {
+        let (mut bench, send) = (builder(), sign(USERS[0], 0, address(2), 1));
+        bench.wait(10);
+        let mut late = Pending::new(send, 0, bench.now - Duration::from_secs(2));
+        late.met_fault = met_fault;
+        bench.handle(Input::Submitted { epoch: 1, transactions: vec![late] });
+        assert_eq!((bench.executed.len(), bench.refused.len()), if met_fault { (1, 0) } else { (0, 1) });
+    }
+}
+
+#[test]
+fn a_send_that_was_refused_on_its_way_to_the_pool_has_no_second_outcome() {
+    let (mut bench, send, mut lobby) = (builder(), sign(USERS[0], 0, address(2), 1), Lobby::default());
+    let (tuning, mut pending) = (Default::default(), Pending::new(send.clone(), 0, bench.now));
+    pending.claim = lobby.enter((0, &[submission(&send)]), Duration::from_secs(1), &tuning, bench.now).next();
+    assert_eq!(lobby.refuse_late(1, false, &tuning, bench.now), [send.hash]);
+    bench.handle(Input::Submitted { epoch: 1, transactions: vec![pending] });
+    assert!(bench.executed.is_empty() && bench.refused.is_empty());
+}
+
+#[test]
+fn a_log_that_is_slow_under_load_is_no_fault_unless_it_has_lost_its_leader() {
+    for (load, has_leader, is_refused) in [(2_048, true, true), (2_048, false, false), (1, true, false)] {
+        let mut bench = Bench::with(Executor::counting);
+        bench.take_over();
+        let sends = (0..load).map(|nonce| Pending::new(sign(USERS[0], nonce, address(2), 1), 0, bench.now));
+        bench.handle(Input::Submitted { epoch: 1, transactions: sends.collect() });
+        assert_eq!(bench.executed.len() as u64, load);
+        if !has_leader {
+            bench.handle(Input::Leaderless);
+        }
+        (0..7).for_each(|_| bench.submit([]));
+        let send = sign(USERS[1], 0, address(2), 1);
+        bench.submit([&send]);
+        let outcome = [&bench.refused, &bench.executed].map(|all| all.contains(&send.hash));
+        assert_eq!(outcome, [is_refused, !is_refused], "{load}, {has_leader}");
+    }
 }

@@ -10,7 +10,7 @@ use flotilla_protocol::{Epoch, Overload, Refusal, Session};
 use std::time::{Duration, Instant};
 
 /// Near a fault, refusals are promised in this time. A gateway that has stood still for longer forwards what it holds.
-const TIMELY_REFUSAL: Duration = Duration::from_secs(2);
+pub(super) const TIMELY_REFUSAL: Duration = Duration::from_secs(2);
 
 impl Pending {
     /// `named` is the session that its frame names, if any.

@@ -1,6 +1,6 @@
 //! What the gateway takes in: its [windows](Windows), and the stages that they follow.
 
-use super::Pending;
+use super::{Pending, Waiting, ending::TIMELY_REFUSAL};
 use crate::limits;
 use flotilla_lanes::{Tuning, Windows};
 use flotilla_protocol::{
@@ -93,10 +93,14 @@ impl Pending {
     /// Refuses what has waited past its deadline for a signature check, or for the link to the builder.
     pub(super) fn refuse_late(&mut self, now: Instant) {
         let Some(cutoff) = self.flow.cutoff(now) else { return };
-        let is_late = |hash: &_| {
-            self.waiting.get(hash).is_none_or(|it| it.forwarded_in.is_none() && it.since <= cutoff)
+        let is_late = |hash: &_, is_congested: bool| {
+            let is_paused = |it: &Waiting| !is_congested && now >= it.since + TIMELY_REFUSAL;
+            self.waiting
+                .get(hash)
+                .is_none_or(|it| it.forwarded_in.is_none() && it.since <= cutoff && !is_paused(it))
         };
-        let unchecked = self.intake.take_late(|transaction| is_late(&transaction.hash));
+        let unchecked =
+            self.intake.take_late(|transaction, is_congested| is_late(&transaction.hash, is_congested));
         let unforwarded = self.outbox.take_late(is_late);
         let unchecked = unchecked.into_iter().map(|transaction| (transaction.hash, Overload::Signatures));
         for (hash, reason) in

@@ -297,3 +297,12 @@ fn a_refusal_names_the_slowest_stage() {
         assert_eq!(pending.admit(transaction(1), &Marks::of(&transaction(1)), now).err(), Some(reason));
     }
 }
+
+#[test]
+fn a_send_that_a_live_builder_has_no_room_to_read_is_refused_at_its_deadline() {
+    let (mut pending, start) = (Pending::default(), Instant::now());
+    let (mut outcome, later) = (queue(&mut pending, 0, start), start + Duration::from_millis(610));
+    pending.hear(0, Pressure::default(), Duration::ZERO, later);
+    pending.sweep(later);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
+}
