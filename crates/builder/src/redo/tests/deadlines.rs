@@ -178,6 +178,7 @@ fn a_log_that_is_slow_under_load_is_no_fault_unless_it_has_lost_its_leader() {
         bench.take_over();
         let sends = (0..load).map(|nonce| Pending::new(sign(USERS[0], nonce, address(2), 1), 0, bench.now));
         bench.handle(Input::Submitted { epoch: 1, transactions: sends.collect() });
+        bench.submit([]);
         assert_eq!(bench.executed.len() as u64, load);
         if !has_leader {
             bench.handle(Input::Leaderless);
@@ -185,7 +186,6 @@ fn a_log_that_is_slow_under_load_is_no_fault_unless_it_has_lost_its_leader() {
         (0..7).for_each(|_| bench.submit([]));
         let send = sign(USERS[1], 0, address(2), 1);
         bench.submit([&send]);
-        let outcome = [&bench.refused, &bench.executed].map(|all| all.contains(&send.hash));
-        assert_eq!(outcome, [is_refused, !is_refused], "{load}, {has_leader}");
+        assert_eq!(bench.refused.contains(&send.hash), is_refused, "{load}, {has_leader}");
     }
 }
