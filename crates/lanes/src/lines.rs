@@ -198,7 +198,8 @@ impl<Q: Default> Lines<Q> {
             return;
         }
         (self.ticked, self.ticks) = (Some(now), self.ticks + 1);
-        self.arrivals.next_window();
+        let is_one_lane = |line: &LineId| matches!(line, LineId::Own(lane) if *lane != lane.family());
+        self.arrivals.next_window(self.others.keys().any(is_one_lane));
         self.others.retain(|_, line| std::mem::take(&mut line.is_needed) || line.waiting > 0);
         // A lane that is seldom called must not get back into the common line between its calls.
         let kept = 4 * self.tuning.linger.div_duration_f64(self.tuning.memory) as u64;

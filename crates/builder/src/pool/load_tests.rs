@@ -367,6 +367,15 @@ fn a_storm_on_one_contract_of_every_chain_is_refused_alone() {
 }
 
 #[test]
+fn a_popular_token_is_not_taken_for_a_storm_beside_one_that_is_mostly_refused() {
+    let (mut rig, token) = (Rig::new(), Source { per_frame: 260, is_one_family: true, ..PAYMENTS });
+    rig.run(3 * SECOND, [token, SWAPS]);
+    rig.run(1, [Source { per_frame: 2_000, ..token }, SWAPS]);
+    rig.run(6, [token, SWAPS]);
+    assert_eq!(rig.pool.lines.own_lines(), 1);
+}
+
+#[test]
 fn long_calls_on_many_contracts_are_refused_alone() {
     let long = Source {
         per_frame: 10,
