@@ -1,4 +1,4 @@
-# Subscriptions with several addresses and events were tried on every `Transfer`
+# N657: subscriptions with several addresses and events were tried on every `Transfer`
 
 **Found by** a model that read what a client's input makes a gateway do.
 

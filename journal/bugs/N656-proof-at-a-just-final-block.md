@@ -1,4 +1,4 @@
-# A proof at a block that had just become final gave -32002
+# N656: a proof at a block that had just become final gave -32002
 
 **Found by** one failure of `follow.test.mjs` on a busy machine.
 
