@@ -1,7 +1,6 @@
 //! Sends what is old to the archive, one shard at a time, and rebuilds what is not proved of the index.
 
 use crate::{
-    READ_WINDOW,
     error::Failure,
     history::History,
     in_thread,
@@ -135,7 +134,7 @@ impl<'a> Archivist<'a> {
             keeper.unless_moved(placement, archiver.tend_cache(shards, keeper.settings.block_bytes)).await?;
         }
         let is_due = |shard: &Shard| {
-            self.extended.contains(shard)
+            self.may_snapshot(*shard)
                 || self.goal(placement, *shard, slot, Slot::MAX) > history.manifest(*shard).through
         };
         let urgency = |shard: &Shard| (self.failures.get(shard).copied(), history.manifest(*shard).through);
@@ -145,7 +144,7 @@ impl<'a> Archivist<'a> {
         };
         *self.failures.entry(shard).or_default() += 1;
         let mut pause = self.extend(archiver, placement, shard, slot).await?;
-        if self.extended.contains(&shard)
+        if self.may_snapshot(shard)
             && keeper.unless_moved(placement, self.snapshot(archiver, placement, shard)).await?.is_some()
         {
             self.extended.remove(&shard);
@@ -153,6 +152,10 @@ impl<'a> Archivist<'a> {
         }
         self.failures.remove(&shard);
         Ok(pause)
+    }
+
+    fn may_snapshot(&self, shard: Shard) -> bool {
+        self.extended.contains(&shard) && snapshot::can_take(&self.keeper.stored(), shard)
     }
 
     /// This node's place among the shard's holders.
@@ -166,7 +169,8 @@ impl<'a> Archivist<'a> {
     fn goal(&self, placement: &Placement, shard: Shard, slot: Slot, archived: Slot) -> Slot {
         let epoch = self.keeper.settings.index_slots;
         let turn = (u64::from(shard.chain.number()) * 7 + u64::from(shard.index)) % (epoch / 2).max(1);
-        let delay = READ_WINDOW + turn + self.rank(placement, shard) * epoch / 8;
+        let delay =
+            snapshot::lag(self.keeper.settings.read_window) + turn + self.rank(placement, shard) * epoch / 8;
         slot.saturating_sub(delay).min(archived) / epoch * epoch
     }
 

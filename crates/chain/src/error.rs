@@ -55,6 +55,15 @@ impl Error {
     pub(crate) fn corrupt(path: &Path) -> Self {
         Self::Corrupt(path.display().to_string())
     }
+
+    /// Reports a failed read of a final slot's witnesses or blocks, which the node can do without.
+    pub(crate) fn pass_over(&self) {
+        match self {
+            Self::Corrupt(file) => tracing::warn!(file, "going on without a damaged file"),
+            error => tracing::warn!(%error, "going on without a file"),
+        }
+        metrics::counter!("flotilla_chain_file_read_failures_total").increment(1);
+    }
 }
 
 impl From<fjall::Error> for Error {

@@ -50,10 +50,16 @@ impl StoreDir {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             removed => removed.at(&dir.0)?,
         }
-        for path in [dir.tables(), dir.chunks(), dir.blocks(), dir.witnesses()] {
+        fs::create_dir_all(dir.tables()).at(&dir.0)?;
+        dir.mend().map(|()| dir)
+    }
+
+    /// Makes any missing folder whose files the node can do without. Stores of earlier releases have no `records`.
+    pub fn mend(&self) -> Result<()> {
+        for path in [self.chunks(), self.blocks(), self.records(), self.witnesses()] {
             fs::create_dir_all(&path).at(&path)?;
         }
-        Ok(dir)
+        sync(&self.0)
     }
 
     /// Makes a complete incoming store the node's own.

@@ -15,8 +15,8 @@
 //!
 //! The log's placement says which shards those are. A node copies those that it lacks from other nodes, and failing that
 //! replays the log from a snapshot in the archive, or from genesis. A new shard's read window starts at the slot
-//! copied. Any failure of the disk stops the node. So does a store that is not of the log's history, from which nothing is
-//! served.
+//! copied. A failure of the disk stops the node, except in reading a final slot's witnesses, blocks or header. So does a
+//! store that is not of the log's history, from which nothing is served.
 
 pub mod genesis;
 

@@ -3,7 +3,7 @@
 //! The node needs none of them. With its blocks they make records whole again, if the log or the archive loses those.
 
 use crate::{
-    error::{At, Result},
+    error::Result,
     files::StoreDir,
     in_thread,
     stored::Stored,
@@ -11,7 +11,7 @@ use crate::{
 };
 use flotilla_log::SlotInfo;
 use flotilla_protocol::{ChainRoots, RecordHeader, Slot};
-use std::{fs, sync::Arc};
+use std::sync::Arc;
 
 /// The window may take one byte for this many of the blocks'.
 const BLOCK_BYTES_EACH: u64 = 2;
@@ -19,8 +19,6 @@ const BLOCK_BYTES_EACH: u64 = 2;
 type Footer = (Arc<RecordHeader>, Option<Arc<[ChainRoots]>>);
 
 pub fn open(dir: &StoreDir, of_blocks: Limits, final_slot: Slot) -> Result<Window> {
-    // Stores of earlier releases have no such folder.
-    fs::create_dir_all(dir.records()).at(&dir.records())?;
     let limits = Limits { bytes: of_blocks.bytes / BLOCK_BYTES_EACH, ..of_blocks };
     Window::open(dir.records(), limits, final_slot)
 }

@@ -139,18 +139,27 @@ impl Service {
             self.published.mark_unchanged();
             let stored = self.newest()?;
             let (dir, request) = (stored.dir.clone(), request.clone());
-            let refusal =
-                match self.on_disk(Lane::Bulk, move || witnesses::read(&dir, request).map(Ok)).await? {
-                    Some(Ok(piece)) => return Ok(piece),
-                    Some(Err(refusal)) => refusal,
-                    None if !stored.shards.iter().any(|held| held.overlaps(shard)) => {
-                        return Err(ShardError::NotHeld);
-                    }
-                    None if slot <= stored.slot => {
-                        ShardError::Pruned { oldest: stored.oldest_witnessed.max(slot + 1) }
-                    }
-                    None => ShardError::Behind,
-                };
+            let is_final = slot <= stored.slot;
+            // Finality may need any other slot's witness, which a restart makes again.
+            let read = move || match witnesses::read(&dir, request) {
+                Err(error) if is_final => {
+                    error.pass_over();
+                    let may_pass = !matches!(error, Error::Corrupt(_));
+                    Ok(Ok(may_pass.then(|| Err(ShardError::Failed(error.to_string())))))
+                }
+                read => read.map(Ok),
+            };
+            let refusal = match self.on_disk(Lane::Bulk, read).await? {
+                Some(Ok(piece)) => return Ok(piece),
+                Some(Err(refusal)) => refusal,
+                None if !stored.shards.iter().any(|held| held.overlaps(shard)) => {
+                    return Err(ShardError::NotHeld);
+                }
+                None if slot <= stored.slot => {
+                    ShardError::Pruned { oldest: stored.oldest_witnessed.max(slot + 1) }
+                }
+                None => ShardError::Behind,
+            };
             if slot <= stored.slot
                 || !matches!(timeout_at(deadline, self.published.changed()).await, Ok(Ok(())))
             {
@@ -194,7 +203,8 @@ impl Service {
         let stored = self.reaching_for_lookup(slot).await?;
         let stores = |shard: &&Shard| shard.chain == chain && shard.stores_block(slot);
         let shard = *stored.shards.iter().find(stores).ok_or(ShardError::NotHeld)?;
-        match self.on_disk(Lane::Bulk, move || blocks::read(&stored.dir, &request).map(Ok)).await? {
+        let read = move || blocks::read(&stored.dir, &request).inspect_err(Error::pass_over).unwrap_or(None);
+        match self.on_disk(Lane::Bulk, move || Ok(Ok(read()))).await? {
             Some(page) => Ok(page),
             None if slot == 0 => Ok(Page::default()),
             None => self.recall.parts(shard, slot, frames).await,

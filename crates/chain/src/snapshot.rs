@@ -32,6 +32,8 @@ const SLICES_AT_ONCE: usize = 4;
 const ENTRY_COST: u64 = 256;
 /// and replaying [`INDEX_SLOTS`](crate::INDEX_SLOTS) empty slots.
 const EMPTY_COST: u64 = 1 << 20;
+/// Snapshots must stay well ahead of the records that an operator may move off, however long the read window is.
+const MAX_LAG: u64 = 1 << 14;
 /// No restored log is on an earlier branch.
 pub const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
 
@@ -132,17 +134,35 @@ impl Snapshot {
     }
 }
 
+/// How far snapshots are behind the newest final slot. Whoever starts from one then replays a whole read window.
+pub fn lag(read_window: u64) -> u64 {
+    read_window.min(MAX_LAG)
+}
+
+fn slot_of_next(stored: &Stored) -> Slot {
+    stored.slot.saturating_sub(lag(stored.read_window))
+}
+
+/// A shard that came lately lacks that slot's state, or has an index that is ahead of it. The slot's record would not
+/// show which history such an index is of.
+pub fn can_take(stored: &Stored, shard: Shard) -> bool {
+    let slot = slot_of_next(stored);
+    stored.history.manifest(shard).through <= slot && stored.tablets(shard, slot).is_ok()
+}
+
 /// Whether replaying from the last snapshot would cost more than reading the state `patience` times. So
 /// snapshots add about as much to the archive as the records do, and a restore's time depends on the state.
+/// One is also due if the archive does not confirm the first record that a replay needs.
 pub async fn is_due(log: &LogClient, stored: &Stored, shard: Shard, index_slots: u64, patience: u64) -> bool {
-    let (slot, index) = (stored.slot, stored.history.manifest(shard).within(shard));
-    let (mut since, mut entries) = (0, 0);
+    let (slot, index) = (slot_of_next(stored), stored.history.manifest(shard).within(shard));
+    let (mut since, mut entries, mut first_needed) = (0, 0, 1);
     if let Ok(Some(name)) = newest(log, shard, &[]).await
         && let Ok(last) = Snapshot::read(log, shard, &name).await
-        // Nothing can start from a snapshot without the records that follow its index.
-        && log.is_moved_off(last.index.through.max(1)).await != Ok(true)
     {
-        (since, entries) = (last.slot, last.index.entries());
+        (since, entries, first_needed) = (last.slot, last.index.entries(), last.index.through.max(1));
+    }
+    if log.is_moved_off(first_needed).await != Ok(false) {
+        return true;
     }
     let size = stored.size_of(shard);
     let cost = index.entries().saturating_sub(entries) * ENTRY_COST
@@ -152,7 +172,9 @@ pub async fn is_due(log: &LogClient, stored: &Stored, shard: Shard, index_slots:
 
 pub async fn take(log: &LogClient, stored: Arc<Stored>, shard: Shard) -> Result<(), Failure> {
     let (slot, size, index) =
-        (stored.slot, stored.size_of(shard), stored.history.manifest(shard).within(shard));
+        (slot_of_next(&stored), stored.size_of(shard), stored.history.manifest(shard).within(shard));
+    assert!(can_take(&stored, shard));
+    let record = final_record(log, slot).await.map_err(Failure::Log)?.0.hash();
     let slices = Grid { shard, levels: (size.bytes / SLICE_BYTES).max(1).ilog2() as u8 };
     let write = |number| {
         let stored = stored.clone();
@@ -166,7 +188,7 @@ pub async fn take(log: &LogClient, stored: Arc<Stored>, shard: Shard) -> Result<
         }
     };
     let objects = stream::iter(0..slices.buckets()).map(write).buffered(SLICES_AT_ONCE).try_collect().await?;
-    let name = format!("{}/{slot:012}-{}-{:x}-", snapshot_folder(shard), index.through, stored.record);
+    let name = format!("{}/{slot:012}-{}-{record:x}-", snapshot_folder(shard), index.through);
     let is_unproved = index.is_unproved;
     let snapshot = codec::encode(&(Snapshot { slot, size, index, slices, objects }, is_unproved));
     put(log, &name, snapshot.into()).await?;

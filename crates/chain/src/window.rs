@@ -152,7 +152,10 @@ impl Window {
 
     /// Removes the file of a slot that is not final.
     pub fn remove(&self, slot: Slot) -> Result<()> {
-        fs::remove_file(path_of(&self.dir, slot)).at(&self.dir)
+        match fs::remove_file(path_of(&self.dir, slot)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.at(&self.dir),
+        }
     }
 
     /// Makes a slot's file durable.

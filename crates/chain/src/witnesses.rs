@@ -1,7 +1,7 @@
 //! Witnesses on disk: a [`Window`] whose file for a slot holds those of all the node's shards, and a [`Footer`].
 
 use crate::{
-    error::Result,
+    error::{Error, Result},
     files::StoreDir,
     service::Reply,
     window::{self, Draft, Extent, Limits, SlotFile, Window},
@@ -58,19 +58,13 @@ pub fn extend(
     new: &[(Shard, Vec<u8>)],
     may_create: bool,
 ) -> Result<()> {
-    let mut old = Vec::new();
-    match SlotFile::open(&dir.witnesses(), slot)? {
-        Some(file) => {
-            let mut pieces = file.footer::<Footer>()?.pieces;
-            pieces.retain(|(shard, _)| new.iter().all(|(replaced, _)| replaced != shard));
-            for (shard, extent) in pieces {
-                old.push((shard, file.read(&extent)?));
-            }
-        }
-        None if may_create => {}
-        None => return Ok(()),
-    }
-    let old = old.iter().map(|(shard, piece)| (*shard, &piece[..]));
+    let mut old = match read_all(dir, slot).inspect_err(Error::pass_over) {
+        Ok(Some((_, old))) => old,
+        Ok(None) if !may_create => return Ok(()),
+        Ok(None) | Err(_) => Witnesses::new(),
+    };
+    old.retain(|shard, _| new.iter().all(|(replaced, _)| replaced != shard));
+    let old = old.iter().map(|(shard, witness)| (*shard, &witness[..]));
     let all = old.chain(new.iter().map(|(shard, witness)| (*shard, &witness[..])));
     window::rewrite(&dir.witnesses(), slot, |file| fill(file, record, all))
 }

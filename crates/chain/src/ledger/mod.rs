@@ -95,6 +95,7 @@ impl Ledger {
             head.shards = settings.shards.clone();
             dir.migrate(&settings.tablets()).and_then(|()| history.migrate(&head))?;
         }
+        dir.mend()?;
         crate::leftovers::set_aside(&dir, head.slot)?;
         let standing = Standing::own(&settings, head.slot)?;
         Self::new(settings, history, head, standing)

@@ -4,6 +4,7 @@
 
 use super::{
     Job,
+    headers::Headers,
     sources::{CALL_TIMEOUT, Copies, RETRY_PAUSE, Sources, call},
 };
 use crate::{
@@ -16,7 +17,7 @@ use crate::{
     window::Window,
     witnesses,
 };
-use flotilla_log::LogClient;
+use flotilla_log::{LogClient, LogError};
 use flotilla_net::Node;
 use flotilla_protocol::{
     Chain, ChainRoots, ChainSet, EncodedPart, Placement, RecordHeader, Shard, Slot,
@@ -36,7 +37,7 @@ use tokio::time::sleep;
 
 const SLOTS_AT_ONCE: usize = 4;
 
-type Roots = Arc<[ChainRoots]>;
+pub type Roots = Arc<[ChainRoots]>;
 
 /// A final slot's header and verified roots.
 pub async fn final_record(log: &LogClient, slot: Slot) -> Result<(Arc<RecordHeader>, Roots), String> {
@@ -62,6 +63,11 @@ pub async fn copy(
     let fetcher = Blocks {
         node: &job.keeper.node,
         log: job.log,
+        headers: Headers::new(
+            job.log,
+            sources.into_iter().flat_map(Sources::peers).cloned().collect(),
+            slots.end,
+        ),
         placement: &placement,
         shards,
         failed: Mutex::default(),
@@ -71,10 +77,14 @@ pub async fn copy(
     let mut blocks =
         stream::iter(slots.start + 1..=slots.end).map(|slot| fetcher.of(slot)).buffered(SLOTS_AT_ONCE);
     let mut first_witnessed = (slots.end + 1).saturating_sub(MAX_WITNESS_SLOTS as u64);
-    let mut parent_roots = match slots.start {
-        0 => None,
-        parent => Some(patiently(|| final_record(job.log, parent)).await.1),
-    };
+    let mut parent_roots = None;
+    if slots.start > 0 {
+        // Only the first slot's witnesses need them.
+        match fetcher.headers.get(slots.start).await {
+            Ok((_, roots)) => parent_roots = Some(roots),
+            Err(_) => first_witnessed = first_witnessed.max(slots.start + 2),
+        }
+    }
     while let Some((header, roots, parts)) = blocks.next().await {
         let (slot, record) = (header.slot(), header.hash());
         let (database, indexed, verified) = (job.history.clone(), shards.to_vec(), roots.clone());
@@ -156,28 +166,31 @@ fn store_slot(
 struct Blocks<'a> {
     node: &'a Node,
     log: &'a LogClient,
+    headers: Headers<'a>,
     placement: &'a Placement,
     shards: &'a [Shard],
-    /// Nodes that are not asked again.
+    /// Nodes that are not asked again, unless the log fails too.
     failed: Mutex<HashSet<&'a str>>,
 }
 
 impl Blocks<'_> {
     /// The blocks are in order of chain.
     async fn of(&self, slot: Slot) -> (Arc<RecordHeader>, Roots, Vec<Vec<EncodedPart>>) {
-        let (header, roots) = patiently(|| final_record(self.log, slot)).await;
+        let (header, roots) = patiently(|| self.headers.get(slot)).await;
         let stores =
             |shards: &[Shard]| Shard::of_block(shards[0].chain, self.placement.bits(shards[0].chain), slot);
         let stores = Vec::from_iter(self.shards.chunk_by(|a, b| a.chain == b.chain).map(stores));
-        let blocks = join_all(stores.into_iter().map(|shard| self.block(&header, shard))).await;
+        let of_slot = &*header;
+        let block = |shard| patiently(move || self.block(of_slot, shard));
+        let blocks = join_all(stores.into_iter().map(block)).await;
         (header, roots, blocks)
     }
 
     /// The block that `shard` stores for this record.
-    async fn block(&self, header: &RecordHeader, shard: Shard) -> Vec<EncodedPart> {
+    async fn block(&self, header: &RecordHeader, shard: Shard) -> Result<Vec<EncodedPart>, LogError> {
         let (chain, slot, summary) = (shard.chain, header.slot(), &header.blocks[shard.chain.index()]);
         if summary.commits_to(&[]) {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let holders =
             Vec::from_iter(self.placement.holders.iter().filter(|holder| holder.shards.contains(&shard)));
@@ -189,15 +202,15 @@ impl Blocks<'_> {
             let page = |request| async move { call(peer, &request, CALL_TIMEOUT).await };
             let answer = join_pages(Parts::of(chain, slot, None), page).await;
             match answer.map(|stored| Vec::from_iter(stored.into_iter().map(|stored| stored.part))) {
-                Ok(parts) if summary.commits_to(&parts) => return parts,
+                Ok(parts) if summary.commits_to(&parts) => return Ok(parts),
                 wrong => {
                     tracing::warn!(source = holder.name, %chain, slot, cause = wrong.err(), "was not sent the log's block")
                 }
             }
             self.failed.lock().insert(&holder.name);
         }
-        let record = patiently(|| self.log.read_record(slot, header.hash(), ChainSet::only(chain))).await;
-        record.blocks.into_values().flatten().collect()
+        let record = self.log.read_record(slot, header.hash(), ChainSet::only(chain)).await;
+        Ok(record.inspect_err(|_| self.failed.lock().clear())?.blocks.into_values().flatten().collect())
     }
 }
 
@@ -231,7 +244,7 @@ impl Expected {
     }
 }
 
-/// A checked witness or, if no copy keeps it any more, the first slot that one does keep.
+/// A checked witness or, if no copy has it whole any more, the first later slot that one may have.
 async fn witness(
     copies: &Copies,
     request: &Witness,
@@ -239,30 +252,36 @@ async fn witness(
 ) -> Result<Result<Vec<u8>, Slot>, String> {
     let (mut kept_from, mut failure) = (Slot::MAX, None);
     for (place, peer) in copies.in_turn() {
-        let piece = |number| async move { call(peer, &request.piece(number), CALL_TIMEOUT).await };
-        let whole = match peer.call(&request.piece(0), CALL_TIMEOUT).await {
-            Ok(Ok(first)) => join_pieces(first, piece).await,
-            Ok(Err(ShardError::Pruned { oldest })) => {
-                kept_from = kept_from.min(oldest);
-                continue;
-            }
-            Ok(Err(refusal)) => Err(refusal.to_string()),
-            Err(error) => Err(error.to_string()),
+        // A call that gets no answer fails with the inner error.
+        let piece = |number| async move {
+            peer.call(&request.piece(number), CALL_TIMEOUT).await.map_err(Err)?.map_err(Ok)
         };
-        let cause = match whole {
+        let (cause, is_lost) = match async { join_pieces(piece(0).await?, piece).await }.await {
             Ok(witness) => {
                 let (expected, shard) = (expected.clone(), request.shard);
                 match in_thread(move || Ok(expected.is_proved_by(shard, &witness).then(|| witness.into())))
                     .await
                 {
                     Ok(Some(witness)) => return Ok(Ok(witness)),
-                    _ => format!("its witness for {shard} in slot {} is wrong", request.slot),
+                    _ => (format!("its witness for {shard} is wrong"), true),
                 }
             }
-            Err(cause) => cause,
+            Err(Ok(ShardError::Pruned { oldest })) => {
+                kept_from = kept_from.min(oldest);
+                continue;
+            }
+            Err(Ok(refusal)) => {
+                (refusal.to_string(), matches!(refusal, ShardError::Failed(_) | ShardError::OtherBranch))
+            }
+            Err(Err(error)) => (error.to_string(), false),
         };
         copies.blame(place);
-        failure = Some(format!("{}: {cause}", peer.name()));
+        if is_lost {
+            tracing::warn!(source = peer.name(), slot = request.slot, cause, "was not sent a witness");
+            kept_from = request.slot + 1;
+        } else {
+            failure = Some(format!("{}: {cause}", peer.name()));
+        }
     }
     failure.map_or(Ok(Err(kept_from)), Err)
 }

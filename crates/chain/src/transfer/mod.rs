@@ -11,6 +11,7 @@
 //! | those slots' witnesses | any copy that still keeps them | the block and the verified roots |
 
 mod fetch;
+mod headers;
 mod history;
 mod leaves;
 mod serve;

@@ -33,7 +33,7 @@ use tokio::time::sleep;
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(20);
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A dropped connection should not cost the copy so far.
 const ROUNDS: usize = 3;
 
@@ -188,8 +188,12 @@ impl Sources {
         (sources.shards.len() == wanted.len()).then_some(sources)
     }
 
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.pins.iter().map(|(peer, _)| peer)
+    }
+
     pub fn names(&self) -> Vec<&str> {
-        self.pins.iter().map(|(peer, _)| peer.name()).collect()
+        self.peers().map(Peer::name).collect()
     }
 
     pub async fn keep_pinned(&self) -> Infallible {
