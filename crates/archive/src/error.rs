@@ -27,6 +27,8 @@ pub enum ArchiveError {
     Store(#[from] object_store::Error),
     #[error("the archive's directory failed: {0}")]
     Directory(#[from] std::io::Error),
+    #[error("cannot write to {archive}: {cause}")]
+    Unwritable { archive: String, cause: std::io::Error },
     #[error("a task failed: {0}")]
     Task(#[from] tokio::task::JoinError),
     #[error("the archive does not answer")]
@@ -37,6 +39,11 @@ pub enum ArchiveError {
     Damaged { slot: Slot, cause: DecodeError },
     #[error("the archive's disk cannot read {0}")]
     BadSector(String),
+    #[error(
+        "{0} cannot be read, and its ETag does not show that it held the same bytes as its copy; if it stays \
+         unreadable, remove it"
+    )]
+    Unidentified(String),
     #[error(
         "{object} is whole, but in a format that this release cannot read; run the one that wrote it: {cause}"
     )]

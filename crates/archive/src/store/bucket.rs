@@ -4,9 +4,11 @@
 //! emptied, so each write, listing and absence needs another.
 
 use super::{Entries, Existing, ID_OBJECT, Identity, id_in, threads::Threads};
-use crate::{ArchiveError, BULK_BYTES, BULK_TIMEOUT, S3Keys, location::BucketAddress};
+use crate::{ArchiveError, BULK_BYTES, BULK_TIMEOUT, S3Keys, compute, location::BucketAddress};
+use alloy_primitives::hex;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready};
+use md5::{Digest, Md5};
 use object_store::{
     ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -127,15 +129,40 @@ impl Bucket {
         Ok(self.find(path, self.client.head(path)).await?.size)
     }
 
+    /// Servers have no one way to report rot. So it is a read that fails again after the store has given the object's
+    /// size and its own id. That may yet be a passing failure, which a [write](Self::check_same) allows for.
     pub async fn read(&self, path: &Path, range: Range<u64>) -> Result<Bytes, ArchiveError> {
         let client = if range.end - range.start > BULK_BYTES { &self.bulk_reader } else { &self.client };
-        match self.find(path, client.get_range(path, range.clone())).await {
-            // S3 refuses a range that starts past the end.
-            Err(ArchiveError::Store(_)) if self.size(path).await.is_ok_and(|size| size < range.end) => {
-                Ok(Bytes::new())
-            }
-            outcome => outcome,
+        let read = || self.find(path, client.get_range(path, range.clone()));
+        let failure = match read().await {
+            Err(failure @ ArchiveError::Store(_)) => failure,
+            outcome => return outcome,
+        };
+        // S3 refuses a range that starts past the end.
+        if self.size(path).await.or(Err(failure))? < range.end {
+            return Ok(Bytes::new());
         }
+        self.check_id().await?;
+        read().await.map_err(|error| match error {
+            ArchiveError::Store(cause @ Error::Generic { .. }) => {
+                ArchiveError::BadSector(format!("{} ({cause})", self.describe(path)))
+            }
+            refusal => refusal,
+        })
+    }
+
+    /// A bucket cannot keep an unreadable object under another name. So only the very bytes that it was written with may
+    /// take its place. Its ETag is their MD5, unless it was uploaded in parts or is encrypted with the user's keys.
+    async fn check_same(&self, path: &Path, bytes: PutPayload) -> Result<(), ArchiveError> {
+        let size = bytes.content_length() as u64;
+        let md5 = compute(size, move || bytes.iter().fold(Md5::new(), Md5::chain_update).finalize()).await?;
+        let tag = self.find(path, self.client.head(path)).await?.e_tag;
+        let is_same = tag.is_some_and(|tag| tag.trim_matches('"').eq_ignore_ascii_case(&hex::encode(md5)));
+        is_same.then_some(()).ok_or_else(|| ArchiveError::Unidentified(self.describe(path)))
+    }
+
+    fn describe(&self, path: &Path) -> String {
+        format!("{path} in {}", self.identity.as_ref().map_or("this process", |identity| &identity.name))
     }
 
     pub async fn write(
@@ -145,6 +172,9 @@ impl Bucket {
         existing: Existing,
     ) -> Result<(), ArchiveError> {
         self.check_id().await?;
+        if existing == Existing::Displace {
+            self.check_same(path, bytes.clone()).await?;
+        }
         // Looking first spares an upload, and protects objects on a server that ignores conditions.
         if existing == Existing::Keep && self.client.head(path).await.is_ok() {
             return Ok(());
@@ -211,7 +241,12 @@ impl Bucket {
         count: usize,
     ) -> Result<BTreeSet<Path>, ArchiveError> {
         self.check_id().await?;
-        let paths = self.client.list_with_offset(Some(folder), after).map_ok(|object| object.location);
+        // SeaweedFS leaves objects out if the offset is not inside the folder.
+        let objects = match after > folder {
+            true => self.client.list_with_offset(Some(folder), after),
+            false => self.client.list(Some(folder)),
+        };
+        let paths = objects.map_ok(|object| object.location);
         Ok(paths.try_filter(|path| ready(path > after)).take(count).try_collect().await?)
     }
 }

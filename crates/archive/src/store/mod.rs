@@ -53,7 +53,8 @@ fn id_in(object: &[u8]) -> String {
 pub enum Existing {
     Keep,
     Replace,
-    /// For one that cannot be read, and so cannot be copied first. It stays as `<name>#unreadable-<inode>`.
+    /// For one that cannot be read, and so cannot be copied first. In a directory it stays as
+    /// `<name>#unreadable-<inode>`. A bucket refuses unless it was written with the same bytes.
     Displace,
 }
 
@@ -145,7 +146,14 @@ impl Store {
         bytes: PutPayload,
         existing: Existing,
     ) -> Result<(), ArchiveError> {
-        call!(self, time_for(bytes.content_length() as u64), write(path, bytes, existing))
+        call!(self, time_for(bytes.content_length() as u64), write(path, bytes, existing)).map_err(|error| {
+            match error {
+                ArchiveError::Directory(cause) => {
+                    ArchiveError::Unwritable { archive: self.name.clone(), cause }
+                }
+                other => other,
+            }
+        })
     }
 
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {

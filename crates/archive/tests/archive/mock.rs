@@ -1,6 +1,8 @@
 //! A small S3 server on loopback, whose answers a test can replace.
 
+use alloy_primitives::hex;
 use flotilla_archive::S3Keys;
+use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, io, sync::Arc};
 use tokio::{
@@ -12,6 +14,8 @@ pub enum Fault {
     Hang,
     /// Answers with this status, and does nothing.
     Status(u16),
+    /// Sends only the headers, as SeaweedFS does if its disk has rotted.
+    NoBody,
 }
 
 /// Takes a request's method and key.
@@ -57,14 +61,16 @@ impl MockS3 {
         let (status, headers, body) = match fault {
             Some(Fault::Hang) => return socket.read_u8().await.map(drop),
             Some(Fault::Status(status)) => (status, String::new(), Vec::new()),
-            None => self.answer(method, key, header("range: bytes="), body),
+            None | Some(Fault::NoBody) => self.answer(method, key, header("range: bytes="), body),
         };
+        let tag = hex::encode(Md5::digest(self.objects.lock().get(key).unwrap_or(&Vec::new())));
+        let has_body = method != "HEAD" && fault.is_none();
         let head = format!(
-            "HTTP/1.1 {status} -\r\n{headers}Content-Length: {}\r\nConnection: close\r\nETag: \"1\"\r\n\
+            "HTTP/1.1 {status} -\r\n{headers}Content-Length: {}\r\nConnection: close\r\nETag: \"{tag}\"\r\n\
              Last-Modified: Thu, 01 Jan 1970 00:00:00 GMT\r\n\r\n",
             body.len()
         );
-        socket.write_all(&[head.as_bytes(), if method == "HEAD" { &[] } else { &body }].concat()).await
+        socket.write_all(&[head.as_bytes(), if has_body { &body } else { &[] }].concat()).await
     }
 
     fn answer(&self, method: &str, key: &str, range: Option<&str>, body: Vec<u8>) -> (u16, String, Vec<u8>) {

@@ -1,6 +1,6 @@
 use crate::{mock::*, support::*};
 use bytes::Bytes;
-use flotilla_archive::{Archive, ArchiveError, init};
+use flotilla_archive::{Archive, ArchiveError, Finding, init};
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -89,6 +89,37 @@ async fn mending_never_leaves_a_slot_empty() {
     *mock.faults.lock() = |_, _| None;
     archive.write(info, record.clone()).await.unwrap();
     assert_eq!(archive.record(1).await.unwrap().1, record);
+}
+
+fn unreadable_records(method: &str, key: &str) -> Option<Fault> {
+    (method == "GET" && key.ends_with(".record")).then_some(Fault::NoBody)
+}
+
+#[tokio::test]
+async fn an_unreadable_record_is_no_loss_and_only_its_own_bytes_take_its_place() {
+    let ((archive, mock), own, other) = (on_mock().await, record(vec![7; 100]), record(vec![8; 100]));
+    archive.write(own.0.clone(), own.1.clone()).await.unwrap();
+    let before = mock.objects.lock().clone();
+    *mock.faults.lock() = unreadable_records;
+    let error = archive.info(1).await.unwrap_err();
+    assert!(error.needs_mending() && !error.is_loss(), "{error}");
+    assert!(error.to_string().contains("000000000001.record in s3://bucket"), "{error}");
+    assert!(archive.set_aside(1).await.is_err());
+    assert!(matches!(archive.replace(other.0, other.1).await, Err(ArchiveError::Unidentified(_))));
+    assert_eq!(*mock.objects.lock(), before);
+    archive.replace(own.0, own.1).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_outage_or_a_refusal_shows_nothing_of_a_record() {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    archive.write(info, record).await.unwrap();
+    *mock.faults.lock() = |method, _| (method == "GET").then_some(Fault::NoBody);
+    assert_eq!(archive.info(1).await.unwrap_err().finding(), Finding::Unknown);
+    *mock.faults.lock() = |_, key| key.ends_with(".record").then_some(Fault::Status(503));
+    assert_eq!(archive.info(1).await.unwrap_err().finding(), Finding::Unknown);
+    *mock.faults.lock() = |method, key| unreadable_records(method, key).and(Some(Fault::Status(403)));
+    assert_eq!(archive.info(1).await.unwrap_err().finding(), Finding::Unknown);
 }
 
 #[tokio::test]

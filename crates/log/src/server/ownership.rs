@@ -65,13 +65,22 @@ pub(super) async fn ends_of(archive: &Archive, archived: Slot) -> Result<Vec<Hea
 
 /// The newest record up to `archived` that an archive has undamaged. One whose disk gives none is not empty.
 async fn newest_in(archive: &Archive, archived: Slot) -> Result<Option<Header>, ArchiveError> {
-    let (mut slots, mut unreadable) = (Vec::from_iter((archived > 0).then_some(archived)), None);
+    let (mut slots, mut unreadable) = (Vec::from_iter((archived > 0).then_some(archived)), Vec::new());
     while let Some(slot) = slots.pop() {
         match archive.info(slot).await {
-            Ok(info) => return Ok(Some(info.header)),
+            Ok(info) => {
+                // What hid the newer ones may have been an outage that has just ended.
+                for (newer, _) in unreadable {
+                    match archive.info(newer).await {
+                        Err(error) if error.needs_mending() => {}
+                        found => return Ok(Some(found?.header)),
+                    }
+                }
+                return Ok(Some(info.header));
+            }
             Err(error) => match error.finding() {
                 Finding::Unknown => return Err(error),
-                Finding::BadSector => unreadable = Some(error),
+                Finding::BadSector => unreadable.push((slot, error)),
                 Finding::Damaged | Finding::Absent => {}
             },
         }
@@ -79,7 +88,7 @@ async fn newest_in(archive: &Archive, archived: Slot) -> Result<Option<Header>, 
             slots.extend(archive.slots().await?.range(..archived));
         }
     }
-    unreadable.map_or(Ok(None), Err)
+    unreadable.pop().map_or(Ok(None), |(_, error)| Err(error))
 }
 
 /// Where the headers between the log and an archive's end may be.
