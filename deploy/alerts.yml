@@ -13,6 +13,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is not ready. On a new chain node, see flotilla_chain_genesis_progress."}
+      - alert: FlotillaNodeKeepsRestarting
+        expr: changes(flotilla_node_start_time_seconds[30m]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps restarting. Its log says why before each exit."}
       - alert: FlotillaNodePauses
         expr: increase(flotilla_node_pause_seconds_sum[5m]) > 3
         labels: {severity: warning}
@@ -74,10 +78,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Sends are refused because the network is paused. Run flotilla resume."}
       - alert: FlotillaArchiveFailing
-        expr: increase(flotilla_log_archive_failures_total[5m]) > 0 or increase(flotilla_chain_archive_failures_total[5m]) > 0
+        # Log nodes take turns to archive, so no one of them fails all the time.
+        expr: sum(increase(flotilla_log_archive_failures_total[5m])) > 0 or increase(flotilla_chain_archive_failures_total[5m]) > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot use an archive, so disks are filling. See `flotilla status`."}
+        annotations: {summary: '{{ or $labels.instance "The log" }} cannot use an archive, so disks are filling. See `flotilla status`.'}
       - alert: FlotillaArchiveLacksRecords
         expr: flotilla_log_archive_unmended_records > 0
         for: 5m

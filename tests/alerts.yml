@@ -19,6 +19,30 @@ tests:
         exp_samples:
           - {labels: '{alertname="FlotillaFinalityStalled"}', value: 1}
           - {labels: '{alertname="FlotillaRecordRejected"}', value: 1}
+  - name: five log nodes fail to archive in turn, for two minutes each
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_log_archive_failures_total{instance="l0"}', values: 0 60 120x8 180 240x8}
+      - {series: 'flotilla_log_archive_failures_total{instance="l1"}', values: 0x2 60 120x8 180 240x8}
+      - {series: 'flotilla_log_archive_failures_total{instance="l2"}', values: 0x4 60 120x8 180 240x8}
+      - {series: 'flotilla_log_archive_failures_total{instance="l3"}', values: 0x6 60 120x8 180 240x8}
+      - {series: 'flotilla_log_archive_failures_total{instance="l4"}', values: 0x8 60 120x8 180 240x8}
+    alert_rule_test:
+      - {alertname: FlotillaArchiveFailing, eval_time: 9m, exp_alerts: []}
+      - alertname: FlotillaArchiveFailing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The log cannot use an archive, so disks are filling. See `flotilla status`."}
+  - name: one node is restarted twice, and another restarts between scrapes again and again
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_node_start_time_seconds{instance="c0"}', values: 0 50 50 170x9}
+      - {series: 'flotilla_node_start_time_seconds{instance="c1"}', values: 0+60x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="FlotillaNodeKeepsRestarting"})
+        eval_time: 5m
+        exp_samples: [{labels: '{instance="c1"}', value: 1}]
   - name: builders and voters that give no series at all
     interval: 1m
     input_series:

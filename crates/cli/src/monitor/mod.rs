@@ -9,7 +9,7 @@ use flotilla_log::Release;
 use flotilla_net::{Node, listen_ip};
 use flotilla_protocol::cluster::NodeSpec;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::net::TcpListener;
 
 /// Histogram samples pile up until the recorder folds them in.
@@ -30,6 +30,7 @@ pub fn install_recorder(spec: &NodeSpec, release: &Release) -> Result<Prometheus
     ];
     metrics::gauge!("flotilla_node_info", &labels).set(1);
     metrics::gauge!("flotilla_node_newest_rules").set(release.rules.number());
+    metrics::gauge!("flotilla_node_start_time_seconds").set(UNIX_EPOCH.elapsed().unwrap_or_default());
     Ok(recorder)
 }
 

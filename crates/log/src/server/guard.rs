@@ -435,7 +435,7 @@ impl<'a> Guard<'a> {
                     return Err(Error::Unchecked(error));
                 }
                 Err(error) => {
-                    warn(&error);
+                    self.warn(&error);
                     tell(Err(error.to_string()));
                 }
             }
@@ -444,6 +444,12 @@ impl<'a> Guard<'a> {
         self.voter.trust.accept_archive();
         tell(Ok(()));
         Ok(())
+    }
+
+    fn warn(&self, error: &ArchiveError) {
+        metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+        tracing::warn!(%error, "cannot compare the log with its archive yet");
+        self.voter.trust.doubt_archive(error.to_string());
     }
 
     /// Lets the log write to the archives if they [end with its own records](super::ownership).
@@ -465,7 +471,7 @@ impl<'a> Guard<'a> {
         match proof {
             Ok(()) => self.voter.trust.accept_archive(),
             Err(error @ ArchiveError::OtherRecord(_)) => return Err(error.into()),
-            Err(ref error) => warn(error),
+            Err(ref error) => self.warn(error),
         }
         Ok(proof.is_ok())
     }
@@ -478,11 +484,6 @@ fn unwitnessed(holders: &[Holder], is_bare: impl Fn(&Holder) -> bool) -> Option<
     bare.into_iter().flat_map(|holder| &holder.shards).copied().find(|shard| !shard.is_covered_by(&held))
 }
 
-fn warn(error: &ArchiveError) {
-    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
-    tracing::warn!(%error, "cannot compare the log with its archive yet");
-}
-
 /// An archived slot that was not final when the log answered, and the [archives' ends](ends_of).
 async fn probe(
     archive: &Archive,
@@ -492,6 +493,9 @@ async fn probe(
     if reach.is_new && !reach.is_trusted && later.is_none() {
         archive.check_unshared().await?;
     }
+    // An archive that another history has written may end before any of the slots below. This comes first, since it
+    // fails while no record can be read, and those would be passed over.
+    let ends = ends_of(archive, reach.archived).await;
     for (&slot, &hash) in &reach.records {
         match archive.hash_of(slot).await {
             Ok(Some(archived)) if archived != hash => return Err(ArchiveError::OtherRecord(slot)),
@@ -500,8 +504,7 @@ async fn probe(
             _ => {}
         }
     }
-    // An archive that another history has written may end before any of those slots.
-    let ends = ends_of(archive, reach.archived).await?;
+    let ends = ends?;
     match ends.iter().max_by_key(|end| end.slot()) {
         Some(newest) if reach.branches.exclude(&newest.env) => Err(ArchiveError::OtherRecord(newest.slot())),
         _ => Ok((later, ends)),

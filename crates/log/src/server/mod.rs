@@ -191,6 +191,7 @@ where
         store: store.clone(),
         archive: host.archive.clone(),
         unmended: Default::default(),
+        unarchived: Default::default(),
         may_write_archive: false.into(),
         votes: false.into(),
         arrivals: Default::default(),

@@ -92,9 +92,9 @@ impl Trimmer<'_> {
     /// Any log node's word will do, since this one may lack a mount.
     async fn are_archives_there(&self) -> bool {
         let stores = self.mender.log.0.stores.remaining();
-        let calls = FuturesUnordered::from_iter(
-            stores.iter().map(|store| store.peer.call(&CheckArchives { within: CALL_TIMEOUT }, CALL_TIMEOUT)),
-        );
+        let request = CheckArchives { within: CALL_TIMEOUT, with_writes: false };
+        let calls =
+            FuturesUnordered::from_iter(stores.iter().map(|store| store.peer.call(&request, CALL_TIMEOUT)));
         self.archive.is_none() || calls.any(|answer| ready(matches!(answer, Ok(Ok(_))))).await
     }
 

@@ -66,6 +66,8 @@ pub(super) struct Belief {
     pub vouched: bool,
     /// Some voter has found no other history in the archive. Until then, no record is written there.
     pub archive_matches: bool,
+    /// Why this voter last failed to find that.
+    pub archive_doubt: Option<String>,
     /// By name, what the operator has read from the disks of chain nodes that cannot run.
     pub heard_for: BTreeMap<String, Progress>,
     waits_for: Option<String>,
@@ -119,6 +121,10 @@ impl Trust {
 
     pub fn catch_up(&self) {
         self.change(|belief| belief.caught_up = true);
+    }
+
+    pub fn doubt_archive(&self, cause: String) {
+        self.change(|belief| belief.archive_doubt = Some(cause));
     }
 
     pub fn accept_archive(&self) {

@@ -6,6 +6,7 @@ use flotilla_protocol::{Params, cluster::Role};
 use std::{
     io::{Read, Write},
     net::TcpStream,
+    os::unix::fs::FileExt,
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
@@ -15,7 +16,7 @@ use tempfile::TempDir;
 pub struct S3Server {
     process: Child,
     port: u16,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl S3Server {
@@ -53,12 +54,24 @@ impl S3Server {
             .stderr(Stdio::null())
             .spawn()
             .expect("SeaweedFS's `weed` must be on PATH; conda-forge has it as `seaweedfs`");
-        let (server, started) = (Self { process, port: ports[0], _dir: dir }, Instant::now());
+        let (server, started) = (Self { process, port: ports[0], dir }, Instant::now());
         while server.make_bucket(ports[2]).is_none() {
             assert!(started.elapsed() < Duration::from_secs(120), "SeaweedFS did not start");
             std::thread::sleep(Duration::from_millis(20));
         }
         server
+    }
+
+    /// Flips a bit on the server's disk, in the object that has these bytes.
+    pub fn rot(&self, object: &[u8]) {
+        let files = self.dir.path().read_dir().expect("a directory").flatten().map(|entry| entry.path());
+        let mut volumes = files.filter(|path| path.extension().is_some_and(|end| end == "dat"));
+        let found = volumes.find_map(|path| {
+            Some((std::fs::read(&path).ok()?.windows(object.len()).position(|bytes| bytes == object)?, path))
+        });
+        let (offset, path) = found.expect("a volume has the object");
+        let volume = std::fs::File::options().write(true).open(path).expect("a file");
+        volume.write_all_at(&[object[0] ^ 1], offset as u64).expect("a write");
     }
 
     fn make_bucket(&self, filer_port: u16) -> Option<()> {

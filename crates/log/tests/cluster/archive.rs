@@ -1,7 +1,7 @@
 use crate::support::*;
-use flotilla_archive::{init, init_directory};
+use flotilla_archive::{ObjectScrub, init, init_directory};
 use flotilla_log::{
-    Error, LogClient, LogError, Select, SlotInfo, Vouch,
+    CheckArchives, Error, LogClient, LogError, Select, SlotInfo, Vouch,
     server::{
         Archive, ArchiveError, S3Keys, Tuning,
         offline::{NewVoter, restored_ledger},
@@ -70,6 +70,50 @@ async fn records_stay_on_the_log_until_a_directory_has_them() {
 
     std::fs::remove_file(obstacle).unwrap();
     records_move_and_stay_readable(&log, builder).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_can_only_be_read_is_a_fault_until_it_is_written() {
+    let (dir, mut config) = (tempfile::tempdir().unwrap(), config(3));
+    config.archives.push(init_directory(dir.path()).unwrap());
+    let folder = dir.path().join(format!("{:x}", RecordHeader::genesis(&config.params).hash()));
+    // A file where a folder should be. Permissions would not stop root.
+    std::fs::create_dir(&folder).and_then(|()| std::fs::write(folder.join("tokens"), "")).unwrap();
+    let (log, within) = (start(config).await, Duration::from_secs(30));
+    Builder::take_over(log.client("builder-0")).await.verified_slots(&log, 16).await;
+    let faults = async |with_writes| {
+        let (operator, mut faults) = (log.nodes.operator(), Vec::new());
+        for node in log.nodes.cluster.with_role(Role::Log) {
+            let answer = operator.peer(node).call(&CheckArchives { within, with_writes }, within).await;
+            faults.extend(answer.unwrap().err().map(|fault| fault.to_string()));
+        }
+        faults
+    };
+    let is_named = |fault: &String| fault.contains("slot 1:") && fault.contains(dir.path().to_str().unwrap());
+    eventually("the fault", async || faults(true).await.into_iter().find(is_named)).await;
+    assert!(faults(false).await.is_empty(), "what is archived could not leave the log's disks");
+
+    std::fs::remove_file(folder.join("tokens")).unwrap();
+    eventually("the fault end", async || faults(true).await.is_empty().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_pass_copies_every_object_from_an_s3_server() {
+    let (server, dir) = (S3Server::start(), tempfile::tempdir().unwrap());
+    let first = init(&server.url("main"), Some(S3Server::keys())).await.unwrap();
+    let urls = [first, init_directory(dir.path()).unwrap()];
+    let both = Archive::open(&urls, Some(S3Server::keys()), &Params::default()).unwrap();
+    let names = ["index/a", "snapshots/1-4-1/a", "snapshots/1-4-10/a", "snapshots/10-0-0/a", "state/a"];
+    let (copies, mut pass) = (both.copies(), ObjectScrub::default());
+    copies[0].leave("notes", 1, &7).await.unwrap();
+    // One at a time, so that each is on a page that starts after the one before.
+    for name in names {
+        copies[0].put_object(name, "contents".into()).await.unwrap();
+        pass.step(&both).await.unwrap();
+        assert!(copies[1].get_object(name, None).await.unwrap().is_some(), "{name} was not copied");
+    }
+    while pass.step(&both).await.unwrap().is_some() {}
+    assert_eq!(copies[1].left("notes").await.unwrap().len(), 1);
 }
 
 #[test]

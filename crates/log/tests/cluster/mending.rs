@@ -1,13 +1,14 @@
 //! Archives that lose or damage what they hold, or whose mount is swapped.
 
 use crate::{archive::chain_node, support::*};
+use flotilla_archive::{init, init_directory};
 use flotilla_log::{
     CheckArchives,
-    server::Tuning,
-    testing::{TestLog, archive_in, made_up_frame},
+    server::{Archive, Tuning},
+    testing::{S3Server, TestLog, archive_in, made_up_frame},
 };
 use flotilla_net::testing::TestCluster;
-use flotilla_protocol::{RecordHeader, Slot};
+use flotilla_protocol::{Params, RecordHeader, Slot};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -24,15 +25,20 @@ fn small_segments() -> Tuning {
 }
 
 async fn with_archived_slots<const N: usize>(tuning: Tuning) -> (TestLog, Builder, [TempDir; N]) {
-    let (dirs, config) = ([(); N].map(|()| tempfile::tempdir().unwrap()), config(3));
-    let archive = archive_in(&dirs.each_ref().map(TempDir::path), &config.params);
-    let mut log = TestLog::stopped(TestCluster::of(config), tuning);
-    log.archive = Some(archive);
+    let dirs = [(); N].map(|()| tempfile::tempdir().unwrap());
+    let (log, builder) =
+        archived_in(|params| archive_in(&dirs.each_ref().map(TempDir::path), params), tuning).await;
+    (log, builder, dirs)
+}
+
+async fn archived_in(archive: impl FnOnce(&Params) -> Archive, tuning: Tuning) -> (TestLog, Builder) {
+    let mut log = TestLog::stopped(TestCluster::of(config(3)), tuning);
+    log.archive = Some(archive(&log.nodes.cluster.params));
     log.start_all().await;
     let mut builder = Builder::take_over(log.client("builder-0")).await;
     builder.verified_slots(&log, 14).await;
     caught_up(&builder).await;
-    (log, builder, dirs)
+    (log, builder)
 }
 
 async fn caught_up(builder: &Builder) -> Slot {
@@ -253,7 +259,12 @@ async fn a_running_log_leaves_the_archive_of_its_copy_alone_and_says_why() {
     assert!(contents(&mount) == untouched, "the other archive was written");
     assert_eq!(builder.log.status().await.unwrap().archived, archived);
     let (voter, within) = (log.nodes.operator().peer(&log.nodes.cluster.nodes[0]), Duration::from_secs(9));
-    let fault = voter.call(&CheckArchives { within }, within).await.unwrap().unwrap_err().to_string();
+    let fault = voter
+        .call(&CheckArchives { within, with_writes: false }, within)
+        .await
+        .unwrap()
+        .unwrap_err()
+        .to_string();
     assert!(fault.contains("another history's record"), "{fault}");
 
     fs::rename(&mount, &other).and_then(|()| fs::rename(&away, &mount)).unwrap();
@@ -367,5 +378,25 @@ async fn a_log_whose_newest_archived_record_is_damaged_starts_and_mends_it() {
         for path in &paths {
             expect_file(path, &whole).await;
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_that_rot_on_an_s3_server_block_no_start_and_are_written_again() {
+    let (server, dir, keys) = (S3Server::start(), tempfile::tempdir().unwrap(), || Some(S3Server::keys()));
+    let urls = [init(&server.url("main"), keys()).await.unwrap(), init_directory(dir.path()).unwrap()];
+    let (mut log, builder) =
+        archived_in(|params| Archive::open(&urls, keys(), params).unwrap(), small_segments()).await;
+    let (slots, bucket) = ([2, caught_up(&builder).await], log.archive.as_ref().unwrap().copies().remove(0));
+    for voter in VOTERS {
+        log.stop_node(voter).await;
+    }
+    for slot in slots {
+        server.rot(&fs::read(record(&log, &dir, slot)).unwrap());
+        assert!(!bucket.check_exact(slot).await.unwrap_err().is_loss());
+    }
+    log.start_all().await;
+    for slot in slots {
+        eventually("it written again", async || bucket.check_exact(slot).await.ok()).await;
     }
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 pub async fn faults(operator: &Operator) -> BTreeMap<&str, String> {
     let nodes = operator.cluster.with_role(Role::Log).filter(|_| !operator.cluster.archives.is_empty());
     let asked = nodes.map(async |node| {
-        let request = CheckArchives { within: REPORT_TIMEOUT * 3 / 4 };
+        let request = CheckArchives { within: REPORT_TIMEOUT * 3 / 4, with_writes: true };
         let fault = match operator.net.peer(node).call(&request, REPORT_TIMEOUT).await.ok()? {
             Ok(0) => return None,
             Ok(count) => format!("it cannot mend {count} of the archived records; its log names them"),

@@ -1,11 +1,14 @@
 //! Takes final records to the archive, and deletes them from the disk.
 
 use super::{AUDIT_INTERVAL, Keeper};
-use crate::server::{
-    ArchiveError, Error,
-    archiver::{Archiver, Failure},
-    mend::Mender,
-    trimmer::Trimmer,
+use crate::{
+    messages::Duties,
+    server::{
+        ArchiveError, Error,
+        archiver::{Archiver, Failure},
+        mend::Mender,
+        trimmer::Trimmer,
+    },
 };
 use tokio::time::sleep;
 
@@ -23,10 +26,19 @@ impl Keeper {
                 Err((slot, error)) => {
                     metrics::counter!("flotilla_log_archive_failures_total").increment(1);
                     tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
+                    *self.shelves.unarchived.lock() = Some((slot, error.to_string()));
                     sleep(AUDIT_INTERVAL).await;
                 }
             }
         }
+    }
+
+    /// Forgets a failure that has been overcome, and takes up the guard's while that keeps every node from writing.
+    pub(super) fn update_unarchived(&self, duties: &Duties) {
+        let doubt = self.voter.trust.get().archive_doubt.clone().filter(|_| !duties.may_write_archive);
+        let mut unarchived = self.shelves.unarchived.lock();
+        let open = unarchived.take().filter(|(slot, _)| *slot > duties.archived);
+        *unarchived = doubt.map(|cause| (duties.archived + 1, cause)).or(open);
     }
 
     pub(super) async fn trim(&self) -> Result<(), Error> {

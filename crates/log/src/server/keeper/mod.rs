@@ -102,6 +102,7 @@ impl Keeper {
                     metrics::gauge!("flotilla_log_archived_slot").set(duties.archived as f64);
                     self.log.0.stores.update(&duties.stores);
                     self.shelves.may_write_archive.store(duties.may_write_archive, Relaxed);
+                    self.update_unarchived(&duties);
                     self.shelves.votes.store(duties.stores[usize::from(duties.you)].votes, Relaxed);
                     store.cool(duties.finalized);
                     self.duties.send_replace(Some(duties.into()));

@@ -68,13 +68,16 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
                 found => Ok(found.map(|_| true)?),
             }
         })
-        .add(None, |node, _, CheckArchives { within }| async move {
+        .add(None, |node, _, CheckArchives { within, with_writes }| async move {
             let (id, own) = tokio::join!(
                 timeout(within, node.archive()?.check_id()),
                 timeout(within, node.own_archive())
             );
             id.or(Err(ArchiveError::Silent))??;
             own.ok().transpose()?;
+            if with_writes && let Some((slot, cause)) = &*node.unarchived.lock() {
+                return Err(StoreError::Failed(format!("it cannot archive slot {slot}: {cause}")));
+            }
             Ok(node.unmended.load(Relaxed))
         })
         .add(Some(Role::Chain), |node, _, CheckObject { name, hash }| async move {

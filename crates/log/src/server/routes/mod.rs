@@ -22,7 +22,8 @@ use super::{
 };
 use crate::LogClient;
 use flotilla_net::{Caller, Router};
-use flotilla_protocol::{cluster::Role, rpc::Request};
+use flotilla_protocol::{Slot, cluster::Role, rpc::Request};
+use parking_lot::Mutex;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicU64},
@@ -58,6 +59,8 @@ pub(super) struct Shelves {
     pub archive: Option<Archive>,
     /// How many archived records the scrub could not mend.
     pub unmended: AtomicU64,
+    /// A slot that this node has failed to archive, and why. It stays until some node has archived it.
+    pub unarchived: Mutex<Option<(Slot, String)>>,
     /// As in the newest [`crate::messages::Duties`].
     pub may_write_archive: AtomicBool,
     pub votes: AtomicBool,
