@@ -1,4 +1,4 @@
-# An interrupted change of the log's nodes never ended
+# N659: an interrupted change of the log's nodes never ended
 
 - **Found by:** a model reviewer of the design.
 - **Showed:** after `remove` was killed midway, its log node counted as dead until an operator acted.
