@@ -56,6 +56,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [No hash before the commit](hash-after-commit.md)
 - [One hash for copies on several gateways](one-hash-for-copies.md)
 - [A surge that swamps the builder](swamped-builder.md)
+- [One clock for a send](one-clock.md)
 - [A stall of verification is not overload](stalls-of-verification.md)
 
 ## Takeovers and reorgs
