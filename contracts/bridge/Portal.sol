@@ -141,7 +141,8 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     /// Stops deposits, claims and checkpoints. So a pause that lasts ends in a freeze, which lets users leave.
     function pause() external onlyOwner {
         _pause();
-        round++;
+        // Past any round that attesters saw in a block that a reorg then dropped.
+        round += 1 << 64;
         if (!isPayable(lastCheckpoint)) lastCheckpoint--;
     }
 

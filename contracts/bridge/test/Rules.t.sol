@@ -155,6 +155,14 @@ contract Rules is Fixture {
         fails(PORTAL, unused, Attested.NoQuorum.selector);
     }
 
+    function test_aPauseVoidsSignaturesThatFollowedACheckpointWhichAReorgDropped() external {
+        Checkpoint memory next = nextCheckpoint();
+        bytes32 digest = keccak256(abi.encode("flotilla.checkpoint", portal.id(), portal.round() + 1, next));
+        portal.pause();
+        portal.unpause();
+        fails(PORTAL, abi.encodeCall(portal.post, (next, attest(digest))), Attested.NoQuorum.selector);
+    }
+
     function test_aClaimMustMatchItsLeaf() external {
         bridgeAndWithdraw(COIN);
         wait(DELAY);

@@ -6,10 +6,22 @@ use crate::{
     exit::{self, Form, withdrawCall},
     rpc::calling,
 };
-use alloy_eips::BlockNumberOrTag::Latest;
-use alloy_primitives::{TxHash, U256, keccak256};
+use alloy_consensus::{Signed, TxEip1559};
+use alloy_eips::{BlockNumberOrTag::Latest, Decodable2718};
+use alloy_primitives::{Bytes, TxHash, U256};
+use alloy_sol_types::{SolCall, SolValue};
 use flotilla_protocol::{Params, Transaction};
 use std::ops::Range;
+
+fn posted_by(input: &[u8]) -> Option<Signed<TxEip1559>> {
+    Signed::decode_2718_exact(&Portal::exitCall::abi_decode(input).ok()?.transaction).ok()
+}
+
+/// What of a call's input is the same whenever its command is run. An exit's nonce is not.
+pub(crate) fn purpose(input: &Bytes) -> Bytes {
+    let asked = |exit: Signed<TxEip1559>| (exit.tx().chain_id, exit.tx().input.clone()).abi_encode().into();
+    posted_by(input).map_or_else(|| input.clone(), asked)
+}
 
 impl Deployment {
     /// Posts a withdrawal to the portal as an exit, and gives its hash. It fails if an earlier exit will take its nonce.
@@ -27,15 +39,15 @@ impl Deployment {
 
         let call = withdrawCall { token, amount: U256::from(amount), to };
         let unsigned = Form::of(params).withdrawal(chain, account.nonce, &call);
-        if account.balance < exit::cost(&unsigned) {
-            return Err(Error::CannotPay(exit::cost(&unsigned)));
-        }
-        let transaction = key.sign_transaction(unsigned);
-        let hash = keccak256(&transaction);
-        let post = calling(self.config.portal, &Portal::exitCall { transaction });
-        if !self.ethereum.has_saved(key, &post)? {
-            check_free(unserved.clone())?;
-        }
+        let cost = exit::cost(&unsigned);
+        let post =
+            calling(self.config.portal, &Portal::exitCall { transaction: key.sign_transaction(unsigned) });
+        let post = match self.ethereum.saved(key, &post)? {
+            Some(saved) => saved,
+            None if account.balance < cost => return Err(Error::CannotPay(cost)),
+            None => check_free(unserved.clone()).map(|()| post)?,
+        };
+        let hash = *posted_by(&post.input).expect("it has a new post's purpose").hash();
         // Another command may have posted one meanwhile.
         for posted in self.ethereum.send(key, post)?.events::<Portal::Enqueued>(self.config.portal) {
             check_free(unserved.end..posted.index.saturating_to())?;

@@ -3,6 +3,7 @@
 use crate::{
     Error, Key, Network, Node, Result,
     fees::{Market, Wait},
+    force::purpose,
     outbox::Entry,
     rpc::Receipt,
 };
@@ -42,6 +43,8 @@ enum Progress {
     /// It is mined, and not yet finalized.
     Confirming,
     Pending,
+    /// Only an older version is pending.
+    Outdated,
     Unseen,
     /// Another transaction has its nonce for good.
     Displaced,
@@ -100,9 +103,9 @@ impl Node {
         Ok(outcome?)
     }
 
-    /// Whether [`Node::send`] would go on with an earlier run's.
-    pub(crate) fn has_saved(&self, key: &Key, tx: &TxEip1559) -> Result<bool> {
-        Ok(!self.entry(key, &mut tx.clone())?.versions().is_empty())
+    /// An earlier run's, if [`Node::send`] would go on with that.
+    pub(crate) fn saved(&self, key: &Key, tx: &TxEip1559) -> Result<Option<TxEip1559>> {
+        Ok(self.entry(key, &mut tx.clone())?.versions().last().map(|saved| saved.tx().clone()))
     }
 
     /// Fills in the chain. All deployments share one entry, so that other terms cannot pay for a second portal.
@@ -110,7 +113,7 @@ impl Node {
         tx.chain_id = self.number("eth_chainId", json!([]))?;
         let intent = |sender: Address, tx: &TxEip1559| {
             let to = tx.to.into_to().unwrap_or_default();
-            keccak256((tx.chain_id, sender, to, tx.value, tx.input.clone()).abi_encode())
+            keccak256((tx.chain_id, sender, to, tx.value, purpose(&tx.input)).abi_encode())
         };
         let asked = intent(key.address(), tx);
         let name = if tx.to.is_create() { "deploy".into() } else { format!("{asked:x}") };
@@ -153,13 +156,20 @@ impl Node {
         Ok(Market { price: fee("eth_gasPrice")?, tip: fee("eth_maxPriorityFeePerGas")? })
     }
 
-    fn nonce(&self, sender: Address, at: BlockNumberOrTag) -> Result<u64> {
+    pub(crate) fn nonce(&self, sender: Address, at: BlockNumberOrTag) -> Result<u64> {
         self.number("eth_getTransactionCount", json!([sender, at]))
     }
 
+    /// Its key may be unable to afford the newest version, so the older ones follow a refusal.
     fn broadcast(&self, entry: &Entry) -> Result<TxHash> {
-        let raw = Bytes::from(newest(entry).encoded_2718());
-        self.request_within(Duration::ZERO, "eth_sendRawTransaction", json!([raw]))
+        let mut sends = entry.versions().iter().rev().map(|version| {
+            let raw = Bytes::from(version.encoded_2718());
+            self.request_within(Duration::ZERO, "eth_sendRawTransaction", json!([raw]))
+        });
+        match sends.next().expect("one was signed") {
+            Err(refusal) if self.outbox.is_some() => sends.find_map(Result::ok).ok_or(refusal),
+            outcome => outcome,
+        }
     }
 
     /// Sends the newest version, replaces it while its fees hold it up, and waits for as long as it is pending. `None` if
@@ -187,7 +197,7 @@ impl Node {
                 Ok(Progress::Done(receipt)) => return Ok(Some(receipt)),
                 Ok(Progress::Displaced) => return Ok(None),
                 Ok(Progress::Untraced) => return Err(Error::Untraced(*newest(entry).hash(), entry.name())),
-                Ok(progress @ (Progress::Confirming | Progress::Pending)) => {
+                Ok(progress @ (Progress::Confirming | Progress::Pending | Progress::Outdated)) => {
                     (seen, was_taken) = (Instant::now(), true);
                     progress
                 }
@@ -202,7 +212,7 @@ impl Node {
                     true if is_blocked => Wait::Blocked,
                     true => Wait::Long,
                 };
-                if self.raise_fees(key, entry, wait)? || matches!(progress, Progress::Unseen) {
+                if self.raise_fees(key, entry, wait)? || !matches!(progress, Progress::Pending) {
                     refusal = self.broadcast(entry).err();
                 }
                 sent = Instant::now();
@@ -236,13 +246,16 @@ impl Node {
         }
         let newest = newest(entry);
         let nonce = newest.tx().nonce;
-        if !self.request::<Value>("eth_getTransactionByHash", json!([newest.hash()]))?.is_null() {
-            // A reorg can leave a gap before its nonce.
-            return Ok(if self.nonce(sender, Pending)? > nonce {
-                Progress::Pending
-            } else {
-                Progress::Unseen
-            });
+        for hash in entry.versions().iter().rev().map(Signed::hash) {
+            let found: Value = self.request("eth_getTransactionByHash", json!([hash]))?;
+            if !found.is_null() && found["blockNumber"].is_null() {
+                return Ok(match self.nonce(sender, Pending)? > nonce {
+                    true if hash == newest.hash() => Progress::Pending,
+                    true => Progress::Outdated,
+                    // A reorg can leave a gap before its nonce.
+                    false => Progress::Unseen,
+                });
+            }
         }
         // Only what is saved needs a verdict, and that needs state which a node may have dropped.
         if self.outbox.is_none() || self.nonce(sender, Finalized)? <= nonce {

@@ -6,7 +6,7 @@ use crate::{
     exit,
     rpc::{Receipt, calling},
 };
-use alloy_eips::BlockNumberOrTag::Latest;
+use alloy_eips::BlockNumberOrTag::{Latest, Pending};
 use alloy_primitives::{Address, TxHash, U256};
 use alloy_sol_types::SolCall;
 use flotilla_protocol::Chain;
@@ -32,8 +32,12 @@ impl Deployment {
         }
         if token == COIN {
             deposit.value = U256::from(amount);
-        } else if !self.ethereum.has_saved(key, &deposit)? {
-            self.allow(key, token, U256::from(amount))?;
+        } else {
+            // A reorg may have dropped the approval before a saved deposit.
+            let next = self.ethereum.nonce(key.address(), Pending)?;
+            if self.ethereum.saved(key, &deposit)?.is_none_or(|saved| saved.nonce > next) {
+                self.allow(key, token, U256::from(amount))?;
+            }
         }
         let receipt = self.ethereum.send_finally(key, deposit)?;
         Ok(receipt
@@ -49,7 +53,7 @@ impl Deployment {
         let [reset, approval] =
             [U256::ZERO, amount].map(|amount| calling(token, &approveCall { spender, amount }));
         for earlier in [&reset, &approval] {
-            if ethereum.has_saved(key, earlier)? {
+            if ethereum.saved(key, earlier)?.is_some() {
                 ethereum.send(key, earlier.clone())?;
             }
         }

@@ -199,7 +199,7 @@ test("outside test networks, a genesis may have only the coin that its portal ba
 });
 
 test("a command pays once", async (t) => {
-  const { address, file, flags } = await newKey();
+  const { account, address, file, flags } = await newKey();
   const sent = async () => Number(await anvil("eth_getTransactionCount", address, "pending"));
   /** @param {string} dir */
   const backing = (dir) => balance(0, COIN, JSON.parse(readFileSync(join(dir, "bridge.json"), "utf8")).portal);
@@ -235,14 +235,51 @@ test("a command pays once", async (t) => {
     assert.equal(await sent(), before + 3);
   });
 
+  await t.test("though its key cannot afford a version that a short rise in fees made", async (t) => {
+    const before = await sent();
+    await killedAsItSends(t, depositing);
+    await killedAsItSends(t, depositing, toHex(ETHER));
+    await flotilla(...depositing(config.ethereum));
+    assert.equal(await sent(), before + 1);
+  });
+
+  await t.test("though its token's approval was undone", async (t) => {
+    const token = await listToken(0);
+    await mined(await ethereum.sendTransaction(call({ abi: Token.abi, address: token }, "mint", address, 5n)));
+    /** @param {string} node */
+    const command = (node) => [...depositing(node), "--token", token];
+    /** @param {bigint} amount */
+    const approve = async (amount) => mined(await ethereum.sendTransaction({ ...call({ abi: Token.abi, address: token }, "approve", portal.address, amount), account }));
+    const before = await sent();
+    await approve(6n);
+    await killedAsItSends(t, command);
+    await approve(0n);
+    await anvil("anvil_setNonce", address, toHex(before));
+    await anvil("evm_mine");
+    await flotilla(...command(config.ethereum));
+    assert.equal(await balance(0, token, portal.address), 5n);
+  });
+
+  await t.test("though the exit that it posted has run", async (t) => {
+    await deposit(COIN, ETHER, 3, address);
+    await allDelivered();
+    /** @param {string} node */
+    const forcing = (node) => ["bridge", "withdraw", "--force", "--chain", 3, "--amount", 5, "--ethereum", node, ...flags];
+    const before = await sent();
+    await anvil("eth_sendRawTransaction", await killedAsItSends(t, forcing));
+    await eventually(async () => (await balance(3, COIN, address)) < ETHER);
+    const hash = await flotilla(...forcing(config.ethereum));
+    assert.deepEqual([await sent(), (await rpc(3, "eth_getTransactionByHash", hash))?.nonce], [before + 1, "0x0"]);
+  });
+
   await t.test("though the node has pruned its receipt, or its state too", async (t) => {
     const before = await sent();
     await anvil("eth_sendRawTransaction", await killedAsItSends(t, depositing));
     await eventually(async () => Number(await anvil("eth_getTransactionCount", address, "finalized")) === before + 1);
-    for (const hasState of [true, false]) {
+    for (const [hasState, hasLookup] of [[true, false], [false, false], [true, true]]) {
       const pruned = await faultyNode(t, (method, [, at]) => {
         assert.ok(hasState || method !== "eth_getTransactionCount" || !at.startsWith("0x"));
-        return ["eth_getTransactionReceipt", "eth_getTransactionByHash"].includes(method) ? null : undefined;
+        return method === "eth_getTransactionReceipt" || (!hasLookup && method === "eth_getTransactionByHash") ? null : undefined;
       });
       await assert.rejects(flotilla(...depositing(pruned)), /may have run/);
     }
