@@ -12,7 +12,7 @@ A model that compared 0.3.0 with 0.4.0 listed 19 places where a judge, test or l
 | A restore's test waited for the archive before it stopped. | It stops plainly. That shows [N610](bugs/N610-stop-leaves-a-gap.md). |
 | Any failure counted as showing a known issue of size. | Each names its sign. They still need 128 cores, so CI runs none. |
 
-`tests/known-cases` runs the finders' reproductions of open bugs as expected failures. Its first form counted exit codes, and took six scripts that had crashed for six bugs. It now reads their verdicts too.
+`tests/known-cases` ran the finders' reproductions of open bugs as expected failures. Its first form counted exit codes, and took six scripts that had crashed for six bugs. It went once each of its bugs was fixed or had a test of its own.
 
 The first exemption for pauses let a run pass that executed nothing, or that was dead until a last pause. The ending is now judged by what came before that pause, and no pause excuses a whole run.
 

@@ -3,6 +3,8 @@
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
 [The known issues](../../README.md#known-issues) list what is still open.
 
+- [H1: a builder whose every link was narrow kept its job](H1-narrow-builder.md)
+- [K1: voters from backups served without the open slot's receipts (fixed in part)](K1-backups-lack-the-open-slot.md)
 - [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
 - [K2: old disks served a fork](K2-old-disks-fork.md)
 - [K3: a receipt rested on two copies](K3-two-copies.md)
@@ -13,8 +15,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K12: two wrong voter clocks moved time ahead for good (fixed in part)](K12-two-wrong-clocks.md)
 - [K13: a restarted gateway forgets its pending and refused sends](K13-forgotten-sends.md)
 - [K14: a block's `stateRoot` changes under its hash](K14-state-root.md)
-- [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
-- [K17 and K27: a redo has no bound in time (open)](K17-redo-has-no-bound.md)
+- [K15 and K16: a transaction that crashed the builder crashed its successors](K15-crash-passes-on.md)
+- [K17 and K27: a redo has no bound in time (fixed in part)](K17-redo-has-no-bound.md)
 - [K18: a valid slot could need more memory than a verifier has](K18-verifier-memory.md)
 - [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K20: the archive grows for ever (open)](K20-growth.md)
@@ -23,16 +25,19 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
+- [K28: a restore with no archive forgot a revocation](K28-restore-forgets-a-revocation.md)
 - [K32: a takeover in a redo took up to 3.9 s (fixed in part)](K32-slow-takeover-in-a-redo.md)
 - [K33, K35 to K41 and K43 to K45: outcomes came late (fixed in part)](K33-late-outcomes.md)
 - [K34: sends with no definite outcome after a gateway's partition](K34-generator-discarded-an-answer.md)
 - [K42 and K43: of sixteen long calls to an idle cluster, at most one ran (fixed in part)](K42-long-calls-take-turns.md)
+- [K44, K46: late outcomes and refusals in overload (in part)](K44-one-clock.md)
 - [K58: the simulation passed seeds that broke promises](K58-simulation-excused-breaches.md)
 - [K59 and K68: seeds depended on the machine, and one never ended (partly open)](K59-seeds-depended-on-the-machine.md)
 - [K60, K61 and K62: `check` excused too much (fixed in part)](K60-excuses-in-check.md)
 - [K63: tests that were loosened since 0.1.0](K63-loosened-tests.md)
 - [K64: the builder's simulation let signers pass each other in any redo (fixed in part)](K64-judge-allowed-passing.md)
 - [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
+- [K66, K67: some decoders were never fuzzed](K67-decoders-not-fuzzed.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
@@ -115,6 +120,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N78: a send that had its hash got three deadlines, and two refusals left later nonces waiting](N78-three-deadlines.md)
 - [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
 - [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
+- [N81: a restart began the index's rebuild again, and a damaged record blocked it](N81-rebuild-began-again.md)
 - [N81: `restore` trusted a snapshot by its name](N81-restore-trusts-snapshot-names.md)
 - [N82: an old holder freed a shard on the word of a stale copy](N82-old-holder-frees.md)
 - [N83: future block hashes could be foreseen](N83-foreseeable-block-hashes.md)
@@ -184,7 +190,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
 - [N155: a log leader with a hung disk stopped the network](N155-hung-leader.md)
 - [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
-- [N157: with one slow disk, the log never elected a leader](N157-slow-disks-elect-nobody.md)
+- [N157: with one slow disk, the log never elected a leader (fixed in part)](N157-slow-disks-elect-nobody.md)
 - [N158: a stuck verifier slowed finality with short slots (fixed in part)](N158-stuck-verifier.md)
 - [N159 and K30: coins at a proxy were lost for good](N159-coins-at-a-proxy.md)
 - [N160: a busy block cannot be traced whole (fixed in part)](N160-block-too-large-to-trace.md)
@@ -201,7 +207,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N171: batches of `eth_feeHistory` took 3.3 GiB, and made sends late](N171-fee-history.md)
 - [N172: stock Ponder could not backfill a busy contract](N172-ponder-cannot-narrow.md)
 - [N173: a silent new connection was kept for 120 s, not 10 s](N173-silent-connection.md)
-- [N174: `eth_getLogs` times out on a slow archive (open)](N174-logs-from-a-slow-archive.md)
+- [N174: `eth_getLogs` timed out on a slow archive](N174-logs-from-a-slow-archive.md)
 - [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
 - [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
 - [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)
@@ -240,7 +246,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N236: after a restore a gateway briefly called a final payment not final](N236-answers-before-restored-finality.md)
 - [N237: ethers confirmed two payments for one, if a reorg dropped the first](N237-dropped-send-frees-its-nonce.md)
 - [N238: the `pending` nonce ignored an authorization if its sponsor had an earlier send in flight](N238-sponsor-with-an-earlier-send.md)
-- [N239: one client's long cold walks slow another's call (fixed in part)](N239-one-client-takes-every-room.md)
+- [N239: one client's long cold walks slowed another's call](N239-one-client-takes-every-room.md)
 - [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)
 - [N242: with no archive, `restore` needed ten times the history on every machine](N242-every-voters-log-on-every-machine.md)
 - [N243: the manual's cure for a move to new rules did not work for a dead voter](N243-dead-voter-and-new-rules.md)
@@ -317,6 +323,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N429 and N430: a third round of `restore`, and code 4 for a resend in calm time](N429-found-by-the-last-checks.md)
 - [N431: with a fee recipient, every send waited for a redo (fixed)](N431-fee-recipient-blocks-passing.md)
 - [N432: needless repairs held up the one that finality needed](N432-repairs-wait-for-builders.md)
+- [N434: a rolling restart delayed receipts by up to 0.8 s (fixed in part)](N434-cold-handover.md)
+- [N437: heavy readers wait unrefused, and slow sends (fixed in part)](N437-heavy-readers-slow-sends.md)
+- [N441: a reorg overloaded a lone full gateway (not reproduced)](N441-lone-full-gateway.md)
 - [N501: replacing log disks in turn by `/ready` destroyed final records](N501-ready-on-copies-that-others-owed.md)
 - [N502: strangers' traffic failed confirmed calls in a redo](N502-strangers-fail-a-revoked-call.md)
 - [N503: the reorg after a rejected record failed honest long calls](N503-checked-redo-loses-times.md)
@@ -340,12 +349,19 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N522: one failed poll stranded the genesis ETH](N522-deploy-strands-genesis-coin.md)
 - [N522: a portal with no checkpoint kept its genesis coin](N522-genesis-coin-with-no-checkpoint.md)
 - [N523: `restore` believed a syncing Ethereum node](N523-restore-believes-a-lagging-node.md)
+- [N524: a stall of Ethereum's finality froze the portal](N524-finality-stall.md)
+- [N525: a rise in fees hung the relayer](N525-relayer-stuck-by-fees.md)
+- [N526: a provider's limit on log ranges stopped exits](N526-log-range-limit.md)
+- [N527: pruned logs stopped attesters and refunds](N527-pruned-logs.md)
 - [N528: a user kept their own exit owed](N528-held-nonce.md)
 - [N529: 40,000 exits stopped checkpoints](N529-many-exits.md)
 - [N530: anyone could undo `--excuse`](N530-excused-exit-comes-back.md)
 - [N531: one user could take every day's cap](N531-one-user-takes-the-cap.md)
 - [N532: under a read quota, one large record stopped a follower](N532-quota-stops-follower.md)
 - [N533: a second forced withdrawal was void](N533-second-forced-withdrawal.md)
+- [N534: `refund` paid someone else's deposit](N534-refund-after-a-reorg.md)
+- [N535: a failed deposit blocked a token like USDT](N535-leftover-allowance.md)
+- [N536: a paid claim was reported unpaid](N536-claim-on-a-lagging-node.md)
 - [N540: the log cursor skipped and repeated final logs](N540-log-cursor-skips.md)
 - [N541: the package called an aborted send refused](N541-aborted-send-called-refused.md)
 - [N542: a resend of a final payment was refused (fixed in part)](N542-final-payment-refused.md)
@@ -384,9 +400,19 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N581: a test network's revocation shut out the real network's standby](N581-rehearsal-revokes-a-real-key.md)
 - [N582: `--rules` on an added node stopped holding while it was down](N582-added-node-does-not-hold-rules.md)
 - [N583: a gateway that was made full got no reads, and added gateways got another port](N583-promoted-gateway-and-ports.md)
+- [N584: no alert fired while every send failed](N584-no-alert-while-sends-fail.md)
 - [N590: looking for sums took gigabytes](N590-sums-without-a-budget.md)
+- [N591: cross-chain calls that shared totals stalled every sender](N591-shifted-sums.md)
+- [N592: one sender's calls delayed everybody](N592-rooms-without-a-budget.md)
 - [N593: no send passed the redo of a busy slot](N593-busy-slots-redo-stops-sends.md)
+- [N594: one cut link left a gateway's sends unanswered](N594-one-cut-link.md)
+- [N595: idle sockets kept a gateway full](N595-idle-sockets-stay-charged.md)
+- [N596: one block of small logs stopped deposit watchers](N596-many-logs-stop-watchers.md)
+- [N597: a large block's old receipts always timed out](N597-old-receipts-of-a-large-block.md)
+- [N598: a port in `X-Forwarded-For` defeated quotas](N598-port-defeats-quotas.md)
+- [N599: silent connections used up a node's files](N599-silent-connections-use-up-files.md)
 - [N600: a follower that was killed at its first start never started again](N600-follower-killed-at-first-start.md)
+- [N601: stock `ws` reads a compressed feed slowly (left as it is)](N601-compressed-feeds-are-slow.md)
 - [N610: a stop could leave a gap in the archive](N610-stop-leaves-a-gap.md)
 - [N611: a wallet's sweep reverted or ran code](N611-wallet-sweep.md)
 - [N612: `eth_simulateV1` overfilled a block](N612-simulation-overfills-a-block.md)
@@ -400,12 +426,12 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N620: a vouch gave up final slots that a running chain node had](N620-vouch-overrides-running-holder.md)
 - [N621: one stalled read of the archive stopped every live follower](N621-stalled-archive-stops-live-followers.md)
 - [N622: a page of logs and its cursor were too large for viem](N622-page-and-cursor-exceed-viem.md)
-- [N623: 0.4.0's commands work just after the move to rules 5 (open)](N623-old-commands-after-the-move.md)
+- [N623: 0.4.0's commands work just after the move to rules 5](N623-old-commands-after-the-move.md)
 - [N624: sends that passed a redo turned a success into a final revert](N624-passing-sends-crowd-out-a-redo.md)
 - [N625: no large send passed the redo of a slot that read much code](N625-code-heavy-redo-stops-sends.md)
-- [N626: takeovers in a redo let a slot exceed its budget for code (open)](N626-takeovers-overfill-a-redone-slot.md)
-- [N627: a reorg across a change of rules can change results (open)](N627-reorg-across-a-change-of-rules.md)
-- [N628: a network can ignore a key that has a delegate (open)](N628-credit-cannot-be-forced.md)
+- [N626: takeovers in a redo let a slot exceed its budget for code (fixed, but for weight)](N626-takeovers-overfill-a-redone-slot.md)
+- [N627: a reorg across a change of rules changed results](N627-reorg-across-a-change-of-rules.md)
+- [N628: a network could ignore a key that has a delegate](N628-credit-cannot-be-forced.md)
 - [N629: a freeze still lost what a contract held on another chain](N629-proxy-holdings-lost.md)
 - [N630: a signer could take back a withdrawal that its recipient accepts](N630-take-back-from-within-the-recipient.md)
 - [N631: on 64 chains a credit's recipient got too little gas](N631-credit-gets-too-little-gas.md)
@@ -413,17 +439,58 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N633: N617's fix stalled the upgrade of a network with relabelled zones](N633-upgrade-stalled-after-relabelled-zones.md)
 - [N634: after a restore under rules 4, the upgrade waited for removed nodes](N634-upgrade-waited-for-removed-nodes.md)
 - [N635: the package took a call's gas over the cap (fixed)](N635-package-exceeds-the-gas-cap.md)
-- [N636: the archive falls behind a slow store (open)](N636-archive-falls-behind.md)
+- [N636: the archive falls behind a slow store](N636-archive-falls-behind.md)
 - [N637: three moves still need the new config on other machines (open)](N637-moves-that-need-the-config.md)
 - [N638: a stale follower said that there were no more logs](N638-stale-follower-has-no-more-logs.md)
+- [N639: viem's simulation with asset changes misses the open block (open)](N639-asset-changes-read-a-sealed-block.md)
+- [N640: an estimate did not cover the next block](N640-estimate-short-in-the-next-block.md)
+- [N641: the package estimated at a gas price of zero](N641-package-estimates-at-price-zero.md)
+- [N642: a wallet could not send `declare` through the package](N642-wallet-cannot-declare.md)
+- [N643: a new disk during a shard move lacked the state window](N643-new-disk-lacks-the-state-window.md)
+- [N644: a pruned receipt invited a second payment](N644-pruned-receipt-invites-a-second-payment.md)
+- [N645: a cursor from `latest` skipped a new branch's lower blocks](N645-cursor-from-latest-skips-lower-blocks.md)
+- [N646: an estimate came from before a redo, and its call ran after it](N646-estimate-from-before-a-redo.md)
+- [N647: an archive added beside SeaweedFS counted as complete with no snapshots](N647-second-archive-gets-no-objects.md)
+- [N648: an object that an S3 store could not read was never mended](N648-rot-on-s3-never-mended.md)
+- [N649: moving the first records away left nothing to restore from](N649-moved-records-left-no-snapshot.md)
+- [N650: one bad byte in an old witness stopped the last holder again and again](N650-bad-witness-stopped-a-node.md)
+- [N651: a new disk could not copy from a healthy holder while the archive was down](N651-copy-waited-for-the-archive.md)
+- [N652: `status` and the alerts missed an archive that could not be written](N652-unwritable-archive-unreported.md)
+- [N653: a node that started from a fresh snapshot was ready without its windows](N653-snapshot-lacked-the-window.md)
+- [N654: two ERC-4337 payments succeeded, and one was made](N654-two-operations-one-payment.md)
+- [N655: a reorg could panic a simulation](N655-reorg-panics-a-simulation.md)
+- [N656: a proof at a block that had just become final gave -32002](N656-proof-at-a-just-final-block.md)
+- [N657: subscriptions with several addresses and events were tried on every `Transfer`](N657-subscriptions-tried-on-every-transfer.md)
+- [N658: a malformed snapshot overflowed its decoder](N658-snapshot-decoder-overflows.md)
+- [N659: an interrupted change of the log's nodes never ended](N659-interrupted-change-never-ends.md)
+- [N660: a rerun of `withdraw --force` paid twice](N660-forced-withdrawal-pays-twice.md)
+- [N661: after a reorg, a pause left signatures valid](N661-pause-keeps-signatures.md)
+- [N662: a command hung on a node that prunes only receipts](N662-pruned-receipt-hangs.md)
+- [N663: a short rise in fees left a command stuck](N663-unaffordable-raise.md)
+- [N664: a dropped approval left its deposit stuck](N664-approval-reorged.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)
+- [U4: nothing warned of a freeze, or heeded one](U4-silent-freeze.md)
+- [U5: `restore` gave up slots that attesters had signed](U5-restore-gives-up-signed-slots.md)
 - [U6: a token's shortfall fell on whoever came last](U6-token-shortfall.md)
 - [U8: copies of one directory passed as shared](U8-copies-pass-as-shared.md)
+- [U9: a new filter gives no removals for the old one's logs (fixed in part)](U9-filters-end.md)
 - [U10: the package's equal payments could be the same bytes](U10-equal-payments-in-the-package.md)
 - [U11: one gateway refuses what waits on another (fixed in part)](U11-refused-here-waiting-there.md)
+- [U13: the deposit watcher missed coin that a contract sent within one chain](U13-watcher-misses-contracts-coin.md)
+- [U18: the Foundry stand-in took `DELEGATECALL`](U18-delegatecall-in-the-stand-in.md)
+- [U20: nothing watched for a false checkpoint](U20-unwatched-checkpoints.md)
 - [U21: genesis could plant money that nothing backs](U21-unbacked-genesis.md)
 - [U26: anyone with the bytes could run an expired send (fixed in part)](U26-unsigned-expiry.md)
 - [U29: a high base fee let anyone freeze the portal](U29-base-fee-bars-exits.md)
 - [U30: an honest reorg left an exit owed](U30-reorg-fails-an-exit.md)
+- [U31: archiving did not resume when a hung mount was replaced](U31-hung-mount.md)
+- [U32: after a full stop, one silent chain node holds the log (open)](U32-silent-holder-holds-the-log.md)
+- [U33: 256 missing records hid all older ones](U33-records-behind-a-gap.md)
+- [U36: `bridge.json` had no version](U36-bridge-json-version.md)
+- [U36: `revoked.json` and `voters.json` named no format](U36-files-without-a-version.md)
+- [U37: with slow syncs, a leader was elected and nothing more was committed (fixed in part)](U37-slow-commits-are-never-answered.md)
+- [U45: `check` passed a breach of promise 15](U45-check-passed-promise-15.md)
+- [Popular contracts were taken for storms (in part)](popular-contracts-taken-for-storms.md)
+- [A stopping gateway could drop committed receipts](stopping-gateway-drops-receipts.md)

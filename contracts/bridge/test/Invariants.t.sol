@@ -99,7 +99,7 @@ contract Invariants is Fixture {
         refuser.setOpen(false);
         vm.etch(vm.addr(DELEGATED), "");
         for (uint256 i; i < messages.length; i++) {
-            assert(creditOf(i) == 0 || messages[i].to == address(refuser) || (messages[i].to == vm.addr(DELEGATED) && messages[i].token == COIN));
+            assert(creditOf(i) == 0 || messages[i].to == address(refuser) || (messages[i].to == vm.addr(DELEGATED) && messages[i].token == COIN && messages[i].from != messages[i].to));
         }
     }
 

@@ -9,6 +9,7 @@ use alloy_primitives::{Address, U256};
 use flotilla_engine::{Clock, LeftOut, Limits};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     collections::HashSet,
     sync::{Arc, LazyLock},
@@ -152,17 +153,18 @@ fn scouts_learn_to_name_the_entry_that_a_later_caller_will_read() {
     assert!(calls[0] > 90 && calls[1..] == [2, 1, 1, 1], "{calls:?}");
 }
 
-/// A call with arguments queues its caller and the second of them. One without works through the whole queue, and writes a
+/// A call with arguments queues its caller and one of them. One without works through the whole queue, and writes a
 /// nested mapping's entry for each.
-fn order_queue(is_owner_first: bool) -> Asm {
+fn order_queue(is_owner_first: bool, argument: usize, entry_field: u64) -> Asm {
     let nested = |index: Asm| {
         asm().push(32).ops(&[MSTORE]).then(index).ops(&[PUSH0, MSTORE]).push(64).ops(&[PUSH0, KECCAK256])
     };
     let field = |offset| asm().load(0).push(offset).ops(&[ADD, SLOAD]);
     let [outer, inner] = if is_owner_first { [0, 1] } else { [1, 0] }.map(|offset| nested(field(offset)));
-    let fill = asm().push(7).then(outer).then(inner).ops(&[CALLER, SWAP1, SSTORE]);
+    let fill = asm().push(7).then(outer).then(inner).push(entry_field).ops(&[ADD, CALLER, SWAP1, SSTORE]);
     let step = asm().load(0).if_zero(asm().ops(&[STOP])).then(fill).push(2).load(0).ops(&[SUB]).save(0);
-    let order = count(asm().push(2)).ops(&[CALLER, DUP2, SSTORE]).push(1).ops(&[ADD]).push(36);
+    let order =
+        count(asm().push(2)).ops(&[CALLER, DUP2, SSTORE]).push(1).ops(&[ADD]).push(4 + 32 * argument as u64);
     let keeper = asm().ops(&[JUMPDEST, CALLDATASIZE]).if_zero(step.ops(&[PUSH0, JUMP]));
     keeper.then(order).ops(&[CALLDATALOAD, SWAP1, SSTORE])
 }
@@ -170,16 +172,20 @@ fn order_queue(is_owner_first: bool) -> Asm {
 /// New orders come before the keeper in every frame, so fetching what it has missed would never get it through.
 #[test]
 fn a_keeper_gets_through_a_queue_that_keeps_growing() {
-    for is_owner_first in [true, false] {
-        let mut duel = Duel::new();
-        duel.install(CHAINS[0], CONTRACT, &order_queue(is_owner_first).0, 0);
+    for seed in 0..16 {
+        let (mut duel, mut random) = (Duel::new(), StdRng::seed_from_u64(seed));
+        let argument = random.random_range(0..4);
+        let code = order_queue(seed % 2 == 0, argument, random.random_range(0..8));
+        duel.install(CHAINS[0], CONTRACT, &code.0, 0);
         let queue = (0..1000).map(|slot| (CHAINS[0], Key::Storage(CONTRACT, U256::from(slot))));
         let (mut scout, mut fetched) = (duel.parallel.scout(), HashSet::from_iter(queue));
         let (mut numbers, mut waiting) = (1.., Vec::new());
         let got_through = [(); 12].map(|()| {
             let mut offer = Vec::from_iter(numbers.by_ref().take(5).map(|number| {
                 duel.install(CHAINS[0], CONTRACT.create(number), &[], u64::MAX.into());
-                let arguments = [number % 2, number % 11].map(|word| U256::from(word).to_be_bytes::<32>());
+                let mut arguments = [(); 4].map(|()| random.random_range(0..3u8));
+                arguments[argument] = random.random_range(0..12);
+                let arguments = arguments.map(|word| U256::from(word).to_be_bytes::<32>());
                 let input = [&[1; 4], arguments.as_flattened()].concat();
                 duel.sign(CONTRACT.create(number), call(CHAINS[0], CONTRACT, input))
             }));

@@ -95,26 +95,26 @@ impl Leader {
                     *slack.lock() = (2 * sent.elapsed()).min(LONGEST_WRITE).saturating_sub(ATTEMPT_TIMEOUT)
                 };
                 tokio::select! {
-                                    biased;
-                                    answer = target.call(request, limit) => match answer {
-                                        Ok(Ok(response)) => {
-                 note();
-                 return Ok(response);
-                }
-                                        Err(CallError::Refused(refusal)) => return Err(LogError::Denied(refusal)),
-                                        _ if !self.is(&target) => {}
-                                        _ => {
-                                            if self.finds(&target).await {
-                                                // It answers others at once, so the call was slow, and the link not cut.
-                                                if (limit..limit + PATIENCE).contains(&sent.elapsed()) {
-                                                    note();
-                                                }
-                                                sleep(RETRY_PAUSE).await;
-                                            }
-                                        }
-                                    },
-                                    () = self.replaced(&target, hold + PATIENCE) => {}
+                    biased;
+                    answer = target.call(request, limit) => match answer {
+                        Ok(Ok(response)) => {
+                            note();
+                            return Ok(response);
+                        }
+                        Err(CallError::Refused(refusal)) => return Err(LogError::Denied(refusal)),
+                        _ if !self.is(&target) => {}
+                        _ => {
+                            if self.finds(&target).await {
+                                // It answers others at once, so the call was slow, and the link not cut.
+                                if (limit..limit + PATIENCE).contains(&sent.elapsed()) {
+                                    note();
                                 }
+                                sleep(RETRY_PAUSE).await;
+                            }
+                        }
+                    },
+                    () = self.replaced(&target, hold + PATIENCE) => {}
+                }
             }
         };
         timeout(GIVE_UP_AFTER + extra, attempts).await.unwrap_or(Err(LogError::Unavailable))
@@ -180,28 +180,28 @@ impl Finder {
                 answers.push(ask(self.contacts.peer(&node), None));
             }
             tokio::select! {
-                           biased;
-                           Some((answer, node)) = answers.next() => {
-                               match answer {
-                                   Ok(Ok(nodes)) => {
-                                       self.contacts.adopt(&nodes);
-                                       break node;
-                                   }
-                                   // A caller whose key is revoked, or whose release is too old, goes to any voter that will tell it so.
-                                   Err(CallError::Refused(Refusal::Revoked | Refusal::Outdated { .. })) => break node,
-                                   Ok(Err(others)) => {
-                                       self.contacts.hear_of(others.clone());
-                                       more = others;
-                                   }
-                                   Err(_) => {}
-                               }
-                               answers.push(ask(node, Some(2 * RETRY_PAUSE)));
-                           }
-                           () = sleep_until(widening) => {
-                               more = [self.contacts.candidates(), self.contacts.listed()].concat();
-            widening = Instant::now() + WIDEN_INTERVAL;
-                           }
-                       }
+                biased;
+                Some((answer, node)) = answers.next() => {
+                    match answer {
+                        Ok(Ok(nodes)) => {
+                            self.contacts.adopt(&nodes);
+                            break node;
+                        }
+                        // A caller whose key is revoked, or whose release is too old, goes to any voter that will tell it so.
+                        Err(CallError::Refused(Refusal::Revoked | Refusal::Outdated { .. })) => break node,
+                        Ok(Err(others)) => {
+                            self.contacts.hear_of(others.clone());
+                            more = others;
+                        }
+                        Err(_) => {}
+                    }
+                    answers.push(ask(node, Some(2 * RETRY_PAUSE)));
+                }
+                () = sleep_until(widening) => {
+                    more = [self.contacts.candidates(), self.contacts.listed()].concat();
+                    widening = Instant::now() + WIDEN_INTERVAL;
+                }
+            }
         };
         self.known.send_replace(leader.clone());
         leader

@@ -5,14 +5,19 @@
 
 use super::{Ledger, legacy};
 use flotilla_net::tagged;
-use flotilla_protocol::{UnknownRules, codec::DecodeError};
+use flotilla_protocol::{Rules, UnknownRules, codec::DecodeError};
 
 const TAGGED: u8 = 2;
 
 impl Ledger {
     /// Fails once the network has moved past this release, which may then skip fields or misread entries.
     pub(crate) fn check_version(&self) -> Result<(), UnknownRules> {
-        if self.rules() > self.params.rules { self.rules().check() } else { Ok(()) }
+        self.moved_to().map_or(Ok(()), |rules| rules.check())
+    }
+
+    /// The rules, unless they are those of genesis.
+    pub(crate) fn moved_to(&self) -> Option<Rules> {
+        Some(self.rules()).filter(|rules| *rules > self.params.rules)
     }
 
     pub fn encode(&self) -> Vec<u8> {

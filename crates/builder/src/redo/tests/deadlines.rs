@@ -186,6 +186,8 @@ fn a_log_that_is_slow_under_load_is_no_fault_unless_it_has_lost_its_leader() {
         (0..7).for_each(|_| bench.submit([]));
         let send = sign(USERS[1], 0, address(2), 1);
         bench.submit([&send]);
-        assert_eq!(bench.refused.contains(&send.hash), is_refused, "{load}, {has_leader}");
+        bench.submit([]);
+        let outcome = [&bench.refused, &bench.executed].map(|all| all.contains(&send.hash));
+        assert_eq!(outcome, [is_refused, !is_refused], "{load}, {has_leader}");
     }
 }

@@ -95,7 +95,9 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Blank => (Ok(Applied::Done), Vec::new()),
             };
             self.feed.read(Ledger::check_version).map_err(io::Error::other)?;
-            self.version.raise(self.feed.read(Ledger::rules));
+            if let Some(rules) = self.feed.read(Ledger::moved_to) {
+                self.version.raise(rules);
+            }
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
