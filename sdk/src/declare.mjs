@@ -49,14 +49,20 @@ export async function declareChains(client, { account, chainIds, declareBy, gas,
   const foreign = chainIds?.find((id) => BigInt(id) / 100n !== BigInt(chain.id) / 100n);
   if (foreign !== undefined) throw new RangeError(`${foreign} is not a chain id of this network, as ${chain.id} is`);
 
-  /** @param {string} method @param {Call} call */
+  /** @param {string} method @param {Call} call @param {bigint} [fee] */
+  const simulateAt = (method, call, fee) =>
+    read(client, method, [formatTransactionRequest({ ...call, from: signer.address, maxFeePerGas: fee }), "latest"], signal).catch((cause) => {
+      throw replyOf(cause)?.code === 3 ? new RevertedError({ cause, abi }) : cause;
+    });
+  let fee = maxFeePerGas;
+  /** With no fee, code would read a gas price of zero. @param {string} method @param {Call} call */
   async function simulate(method, call) {
-    // With no fee, code would read a gas price of zero.
-    maxFeePerGas ??= BigInt(await read(client, "eth_gasPrice", [], signal));
-    return read(client, method, [formatTransactionRequest({ ...call, from: signer.address, maxFeePerGas }), "latest"], signal).catch((cause) => {
-      const reply = replyOf(cause);
-      if (reply?.code === 3) throw new RevertedError({ cause, abi });
-      throw CANNOT_PAY.test(reply?.details ?? "") ? new RefusedError({ cause }) : cause;
+    fee ??= BigInt(await read(client, "eth_gasPrice", [], signal));
+    return simulateAt(method, call, fee).catch((cause) => {
+      if (!CANNOT_PAY.test(replyOf(cause)?.details ?? "")) throw cause;
+      // A whole access list costs more than what is sent. With no fee given, someone else may pay.
+      if (method === "eth_createAccessList" || maxFeePerGas === undefined) return simulateAt(method, call);
+      throw new RefusedError({ cause });
     });
   }
 

@@ -9,7 +9,7 @@ import { join, relative } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { parseTransaction, toHex, zeroAddress } from "viem";
-import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
+import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { formatAbiItem } from "viem/utils";
 import { balances, call, chainIds, declaring, deploy, leg, send, system } from "./contracts.mjs";
 import { Counter, GATEWAY, SYSTEM, ask, calldata, chainId, compileFile, eventually, httpUrl, newCounter, newUser, reached, rpc, socketUrl } from "./support.mjs";
@@ -116,8 +116,18 @@ test("a call is estimated at the price that it will pay, and refused if it canno
   const { contractAddress: to } = await client.sendTransactionSync({ data: "0x623a5f555f526003601df3" });
   assert.ok((await sdk.declareChains(wallet, { to })).gas > 43_000n);
   assert.equal((await sdk.send(key, { to })).status, "success");
-  await assert.rejects(sdk.send(key, { to, account: newAddress() }), sdk.RefusedError);
+  await assert.rejects(sdk.send(key, { to, account: privateKeyToAccount(generatePrivateKey()) }), sdk.RefusedError);
   await assert.rejects(sdk.send(key, { to, maxFeePerGas: 1n }), sdk.RefusedError);
+});
+
+test("a whole balance can go to a contract, and an empty account can declare a call", async () => {
+  const [key, { client }] = [await newClient(), await newUser(1)];
+  // It reads a slot, which a whole access list would name.
+  const { contractAddress: to } = await client.sendTransactionSync({ data: "0x615f545f526002601ef3" });
+  const [gas, maxFeePerGas] = [23_102n, 10n ** 9n];
+  const value = BigInt(await rpc(1, "eth_getBalance", key.account.address, "latest")) - gas * maxFeePerGas;
+  assert.equal((await sdk.send(key, { to, gas, maxFeePerGas, value })).status, "success");
+  assert.ok((await sdk.declareChains(key, { to, account: newAddress() })).gas >= gas);
 });
 
 test("a wallet can make a standing declaration", async () => {

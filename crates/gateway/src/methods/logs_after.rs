@@ -64,7 +64,7 @@ impl Api {
 
         // "From now on" includes all of a new branch, though not the removals of what the client never had. So after a
         // reorg below the start, it only goes back, and the next call starts lower.
-        let (is_from_now, mut only_goes_back) = (from.is_latest() || from.is_pending(), false);
+        let (is_from_now, mut only_goes_back) = (from.is_latest(), false);
         let (logs, has_more) = loop {
             if is_from_now {
                 token.first = token.first.min(token.cursor.slot);

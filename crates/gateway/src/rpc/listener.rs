@@ -37,8 +37,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Handlers get each request's [`Connection`], [`Links`] and [`Tcp`] as extensions.
 pub async fn serve(mut listener: TcpListener, clients: Arc<Clients>, router: Router) -> Infallible {
-    let refusals =
-        Arc::new(Semaphore::new(limits::REFUSED_CONNECTIONS.min(clients.capacity.connections.div_ceil(32))));
+    let refusals = Arc::new(Semaphore::new(limits::REFUSED_CONNECTIONS));
     loop {
         let (stream, peer) = Listener::accept(&mut listener).await;
         if let Some(connection) = clients.admit(peer.ip()) {
@@ -49,6 +48,9 @@ pub async fn serve(mut listener: TcpListener, clients: Arc<Clients>, router: Rou
             continue;
         }
         metrics::counter!("flotilla_gateway_refused_connections_total").increment(1);
+        if limits::REFUSED_CONNECTIONS - refusals.available_permits() >= flotilla_net::most_files() / 32 {
+            continue;
+        }
         if let Ok(place) = refusals.clone().try_acquire_owned() {
             tokio::spawn(async move { (timeout(limits::REFUSAL_LINGER, refuse(stream)).await, place) });
         }

@@ -188,6 +188,7 @@ fn a_log_that_is_slow_under_load_is_no_fault_unless_it_has_lost_its_leader() {
         bench.submit([&send]);
         bench.submit([]);
         let outcome = [&bench.refused, &bench.executed].map(|all| all.contains(&send.hash));
-        assert_eq!(outcome, [is_refused, !is_refused], "{load}, {has_leader}");
+        // This log never confirms the load, so a send behind that can only wait.
+        assert_eq!(outcome, [is_refused, load == 1], "{load}, {has_leader}");
     }
 }
