@@ -50,6 +50,8 @@ pub struct Cost {
     pub missing: Vec<ChainKey>,
     /// How often it has waited for keys that the old branch did not read.
     rounds: u64,
+    /// How often its trial has waited for keys that the builder had.
+    copies: u64,
     /// The CPU time of its dry runs so far, and the part of the engine's that the budget has paid for.
     reruns: Duration,
     paid: Duration,
@@ -141,6 +143,13 @@ impl Cost {
             self.reruns = Duration::ZERO;
         }
         if is_new && self.has_exceeded { ROUND_PRICE } else { Duration::ZERO }
+    }
+
+    /// What the budget pays for a trial's wait for keys that the builder has. Each read that its gas allowance covers is free.
+    pub fn charge_copy(&mut self) -> Duration {
+        self.copies += 1;
+        let is_excess = self.old.is_some_and(|(gas, _)| self.copies > allowed_gas(gas) / COLD_READ_GAS);
+        if is_excess { UNTIMED_RUN } else { Duration::ZERO }
     }
 
     /// A dry run, if one would now show something: that it exceeds its allowance, or what leads to its new keys.

@@ -8,6 +8,7 @@ use crate::trial::{Attempt, Finding, Keeps};
 use flotilla_protocol::{Batch, Slot, SlotEnv, StateReader};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
+use std::time::Duration;
 
 /// A child starts afresh once it has this many values. Calls can name a thousand wrong guesses in each round.
 const MAX_COPIED: usize = 1 << 20;
@@ -47,6 +48,8 @@ pub(super) enum Verdict {
         count: usize,
         blocked_on: Vec<ChainKey>,
         missing: Vec<ChainKey>,
+        /// The child's CPU time so far for the one that waits.
+        took: Duration,
     },
     NextIsGuilty,
 }
@@ -118,14 +121,14 @@ impl Probation {
         let finding = self.finding.take()?;
         let Trial { slot, places, is_ahead } = self.on_trial.take()?;
         match finding {
-            Finding::Survived { finished: count, mut blocked_on, missing } => {
+            Finding::Survived { finished: count, mut blocked_on, missing, took } => {
                 if let Some(last) = places.get(..count)?.last() {
                     self.cleared = (slot, last + 1);
                 }
                 blocked_on.retain(|_| !is_ahead);
                 metrics::counter!("flotilla_builder_suspects_total").increment(count as u64);
                 self.asked.extend(&missing);
-                Some(Verdict::Cleared { count, blocked_on, missing })
+                Some(Verdict::Cleared { count, blocked_on, missing, took })
             }
             Finding::Stopped => {
                 self.forget_copies();

@@ -218,13 +218,21 @@ impl RedoQueue {
         self.probation.attempt((&offer, skip > 0), setting.slot, setting.view, setting.owed.as_deref_mut()?)
     }
 
-    /// A suspect's waits for keys cost it what they would in the builder, which is all that bounds a trial.
+    /// A suspect's runs and waits for keys cost it what they would in the builder, which is all that bounds a trial.
     fn apply_verdict(&mut self, verdict: Verdict, setting: &mut Setting) {
         match verdict {
-            Verdict::Cleared { count, blocked_on, missing } => {
+            Verdict::Cleared { count, blocked_on, missing, took } => {
                 self.resize_offers(count, !blocked_on.is_empty());
                 if count == 0 && !blocked_on.is_empty() {
-                    self.budget.pay(setting.wait(&mut self.items[0], LeftOut::Missing(blocked_on)));
+                    let item = &mut self.items[0];
+                    let for_time = item.cost.charge_time(took, &mut self.budget);
+                    // The builder might not have waited, since the keys that the view lacks may be wrong guesses.
+                    let for_round = if blocked_on.iter().any(|key| setting.view.contains(key.0, &key.1)) {
+                        item.cost.charge_copy()
+                    } else {
+                        setting.wait(item, LeftOut::Missing(blocked_on))
+                    };
+                    self.budget.pay(for_time + for_round);
                 }
                 setting.cold.warm(setting.view, missing, setting.now);
             }

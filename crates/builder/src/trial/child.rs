@@ -73,6 +73,8 @@ pub(super) struct Survived {
     pub missing: Vec<ChainKey>,
     /// What the first unfinished one missed.
     pub blocked_on: Vec<ChainKey>,
+    /// The CPU time of all that one's runs, if they are long.
+    pub took: Duration,
     pub writes: Vec<(ChainKey, Value)>,
 }
 
@@ -168,6 +170,7 @@ pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> 
             if let LeftOut::Missing(mut keys) = verdict {
                 if survived.unfinished.len() == 1 {
                     survived.blocked_on.clone_from(&keys);
+                    survived.took = executor.long_runs().remove(&wave[at].hash).unwrap_or_default();
                 } else if round.is_redo {
                     keys.truncate(KEYS_AHEAD);
                 }

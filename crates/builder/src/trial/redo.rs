@@ -8,7 +8,7 @@ use super::{
 use crate::sequencer::RunNews;
 use flotilla_protocol::{SlotEnv, Transaction, Value};
 use flotilla_view::ChainKey;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::{process::Child, sync::mpsc};
 
 pub struct Attempt {
@@ -26,6 +26,8 @@ pub enum Finding {
         finished: usize,
         blocked_on: Vec<ChainKey>,
         missing: Vec<ChainKey>,
+        /// The CPU time of all the blocked one's runs, if they are long.
+        took: Duration,
     },
     /// The next attempt has a new child, with no values.
     Stopped,
@@ -33,8 +35,8 @@ pub enum Finding {
 }
 
 impl Finding {
-    fn survived(Survived { unfinished, missing, blocked_on, .. }: Survived, offered: usize) -> Self {
-        Self::Survived { finished: unfinished.first().copied().unwrap_or(offered), blocked_on, missing }
+    fn survived(Survived { unfinished, missing, blocked_on, took, .. }: Survived, offered: usize) -> Self {
+        Self::Survived { finished: unfinished.first().copied().unwrap_or(offered), blocked_on, missing, took }
     }
 }
 

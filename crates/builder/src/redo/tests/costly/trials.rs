@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::trial::{Attempt, Finding, child_in_process};
+use std::{cell::Cell, rc::Rc};
 
 /// Its children die if `is_fatal` holds for what they ran to its end, and for all the values that they were given.
 fn succeed(
@@ -21,6 +22,12 @@ fn succeed(
         }
     };
     let mut bench = Bench { commits: true, state, child: Some(Box::new(mortal)), ..Bench::new() };
+    inherit(&mut bench, owed);
+    bench.load_all();
+    bench
+}
+
+fn inherit(bench: &mut Bench, owed: &[(Arc<Transaction>, u64)]) {
     let frame = frame_of(owed);
     bench.reorg_with(vec![RedoSource::Abandoned {
         frame: frame.header.hash(),
@@ -30,8 +37,6 @@ fn succeed(
     bench.abandoned.push(frame);
     bench.take_over();
     bench.read_owed_keys();
-    bench.load_all();
-    bench
 }
 
 fn pay(user: u8, nonce: u64) -> (Arc<Transaction>, u64) {
@@ -61,7 +66,12 @@ fn new_work_cannot_change_what_a_suspect_has_read_on_trial() {
     let owed = [(call(10, 0, WALKER), 200_000)];
     let (mut bench, rival, stranger) = (succeed(&owed, |_, _| false), call(12, 0, WALKER), pay(0, 0).0);
     // The child has the walk's start by now, and then takes its time.
-    let busy = |_| Finding::Survived { finished: 0, blocked_on: Vec::new(), missing: Vec::new() };
+    let busy = |_| Finding::Survived {
+        finished: 0,
+        blocked_on: Vec::new(),
+        missing: Vec::new(),
+        took: Duration::ZERO,
+    };
     bench.run_for(0.1);
     let child = bench.child.replace(Box::new(busy));
     (0..20).for_each(|_| bench.submit([&rival, &stranger]));
@@ -89,4 +99,75 @@ fn a_trial_ends_though_its_suspects_always_lack_keys() {
     assert!(bench.finish(&owed).into_iter().eq((1..20).step_by(2)));
     // The budget pays for 200 rounds, and each call is allowed nine. A round with a child takes the bench 20 ms.
     assert!(bench.now - began < 4 * TIME_BUDGET, "it took {:?}", bench.now - began);
+}
+
+/// Follows a list from slot 1 to its end.
+const FOLLOW: Bytes = bytes!("60015b548060025700");
+const LIST: Address = Address::repeat_byte(0xcb);
+const LINKS: u64 = 1_000;
+
+fn list(key: &Key) -> Value {
+    match *key {
+        Key::Account(LIST) => {
+            Value::account(Account { code_hash: Some(keccak256(FOLLOW)), ..Account::default() })
+        }
+        Key::Code(_) => Value::Code(FOLLOW),
+        Key::Storage(LIST, slot) if slot < U256::from(LINKS) => Value::Word(slot + U256::ONE),
+        _ => state(key),
+    }
+}
+
+fn warm_list(bench: &mut Bench) {
+    let keys = (1..=LINKS).map(|slot| (home(10), Key::Storage(LIST, U256::from(slot)))).collect();
+    bench.perform(Effect::Fetch { window: 0..=0, keys });
+}
+
+#[test]
+fn a_competitor_on_trial_is_not_charged_for_keys_that_the_builder_has() {
+    let competitor = call(10, 0, LIST);
+    let mut bench =
+        Bench { commits: true, state: list, child: Some(Box::new(child_in_process())), ..Bench::new() };
+    bench.reorg_with(vec![RedoSource::Competing(competitor.raw.clone())]);
+    bench.take_over();
+    warm_list(&mut bench);
+    bench.read_owed_keys();
+    bench.load_all();
+    assert_eq!(bench.finish(&[(competitor, 0)]), [0]);
+}
+
+/// How often a child runs a call that now follows the list, taking `each` every time, before it fails.
+fn runs_before_failing(each: Duration, is_warm: bool) -> u32 {
+    let owed = [(call(10, 0, LIST), 23_000)];
+    let (mut child, runs) = (child_in_process(), Rc::new(Cell::new(0)));
+    let counted = runs.clone();
+    let slow = move |attempt| {
+        let mut finding = child(attempt);
+        counted.set(counted.get() + 1);
+        if let Finding::Survived { took, .. } = &mut finding {
+            *took = each * counted.get();
+        }
+        finding
+    };
+    let mut bench = Bench { commits: true, state: list, child: Some(Box::new(slow)), ..Bench::new() };
+    inherit(&mut bench, &owed);
+    if is_warm {
+        warm_list(&mut bench);
+    }
+    bench.load_all();
+    assert!(bench.finish(&owed).is_empty());
+    runs.get()
+}
+
+#[test]
+fn a_childs_long_reruns_spend_the_budget() {
+    for is_warm in [false, true] {
+        // The budget lasts 2 s whatever it pays, and a run takes the bench 10 ms.
+        let runs = runs_before_failing(Duration::from_millis(200), is_warm);
+        assert!(runs < 200, "it ran {runs} times");
+    }
+}
+
+#[test]
+fn a_childs_short_reruns_over_keys_that_the_builder_has_spend_the_budget() {
+    assert!(runs_before_failing(Duration::ZERO, true) < 500);
 }

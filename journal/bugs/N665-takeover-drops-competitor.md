@@ -1,0 +1,13 @@
+# N665: a takeover around a reorg dropped a valid competing transaction
+
+**Found by** a model tester. It came from [K16's fix](K15-crash-passes-on.md), and was never released.
+
+**Cause.** No frame lists a competitor's keys, so the trial's child asked for each dependent one in a round of its own. Those counted as waits even if the builder had the key, and the 65th dropped it.
+
+**Fix.** A round is a wait only if the builder has none of its keys.
+
+**Test.** `a_competitor_on_trial_is_not_charged_for_keys_that_the_builder_has`, seen to fail without the fix. The tester's cluster script failed before the fix and passes with it.
+
+**Left.** Only its gas bounds a competitor's trial over keys that the builder has, and it runs again for each dependent one.
+
+Cost: a look-up in the view for each key that blocks a suspect.
