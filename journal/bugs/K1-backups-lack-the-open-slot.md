@@ -5,6 +5,6 @@
 - **Cause:** chain nodes are the witnesses that a starting log waits for, and their disks told only of seals.
 - **Fix:** each pushed status already counts the frames. A chain node now keeps that branch and index in `store/bookmark`, and a log that is short of it waits. A vouch then begins a new branch, so clients see a reorg. A damaged bookmark counts as none.
 - **Not chosen:** gateways know of each receipt, but the log does not wait for them, and a sync before each receipt would slow every send.
-- **Left:** statuses come twice a second, so backups that lack only the last half second pass. So do backups of every disk (`known_k1_old_disks_…`), which nothing can tell from a power cut.
+- **Left:** statuses come twice a second, so backups that lack only the last half second pass, as do those that lack only receipts which were given while every chain node was down or cut off. So do backups of every disk (`known_k1_old_disks_…`), which nothing can tell from a power cut.
 - **Test:** `voters_from_backups_that_lack_only_the_open_slots_receipts_wait_for_a_vouch`. Without the fix the log served.
 - **Cost:** each chain node syncs one sector for each status that has news, or about three times a second.

@@ -8,9 +8,34 @@ use crate::{
     files::{StoreDir, read_footer, sync, write_footer},
     in_thread,
 };
-use flotilla_log::LogClient;
-use flotilla_protocol::{Branch, LogIndex};
+use flotilla_log::{LogClient, Progress, Status};
+use flotilla_protocol::{Branch, LogIndex, RecordHeader};
 use std::{convert::Infallible, fs::File, os::unix::fs::FileExt};
+use tokio::sync::watch;
+
+/// What the disk showed at the start, with the newest seal and bookmark that the node has heard of since.
+#[derive(Clone)]
+pub struct Seen {
+    progress: watch::Sender<Progress>,
+    pushed: watch::Receiver<Option<Status>>,
+}
+
+impl Seen {
+    pub fn new(on_disk: Progress, log: &LogClient) -> Self {
+        Self { progress: watch::Sender::new(on_disk), pushed: log.pushed_status() }
+    }
+
+    pub fn note_seal(&self, record: &RecordHeader) {
+        self.progress.send_modify(|seen| seen.sealed = seen.sealed.max((record.env.branch, record.slot())));
+    }
+
+    pub fn progress(&self) -> Progress {
+        let heard = self.pushed.borrow().as_ref().map(|status| (status.branch, status.index));
+        // Voters differ in how far they have applied the log.
+        self.progress.send_modify(|seen| seen.bookmark = seen.bookmark.max(heard.unwrap_or_default()));
+        *self.progress.borrow()
+    }
+}
 
 /// Zeros if it is missing or damaged, since the node then knows nothing.
 pub fn read(dir: &StoreDir) -> (Branch, LogIndex) {
@@ -29,16 +54,17 @@ fn write(dir: &StoreDir, (branch, index): (Branch, LogIndex)) -> Result<()> {
     if is_new { sync(dir.path()) } else { Ok(()) }
 }
 
-pub async fn keep(log: &LogClient, dir: StoreDir) -> Infallible {
-    let (mut pushed, mut kept) = (log.pushed_status(), None);
+pub async fn keep(seen: &Seen, dir: StoreDir) -> Infallible {
+    let (mut pushed, mut kept) = (seen.pushed.clone(), None);
     loop {
         _ = pushed.changed().await;
-        let heard = pushed.borrow_and_update().as_ref().map(|status| (status.branch, status.index));
-        // Voters differ in how far they have applied the log.
-        let Some(bookmark) = heard.filter(|_| heard > kept) else { continue };
+        let bookmark = seen.progress().bookmark;
+        if kept == Some(bookmark) {
+            continue;
+        }
         let dir = dir.clone();
         match in_thread(move || write(&dir, bookmark)).await {
-            Ok(()) => kept = heard,
+            Ok(()) => kept = Some(bookmark),
             Err(error) => tracing::error!(%error, "cannot note how far the log has come"),
         }
     }

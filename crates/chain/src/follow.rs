@@ -1,7 +1,8 @@
 //! Keeps a ledger up with the log. A task fetches records, a little ahead of the thread that applies them.
 
 use crate::{
-    Ledger, error::Result, in_thread, intake::Intake, keeper::Keeper, ledger::block::Share, stored::Stored,
+    Ledger, bookmark::Seen, error::Result, in_thread, intake::Intake, keeper::Keeper, ledger::block::Share,
+    stored::Stored,
 };
 use flotilla_log::{Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
 use flotilla_protocol::{ChainRoots, ChainSet, Event, MAX_CHAINS, RecordHash, RecordHeader, Slot};
@@ -54,6 +55,7 @@ pub async fn follow<T>(
     applied.send_replace(ledger.final_slot());
     let feed = Feed {
         log: &keeper.log,
+        seen: &keeper.seen,
         records: RecordReader::new(keeper.log.clone()),
         intake: Intake::new(keeper, ledger.shards(), workers.clone()),
         workers,
@@ -120,6 +122,7 @@ fn take_steps(
 
 struct Feed<'a> {
     log: &'a LogClient,
+    seen: &'a Seen,
     records: RecordReader,
     intake: Intake<'a>,
     workers: Arc<Workers>,
@@ -150,6 +153,7 @@ impl Feed<'_> {
                 None => follower.next().await.1,
             };
             if let Event::Sealed { record, .. } = &event {
+                self.seen.note_seal(record);
                 next = self.await_turn(record, &mut follower).await?;
             }
             self.observe(event).await?;

@@ -47,6 +47,7 @@ pub struct Keeper {
     pub suspect: Suspect,
     pub vetter: Vetter,
     pub offers: Offers,
+    pub seen: crate::bookmark::Seen,
 }
 
 impl Keeper {

@@ -117,12 +117,13 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let on_disk = settings.clone();
     let started_at = in_thread(move || Ok(ChainDisk::open(&on_disk)?.map(|disk| disk.progress())));
     let started_at = started_at.await?.unwrap_or_default();
-    // Voters learn what it has seen sealed since from its follower.
+    let seen = bookmark::Seen::new(started_at, &log);
+    let heard = seen.clone();
     let progress = move || match newest.borrow().as_deref() {
         Some(Stored { slot, record, shards, .. }) => {
-            Progress { newest_final: (*slot, *record), has_shards: !shards.is_empty(), ..started_at }
+            Progress { newest_final: (*slot, *record), has_shards: !shards.is_empty(), ..heard.progress() }
         }
-        None => started_at,
+        None => heard.progress(),
     };
     let with_progress = |router: Router| {
         let (all, of_final) = (progress.clone(), progress.clone());
@@ -139,6 +140,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
         suspect,
         vetter,
         offers,
+        seen,
     };
     let stopped = tokio::select! {
         served = node.serve(with_progress(router)) => served.map_err(Error::from),
@@ -178,7 +180,7 @@ async fn work(keeper: Keeper, disk: Progress, publisher: follow::Publisher) -> R
     let ((caught_up, progress), (applied, sealed)) = (watch::channel(false), watch::channel(0));
     tokio::select! {
         stopped = serve(ledger, &keeper, publisher, caught_up, applied) => stopped,
-        never = bookmark::keep(&keeper.log, StoreDir::of(&keeper.node.data_dir)) => match never {},
+        never = bookmark::keep(&keeper.seen, StoreDir::of(&keeper.node.data_dir)) => match never {},
         never = readiness::report(&keeper.node, &keeper.log, keeper.placements.clone(), keeper.published.clone(), progress, sealed) => match never {},
     }
 }

@@ -6,6 +6,7 @@ mod headers;
 mod index;
 mod large;
 mod moves;
+mod progress;
 mod spare;
 #[path = "../support/mod.rs"]
 mod support;
