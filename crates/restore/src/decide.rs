@@ -184,7 +184,30 @@ impl Evidence {
         tips.into_iter().map(|tip| self.tree.path(tip)).collect()
     }
 
+    /// What may be the older part of a history is no choice while a later part can be restored. Otherwise that is a loss.
     fn choice(&self, path: &Path, consent: Consent) -> Option<Choice> {
+        let mut choice = self.choice_alone(path, consent)?;
+        for later in self.later_parts(path) {
+            if self.choice_alone(&later, consent).is_some() {
+                return None;
+            }
+            choice.losses.push(format!(
+                "slots {} to {} were final, and may be of this history, but too little is left of them",
+                path.tip.slot + 1,
+                later.tip.slot
+            ));
+        }
+        Some(choice)
+    }
+
+    /// The paths beyond a gap that neither a hash nor a restore's branch shows to be of another history.
+    fn later_parts(&self, path: &Path) -> Vec<Path<'_>> {
+        let marks = || self.marks().filter(|mark| mark.fits(path)).map(|mark| Mark { base: None, ..*mark });
+        let paths = self.tree.tips().map(|tip| self.tree.path(tip));
+        paths.filter(|later| later.may_follow(path) && marks().all(|mark| mark.fits(later))).collect()
+    }
+
+    fn choice_alone(&self, path: &Path, consent: Consent) -> Option<Choice> {
         let intact = self.resume(path).filter(|_| !consent.force && !consent.replace_log);
         intact.or_else(|| self.rebuild(path)).filter(|_| path.is_ours)
     }
@@ -290,6 +313,10 @@ impl Evidence {
         let choice = self.choice(path, consent);
         let mut text = match &choice {
             Some(choice) => format!("\n  --to {}", choice.end),
+            None if self.choice_alone(path, consent).is_some() => {
+                "\n  (this one may be just the older part of another, so keeping it could undo final slots)"
+                    .into()
+            }
             None if path.is_ours => "\n  (too little is left of this one to restore it)".into(),
             None => "\n  (this one may be another cluster's: nothing ties it to this network)".into(),
         };

@@ -72,6 +72,9 @@ impl<'a> Survey<'a> {
         while let Some((slot, headers)) = archived.next().await {
             let mut known = survey.add_archived(slot, headers);
             known.extend(survey.add_gathered(cluster, slot, &parents, consent.longest_stop_days).await?);
+            for info in known.iter().filter(|info| info.is_final) {
+                survey.follow_anchors(&info.header).await?;
+            }
             for (shard, name, from) in snapshots.remove(&slot).unwrap_or_default() {
                 if let Some(info) =
                     known.iter().find(|it| it.is_final && snapshot_belongs_to(&name, &it.header))
@@ -87,6 +90,16 @@ impl<'a> Survey<'a> {
         bar.finish_and_clear();
         drop(archived);
         Ok(Self { listed, ..survey })
+    }
+
+    async fn follow_anchors(&mut self, header: &RecordHeader) -> Result<()> {
+        let mut left = self.evidence.tree.gap_before(header);
+        while let Some(gap) = &left
+            && let Some(anchor) = self.round.archive.anchor(gap.anchor, gap.listed).await?
+        {
+            left = self.evidence.tree.cross(gap, &anchor);
+        }
+        Ok(())
     }
 
     fn add_archived(
@@ -182,8 +195,12 @@ impl<'a> Survey<'a> {
     pub async fn decide(&mut self, consent: Consent) -> Result<Choice> {
         let mut is_read = false;
         while !std::mem::replace(&mut is_read, true) {
-            for (shard, index) in self.evidence.choices(consent).into_iter().flat_map(|it| it.bases.snapshots)
-            {
+            let mut choices = self.evidence.choices(consent);
+            if choices.is_empty() {
+                // A later part stands in the way of `--to` only if its own snapshots are sound.
+                choices = self.evidence.choices(Consent { to: None, ..consent });
+            }
+            for (shard, index) in choices.into_iter().flat_map(|it| it.bases.snapshots) {
                 let snapshot =
                     &mut self.evidence.snapshots.get_mut(&shard).expect("a choice names it")[index];
                 if snapshot.soundness.is_none() {

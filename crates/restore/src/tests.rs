@@ -69,6 +69,8 @@ struct Mix {
     disks: BTreeMap<String, Holdings>,
     snapshots: Vec<Point>,
     restores: Vec<Mark>,
+    /// The history whose anchors the archive has.
+    anchored: Option<Line>,
 }
 
 impl Mix {
@@ -118,6 +120,10 @@ impl Mix {
         for slot in 1..=LAST {
             for (record, info, sources) in self.records.iter().filter(|(point, ..)| point.slot == slot) {
                 tree.add(info, *sources, sources.archives != 0);
+                let mut left = tree.gap_before(&info.header);
+                while let Some((gap, line)) = left.zip(self.anchored.as_ref()) {
+                    left = tree.cross(&gap, &line.0[gap.anchor as usize].1.header);
+                }
                 let snapshot = Snapshot { name: String::new(), record: *record, from: slot, soundness: None };
                 snapshots.extend(self.snapshots.contains(record).then_some(snapshot));
             }
@@ -261,6 +267,34 @@ fn nothing_is_kept_from_across_a_gap_that_no_hash_spans() {
     mix.chain_disk("current", &live, 410..=420);
     let choice = mix.needs(live.to(420));
     assert!(mix.kept(&mix.evidence(), &choice).iter().all(|point| point.slot >= 400));
+}
+
+#[test]
+fn anchors_join_old_records_to_their_own_history_alone() {
+    let (given_up, live) = given_up_and_live();
+    for slots in [1..=20, 100..=120, 250..=256] {
+        let mut mix = Mix { anchored: Some(live.clone()), snapshots: vec![live.at(650)], ..Mix::default() };
+        mix.archive(0, &live, 601..=LAST).archive(0, &live, slots.clone());
+        for consent in [PLAIN, live.to(*slots.end())] {
+            let choice = mix.decide(consent).unwrap();
+            assert_eq!(choice.end, live.at(LAST));
+            assert!(mix.kept(&mix.evidence(), &choice).contains(&live.at(*slots.start())));
+        }
+        let choice = mix.archive(0, &given_up, slots).needs(live.to(LAST));
+        assert!(mix.kept(&mix.evidence(), &choice).iter().all(|point| live.has(point)));
+    }
+}
+
+#[test]
+fn a_gap_with_no_anchors_does_not_let_a_history_be_rolled_back() {
+    let (line, mut mix) = (Line::of_network(1), Mix::default());
+    mix.archive(0, &line, 1..=20).archive(0, &line, 601..=LAST);
+    assert!(mix.needs(line.to(20)).losses[0].starts_with("slots 21 to 700 were final"));
+    mix.snapshots.push(line.at(650));
+    for force in [false, true] {
+        assert!(matches!(mix.decide(Consent { force, ..line.to(20) }), Err(Refusal::NoSuchChoice(_))));
+    }
+    assert_eq!(mix.needs(line.to(LAST)).end, line.at(LAST));
 }
 
 #[test]

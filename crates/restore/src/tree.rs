@@ -1,7 +1,8 @@
 //! Every final record that anyone knows of, joined by hashes alone. There is no I/O here.
 //!
 //! A record's parent is the one that its header names. Across a gap, it is the newest whose block hash the header
-//! lists among its ancestors. Records that neither joins are on different paths, whatever their slots and branches.
+//! lists among its ancestors, or that a line of anchors leads to. Records that none of these joins are on different
+//! paths, whatever their slots and branches.
 
 use alloy_primitives::B256;
 use flotilla_protocol::{
@@ -163,6 +164,26 @@ impl Tree {
         self.merge_into(slot.saturating_sub(WINDOW));
     }
 
+    /// The gap before a record that was just added, if nothing spans it and there are records behind it.
+    pub fn gap_before(&self, header: &RecordHeader) -> Option<Gap> {
+        let end = Point { slot: header.slot().checked_sub(1)?, hash: header.env.parent };
+        let is_loose = matches!(self.spans.get(&end)?, Span { header: None, parent: None, .. });
+        let has_older = self.spans.range(..end).any(|(_, span)| span.first > 0);
+        Gap::before(end, &header.env).filter(|_| is_loose && has_older)
+    }
+
+    /// Follows the anchor that a gap asks for, and gives what is left of the gap.
+    pub fn cross(&mut self, gap: &Gap, anchor: &RecordHeader) -> Option<Gap> {
+        if anchor.evm_hash(FIRST_CHAIN) != gap.listed {
+            return None;
+        }
+        let Some(ancestor) = self.ancestor_before(anchor.slot(), &anchor.env) else {
+            return Gap::before(gap.end, &anchor.env);
+        };
+        self.link(gap.end, ancestor);
+        None
+    }
+
     fn link(&mut self, child: Point, parent: Point) {
         self.add_point(child, false).parent = Some(parent);
         self.add_point(parent, false).children += 1;
@@ -221,6 +242,20 @@ impl Tree {
     }
 }
 
+/// Missing records, and the next anchor on the way back across them.
+pub struct Gap {
+    end: Point,
+    pub anchor: Slot,
+    pub listed: B256,
+}
+
+impl Gap {
+    fn before(end: Point, env: &SlotEnv) -> Option<Self> {
+        let anchor = env.slot.checked_sub(1)? / WINDOW * WINDOW;
+        (anchor > 0).then(|| Self { end, anchor, listed: env.ancestor_hash(FIRST_CHAIN, anchor) })
+    }
+}
+
 /// A record and its known ancestors.
 pub struct Path<'a> {
     spans: Vec<&'a Span>,
@@ -243,6 +278,14 @@ impl<'a> Path<'a> {
     /// `point` must have been added to the tree.
     pub fn contains(&self, point: Point) -> bool {
         self.at(point.slot).is_some_and(|span| point.slot < span.last.slot || point == span.last)
+    }
+
+    /// Whether this begins after the other's tip, and no hash shows whether it descends from that.
+    pub fn may_follow(&self, older: &Path) -> bool {
+        let tip = older.tip.slot;
+        let would_list = |span: &Span| span.header.is_some() && span.first <= tip + WINDOW;
+        let has_header = older.at(tip).is_some_and(|span| span.header.is_some());
+        self.is_ours && self.spans[0].first > tip && !(has_header && self.spans().any(would_list))
     }
 
     /// Oldest first, on to the `later` timestamps that follow the tip's.
