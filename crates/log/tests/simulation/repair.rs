@@ -228,6 +228,31 @@ fn nor_is_one_that_was_cut_off_too_briefly_to_count_as_dead() {
 }
 
 #[test]
+fn a_far_node_finishes_its_refill_and_stays_ready() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let mut world = calm_world(dice, 0).await?;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let far = world.disks.keys().find(|name| ***name != *leader).unwrap().clone();
+        world.cut_power(&far);
+        sleep(Duration::from_secs(4)).await;
+        let missed = world.stored_on(&leader);
+        for near in world.disks.keys().filter(|name| **name != far) {
+            let links = [(near.clone(), far.clone()), (far.clone(), near.clone())];
+            world.net.weather.lock().slow.extend(links.map(|link| (link, Duration::from_millis(150))));
+        }
+        world.start(&far);
+        timeout(Duration::from_secs(60), world.ready[&far].wait()).await.expect("a refill");
+        assert!(missed.is_subset(&world.stored_on(&far)));
+        for _ in 0..200 {
+            sleep(Duration::from_millis(100)).await;
+            assert!(world.ready[&far].get(), "it takes its round trip for a silence");
+        }
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
 fn the_copies_of_a_live_holder_with_a_hung_disk_are_made_up() {
     let runs = for_seeds(seeds(0..12), async |dice| {
         let (mut world, hung) = (calm_world(dice, 1).await?, Name::from("log-3"));

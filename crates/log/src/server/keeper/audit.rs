@@ -19,10 +19,16 @@ use std::{
     collections::{BTreeSet, HashSet},
     time::Duration,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 /// How many final slots one pass checks, so that it never goes by an old list of nodes for long.
 const AUDIT_SLOTS: u64 = 64;
+
+/// The slot that was final before the oldest brief silence that is yet to be checked.
+type Silence = watch::Sender<Option<Slot>>;
 
 impl Keeper {
     /// Waits until each frame that is unfinal now is on this node, or confirmed by all that should have it. Gives a
@@ -51,26 +57,58 @@ impl Keeper {
     /// Begins again after every absence, in which frames were written without this node.
     pub(super) async fn audit_while_present(&self) -> Result<(), Error> {
         loop {
+            let silence = Silence::new(None);
             tokio::select! {
                 biased;
-                () = self.absence() => drop(self.refill.send_replace(Refill::Unknown)),
-                ended = self.audit_unfinal() => return ended,
+                () = self.absence(&silence) => drop(self.refill.send_replace(Refill::Unknown)),
+                ended = self.refill_and_audit(&silence) => return ended,
             }
             self.fresh_duties().await;
         }
     }
 
-    /// Waits until the leader may count this node as dead, or it is back from a shorter silence and lacks frames.
-    async fn absence(&self) {
+    /// Waits until the leader may count this node as dead, and notes shorter silences.
+    async fn absence(&self, silence: &Silence) {
         let (mut heard, mut finalized) = (Instant::now(), self.last_duties().await.finalized);
+        let mut usual = REPORT_INTERVAL;
         // After a pause, an answer can come before the timeout.
         while let Ok(duties) = timeout(STORE_TIMEOUT, self.fresh_duties()).await
             && heard.elapsed() < STORE_TIMEOUT
-            && (heard.elapsed() < 2 * REPORT_INTERVAL
-                || timeout(STORE_TIMEOUT, self.has_share_after(finalized, &duties)).await == Ok(Ok(true)))
         {
+            if heard.elapsed() >= usual + REPORT_INTERVAL {
+                silence.send_modify(|since| *since = since.or(Some(finalized)));
+            }
+            // It includes the round trip. It rises slowly, so that one silence does not hide the next.
+            usual = heard.elapsed().min(usual + REPORT_INTERVAL / 4);
             (heard, finalized) = (Instant::now(), duties.finalized);
         }
+    }
+
+    /// A silence in which frames were missed calls for another refill, but never ends one that is running.
+    async fn refill_and_audit(&self, silence: &Silence) -> Result<(), Error> {
+        loop {
+            let through = self.refill_unfinal().await?;
+            if self.has_missed_frames(silence).await {
+                continue;
+            }
+            self.refill.send_replace(Refill::Final { through });
+            let lapse = async {
+                while !self.has_missed_frames(silence).await {
+                    _ = silence.subscribe().wait_for(Option::is_some).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = lapse => drop(self.refill.send_replace(Refill::Unknown)),
+                ended = self.audit_unfinal() => return ended,
+            }
+        }
+    }
+
+    async fn has_missed_frames(&self, silence: &Silence) -> bool {
+        let Some(slot) = silence.send_replace(None) else { return false };
+        let duties = self.last_duties().await;
+        timeout(STORE_TIMEOUT, self.has_share_after(slot, &duties)).await != Ok(Ok(true))
     }
 
     /// Whether this node has all that it should of the frames after a final slot.
@@ -86,7 +124,6 @@ impl Keeper {
 
     /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
     async fn audit_unfinal(&self) -> Result<(), Error> {
-        self.refill.send_replace(Refill::Final { through: self.refill_unfinal().await? });
         let mut debts = Debts::default();
         loop {
             let unfinal =
