@@ -27,6 +27,9 @@ pub(super) const HEADER_BYTES: usize = 32 << 10;
 /// The logs that a search may unpack before its first page, to summarize whole blocks. A slot with more is not summarized.
 pub(super) const LOGS_AT_ONCE: u64 = 1 << 21;
 
+/// As many as a chain node fetches from the archive.
+const BLOCKS_AT_ONCE: usize = 32;
+
 /// Each end is `latest` unless it is given.
 pub(super) fn ends(filter: &Filter) -> Result<(BlockNumberOrTag, BlockNumberOrTag), RpcError> {
     let (from, to) = filter.block_option.as_range();
@@ -78,7 +81,7 @@ impl Api {
         let old = (first..=last.min(stored)).filter(|slot| self.may_hold(&watch, chain, *slot));
         let old = stream::iter(old).map(|slot| self.stored_block(chain, slot));
         let recent = recent.map_ok(|block| Some((block, Connection::current().charge(0))));
-        let mut blocks = pin!(old.buffered(limits::BLOCKS_FETCHED_AT_ONCE).chain(recent));
+        let mut blocks = pin!(old.buffered(BLOCKS_AT_ONCE).chain(recent));
         let search = async |most| {
             while let Some(block) = blocks.try_next().await? {
                 if let Some((block, _charge)) = block {
