@@ -10,4 +10,4 @@ That left the test at 7.6 s of its 8, so it mostly failed: the gateway still ask
 
 **Test.** "A log query of a few hundred empty blocks…" in `known-archive.test.mjs`, which was an expected failure.
 
-**Cost.** Up to 30 MiB more of blocks in flight on a chain node.
+**Cost.** Up to 30 MiB more of blocks in flight on a chain node, and twice as many for a query on a gateway.

@@ -468,6 +468,13 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N662: a command hung on a node that prunes only receipts](N662-pruned-receipt-hangs.md)
 - [N663: a short rise in fees left a command stuck](N663-unaffordable-raise.md)
 - [N664: a dropped approval left its deposit stuck](N664-approval-reorged.md)
+- [N665: a takeover around a reorg dropped a valid competing transaction](N665-takeover-drops-competitor.md)
+- [N666: after a takeover in a redo, one costly call stopped all seals for 40 s](N666-trial-stalls-seals.md)
+- [N667: a running chain node told voters the bookmark and seal of its own start](N667-stale-bookmark.md)
+- [N668: `restore` ignored anchors, and offered to roll final slots back](N668-restore-ignores-anchors.md)
+- [N669: a far log node cancelled its own refill again and again](N669-far-node-cancels-its-refill.md)
+- [N670: the package refused a send that could pay](N670-package-refuses-a-payable-send.md)
+- [N671: a storm that overloads the verifiers delays unrelated sends (open)](N671-storm-delays-unrelated-sends.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)
