@@ -131,6 +131,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Revoking keys, rolling upgrades and zones](operating.md)
 - [Changing fees and pausing](changing-settings.md)
 - [Changing voters](changing-voters.md)
+- [The roster](roster.md)
 - [Stopping a node](stopping.md)
 - [Upgrading with no stop](rolling-upgrades.md)
 - [Losing a zone](losing-a-zone.md)

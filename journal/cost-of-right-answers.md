@@ -23,3 +23,12 @@ The calm path shows no change. The host was busier in the first two old runs, so
 
 **A reorg now refuses 4.5 times as many sends.** By design, swaps on the busy pool no longer pass the redo, and nothing passes until the owed keys are read.
 The runs did not record when each refusal came, so how much each of those costs is not known. A faster redo shortens both.
+
+## The fixes up to the roster
+
+`tidewater.toml` ran at 40,000 tx/s for 20 s on one quiet 32-core machine, alternately, with fresh seeds. It was not timed flat out.
+
+| | Median, ms | 99th percentile, ms | Refused |
+|---|---|---|---|
+| 0.4.0 | 22.9, 19.3, 20.2 | 84.7, 42.9, 44.9 | 0, 0, 0 |
+| 07acdbbf | 19.6, 19.6, 20.2 | 49.6, 47.1, 56.0 | 0, 0, 59 |
