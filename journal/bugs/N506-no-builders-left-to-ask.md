@@ -9,3 +9,5 @@
 A first fix had only the config's list. It missed a builder that was added beside the first ones, and that had not led as far as the surviving disk showed.
 
 **Test.** `emptied_voters_wait_though_every_builder_that_they_know_was_removed` and `emptied_voters_wait_for_an_added_builder_that_has_never_led`.
+
+**Cost:** availability. When most voters' disks are empty, one builder that is down or has restarted keeps the log waiting for the disks or a vouch. It also has [the roster's](../roster.md#cost). Not timed.

@@ -5,3 +5,4 @@
 - **Cause:** both exits had one nonce.
 - **Fix:** the command refuses while an earlier exit can take that nonce, and looks again after it has posted.
 - **Test:** "an exit that is ignored for a day".
+- **Cost:** the command reads every unserved message, and recovers each exit's signer. A key has one forced withdrawal under way on each chain. Not timed.

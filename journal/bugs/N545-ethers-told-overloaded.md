@@ -7,3 +7,5 @@
 **Fix.** Those two need neither quota nor a turn among reads. Another code for refused reads would have broken every client that waits for `retryAfterMs`.
 
 **Test.** "ethers broadcasts though its quota of reads is used up".
+
+**Cost:** the quota of reads no longer limits those two methods. No format changes. Not timed.

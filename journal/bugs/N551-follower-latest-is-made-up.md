@@ -7,3 +7,5 @@
 **Fix.** `Source::meant_by` turns each tag of the head into `finalized` there.
 
 **Test.** "its tags name a block that it has", in `follow.test.mjs`.
+
+**Cost:** on a follower `latest` and `pending` calls run in its newest final block. One that has not caught up within 10 s refuses those tags. Not timed.

@@ -7,3 +7,5 @@
 **Fix.** It fails, and says that the log keeps the pause.
 
 **Test.** `pause_succeeds_only_once_it_holds`.
+
+**Cost:** a script sees `pause` fail if no builder applies it within 10 s, though it may hold later. There is no extra work.

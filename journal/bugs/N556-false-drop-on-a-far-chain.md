@@ -7,3 +7,5 @@
 **Fix.** They count the chains that list the transaction, as held slots do.
 
 **Test.** `an_inherited_revert_has_no_far_receipt_to_lose`.
+
+**Cost:** one more set of chains in memory for each inherited transaction. No format changes. Not timed.

@@ -7,3 +7,5 @@
 **Fix.** The pool keeps its expiries in order, and removes each transaction when it is due, whatever that waits for.
 
 **Test.** `an_expired_transaction_frees_its_nonce_whatever_its_sender_waits_for`.
+
+**Cost:** an entry in an ordered set for each waiting transaction that has an expiry, and a look at the first at each step. Sends with no expiry have no entry. Not timed.

@@ -7,3 +7,5 @@
 **Fix.** The lookup recovers the signer itself. Making `already known` wait would have left the same gap after code 4, and after a status of `pending`.
 
 **Test.** "a transaction that is already known can be looked up at once".
+
+**Cost:** each `eth_getTransactionByHash` of a pending transaction recovers a signature. Not timed.

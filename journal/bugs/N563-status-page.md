@@ -18,3 +18,5 @@ Timestamps lost again as a sign of health, for the reasons in [the page's design
 **Limit.** Without a trace, the page says that a leg "may have lacked" its value, and marks all of the adjacent legs at home that may have failed.
 
 **Tests.** `page.test.mjs`, and `page-health.test.mjs` at the default slot length, both in Chromium.
+
+**Cost:** `flotilla_getStatus` has more fields and new words for a stall, and looks at each shard's last poll. The page traces some failed transactions. A failed read's cause is now only in the gateway's debug log. Not timed.

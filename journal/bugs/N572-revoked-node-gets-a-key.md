@@ -7,3 +7,5 @@
 **Fix.** Adding machines makes keys only for their nodes. A bare `plan --add` leaves out any name that was revoked since its last reissue, even under a new authority, unless `--key` names it. `reissued.json` notes reissues. A first attempt only warned in that case.
 
 **Test.** `adding_gives_no_key_to_a_revoked_node_and_no_name_of_a_removed_one` and `a_revoked_node_gets_a_key_only_by_name_even_from_a_new_authority`.
+
+**Cost:** a new file, `reissued.json`, in the operator's directory. A revoked node's key now takes `--key`. Nodes do no extra work.

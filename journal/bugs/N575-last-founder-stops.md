@@ -7,3 +7,5 @@
 **Fix.** All clients in a process share its [roster](../roster.md), which the node keeps up to date.
 
 **Test.** `reads_revocations_and_emptied_nodes_outlast_the_first_voters`.
+
+**Cost:** only [the roster's](../roster.md#cost). Not timed.

@@ -7,3 +7,5 @@
 **Fix.** The leader checks a revocation in the same turn that changes of voters take. Those changes count a revoked voter as gone, even if it has yet to stop.
 
 **Test.** `the_leader_refuses_a_revocation_that_would_leave_no_quorum`.
+
+**Cost:** before a revocation the leader asks each voter that it may hit, for up to 500 ms, and then whether the others are ready. Changes of voters wait meanwhile. A voter's key cannot be revoked while that would leave no quorum. Not timed.

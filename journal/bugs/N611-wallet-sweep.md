@@ -7,3 +7,5 @@
 **Fix.** An empty call to a proxy declares by access list. If the wallet drops the list, it fails with `UndeclaredChain` and moves nothing.
 
 **Test.** "a wallet sweeps a proxy as a key does…".
+
+**Cost:** one more `eth_call` before a wallet's empty call that declares other chains. A wallet that drops access lists cannot sweep. Not timed.

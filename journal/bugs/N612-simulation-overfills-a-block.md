@@ -7,3 +7,5 @@
 **Fix.** A call gets what is left, or -38015 if it asks for more.
 
 **Test.** "a block's calls share its gas limit".
+
+**Cost:** a simulation whose calls overfill a block, which used to succeed, now gets -38015 or runs out of gas. Each call takes a subtraction. Not timed.

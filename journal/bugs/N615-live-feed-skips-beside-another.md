@@ -7,3 +7,5 @@
 **Fix.** The count ends with its entry.
 
 **Test.** `tiny_pages_from_nodes_that_fetch_different_chains_add_up_to_one_scan` now also stops at any log.
+
+**Cost:** one more binary search where a page resumes. No format changes. Not timed.

@@ -8,3 +8,5 @@
 
 **Left.** No send passes the redo of a slot that used over half of its keys or bytes (`known_n625_…`). Frames list a read once a slot, while the budget counts it once a frame, so what the redo will need is known only from below.
 The other half is the margin for that. Giving it away could push revoked transactions into another slot, which is worse than a refusal.
+
+**Cost:** more new sends share the builder with a redo, which therefore takes longer. No format changes. Not timed.

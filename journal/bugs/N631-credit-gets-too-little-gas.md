@@ -5,3 +5,5 @@
 **Cause.** Declaring 64 chains takes about 120,000 of the relayer's 400,000.
 
 **Fix.** The relayer gives that much more. There is no test but the finder's script.
+
+**Cost:** a recipient that burns all its gas costs the relayer 520,000 a try, where it cost 400,000. Not timed.

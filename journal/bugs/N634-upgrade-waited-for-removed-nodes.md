@@ -11,3 +11,5 @@
 **What remains.** Until rules 5, the hints still list such nodes. A reissued key looks like a removal, so the move does not wait for a node that has one, is down, and is missing from the leader's config. Nor did 0.4.0 go by more than its config and the nodes that it had heard.
 
 **Rejected by reasoning.** Counting every such node as retired would shut out those with reissued keys.
+
+**Cost:** the move to rules 5 can leave behind a node that is down, as described above. The leader also looks each node up among the revocations. No format changes. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** A stale follower refuses a range that ends at a tag of the head or past its newest block, or that starts at such a tag with no cursor. A current one still accepts a future `toBlock`, as gateways do, because programs follow the chain up to a fixed block. The reference now says what `hasMore` means then.
 
 **Test.** "without its gateway it has no latest block…" in `follow.test.mjs`.
+
+**Cost:** a follower that has not caught up within 10 s answers those ranges with -32002, and gives none of their logs. No format changes. Not timed.

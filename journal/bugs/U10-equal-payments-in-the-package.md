@@ -7,3 +7,5 @@
 **Fix.** The default cap varies too, for odds of about 1 in 10^11. Under a cap of 2^20 wei a random address is listed, for 2,400 gas.
 
 **Test.** "equal payments differ at a fee of one wei too".
+
+**Cost:** the default cap is up to a sixteenth of the base fee higher, which the balance must cover, though it is not charged. Under a cap of 2^20 wei a send uses 2,400 more gas. Not timed.

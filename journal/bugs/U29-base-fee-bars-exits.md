@@ -5,3 +5,4 @@
 - **Cause:** it knew nothing of the bridge.
 - **Fix:** it refuses that fee on a bridged network.
 - **Test:** "the base fee cannot rise above what an exit offers".
+- **Cost:** a bridged network's base fee cannot rise above what an exit offers, which is 0.1 gwei by default. Nodes do no extra work.
