@@ -3,8 +3,10 @@
 use crate::{
     Deployment, Result,
     abi::Portal,
+    head::Header,
     quorum::{QUORUM, ask},
 };
+use alloy_eips::BlockNumberOrTag::Finalized;
 use flotilla_protocol::{RecordHash, Slot};
 
 const ATTESTERS: usize = 5;
@@ -30,9 +32,18 @@ impl Deployment {
         let have = |least: Slot| answers.iter().filter(|&&(slot, _)| slot >= least).count();
         let are_all_known = have(1) >= ATTESTERS && have(last.slot) >= QUORUM;
         let attested = std::array::from_fn(|place| answers.get(place).copied());
-        // A pause voids all signatures, and attesters give none while it lasts.
-        let is_shut =
-            self.portal_at(head, Portal::pausedCall {})? || self.portal_at(head, Portal::isFrozenCall {})?;
-        Ok(Exposure { checkpoint: last.record(), attested, is_open_ended: !is_shut && !are_all_known })
+        let is_open_ended = !are_all_known && !self.is_finally_shut(head)?;
+        Ok(Exposure { checkpoint: last.record(), attested, is_open_ended })
+    }
+
+    /// A pause voids all signatures, and attesters give none while it lasts. A reorg would make them valid again.
+    fn is_finally_shut(&self, head: Header) -> Result<bool> {
+        let round_if_shut = |at| {
+            let is_shut =
+                self.portal_at(at, Portal::pausedCall {})? || self.portal_at(at, Portal::isFrozenCall {})?;
+            is_shut.then(|| self.portal_at(at, Portal::roundCall {})).transpose()
+        };
+        let round = round_if_shut(head)?;
+        Ok(round.is_some() && round == round_if_shut(self.ethereum.header(Finalized)?)?)
     }
 }

@@ -8,9 +8,10 @@ use crate::{
 };
 use alloy_consensus::{Signed, TxEip1559};
 use alloy_eips::{BlockNumberOrTag::Latest, Decodable2718};
-use alloy_primitives::{Bytes, TxHash, U256};
+use alloy_primitives::{Address, Bytes, TxHash, U256};
 use alloy_sol_types::{SolCall, SolValue};
-use flotilla_protocol::{Params, Transaction};
+use flotilla_protocol::{Chain, Params, Transaction};
+use serde_json::{Value, json};
 use std::ops::Range;
 
 fn posted_by(input: &[u8]) -> Option<Signed<TxEip1559>> {
@@ -24,17 +25,17 @@ pub(crate) fn purpose(input: &Bytes) -> Bytes {
 }
 
 impl Deployment {
-    /// Posts a withdrawal to the portal as an exit, and gives its hash. It fails if an earlier exit will take its nonce.
+    /// Posts a withdrawal to the portal as an exit, and gives its hash. It fails if something else takes its nonce or coin.
     pub fn force_withdrawal(&self, key: &Key, params: &Params, transfer: Transfer) -> Result<TxHash> {
         let (Transfer { chain, token, amount, to }, signer) = (transfer, key.address());
         // The account is read last, so an earlier exit is either among these or has changed its nonce.
         let unserved = self.last_checkpoint()?.served..self.portal(Portal::queueLengthCall {})?;
         let account = self.chain(chain).account(signer, Latest)?;
-        let check_free = |indexes| {
+        let rival = |indexes| -> Result<_> {
             let is_rival =
                 |it: &Transaction| (it.home, it.signer) == (chain, signer) && exit::can_run(it, account);
             let rival = self.exits(params, indexes)?.find(|(_, it)| is_rival(it));
-            rival.map_or(Ok(()), |(_, rival)| Err(Error::EarlierExit(rival.hash)))
+            Ok(rival.map(|(_, rival)| Error::EarlierExit(rival.hash)))
         };
 
         let call = withdrawCall { token, amount: U256::from(amount), to };
@@ -45,14 +46,33 @@ impl Deployment {
         let post = match self.ethereum.saved(key, &post)? {
             Some(saved) => saved,
             None if account.balance < cost => return Err(Error::CannotPay(cost)),
-            None => check_free(unserved.clone()).map(|()| post)?,
+            None => rival(unserved.clone())?.map_or(Ok(post), Err)?,
         };
-        let hash = *posted_by(&post.input).expect("it has a new post's purpose").hash();
-        // Another command may have posted one meanwhile.
-        for posted in self.ethereum.send(key, post)?.events::<Portal::Enqueued>(self.config.portal) {
-            check_free(unserved.end..posted.index.saturating_to())?;
-        }
-        Ok(hash)
+        let posted = posted_by(&post.input).expect("it has a new post's purpose");
+        // It stays in the outbox until there is a verdict, so that a rerun after a failed read posts no second exit.
+        self.ethereum.send_then(key, post, |receipt| -> Result<_> {
+            // Another command may have posted one meanwhile.
+            for enqueued in receipt.events::<Portal::Enqueued>(self.config.portal) {
+                if let Some(earlier) = rival(unserved.end..enqueued.index.saturating_to())? {
+                    return Ok(Err(earlier));
+                }
+            }
+            let hash = *posted.hash();
+            Ok(if self.is_overtaken(chain, signer, &posted)? {
+                Err(Error::OvertakenExit(hash))
+            } else {
+                Ok(hash)
+            })
+        })?
+    }
+
+    /// Whether another transaction has taken the exit's nonce or its coin.
+    fn is_overtaken(&self, chain: Chain, signer: Address, exit: &Signed<TxEip1559>) -> Result<bool> {
+        let node = self.chain(chain);
+        let (account, nonce) = (node.account(signer, Latest)?, exit.tx().nonce);
+        let is_spent =
+            account.nonce > nonce || (account.nonce == nonce && account.balance < exit::cost(exit));
+        Ok(is_spent && node.request::<Value>("eth_getTransactionReceipt", json!([exit.hash()]))?.is_null())
     }
 
     /// Those of these messages that are exits in the right form, with their indexes.

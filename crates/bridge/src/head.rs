@@ -25,7 +25,7 @@ pub(crate) fn unix_time() -> u64 {
 }
 
 impl Node {
-    fn header(&self, at: BlockNumberOrTag) -> Result<Header> {
+    pub(crate) fn header(&self, at: BlockNumberOrTag) -> Result<Header> {
         self.request("eth_getBlockByNumber", json!([at, false]))
     }
 

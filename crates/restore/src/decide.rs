@@ -123,7 +123,7 @@ pub enum Refusal {
     LacksAttested(Point, String),
     #[error(
         "not all five attesters say what they may have signed, so users could withdraw the same money twice. Start them \
-         with their data, or have the portal's owner pause it"
+         with their data, or have the portal's owner pause it, and wait until Ethereum has finalized that"
     )]
     UnknownSignatures,
 }

@@ -260,16 +260,26 @@ test("a command pays once", async (t) => {
     assert.equal(await balance(0, token, portal.address), 5n);
   });
 
+  /** @param {string} node */
+  const forcing = (node) => ["bridge", "withdraw", "--force", "--chain", 3, "--amount", 5, "--ethereum", node, ...flags];
+
   await t.test("though the exit that it posted has run", async (t) => {
     await deposit(COIN, ETHER, 3, address);
     await allDelivered();
-    /** @param {string} node */
-    const forcing = (node) => ["bridge", "withdraw", "--force", "--chain", 3, "--amount", 5, "--ethereum", node, ...flags];
     const before = await sent();
     await anvil("eth_sendRawTransaction", await killedAsItSends(t, forcing));
     await eventually(async () => (await balance(3, COIN, address)) < ETHER);
     const hash = await flotilla(...forcing(config.ethereum));
     assert.deepEqual([await sent(), (await rpc(3, "eth_getTransactionByHash", hash))?.nonce], [before + 1, "0x0"]);
+  });
+
+  await t.test("and says so if its saved exit has lost its nonce", async (t) => {
+    await killedAsItSends(t, forcing);
+    await connect(3, account).sendTransactionSync({ to: address });
+    await eventually(async () => (await rpc(3, "eth_getTransactionCount", address, "latest")) === "0x2");
+    await assert.rejects(flotilla(...forcing(config.ethereum)), /is posted but cannot run/);
+    const hash = await flotilla(...forcing(config.ethereum));
+    assert.equal((await eventually(() => rpc(3, "eth_getTransactionReceipt", hash))).status, "0x1");
   });
 
   await t.test("though the node has pruned its receipt, or its state too", async (t) => {
@@ -341,7 +351,13 @@ test("when the network ends", async (t) => {
   await t.test("restore gives up no slot that attesters may have signed, unless the portal is paused", async (t) => {
     // The copy lacks the last slots, and this node shows a portal where only the first checkpoint was posted.
     const shown = new Map([[call(portal, "lastCheckpoint").data, toHex(1, { size: 32 })]]);
-    const [copy, node] = [join(DIR, "../copy"), await faultyNode(t, (_, [request]) => shown.get(request?.data))];
+    // What the finalized block shows instead.
+    const [finalized, earlier] = [await anvil("eth_getBlockByNumber", "finalized", false), new Map()];
+    const copy = join(DIR, "../copy");
+    const node = await faultyNode(t, (_, [request, at]) => {
+      if (request === "finalized") return finalized;
+      return (at?.blockHash === finalized.hash ? earlier.get(request.data) : undefined) ?? shown.get(request?.data);
+    });
     /** @param {string[]} attesters those that answer */
     function restore(attesters) {
       writeFileSync(join(copy, "bridge.json"), JSON.stringify({ ...config, ethereum: node, attesters }));
@@ -351,6 +367,13 @@ test("when the network ends", async (t) => {
     await assert.rejects(restore([]), /not all five attesters/);
     shown.set(call(portal, "paused").data, toHex(1, { size: 32 }));
     await assert.rejects(restore(config.attesters), /an attester has and may have signed/);
+    shown.set(call(portal, "round").data, toHex(2, { size: 32 }));
+    // Ethereum has finalized no pause, or only an earlier one.
+    for (const name of ["paused", "round"]) {
+      earlier.set(call(portal, name).data, toHex(0, { size: 32 }));
+      await assert.rejects(restore([]), /wait until Ethereum has finalized/);
+      earlier.clear();
+    }
     assert.match(await restore([]), /restored to slot/);
   });
 

@@ -8,12 +8,14 @@ import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { decodeAbiParameters, encodeAbiParameters, keccak256, parseEther, toHex } from "viem";
 import { call } from "../contracts.mjs";
+import { known } from "../known.mjs";
 import { FAUCET, GATEWAY, compile, eventually, rpc } from "../support.mjs";
 import { survivesFaults } from "./faults.mjs";
 import { COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, portal, without } from "./network.mjs";
 import { PROVIDER, linkTo, provider } from "./provider.mjs";
 
 const HOUR = 3600;
+const [CHECKPOINT] = /** @type {any} */ (portal.abi.find((item) => item.type === "function" && item.name === "post")).inputs;
 const ATTESTERS = [0, 1, 2, 3, 4].map((number) => `attester-${number}`);
 
 const links = await Promise.all([PROVIDER, GATEWAY, ...config.attesters].map(linkTo));
@@ -146,6 +148,20 @@ test("a deposit prints the number that it has after a reorg", async () => {
   });
 });
 
+known("N524", "checkpoints go on while a deposit waits a day for finality", async () => {
+  await checkpointed(await portal.read("queueLength"));
+  provider.stalledAt = await newestBlock();
+  await deposit(COIN, 1n, 2, FAUCET.address);
+  let refusal = "";
+  await without(["relayer"], async () => {
+    await pass(25 * HOUR);
+    const { openSlot } = await rpc(1, "flotilla_getStatus");
+    const { statement, signatures } = await eventually(() => attested(`checkpoint/${openSlot}`));
+    await portal.read("post", [decodeAbiParameters([CHECKPOINT], statement)[0], signatures]).catch((error) => (refusal = error.message));
+  });
+  assert.doesNotMatch(refusal, /Overdue/, "N524: the portal takes none");
+});
+
 test("a stall of Ethereum's finality does not freeze the portal", async () => {
   await checkpointed(await portal.read("queueLength"));
   provider.stalledAt = await newestBlock();
@@ -184,10 +200,9 @@ test("an attester reports a false checkpoint, even once true ones follow it", as
     const { openSlot } = await rpc(1, "flotilla_getStatus");
     const { statement } = await eventually(() => attested(`checkpoint/${openSlot}`));
     await pass(10);
-    const [type] = /** @type {any} */ (portal.abi.find((item) => item.type === "function" && item.name === "post")).inputs;
-    const forged = { .../** @type {object} */ (decodeAbiParameters([type], statement)[0]), withdrawalRoot: toHex(1, { size: 32 }) };
+    const forged = { .../** @type {object} */ (decodeAbiParameters([CHECKPOINT], statement)[0]), withdrawalRoot: toHex(1, { size: 32 }) };
     const signed = ["flotilla.checkpoint", await portal.read("id"), await portal.read("round"), forged];
-    const hash = keccak256(encodeAbiParameters([...["string", "bytes32", "uint256"].map((type) => ({ type })), type], signed));
+    const hash = keccak256(encodeAbiParameters([...["string", "bytes32", "uint256"].map((type) => ({ type })), CHECKPOINT], signed));
     const signers = ATTESTERS.slice(0, 3).map(accountOf).sort((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1));
     await portal.write("post", [forged, await Promise.all(signers.map((signer) => signer.sign({ hash })))]);
     number = Number(await portal.read("lastCheckpoint"));
