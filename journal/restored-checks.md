@@ -27,6 +27,10 @@ These have a test that passes, and are stated again.
 | A missing share fails a check. | `a_share_that_is_missing_short_or_of_other_records_does_not_pass` |
 | Every violation is planted. | `every_violation_is_documented_and_planted` |
 | Alerts' series are there from the start. | `a_fresh_cluster_has_every_series_that_alerts_name_and_every_metric_has_help` |
+| Every gateway counts the same `revisions`. | `a_restarted_gateway_counts_every_revoked_receipt` |
+| A relayer cannot starve one leg of a smart account. | "one leg of a Safe's payment cannot be sent alone, and none twice" |
+| Overridden code replaces a precompile. | "overridden code runs in place of a precompile or the system contract" |
+| `up` is `ready` once it takes transactions. | Every cluster test sends at once. |
 
 These were confirmed only by reading, and are stated again: a resend's same receipt, the other queues' sixth, a whole range of logs or an error, no slot rejected for size or time, and a stall after six slots and 5 s.
 
