@@ -11,7 +11,6 @@ import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "n
 import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { concat, encodeFunctionData, keccak256, parseAbi, slice, toHex } from "viem";
-import { FAUCET, GATEWAY, SYSTEM, chainId, rpc } from "./support.mjs";
 
 /** @typedef {import("viem").Hex} Hex */
 
@@ -44,6 +43,15 @@ const [binary, out, variant] = process.argv.slice(2);
 const dir = mkdtempSync(`${tmpdir()}/flotilla-`);
 const flotilla = (/** @type {string[]} */ ...args) => execFileSync(binary, [...args, "--dir", dir], { encoding: "utf8" });
 const status = () => JSON.parse(flotilla("status", "--json"));
+
+writeFileSync(`${dir}/workload.toml`, WORKLOAD);
+const size = ["--chain-nodes", "2", "--verifiers", "2", "--gateways", "1", "--builders", "1", "--builder-threads", "2"];
+const flags = ["--dir", dir, "--port", new URL(process.env.FLOTILLA_GATEWAY ?? "").port, "--workload", `${dir}/workload.toml`, "--slot-ms", "1500"];
+const start = (/** @type {string[]} */ ...args) => spawn(binary, ["up", ...args], { stdio: ["ignore", "pipe", "inherit"] });
+let up = start(...flags, ...size);
+await once(up.stdout, "data");
+// It asks the gateway as it loads.
+const { FAUCET, SYSTEM, chainId, rpc } = await import("./support.mjs");
 
 /** @param {() => boolean} holds */
 async function until(holds) {
@@ -117,13 +125,7 @@ async function recordAnswers(exported) {
   writeFileSync(`${dir}/answers.json`, JSON.stringify(answers));
 }
 
-writeFileSync(`${dir}/workload.toml`, WORKLOAD);
-const size = ["--chain-nodes", "2", "--verifiers", "2", "--gateways", "1", "--builders", "1", "--builder-threads", "2"];
-const flags = ["--dir", dir, "--port", new URL(GATEWAY).port, "--workload", `${dir}/workload.toml`, "--slot-ms", "1500"];
-const start = (/** @type {string[]} */ ...args) => spawn(binary, ["up", ...args], { stdio: ["ignore", "pipe", "inherit"] });
-let up = start(...flags, ...size);
 try {
-  await once(up.stdout, "data");
   // These reach the archived index.
   const first = await sendEdgeCases();
   if (variant === "--restored") {

@@ -21,7 +21,7 @@ struct Release {
     branch: u64,
 }
 
-const RELEASES: [Release; 4] = [
+const RELEASES: [Release; 6] = [
     Release { fixture: include_bytes!("releases/0.1.0.tar.zst"), rules: Rules::V1, archived: 155, branch: 2 },
     Release { fixture: include_bytes!("releases/0.2.0.tar.zst"), rules: Rules::V2, archived: 312, branch: 2 },
     Release { fixture: include_bytes!("releases/0.3.0.tar.zst"), rules: Rules::V3, archived: 312, branch: 2 },
@@ -30,6 +30,13 @@ const RELEASES: [Release; 4] = [
         rules: Rules::V3,
         archived: 312,
         branch: 0x6648aacb2c167,
+    },
+    Release { fixture: include_bytes!("releases/0.4.0.tar.zst"), rules: Rules::V4, archived: 312, branch: 2 },
+    Release {
+        fixture: include_bytes!("releases/0.4.0-restored.tar.zst"),
+        rules: Rules::V4,
+        archived: 312,
+        branch: 0x664a26cc60fbf,
     },
 ];
 const HOME: Chain = Chain::new(1).unwrap();
@@ -106,7 +113,8 @@ fn resume(release: &Release) {
     let rules_of_latest = || gateway.call(HOME, "flotilla_getSlot", json!(["latest"]))["rules"].take();
     until("the rules have changed", || (rules_of_latest() == json!(Rules::NEWEST)).then_some(()));
     let new = slot_of(&gateway.send(&payment));
-    let hash = &gateway.call(HOME, "eth_getBlockByNumber", json!([at, false]))["hash"];
+    let field = if release.rules >= Rules::V4 { "evmHash" } else { "hash" };
+    let hash = &gateway.call(HOME, "eth_getBlockByNumber", json!([at, false]))[field];
     assert_eq!(&gateway.call(HOME, "eth_call", json!([call, "latest"])), hash);
 
     gateway.reaches("final", &payment);
