@@ -29,3 +29,4 @@ Two of its five were seen to fail, with keys left unowed and with writes left un
 At first the child and the builder took turns, and `takeover-during-redo` took 6.5 s to redo against 4.4, on three busy cores. So they now overlap. It then took 7.3, 4.8 and 5.5 s, against 6.2 and 3.4 before the fix, under a load too uneven to tell them apart.
 
 **Left.** A lone builder's replacement on an empty disk can die once more. A redo's bounded dry runs, on the plain machine, still happen in the builder once its budget is spent. A successor has a new budget, and so tries that transaction first.
+`known_k15_…` and `known_k16_…` show those two.

@@ -1,4 +1,4 @@
-# K17 and K27: a redo has no bound in time (fixed in part)
+# K17 and K27: a redo has no bound in time (open)
 
 **Found by** model reviewers of the known limits. Calls whose cold keys follow their hot state, or that spend the same gas on slower instructions, keep a redo open for as long as they run (K17).
 A call that turns costly holds it open until it is overdue, and transactions with EIP-7702 authorizations wait that long (K27).
@@ -8,9 +8,10 @@ A call that turns costly holds it open until it is overdue, and transactions wit
 **Why it is left.** Both are lateness. Other signers pass the redo, slots are sealed and become final, and a send that waits is refused and never executes. A limit in time would drop valid transactions that have receipts,
 which is worse. [The journal of costly redos](../costly-redos.md) has the options.
 
-**Fixed in part.** Every call that diverged could take 20 ms free of charge. What it takes over 6 ms now comes from a shared 2 s, and then counts as an excess. That margin is apart from the main budget, so that one costly call does not cost the others theirs.
-Below 6 ms neither the engine nor a frame gives a time, so nothing shows that a call has slowed. `calls_that_each_turn_a_little_slower_share_a_budget_too` fails without it.
+**Tried and undone.** Every call that diverges may take 20 ms free of charge. In 24ed20e9, what it took over 6 ms came from a shared 2 s, and then counted as an excess.
+Once both budgets were spent, a call of 6 to 20 ms that had a receipt failed where 0.4.0 promised to run it. A model reviewer of the tests found that. It bounded nothing either, since below 6 ms neither the engine nor a frame gives a time.
+With 2,000 calls of 19 ms it saved no time on the test's clock (61 s against 46), because each needed a dry run to fail. It was never released.
 
-**Cost.** Once both are spent, a call that diverges and takes 6 to 20 ms, beyond its own allowance, fails where it used to run.
+**Tests.** `a_changed_call_of_under_twenty_milliseconds_runs_whatever_others_have_spent` guards the promise: with that commit, 155 of 2,000 ran. Two `known_k17_…` show the stalls.
 
-**Tests.** `known_k17_…` and `known_k27_…`.
+Cost: none against 0.4.0.

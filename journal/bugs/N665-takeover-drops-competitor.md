@@ -6,8 +6,8 @@
 
 **Fix.** A round is a wait only if the builder has none of its keys.
 
-**Test.** `a_competitor_on_trial_is_not_charged_for_keys_that_the_builder_has`, seen to fail without the fix. The tester's cluster script failed before the fix and passes with it.
+**Test.** `a_competitor_on_trial_is_neither_charged_nor_run_again_for_keys_that_the_builder_has`, seen to fail without the fix. The tester's cluster script failed before the fix and passes with it.
 
-**Left.** Only its gas bounds a competitor's trial over keys that the builder has, and it runs again for each dependent one.
+That left its reruns with no bound but gas: see [N666](N666-trial-stalls-seals.md).
 
 Cost: a look-up in the view for each key that blocks a suspect.

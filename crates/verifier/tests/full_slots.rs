@@ -119,6 +119,7 @@ impl Kind {
 }
 
 fn assert_verified_within_the_bound(kinds: &[Kind]) {
+    // For `cargo test`, where they share a heap. Nextest gives each a process, and has a test group for them.
     static ALONE: Mutex<()> = Mutex::new(());
     let _alone = ALONE.lock();
     let threads = rayon::ThreadPoolBuilder::new().num_threads(8).build().unwrap();

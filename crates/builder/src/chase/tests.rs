@@ -145,6 +145,17 @@ fn known_k40_a_new_builder_serves_a_walk_whose_reads_together_outlast_the_deadli
     assert!(serves_a_walk(Speed { read_ms: 12, ..FAST }), "K40: each link takes a round trip");
 }
 
+/// One of its causes. A standby that has just started holds only what the unfinal frames read.
+#[test]
+#[should_panic(expected = "N434:")]
+fn known_n434_a_builder_that_has_just_started_serves_a_popular_call_in_a_tenth_of_a_second() {
+    let calls = Vec::from_iter((1..=200).map(|user| walk(user, 60)));
+    let waits =
+        Vec::from_iter((0..).zip(start_cold(FAST, &calls)).map(|(place, at)| at.unwrap() - place / 2 * 5));
+    assert!(waits[199] <= 100, "{waits:?}");
+    assert!(waits[0] <= 100, "N434: the first waited {} ms, and the last {}", waits[0], waits[199]);
+}
+
 #[test]
 fn a_round_costs_two_runs_however_many_wait_and_though_time_runs_out() {
     let (mut pool, mut cold, mut chase) = (Pool::default(), ColdKeys::default(), Chase::default());

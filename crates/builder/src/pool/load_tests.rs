@@ -4,7 +4,7 @@ use super::*;
 use crate::testing::sign;
 use alloy_primitives::{Address, U160};
 use flotilla_engine::LeftOut;
-use flotilla_lanes::Windows;
+use flotilla_lanes::{Pace, Windows};
 use flotilla_protocol::{
     Key, Overload, Transaction,
     rpc::builder::{Backlog, Lane},
@@ -12,6 +12,7 @@ use flotilla_protocol::{
 
 const FRAME: Duration = Duration::from_millis(10);
 const SECOND: usize = 100;
+const SLOT_FRAMES: u32 = 250;
 const GATEWAYS: usize = 3;
 
 /// Some traffic. Each transaction has a sender of its own.
@@ -70,6 +71,41 @@ struct Tally {
     longest_wait: Duration,
 }
 
+/// They take each slot in turn, and the builder keeps to their pace.
+struct Verifiers {
+    gas_per_frame: u64,
+    pace: Pace,
+    frames: u32,
+    open_gas: u64,
+    verdicts: VecDeque<(u64, Instant)>,
+}
+
+impl Verifiers {
+    fn new(gas_per_frame: u64) -> Self {
+        Self {
+            gas_per_frame,
+            pace: Pace::new(Tuning::default()),
+            frames: 0,
+            open_gas: 0,
+            verdicts: VecDeque::new(),
+        }
+    }
+
+    fn note_frame(&mut self, gas: u64, now: Instant) {
+        self.pace.spend(gas, gas);
+        (self.frames, self.open_gas) = (self.frames + 1, self.open_gas + gas);
+        if self.frames.is_multiple_of(SLOT_FRAMES) {
+            let (slot, gas) = (u64::from(self.frames / SLOT_FRAMES), std::mem::take(&mut self.open_gas));
+            let begins = self.verdicts.back().map_or(now, |(_, at)| *at);
+            self.verdicts.push_back((slot, begins + FRAME * (gas / self.gas_per_frame) as u32));
+            self.pace.sealed(slot, gas, FRAME * SLOT_FRAMES, now);
+        }
+        if let Some((slot, _)) = self.verdicts.pop_front_if(|(_, at)| *at <= now) {
+            self.pace.verified(slot, now);
+        }
+    }
+}
+
 struct Rig {
     now: Instant,
     tuning: Tuning,
@@ -89,6 +125,7 @@ struct Rig {
     senders: u64,
     /// How long a serial source may run in a frame.
     serial_time: Duration,
+    verifiers: Option<Verifiers>,
 }
 
 impl Rig {
@@ -112,6 +149,7 @@ impl Rig {
             template: Transaction::clone(&sign(1, 0, Address::ZERO, 0)),
             senders: 0,
             serial_time: FRAME / 3,
+            verifiers: None,
         }
     }
 
@@ -168,7 +206,7 @@ impl Rig {
 
     fn execute(&mut self, sources: &[Source], tallies: &mut [Tally]) {
         let late = self.pool.evict_late(self.now - self.tuning.calm.deadline, self.now);
-        let offer = self.pool.offer(u64::MAX);
+        let offer = self.pool.offer(self.verifiers.as_mut().map_or(u64::MAX, |it| it.pace.room(self.now)));
         let (mut spent, mut left_out) = (vec![Duration::ZERO; sources.len()], Vec::new());
         for (place, transaction) in offer.transactions.iter().enumerate() {
             let number = usize::from(transaction.signer[0]);
@@ -192,6 +230,9 @@ impl Rig {
             }
         }
         let settled = self.pool.settle(offer, left_out, self.now);
+        if let Some(verifiers) = &mut self.verifiers {
+            verifiers.note_frame(settled.included.iter().map(|it| u64::from(it.gas_limit)).sum(), self.now);
+        }
         let waiters = settled.missing.into_iter().map(|(ticket, _)| ticket).collect();
         std::mem::replace(&mut self.waiters, waiters).into_iter().for_each(|ticket| self.pool.answer(ticket));
         let late = late.into_iter().flat_map(|it| it.1).chain(settled.shed.into_iter().flat_map(|it| it.1));
@@ -420,4 +461,19 @@ fn no_line_starves_among_others_that_nearly_keep_up() {
         pools.iter().for_each(|pool| (late, refused) = (late + pool.late, refused + pool.refused));
     }
     assert!(late * 50 < refused, "{late} late, {refused} on arrival");
+}
+
+/// One of its causes. The pace starts only when a verdict is late, and must then fall below the ordinary load.
+#[test]
+#[should_panic(expected = "N671:")]
+fn known_n671_payments_keep_their_rate_beside_a_storm_that_overloads_the_verifiers() {
+    let capacity = PAYMENTS.per_frame as u64 * u64::from(PAYMENTS.gas) * 5 / 4;
+    let mut rig = Rig { verifiers: Some(Verifiers::new(capacity)), ..Rig::new() };
+    let storm = |per_frame| Source { per_frame, ..SWAPS };
+    // The builder itself has room for all.
+    let sources =
+        [PAYMENTS, storm(60), storm(340)].map(|source| Source { cost: Duration::from_micros(10), ..source });
+    assert_unharmed(rig.run(10 * SECOND, [sources[0]])[0]);
+    let [payments, ..] = rig.run(20 * SECOND, sources);
+    assert!(payments.served * 100 >= 20 * SECOND * PAYMENTS.per_frame * 95, "N671: {payments:?}");
 }

@@ -21,15 +21,15 @@ pub const TIME_BUDGET: Duration = Duration::from_secs(2);
 /// What the budget pays for a round of reads, and for a unit of gas, beyond an allowance.
 const ROUND_PRICE: Duration = Duration::from_millis(10);
 const GAS_PRICE_NANOS: u64 = 4;
+/// The same for a trial's rerun, which may be too short for the engine to time.
+const RERUN_PRICE: Duration = Duration::from_millis(6);
 
 /// A transaction may use twice the gas that it did, and this much more.
 const SPARE_GAS: u64 = 200_000;
 /// It may run for this long for each unit of its old gas, or so many times as long as its frame says that it did.
 const NANOS_PER_GAS: u64 = 10;
 const SLOWDOWN: u32 = 4;
-/// Neither a frame nor the engine gives a time for a short run, so any transaction may run for this long.
-const UNTIMED_RUN: Duration = Duration::from_millis(6);
-/// That leaves little margin, so any may run for this long until the difference has cost a whole [`TIME_BUDGET`].
+/// A frame gives no time for a short run, so any transaction may run for this long.
 const SHORT_RUN: Duration = Duration::from_millis(20);
 /// It may wait for new keys once for each cold read that its old gas could have paid for, and this much more often.
 const SPARE_ROUNDS: u64 = 8;
@@ -37,6 +37,8 @@ const COLD_READ_GAS: u64 = 2_100;
 const INTRINSIC_GAS: u64 = 21_000;
 /// It runs again after each of those rounds. This much of each run counts as part of the round.
 const FREE_RERUN: Duration = Duration::from_millis(5);
+/// A trial takes so many rounds to get a plain call's accounts, code and storage.
+const USUAL_COPIES: u64 = 4;
 /// A competing transaction's dry runs only show what leads to its keys.
 const COMPETITORS_DRY_RUN: DryRun =
     DryRun { gas: TX_GAS_CAP / 4, assured_gas: 0, call_gas: TX_GAS_CAP / 4, time: SHORT_RUN };
@@ -97,7 +99,7 @@ fn allowed_gas(old_gas: u64) -> u64 {
 }
 
 fn allowed_time((old_gas, old_time): (u64, Duration)) -> Duration {
-    Duration::from_nanos(old_gas.saturating_mul(NANOS_PER_GAS)).max(UNTIMED_RUN).max(old_time * SLOWDOWN)
+    Duration::from_nanos(old_gas.saturating_mul(NANOS_PER_GAS)).max(SHORT_RUN).max(old_time * SLOWDOWN)
 }
 
 impl Cost {
@@ -121,13 +123,10 @@ impl Cost {
     }
 
     /// What more it pays now that the engine's runs have taken `total`.
-    pub fn charge_time(&mut self, total: Duration, budget: &mut TimeBudget) -> Duration {
-        let Some(covered) = self.old.map(|old| allowed_time(old) + self.paid) else { return Duration::ZERO };
-        let due = total.saturating_sub(covered);
-        let from_margin = due.min(SHORT_RUN.saturating_sub(covered)).min(budget.margin);
+    pub fn charge_time(&mut self, total: Duration) -> Duration {
+        let due = self.old.map_or(Duration::ZERO, |old| total.saturating_sub(allowed_time(old) + self.paid));
         self.paid += due;
-        budget.margin -= from_margin;
-        due - from_margin
+        due
     }
 
     /// Notes why it had to wait at its turn, and gives what the budget pays. `is_old` says whether the old branch read a key.
@@ -149,12 +148,17 @@ impl Cost {
     pub fn charge_copy(&mut self) -> Duration {
         self.copies += 1;
         let is_excess = self.old.is_some_and(|(gas, _)| self.copies > allowed_gas(gas) / COLD_READ_GAS);
-        if is_excess { UNTIMED_RUN } else { Duration::ZERO }
+        if is_excess { RERUN_PRICE } else { Duration::ZERO }
+    }
+
+    /// Whether its trial follows a chain of keys that the builder has, and no budget would end its reruns.
+    pub fn needs_walk(&self) -> bool {
+        self.old.is_none() && self.copies >= USUAL_COPIES
     }
 
     /// A dry run, if one would now show something: that it exceeds its allowance, or what leads to its new keys.
-    pub fn dry_run(&self, rules: Rules, budget: &TimeBudget) -> Option<DryRun> {
-        let is_useful = (self.rounds > 0 || budget.is_spent()) && !self.is_tried && !self.is_too_costly();
+    pub fn dry_run(&self, rules: Rules, is_budget_spent: bool) -> Option<DryRun> {
+        let is_useful = (self.rounds > 0 || is_budget_spent) && !self.is_tried && !self.is_too_costly();
         is_useful.then(|| {
             self.old.map_or(COMPETITORS_DRY_RUN, |old @ (gas, _)| DryRun {
                 gas: allowed_gas(gas),
@@ -164,7 +168,7 @@ impl Cost {
                 time: if rules < Rules::V4 {
                     Duration::MAX
                 } else {
-                    allowed_time(old).max(SHORT_RUN.min(budget.margin)).saturating_sub(self.reruns)
+                    allowed_time(old).saturating_sub(self.reruns)
                 },
             })
         })
@@ -185,15 +189,13 @@ impl Cost {
 
 pub struct TimeBudget {
     left: Duration,
-    /// What is left for runs of up to [`SHORT_RUN`]. No other excess spends it.
-    margin: Duration,
     /// Its prices are those of slow machines. So that fast ones fail nothing early, it lasts at least until then.
     lasts_until: Option<Instant>,
 }
 
 impl TimeBudget {
     pub fn new(left: Duration, now: Instant) -> Self {
-        Self { left, margin: TIME_BUDGET, lasts_until: Some(now + left) }
+        Self { left, lasts_until: Some(now + left) }
     }
 
     pub fn tick(&mut self, now: Instant) {

@@ -113,7 +113,9 @@ impl Probation {
             Some(Trial { slot: env.slot, places: offer.iter().map(|item| item.place).collect(), is_ahead });
         let transactions = offer.iter().filter_map(|item| item.runnable().cloned()).collect();
         let is_last_chance = !is_ahead && offer.len() == 1 && self.struck == Some(offer[0].place);
-        Some(Attempt { env: env.clone(), keeps, values, transactions, is_last_chance })
+        // A child that keeps nothing would begin its walk again, and so never miss a first key that is cold.
+        let walks = matches!(keeps, Keeps::Values) && offer[0].cost.needs_walk();
+        Some(Attempt { env: env.clone(), keeps, values, transactions, is_last_chance, walks })
     }
 
     /// Takes in the child's finding, if there is one.
@@ -129,6 +131,11 @@ impl Probation {
                 metrics::counter!("flotilla_builder_suspects_total").increment(count as u64);
                 self.asked.extend(&missing);
                 Some(Verdict::Cleared { count, blocked_on, missing, took })
+            }
+            // It is not fetched, so that the engine misses a cold key, and that counts as a wait.
+            Finding::Asks(key) => {
+                self.asked.push(key);
+                None
             }
             Finding::Stopped => {
                 self.forget_copies();

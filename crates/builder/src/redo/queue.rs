@@ -225,7 +225,7 @@ impl RedoQueue {
                 self.resize_offers(count, !blocked_on.is_empty());
                 if count == 0 && !blocked_on.is_empty() {
                     let item = &mut self.items[0];
-                    let for_time = item.cost.charge_time(took, &mut self.budget);
+                    let for_time = item.cost.charge_time(took);
                     // The builder might not have waited, since the keys that the view lacks may be wrong guesses.
                     let for_round = if blocked_on.iter().any(|key| setting.view.contains(key.0, &key.1)) {
                         item.cost.charge_copy()
@@ -267,7 +267,7 @@ impl RedoQueue {
             let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
             let (is_spent, is_held) = (self.budget.is_spent(), self.probation.holds(item, setting.slot.slot));
             // A dry run could stop this process too, so a suspect gets one only once that can end its trial.
-            let dry_run = item.cost.dry_run(setting.env.rules, &self.budget).filter(|_| is_spent || !is_held);
+            let dry_run = item.cost.dry_run(setting.env.rules, is_spent).filter(|_| is_spent || !is_held);
             let mut ruling = self.reviewer.rule(item, (setting.env, &state), owed, dry_run, is_spent);
             // The child may have copies of keys that the view has let go, and so would never ask for them.
             if matches!(ruling, Ruling::Run)
@@ -323,7 +323,7 @@ impl RedoQueue {
             let verdict = verdicts.next_if(|(at, _)| *at == index).map(|(_, verdict)| verdict);
             let took = item.runnable().and_then(|it| long_runs.get(&it.hash)).filter(|_| stop.is_none());
             let (mut entry, mut charge) =
-                (None, took.map_or(Duration::ZERO, |took| item.cost.charge_time(*took, &mut self.budget)));
+                (None, took.map_or(Duration::ZERO, |took| item.cost.charge_time(*took)));
             match verdict {
                 None => {
                     let (at, gas_used) = included.next().expect("what is not left out is included");

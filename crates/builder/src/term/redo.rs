@@ -113,6 +113,8 @@ impl Term {
 
     pub fn redo_tried(&mut self, finding: Finding) {
         if let Some(redo) = &mut self.run.redo {
+            // A walk may ask for thousands of keys in turn.
+            redo.retry_at.take_if(|_| matches!(finding, Finding::Asks(_)));
             redo.queue.tried(finding);
         }
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 use flotilla_net::{WallClock, control::SkewClock};
-use flotilla_protocol::Rules;
+use flotilla_protocol::{Branch, Rules};
 
 const YEAR: i64 = 365 * 24 * 3600;
 const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
@@ -60,6 +60,19 @@ impl Rig {
 
     fn slot(&self, at: &Position) -> &SlotEnv {
         self.opened.iter().find(|env| (env.branch, env.slot) == (at.branch, at.slot)).unwrap()
+    }
+
+    /// Reorgs to before the first receipt, and gives the new branch.
+    async fn revoke_all(&self) -> Branch {
+        let (operator, first) = (self.log.operator(), self.receipts[0].1.slot);
+        loop {
+            // A seal may come between the two, and leave the reorg too shallow.
+            let sealed = operator.status().await.unwrap().sealed;
+            let reorg = operator.reorg(sealed + 1 - first, Vec::new()).await.unwrap();
+            if reorg.fork.slot() < first {
+                return reorg.open.branch;
+            }
+        }
     }
 
     /// Executes the next payment, and gives its slot.
@@ -156,10 +169,10 @@ async fn assert_timestamps_survive_a_reorg(ahead: i64) {
         rig.follow_until(|rig| rig.sealed >= slot).await;
     }
     rig.move_time(0).await;
-    rig.log.operator().reorg(rig.sealed + 1 - rig.receipts[0].1.slot, Vec::new()).await.unwrap();
-    rig.follow_until(|rig| rig.receipts.len() == 6).await;
+    let branch = rig.revoke_all().await;
+    rig.follow_until(|rig| rig.receipts.iter().filter(|(_, at, _)| at.branch == branch).count() == 3).await;
 
-    let [old, new] = [0, 3].map(|first| timestamps(&rig, &rig.receipts[first..][..3]));
+    let [old, new] = [0, rig.receipts.len() - 3].map(|first| timestamps(&rig, &rig.receipts[first..][..3]));
     assert!(old[0].1 < old[1].1 && old[1].1 < old[2].1);
     assert_eq!(old, new);
 }
@@ -185,13 +198,7 @@ async fn a_redo_across_a_change_of_rules_gives_each_transaction_those_that_it_ha
         if is_paid_after {
             rig.pay(2).await;
         }
-        let (first, paid) = (rig.receipts[0].1.slot, rig.receipts.len());
-        // A seal may come between the two.
-        while rig.log.operator().reorg(rig.sealed + 1 - first, Vec::new()).await.unwrap().fork.slot() >= first
-        {
-            rig.sealed = rig.log.operator().status().await.unwrap().sealed;
-        }
-        let branch = rig.log.operator().status().await.unwrap().branch;
+        let (paid, branch) = (rig.receipts.len(), rig.revoke_all().await);
         let redone = |rig: &Rig| {
             let receipts = rig.receipts.iter().filter(|(_, at, _)| at.branch == branch);
             Vec::from_iter(receipts.map(|(_, at, _)| rig.slot(at).rules))

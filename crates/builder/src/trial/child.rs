@@ -1,8 +1,10 @@
 //! The sacrificial process, and the messages on its pipes: a little-endian `u32` length, then the encoding.
 
+use super::walk::Walk;
 use crate::{executor::Executor, faults::Faults};
 use alloy_primitives::{Address, Bytes};
 use flotilla_engine::{LeftOut, Limits, Order, Outcome};
+use flotilla_machine::Env;
 use flotilla_protocol::{
     Account, Chain, Key, Params, Refusal, SlotEnv, StateReader, Transaction, Value, codec,
     rpc::builder::Misbehave,
@@ -32,6 +34,8 @@ pub(super) struct Round {
     pub transactions: Signed,
     /// Then their order and nonces stand.
     pub is_redo: bool,
+    /// The first is given a [`Walk`].
+    pub walks: bool,
 }
 
 /// What a child keeps from earlier rounds.
@@ -59,6 +63,7 @@ impl Round {
             values,
             transactions,
             is_redo: false,
+            walks: false,
         }
     }
 }
@@ -76,6 +81,8 @@ pub(super) struct Survived {
     /// The CPU time of all that one's runs, if they are long.
     pub took: Duration,
     pub writes: Vec<(ChainKey, Value)>,
+    /// A walk has come to this key. Nothing else has run, and the rest is empty.
+    pub asks: Option<ChainKey>,
 }
 
 pub(super) fn message(value: &impl Serialize) -> Vec<u8> {
@@ -87,9 +94,18 @@ pub(super) fn message(value: &impl Serialize) -> Vec<u8> {
 pub(super) struct State {
     values: HashMap<ChainKey, Value>,
     writes: HashMap<ChainKey, Value>,
+    walk: Option<Walk>,
 }
 
 impl State {
+    fn walk(&mut self, env: Env, transaction: &Transaction) -> Option<ChainKey> {
+        let begun = self.walk.take().filter(|walk| walk.of == transaction.hash);
+        let mut walk = begun.unwrap_or_else(|| Walk::start(env, transaction.clone()));
+        let key = walk.next_key(self);
+        self.walk = Some(walk);
+        key
+    }
+
     /// A wrong nonce must not excuse a suspect from its trial, so it is made right.
     fn make_next(&mut self, transaction: &Transaction) {
         let key = (transaction.home, Key::Account(transaction.signer));
@@ -138,6 +154,12 @@ pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> 
     let ids = round.params.chain_ids;
     let decode =
         |(raw, signer)| Transaction::with_signer(raw, signer, ids).map(Arc::new).map_err(io::Error::other);
+    if let Some(first) = round.transactions.first().filter(|_| round.walks) {
+        let asks = state.walk(Env::new(&round.params, &round.env), &*decode(first.clone())?);
+        if asks.is_some() {
+            return Ok(Survived { asks, ..Survived::default() });
+        }
+    }
     let transactions = round.transactions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
     let (order, waves) = match round.is_redo {
         true => (Order::Strict, vec![Vec::from_iter(0..transactions.len())]),
@@ -222,6 +244,7 @@ mod tests {
             values,
             transactions: signed.iter().map(|it| (it.raw.clone(), it.signer)).collect(),
             is_redo: false,
+            walks: false,
         };
         let (mut executor, rich) =
             (Executor::serial(&params), Account { balance: U256::from(u64::MAX), ..Account::default() });

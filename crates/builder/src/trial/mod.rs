@@ -10,11 +10,13 @@
 
 mod child;
 mod docket;
+mod hang;
 mod notebook;
 mod notice;
 mod process;
 mod redo;
 mod sitting;
+mod walk;
 
 pub use child::{Keeps, serve_trials};
 pub use docket::Docket;

@@ -3,19 +3,16 @@
 use super::{
     Court,
     child::{self, Round, Survived},
+    hang::hung,
 };
 use crate::offload::offload;
 use flotilla_protocol::{SlotEnv, Transaction, Value, codec};
 use flotilla_view::ChainKey;
-use std::{io, process::Stdio, sync::Arc, time::Duration};
+use std::{io, process::Stdio, sync::Arc};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
-    time::timeout,
 };
-
-/// A child that takes this long over one round has hung.
-pub const HUNG: Duration = Duration::from_secs(5);
 
 impl Court {
     pub(super) fn round(
@@ -40,13 +37,20 @@ impl Court {
 }
 
 pub async fn exchange(child: &mut Child, round: Round) -> io::Result<Survived> {
+    let process = child.id().expect("it has not been waited for");
+    // The child sleeps meanwhile, which must not count against it.
+    let message = offload(move || child::message(&round)).await;
     let (input, output) = child.stdin.as_mut().zip(child.stdout.as_mut()).expect("both were piped");
     let talk = async {
-        input.write_all(&offload(move || child::message(&round)).await).await?;
+        input.write_all(&message).await?;
         let mut encoded = Vec::new();
         let length = output.read_u32_le().await?;
         output.take(length.into()).read_to_end(&mut encoded).await?;
         codec::decode(&encoded).map_err(io::Error::other)
     };
-    timeout(HUNG, talk).await?
+    tokio::select! {
+        biased;
+        survived = talk => survived,
+        () = hung(process) => Err(io::ErrorKind::TimedOut.into()),
+    }
 }

@@ -18,6 +18,8 @@ pub struct Attempt {
     pub transactions: Vec<Arc<Transaction>>,
     /// There is only one, which has stopped a child before.
     pub is_last_chance: bool,
+    /// The first asks for its keys one by one, for as long as it gets them, instead of running again for each.
+    pub walks: bool,
 }
 
 pub enum Finding {
@@ -29,14 +31,20 @@ pub enum Finding {
         /// The CPU time of all the blocked one's runs, if they are long.
         took: Duration,
     },
+    /// None has run yet. The first needs this key, if the builder has it.
+    Asks(ChainKey),
     /// The next attempt has a new child, with no values.
     Stopped,
     NoChild,
 }
 
 impl Finding {
-    fn survived(Survived { unfinished, missing, blocked_on, took, .. }: Survived, offered: usize) -> Self {
-        Self::Survived { finished: unfinished.first().copied().unwrap_or(offered), blocked_on, missing, took }
+    fn survived(
+        Survived { unfinished, missing, blocked_on, took, asks, .. }: Survived,
+        offered: usize,
+    ) -> Self {
+        let finished = unfinished.first().copied().unwrap_or(offered);
+        asks.map_or(Self::Survived { finished, blocked_on, missing, took }, Self::Asks)
     }
 }
 
@@ -49,13 +57,16 @@ impl Court {
     }
 
     async fn attempt(&self, child: &mut Option<Child>, attempt: Attempt) -> Finding {
-        let Attempt { env, keeps, values, transactions, is_last_chance } = attempt;
+        let Attempt { env, keeps, values, transactions, is_last_chance, walks } = attempt;
         if child.is_none() {
             *child = self.start_child(&env, Vec::new()).await;
         }
         let Some(running) = child else { return Finding::NoChild };
-        match exchange(running, Round { is_redo: true, keeps, ..self.round(&env, values, &transactions) })
-            .await
+        match exchange(
+            running,
+            Round { is_redo: true, keeps, walks, ..self.round(&env, values, &transactions) },
+        )
+        .await
         {
             Ok(survived) => Finding::survived(survived, transactions.len()),
             Err(_) => {
@@ -74,8 +85,8 @@ impl Court {
 pub fn child_in_process() -> impl FnMut(Attempt) -> Finding {
     let params = flotilla_protocol::Params::default();
     let (mut executor, mut state) = (crate::executor::Executor::serial(&params), Default::default());
-    move |Attempt { env, keeps, values, transactions, .. }| {
-        let round = Round { is_redo: true, keeps, ..Round::new(&params, &env, values, &transactions) };
+    move |Attempt { env, keeps, values, transactions, walks, .. }| {
+        let round = Round { is_redo: true, keeps, walks, ..Round::new(&params, &env, values, &transactions) };
         Finding::survived(super::child::play(&mut executor, &mut state, round).unwrap(), transactions.len())
     }
 }

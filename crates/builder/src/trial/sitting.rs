@@ -1,10 +1,6 @@
 //! One child process, and the search for whatever stops it.
 
-use super::{
-    Court, Evidence,
-    child::Survived,
-    process::{HUNG, exchange},
-};
+use super::{Court, Evidence, child::Survived, hang::HUNG, process::exchange};
 use crate::pool::MAX_FETCH_ROUNDS;
 use flotilla_protocol::{Overload, Transaction, Value};
 use flotilla_view::ChainKey;

@@ -9,7 +9,7 @@ use crate::{
 use flotilla_load::{dev_accounts, run::Http, traffic::Signed};
 use flotilla_protocol::{Refusal, rpc::builder::Misbehave};
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 #[test]
 fn the_standby_replaces_a_killed_builder_and_no_receipt_changes() {
@@ -108,6 +108,16 @@ fn send_briefly(cluster: &Cluster, gateway: u16, signed: &Signed) -> Result<Valu
 
 #[test]
 fn a_transaction_that_killed_a_lone_builder_spares_the_next_though_its_gateway_is_gone() {
+    assert_lone_builders_successor_is_spared(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "the successor ran it untried")]
+fn known_k15_a_transaction_that_killed_a_lone_builder_spares_the_next_on_an_empty_disk() {
+    assert_lone_builders_successor_is_spared(|data| std::fs::remove_dir_all(data).unwrap());
+}
+
+fn assert_lone_builders_successor_is_spared(after_crash: fn(&Path)) {
     let cluster =
         Cluster::up(&["--chains=7", "--slot-ms=500", "--fault-injection", "--chain-nodes=2", "--builders=1"]);
     let (builder, poison) = (cluster.node("builder-0"), payment(0, 0, 9, 1));
@@ -117,6 +127,7 @@ fn a_transaction_that_killed_a_lone_builder_spares_the_next_though_its_gateway_i
         (cluster.gateway(1).offer(&poison).is_none() && !builder.is_running()).then_some(())
     });
     cluster.node("gateway-1").kill();
+    after_crash(&cluster.dir.path().join("data").join(&builder.name));
 
     let mut successor = Restarted::once_stopped(&builder);
     until("the successor serves", || cluster.gateway(0).offer(&payment(1, 0, 2, 1)));

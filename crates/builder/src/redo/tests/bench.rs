@@ -1,11 +1,16 @@
 //! A sequencer on its own, with the log and the shards played by hand.
 
 use super::*;
-use crate::trial::{Attempt, Finding};
+use crate::{
+    outbox::StepId,
+    trial::{Attempt, Finding},
+};
 
 pub struct Bench {
     pub sequencer: Sequencer,
     pub now: Instant,
+    /// The serial engine's, which counts work and does not move `now`.
+    pub work: flotilla_engine::Clock,
     pub branch: u64,
     pub start: Option<RedoStart>,
     /// The redo whose keys are being read for the next run, and the one whose keys were for this run.
@@ -23,6 +28,7 @@ pub struct Bench {
     pub after_invalid_record: bool,
     /// Whether the log commits frames.
     pub commits: bool,
+    pub uncommitted: Vec<(StepId, Batch, u64)>,
     /// Those of the next branch.
     pub settings: Option<flotilla_protocol::Settings>,
     pub cursor: u64,
@@ -46,11 +52,18 @@ impl Bench {
     }
 
     pub fn with(executor: fn(&Params) -> Executor) -> Self {
+        Self::with_cache(1, executor)
+    }
+
+    pub fn with_cache(mib: u64, executor: fn(&Params) -> Executor) -> Self {
         let (params, now) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
-        let sequencer = Sequencer::new("this".into(), params.clone(), 1, executor(&params), now);
+        let executor = executor(&params);
+        let work = executor.clock.clone();
+        let sequencer = Sequencer::new("this".into(), params.clone(), mib, executor, now);
         let mut bench = Self {
             sequencer,
             now,
+            work,
             branch: 0,
             start: None,
             ahead: None,
@@ -65,6 +78,7 @@ impl Bench {
             unreadable: None,
             after_invalid_record: false,
             commits: false,
+            uncommitted: Vec::new(),
             settings: None,
             cursor: 0,
             seals: 0,
@@ -183,6 +197,7 @@ impl Bench {
     pub fn perform(&mut self, effect: Effect) {
         match effect {
             Effect::StartRun(start) => {
+                self.uncommitted.clear();
                 (self.start, self.taken) = (start.redo, self.ahead.take());
                 self.assembler =
                     Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
@@ -192,13 +207,9 @@ impl Bench {
                 self.results.extend(batch.transactions.iter().map(|included| included.executed.clone()));
                 self.cursor = redo_cursor;
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
-                if let Some((lister, linker)) = self.assembler.as_mut().filter(|_| self.commits) {
-                    let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode();
-                    let frame = linker.frame(body, redo_cursor);
-                    id.set(frame.header.hash()).unwrap();
-                    self.frames.push(frame.into());
-                    let event = Event::Frame(self.frames.last().unwrap().clone());
-                    self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
+                self.uncommitted.push((id, batch, redo_cursor));
+                if self.commits {
+                    self.commit();
                 }
             }
             Effect::Try(attempt) => {
@@ -217,6 +228,19 @@ impl Bench {
                 self.sequencer.handle(Input::Fetched(Fetched { slot: 0, keys, values }), self.now);
             }
             _ => {}
+        }
+    }
+
+    /// The log commits every frame of this run that it has been sent.
+    pub fn commit(&mut self) {
+        let Some((lister, linker)) = &mut self.assembler else { return };
+        for (id, batch, redo_cursor) in self.uncommitted.drain(..) {
+            let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode();
+            let frame = Arc::new(linker.frame(body, redo_cursor));
+            id.set(frame.header.hash()).unwrap();
+            self.frames.push(frame.clone());
+            self.sequencer
+                .handle(Input::Log { index: 0, event: Event::Frame(frame), digest: None }, self.now);
         }
     }
 

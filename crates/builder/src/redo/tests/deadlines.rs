@@ -187,8 +187,11 @@ fn a_log_that_is_slow_under_load_is_no_fault_unless_it_has_lost_its_leader() {
         let send = sign(USERS[1], 0, address(2), 1);
         bench.submit([&send]);
         bench.submit([]);
-        let outcome = [&bench.refused, &bench.executed].map(|all| all.contains(&send.hash));
-        // This log never confirms the load, so a send behind that can only wait.
-        assert_eq!(outcome, [is_refused, load == 1], "{load}, {has_leader}");
+        let outcome = |bench: &Bench| [&bench.refused, &bench.executed].map(|all| all.contains(&send.hash));
+        // Until the log confirms the load, a send behind that can only wait.
+        assert_eq!(outcome(&bench), [is_refused, load == 1], "{load}, {has_leader}");
+        bench.commit();
+        bench.submit([]);
+        assert_eq!(outcome(&bench), [is_refused, !is_refused], "{load}, {has_leader}");
     }
 }

@@ -77,3 +77,42 @@ fn known_k38_k44_a_send_has_its_outcome_in_a_second_however_slow_the_log_is() {
     assert_eq!(bench.executed, [first.hash]);
     assert_eq!(bench.refused, [unfunded.hash], "K44: its refusal rests on a frame that is not committed");
 }
+
+/// To refuse them is right. This is the limit that `check` puts on such refusals, as `slow-refusal`.
+#[test]
+#[should_panic(expected = "K47:")]
+fn known_k47_most_refusals_of_calls_that_steer_each_others_cold_keys_take_a_tenth_of_a_second() {
+    let mut bench = Bench { commits: true, state, ..Bench::with(Executor::counting) };
+    let calls = &many_draws()[..400];
+    bench.take_over();
+    let transactions = calls.iter().map(|(call, _)| Pending::new(call.clone(), 0, bench.now)).collect();
+    bench.handle(Input::Submitted { epoch: 1, transactions });
+    let prompt = bench.refused.len();
+    bench.run_for(0.9);
+    let refused = bench.refused.len();
+    assert_eq!(bench.executed.len() + refused, calls.len());
+    assert!(refused < 100 || 4 * prompt >= 3 * refused, "K47: {prompt} of {refused} were prompt");
+}
+
+#[test]
+#[should_panic(expected = "U15:")]
+fn known_u15_a_competitor_reads_a_timestamp_of_at_most_fifteen_seconds_ago() {
+    fn logs_the_time(key: &Key) -> Value {
+        const LOG: Bytes = bytes!("425f5fa1");
+        match *key {
+            Key::Account(CLOCK) => {
+                Value::account(Account { code_hash: Some(keccak256(LOG)), ..Account::default() })
+            }
+            Key::Code(_) => Value::Code(LOG),
+            _ => state(key),
+        }
+    }
+    let mut bench = Bench { state: logs_the_time, ..idle() };
+    bench.abandon_for(&[call(10, 0, CLOCK)], &[frame_of(&[(sign(0, 0, address(2), 1), 21_000)])]);
+    let now = Params::default().timestamp + 60;
+    bench.handle(Input::Time(Clock { time: Duration::from_secs(now), read_at: bench.now }));
+    bench.load_all();
+    bench.finish(&[]);
+    let age = now - U256::from_be_bytes(bench.results[0].logs[0].1.topics[0].0).to::<u64>();
+    assert!(age <= 15, "U15: it was {age} s old");
+}

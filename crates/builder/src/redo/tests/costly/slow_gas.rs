@@ -67,8 +67,8 @@ fn a_call_that_does_what_it_did_before_does_not_fail_though_its_frame_gives_no_t
     assert_eq!(bench.results, before.results);
 }
 
-#[test]
-fn calls_that_each_turn_a_little_slower_share_a_budget_too() {
+/// Redoes 2,000 calls that now each take 19 ms by the engine's clock. Gives those that ran, and its time for all.
+fn redo_slightly_slower_calls(bench: Bench) -> (Vec<usize>, Duration) {
     /// As [`SLOW`], but it stops at 100,000 gas.
     fn brief(key: &Key) -> Value {
         const BRIEF: Bytes = bytes!("5b5f5f5f5f60045afa505a620186a0105f57");
@@ -81,11 +81,24 @@ fn calls_that_each_turn_a_little_slower_share_a_budget_too() {
         }
     }
     let owed = Vec::from_iter((0..2_000).map(|nonce| (sign_with_gas(10, nonce, TARGET, 0, 149_000), 30_000)));
-    let mut bench = Bench { commits: true, state: brief, ..Bench::new() };
+    let mut bench = Bench { commits: true, state: brief, ..bench };
     bench.take_over();
     bench.abandon(&[frame_of(&owed)]);
     bench.wait(2);
     bench.load_all();
-    let ran = bench.finish(&owed).len();
-    assert!((280..1_400).contains(&ran), "each takes 9 to 19 ms, and {ran} ran");
+    (bench.finish(&owed), bench.work.now())
+}
+
+#[test]
+fn a_changed_call_of_under_twenty_milliseconds_runs_whatever_others_have_spent() {
+    let (ran, _) = redo_slightly_slower_calls(with_budget_spent());
+    // The first needs more than that, since it misses new keys and runs again.
+    assert!(ran.ends_with(&Vec::from_iter(1..2_000)), "{} ran", ran.len());
+}
+
+#[test]
+#[should_panic(expected = "K17:")]
+fn known_k17_calls_that_each_turn_a_little_slower_keep_their_slot_open_for_under_ten_seconds() {
+    let (_, took) = redo_slightly_slower_calls(Bench::new());
+    assert!(took < Duration::from_secs(10), "K17: they took {took:?}");
 }

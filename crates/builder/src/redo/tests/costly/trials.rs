@@ -39,6 +39,11 @@ fn inherit(bench: &mut Bench, owed: &[(Arc<Transaction>, u64)]) {
     bench.read_owed_keys();
 }
 
+/// A child that takes its time.
+fn busy(_: Attempt) -> Finding {
+    Finding::Survived { finished: 0, blocked_on: Vec::new(), missing: Vec::new(), took: Duration::ZERO }
+}
+
 fn pay(user: u8, nonce: u64) -> (Arc<Transaction>, u64) {
     (sign(user, nonce, address(2), 1), 21_000)
 }
@@ -65,13 +70,7 @@ fn a_culprit_is_tried_with_the_nonce_that_a_failed_entry_gives_it() {
 fn new_work_cannot_change_what_a_suspect_has_read_on_trial() {
     let owed = [(call(10, 0, WALKER), 200_000)];
     let (mut bench, rival, stranger) = (succeed(&owed, |_, _| false), call(12, 0, WALKER), pay(0, 0).0);
-    // The child has the walk's start by now, and then takes its time.
-    let busy = |_| Finding::Survived {
-        finished: 0,
-        blocked_on: Vec::new(),
-        missing: Vec::new(),
-        took: Duration::ZERO,
-    };
+    // The child has the walk's start by now.
     bench.run_for(0.1);
     let child = bench.child.replace(Box::new(busy));
     (0..20).for_each(|_| bench.submit([&rival, &stranger]));
@@ -94,11 +93,17 @@ fn a_suspect_is_tried_on_what_the_redo_has_written() {
 #[test]
 fn a_trial_ends_though_its_suspects_always_lack_keys() {
     let owed = Vec::from_iter((10..20).flat_map(|user| [(call(user, 0, CHASER), 22_000), pay(user, 1)]));
-    let mut bench = succeed(&owed, |_, _| false);
-    let began = bench.now;
-    assert!(bench.finish(&owed).into_iter().eq((1..20).step_by(2)));
-    // The budget pays for 200 rounds, and each call is allowed nine. A round with a child takes the bench 20 ms.
-    assert!(bench.now - began < 4 * TIME_BUDGET, "it took {:?}", bench.now - began);
+    // The budget pays for 200 rounds, and each call is allowed nine. A round with a child takes the bench 20 ms: 5.8 s.
+    // Their guesses overflow a small cache, so the dry runs that fail them fetch some 200 keys again, at 10 ms each.
+    for (cache_mib, limit) in [(64, 3 * TIME_BUDGET), (1, 4 * TIME_BUDGET)] {
+        let bench = Bench::with_cache(cache_mib, Executor::serial);
+        let mut bench = Bench { commits: true, state, child: Some(Box::new(child_in_process())), ..bench };
+        inherit(&mut bench, &owed);
+        bench.load_all();
+        let began = bench.now;
+        assert!(bench.finish(&owed).into_iter().eq((1..20).step_by(2)));
+        assert!(bench.now - began < limit, "with {cache_mib} MiB it took {:?}", bench.now - began);
+    }
 }
 
 /// Follows a list from slot 1 to its end.
@@ -117,22 +122,42 @@ fn list(key: &Key) -> Value {
     }
 }
 
-fn warm_list(bench: &mut Bench) {
-    let keys = (1..=LINKS).map(|slot| (home(10), Key::Storage(LIST, U256::from(slot)))).collect();
+fn warm_list(bench: &mut Bench, is_warm: fn(&u64) -> bool) {
+    let keys =
+        (1..=LINKS).filter(is_warm).map(|slot| (home(10), Key::Storage(LIST, U256::from(slot)))).collect();
     bench.perform(Effect::Fetch { window: 0..=0, keys });
 }
 
-#[test]
-fn a_competitor_on_trial_is_not_charged_for_keys_that_the_builder_has() {
-    let competitor = call(10, 0, LIST);
-    let mut bench =
-        Bench { commits: true, state: list, child: Some(Box::new(child_in_process())), ..Bench::new() };
+/// Tries a competitor that follows the list, of which the builder has the links that `is_warm`. Gives whether it is
+/// executed, and how often the child's engine runs it.
+fn try_competitor(is_warm: fn(&u64) -> bool) -> (bool, u32) {
+    let (competitor, mut child, runs) = (call(10, 0, LIST), child_in_process(), Rc::new(Cell::new(0)));
+    let counted = runs.clone();
+    let counting = move |attempt| {
+        let finding = child(attempt);
+        counted.set(counted.get() + u32::from(matches!(finding, Finding::Survived { .. })));
+        finding
+    };
+    let mut bench = Bench { commits: true, state: list, child: Some(Box::new(counting)), ..Bench::new() };
     bench.reorg_with(vec![RedoSource::Competing(competitor.raw.clone())]);
     bench.take_over();
-    warm_list(&mut bench);
+    warm_list(&mut bench, is_warm);
     bench.read_owed_keys();
     bench.load_all();
-    assert_eq!(bench.finish(&[(competitor, 0)]), [0]);
+    bench.finish(&[]);
+    (bench.results.iter().any(|it| it.context.hash == competitor.hash && it.context.success), runs.get())
+}
+
+#[test]
+fn a_competitor_on_trial_is_neither_charged_nor_run_again_for_keys_that_the_builder_has() {
+    let outcome = try_competitor(|_| true);
+    assert!(matches!(outcome, (true, ..10)), "{outcome:?}");
+}
+
+#[test]
+fn a_competitor_on_trial_has_its_sixty_four_rounds_for_cold_keys_among_warm_ones() {
+    let outcomes = [try_competitor(|link| link % 20 != 0), try_competitor(|link| link % 10 != 0)];
+    assert!(matches!(outcomes, [(true, 50..60), (false, 60..75)]), "{outcomes:?}");
 }
 
 /// How often a child runs a call that now follows the list, taking `each` every time, before it fails.
@@ -151,7 +176,7 @@ fn runs_before_failing(each: Duration, is_warm: bool) -> u32 {
     let mut bench = Bench { commits: true, state: list, child: Some(Box::new(slow)), ..Bench::new() };
     inherit(&mut bench, &owed);
     if is_warm {
-        warm_list(&mut bench);
+        warm_list(&mut bench, |_| true);
     }
     bench.load_all();
     assert!(bench.finish(&owed).is_empty());
@@ -170,4 +195,20 @@ fn a_childs_long_reruns_spend_the_budget() {
 #[test]
 fn a_childs_short_reruns_over_keys_that_the_builder_has_spend_the_budget() {
     assert!(runs_before_failing(Duration::ZERO, true) < 500);
+}
+
+#[test]
+#[should_panic(expected = "K16:")]
+fn known_k16_the_builder_runs_no_suspect_before_its_child_does_though_the_budget_is_spent() {
+    // Only a run can show that this call has turned costly.
+    let is_failed = |bench| {
+        let mut bench = Bench { commits: true, state: list, child: Some(Box::new(busy)), ..bench };
+        inherit(&mut bench, &[(call(10, 0, LIST), 23_000)]);
+        warm_list(&mut bench, |_| true);
+        bench.load_all();
+        bench.run_for(1.0);
+        !bench.executed.is_empty()
+    };
+    assert!(!is_failed(Bench::new()));
+    assert!(!is_failed(with_budget_spent()), "K16: it had a dry run in the builder");
 }
