@@ -65,7 +65,7 @@ async function newTraffic() {
   return { filter: { address: [near, far], fromBlock: toHex(await head()) }, tick };
 }
 
-test("a cursor from `latest` follows a reorg that goes below its start", { skip }, async () => {
+test("a cursor from `latest` follows a reorg that goes below its start, and one from a number does not", { skip }, async () => {
   const { address, emit } = await newLogger();
   const [url, filter] = [urlAt(0, 1), { address }];
   await eventually(async () => {
@@ -73,12 +73,14 @@ test("a cursor from `latest` follows a reorg that goes below its start", { skip 
     const logsThere = () => rpc(1, "eth_getLogs", { address, fromBlock: block, toBlock: block });
     await reached("latest", toHex(Number(block) + 1));
     const [[before], { logs, cursor }] = [await logsThere(), await drain(url, filter)];
+    const numbered = await Promise.all([1, 1_000].map((more) => drain(url, { address, fromBlock: toHex(Number(block) + more) })));
     await reorgAll();
     await reached("latest", block);
     const after = await logsThere();
     // It may have been final already.
     if (after[0].blockHash === before.blockHash) return false;
     assert.deepEqual(apply(logs, (await drain(url, filter, cursor)).logs).map(standard), after);
+    for (const begun of numbered) assert.deepEqual((await drain(url, filter, begun.cursor)).logs, []);
     return true;
   });
 });

@@ -19,7 +19,7 @@ use crate::{
 };
 use alloy_primitives::Bytes;
 use alloy_rpc_types_eth::Filter;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, Rules};
 use token::{Scope, Token};
 
 impl Api {
@@ -44,9 +44,12 @@ impl Api {
         let mut token = match given {
             Some(token) => token,
             None => {
-                let from = source.meant_by(from)?;
-                let cursor = self.cursor_before(heights.slot_of(from)).await?;
-                Token::new(heights.slot_of(from), cursor, final_before(cursor).await?)
+                let first = heights.slot_of(source.meant_by(from)?);
+                let cursor = self.cursor_before(first).await?;
+                let mut token = Token::new(first, cursor, final_before(cursor).await?);
+                let rules = self.mirror.ledger()?.open_env().rules;
+                token.is_from_now = (rules >= Rules::V5).then_some(from.is_latest());
+                token
             }
         };
         let Cursor { slot, offset, .. } = token.cursor;
@@ -64,11 +67,15 @@ impl Api {
 
         // "From now on" includes all of a new branch, though not the removals of what the client never had. So after a
         // reorg below the start, it only goes back, and the next call starts lower.
-        let (is_from_now, mut only_goes_back) = (from.is_latest(), false);
-        let (logs, has_more) = loop {
+        let is_from_now = token.is_from_now.unwrap_or(from.is_latest() && token.first <= slot);
+        let lower_start = |token: &mut Token| {
             if is_from_now {
                 token.first = token.first.min(token.cursor.slot);
             }
+        };
+        let mut only_goes_back = false;
+        let (logs, has_more) = loop {
+            lower_start(&mut token);
             let watch = Watch::Logs(LogQuery::extended(filter.clone().select(token.first..))?, Reach::Sealed);
             let mut feed = Feed { watch, chains, cursor: token.cursor };
             let last = if only_goes_back { 0 } else { heights.slot_of(to) };
@@ -99,6 +106,7 @@ impl Api {
                 }
             }
         };
+        lower_start(&mut token);
         let (from, cursor) = (token.cursor.slot, token.encode(scope));
         let Some(logs) = logs else { return Err(RpcError::RemovalsUnknown { from, cursor }) };
         let end = format!(r#","cursor":"{cursor}","hasMore":{has_more}}}"#);

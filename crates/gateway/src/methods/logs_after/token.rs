@@ -34,6 +34,9 @@ pub struct Token {
     pub anchor: Cursor,
     /// Each slot since the anchor from which the client holds logs, oldest first.
     unfinal: Vec<Given>,
+    /// Whether `fromBlock` was `latest` at the first call. 0.4.0 cannot read this, so tokens begun before rules 5 lack it.
+    #[serde(skip)]
+    pub is_from_now: Option<bool>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +93,7 @@ impl Scope {
 
 impl Token {
     pub fn new(first: Slot, cursor: Cursor, anchor: Cursor) -> Self {
-        Self { first, cursor, anchor, unfinal: Vec::new() }
+        Self { first, cursor, anchor, unfinal: Vec::new(), is_from_now: None }
     }
 
     /// Notes what its client is about to be given.
@@ -146,9 +149,11 @@ impl Token {
 
     /// 0.4.0 would misread a cursor that has an entry, and refuses it for the bytes at the end.
     pub fn encode(&self, scope: Scope) -> Bytes {
-        let mut bytes = match self.cursor.offset.entry {
-            Some(entry) => codec::encode(&(self, entry)),
-            None => codec::encode(self),
+        let mut bytes = match (self.cursor.offset.entry, self.is_from_now) {
+            (None, None) => codec::encode(self),
+            (Some(entry), None) => codec::encode(&(self, entry)),
+            // Read as an entry, these leave bytes over.
+            both => codec::encode(&(self, both)),
         };
         bytes.extend(scope.check(&bytes));
         bytes.into()
@@ -157,12 +162,12 @@ impl Token {
     pub fn decode(scope: Scope, bytes: &[u8]) -> Result<Self, RpcError> {
         let checked = bytes.split_last_chunk().filter(|(body, check)| scope.check(body) == **check);
         let (body, _) = checked.ok_or_else(invalid)?;
-        let with_entry = |(mut token, entry): (Self, _)| {
-            token.cursor.offset.entry = Some(entry);
-            token
-        };
-        let token =
-            codec::decode(body).or_else(|_| codec::decode(body).map(with_entry)).map_err(|_| invalid())?;
+        let (mut token, added): (Self, _) = codec::decode(body)
+            .map(|token| (token, (None, None)))
+            .or_else(|_| codec::decode(body).map(|(token, entry)| (token, (Some(entry), None))))
+            .or_else(|_| codec::decode(body))
+            .map_err(|_| invalid())?;
+        (token.cursor.offset.entry, token.is_from_now) = added;
         let is_ordered = token.unfinal.is_sorted_by(|a, b| a.slot.slot < b.slot.slot);
         (is_ordered && token.carried_bytes() <= CARRIED_BYTES).then_some(token).ok_or_else(invalid)
     }
@@ -179,6 +184,21 @@ mod tests {
 
     fn log(nth: usize, removed: bool) -> String {
         format!(r#"{{"nth":{nth},"removed":{removed}}}"#)
+    }
+
+    #[test]
+    fn no_form_is_taken_for_another() {
+        let (cursor, scope) =
+            (Cursor::before(&Story::new(0).seal().env), Scope::new(ChainSet::EMPTY, &Filter::new()));
+        let chains = flotilla_protocol::Params::default().all_chains();
+        let entries = chains.iter().flat_map(|chain| [0, 1, 128, u32::MAX].map(|rank| Some((rank, chain))));
+        for entry in entries.chain([None]) {
+            for is_from_now in [None, Some(false), Some(true)] {
+                let mut token = Token { is_from_now, ..Token::new(1, cursor, cursor) };
+                token.cursor.offset.entry = entry;
+                assert_eq!(Token::decode(scope, &token.encode(scope)).unwrap(), token);
+            }
+        }
     }
 
     #[test]
