@@ -1,8 +1,12 @@
 # N429 and N430: a third round of `restore`, and code 4 for a resend in calm time
 
-**N429 is closed** by [named histories](../histories.md). **N430 is deliberate** in the one case that was traced: a resend of an executed transaction met a refusal for load. That refusal would be false, so the gateway gives code 4. The manual's list of errors says so.
+**N429 is closed** by [named histories](../histories.md). **N430 is fixed** in the one case that was traced: a resend of an executed transaction met a refusal for load, after which the history was never searched. The gateway remembered the hash, so it gave code 4.
 
-No fix was tried for either, and neither has an expected failure. Nothing is lost, and both answers are true.
+It now searches for remembered bytes, in the same turns as for other refusals, and gives their receipt. If it finds nothing the answer stays code 4, since a builder may hold the earlier copy. So it does while the gateway is behind, or amid a fault.
+
+**Test.** `an_old_payment_gets_its_receipt_though_its_resend_is_refused_for_load`, which failed without the fix.
+
+**Cost:** a lookup for each such resend. New sends are refused as before.
 
 | Id | Found by | What happened |
 |---|---|---|

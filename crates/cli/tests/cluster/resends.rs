@@ -44,8 +44,13 @@ fn each(cluster: &Cluster, role: &str, act: fn(&Node)) {
 
 /// "receipt", "unknown", "unready", the reason for overload, or else the message.
 fn answer(cluster: &Cluster, gateway: u16, method: &str, signed: &Signed) -> String {
+    answer_after(1, cluster, gateway, method, signed)
+}
+
+/// The same, if it is sent again after at most so many `stalls`.
+fn answer_after(stalls: u32, cluster: &Cluster, gateway: u16, method: &str, signed: &Signed) -> String {
     let http = Http::new(&cluster.url(gateway), Duration::from_secs(60));
-    match despite_deadlines(&STALLS, 1, || http.call(Some(SWAP_ON), method, json!([signed.raw]))).0 {
+    match despite_deadlines(&STALLS, stalls, || http.call(Some(SWAP_ON), method, json!([signed.raw]))).0 {
         Ok(_) => "receipt".into(),
         Err(RpcFailure::Answered(error)) if error.code == 4 => "unknown".into(),
         Err(RpcFailure::Answered(error)) if error.code == 5 => "unready".into(),
@@ -97,6 +102,28 @@ fn neither_a_higher_fee_nor_a_pause_refuses_a_payment_that_is_long_final() {
             }
         }
     }
+}
+
+#[test]
+fn an_old_payment_gets_its_receipt_though_its_resend_is_refused_for_load() {
+    let cluster = cluster("200");
+    let mut payments = forgotten_payments(&cluster, 20);
+    let mut nonce = 0;
+    until("it is found while a new payment is refused for load", || {
+        let signed = [payments.pop().expect("none was found"), payment(1, nonce, 2, 1)];
+        each(&cluster, "builder", Node::suspend);
+        let [old, new] = std::thread::scope(|threads| {
+            let sends =
+                signed.each_ref().map(|signed| threads.spawn(|| answer_after(0, &cluster, 1, SYNC, signed)));
+            std::thread::sleep(Duration::from_millis(2_000));
+            each(&cluster, "builder", Node::resume);
+            sends.map(|send| send.join().unwrap())
+        });
+        // A gateway that is behind, or has given the builders up, does not search.
+        assert!(old == "receipt" || old == "unknown", "{old}");
+        nonce += u64::from(new == "receipt");
+        (new == "execution" && old == "receipt").then_some(())
+    });
 }
 
 #[test]

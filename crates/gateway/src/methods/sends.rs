@@ -88,16 +88,18 @@ impl Api {
         let known = self.known(&hash);
         let needs_search = failure.needs_search(known, || self.sender().reaches_history());
         let may_be_origin = method == Method::Plain && matches!(failure, Failure::RefusedAfterGap(_));
-        let refusal = match failure {
-            Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) if needs_search => refusal,
+        let is_over_quota = match &failure {
+            Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) if needs_search => {
+                refusal.is_over_quota()
+            }
             _ => return ready(Err(verdict(method, hash, failure, known))).left_future(),
         };
         let search = async move {
-            let search = self.sender().clone().find_refused(home, hash, refusal.is_over_quota());
+            let search = self.sender().clone().find_refused(home, hash, is_over_quota);
             let failure = match look_up(connection, search, bytes_of).await {
                 Ok(Some(_)) if may_be_origin => Failure::OriginUnknown,
                 Ok(Some(entry)) => return Ok(entry),
-                Ok(None) => Failure::Absent(refusal),
+                Ok(None) => failure.once_absent(),
                 Err(error) => Failure::Unknown(format!("the history is {error}")),
             };
             Err(self.fail(method, hash, failure))

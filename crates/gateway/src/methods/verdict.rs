@@ -46,8 +46,8 @@ enum Search {
     Always,
     /// The refusal tells of a fault, and promise 8 wants it even if that fault has taken the history down.
     IfInReach,
-    /// The refusal sheds load, to which a search would add.
-    Never,
+    /// The refusal sheds load, to which a search would add. Only bytes that the gateway remembers are worth one.
+    IfRemembered,
 }
 
 impl Search {
@@ -62,7 +62,7 @@ impl Search {
                 NoBuilder | Halted | LogFull | ShardUnavailable => Self::IfInReach,
                 Connections | Reads | SlowConnection | GatewayBehind | GatewayFull | Signatures
                 | Forwarding | Execution | Verification | PoolFull | SenderLimit | EarlierNonceRefused
-                | EarlyNonces | ColdReads | RedoStalled => Self::Never,
+                | EarlyNonces | ColdReads | RedoStalled => Self::IfRemembered,
             },
             RpcError::NotReady(_) => Self::IfInReach,
             _ => Self::Always,
@@ -89,6 +89,16 @@ impl Failure {
         })
     }
 
+    /// What is left of it once a search has found nothing.
+    pub fn once_absent(self) -> Self {
+        match self {
+            // A builder may still hold the copy that is remembered, so it stays in doubt.
+            Self::Refused(ref refusal) if Search::before(refusal) == Search::IfRemembered => self,
+            Self::Refused(refusal) | Self::RefusedAfterGap(refusal) => Self::Absent(refusal),
+            _ => self,
+        }
+    }
+
     /// Whether the history must be searched before the [`verdict`].
     pub fn needs_search(&self, known: Known, is_in_reach: impl FnOnce() -> bool) -> bool {
         match self {
@@ -98,7 +108,8 @@ impl Failure {
                 Search::Always => true,
                 // Amid a fault, one that is in doubt already is answered at once.
                 Search::IfInReach => known == Known::Nothing && is_in_reach(),
-                Search::Needless | Search::Never => false,
+                Search::IfRemembered => known == Known::Earlier && is_in_reach(),
+                Search::Needless => false,
             },
             Self::Absent(_) | Self::Unknown(_) | Self::OriginUnknown => false,
         }
@@ -188,6 +199,13 @@ mod tests {
             let needs = ALL_KNOWN.map(|known| failure.needs_search(known, || false));
             assert_eq!(needs, [true, true, false, true], "{failure:?}");
         }
+    }
+
+    #[test]
+    fn remembered_bytes_that_meet_overload_are_looked_up_and_never_refused() {
+        let failure = Failure::Refused(LOAD.into());
+        assert_eq!([true, false].map(|reach| failure.needs_search(Known::Earlier, || reach)), [true, false]);
+        assert_eq!(verdict(Method::Sync, TxHash::ZERO, failure.once_absent(), Known::Earlier).code(), 4);
     }
 
     #[test]
