@@ -46,9 +46,13 @@ fn a_gateway_that_starts_during_a_redo_reports_revoked() {
 }
 
 fn pending_nonce(cluster: &Cluster, gateway: u16, user: usize) -> Value {
+    nonce_at("pending", cluster, gateway, user)
+}
+
+fn nonce_at(tag: &str, cluster: &Cluster, gateway: u16, user: usize) -> Value {
     let (http, params) = (
         Http::new(&cluster.url(gateway), Duration::from_secs(60)),
-        json!([dev_accounts()[user].address, "pending"]),
+        json!([dev_accounts()[user].address, tag]),
     );
     until("the nonce is known", || http.call(Some(SWAP_ON), "eth_getTransactionCount", params.clone()).ok())
 }
@@ -65,13 +69,17 @@ fn a_pending_nonce_waits_for_a_redo_only_if_that_may_use_it() {
     cluster.gateway(0).balance(SWAP_ON, dev_accounts()[0].address, "latest");
 
     let (nonces, _builder) = std::thread::scope(|threads| {
-        let ask = |gateway| [0, 2].map(|user| threads.spawn(move || pending_nonce(cluster, gateway, user)));
+        let owed = [("pending", 0), ("pending", 2), ("latest", 0), ("latest", 2)];
+        let ask =
+            |gateway| owed.map(|(tag, user)| threads.spawn(move || nonce_at(tag, cluster, gateway, user)));
         let asked = [0, 1, 2].map(ask);
-        assert_eq!([0, 1, 2].map(|gateway| pending_nonce(cluster, gateway, 1)), ["0x0"; 3]);
+        for tag in ["pending", "latest"] {
+            assert_eq!([0, 1, 2].map(|gateway| nonce_at(tag, cluster, gateway, 1)), ["0x0"; 3]);
+        }
         let builder = Restarted::once_stopped(&builders[0]);
         (asked.map(|asked| asked.map(|nonce| nonce.join().unwrap())), builder)
     });
-    assert_eq!(nonces, [["0x1"; 2]; 3]);
+    assert_eq!(nonces, [["0x1"; 4]; 3]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ pub(super) struct Lookup {
     key: Key,
     block: BlockId,
     show: fn(Value) -> Json,
-    /// It asks which nonce to sign next.
+    /// It may ask which nonce to sign next. `cast` does so at `latest`.
     is_next_nonce: bool,
 }
 
@@ -23,7 +23,7 @@ impl Lookup {
 
     pub fn nonce(params: &Params) -> Result<Self, RpcError> {
         let read = Self::of_account(params, |value| Json::quantity(value.as_account().nonce))?;
-        Ok(Self { is_next_nonce: read.block.is_pending(), ..read })
+        Ok(Self { is_next_nonce: read.block.is_pending() || read.block.is_latest(), ..read })
     }
 
     pub fn storage(params: &Params) -> Result<Self, RpcError> {

@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
 /// An attempt that lasted a slot does not count: its state grew old while it waited, as it does for a slow client.
 const ATTEMPTS: usize = 3;
-/// How long a `pending` nonce or a call waits for a redo that may change it, and how often it is read again meanwhile.
+/// How long a nonce or a call waits for a redo that may change it, and how often it is read again meanwhile.
 pub(super) const REDO_WAIT: Duration = Duration::from_secs(8);
 const REDO_CHECK: Duration = Duration::from_millis(50);
 
@@ -207,7 +207,7 @@ impl Client {
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,
-    /// for finality, a `pending` nonce or a call, for a redo, and any read, for a slow client.
+    /// for finality, a nonce or a call, for a redo, and any read, for a slow client.
     async fn read_once_sealed(
         &self,
         mut turn: turns::Both,
