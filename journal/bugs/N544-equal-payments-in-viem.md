@@ -4,10 +4,18 @@
 
 **Cause.** `eth_fillTransaction` gave both the same fields, so they were the same bytes, and a resend gets the receipt.
 
-**Fix.** A fill that chooses the nonce takes its tip from a counter, under the unchanged fee cap. With a legacy type or a low fee the gas varies too. A fill that is given its nonce stays as it was, so that a retry is still the same bytes. A random tip was rejected: at a fee of 1 wei half would be equal.
+**Fix.** A fill takes its tip from a counter, under the unchanged fee cap. With a legacy type or a low fee the gas varies too. At first a fill that was given its nonce did not vary, which [was a mistake](nonce-manager-reports-unpaid.md). A random tip was rejected: at a fee of 1 wei half would be equal.
 
 **Left.** A caller that sets those fields leaves nothing to vary. Two gateways' counters meet once in a million at the default fee, and once in 1,024 with a legacy type or no fee.
 
-With viem's defaults it also remains when a fill fails, as a model tester of the fixes to sends found. After -32002 or -32005 viem silently prepares the call from single reads, which do not vary. A log that stalled for 6 s gave 7 reported payments for 4, and a spent read quota 19 for 16. Stalls of 1 and 3 s failed no fill, and counted rightly. Untried: vary `eth_maxPriorityFeePerGas` too, or make a fill wait. No test covers this path.
+With viem's defaults it also remains when a fill fails, as a model tester of the fixes to sends found. After -32002 or -32005 viem silently prepares the call from single reads, which do not vary. A log that stalled for 6 s gave 7 reported payments for 4, and a spent read quota 19 for 16. Stalls of 1 and 3 s failed no fill, and counted rightly. No test covers this path.
+
+**Why that stays.** Two payments with the same bytes are the same requests as one payment and its resend, which must get the receipt. So a gateway can only make the bytes differ. These were judged from viem's source, and not built:
+
+| Option | Why not |
+|---|---|
+| Vary `eth_maxPriorityFeePerGas` | Clients add it to their fee cap, so every sender would need a larger balance, even where gas is free. A spent quota refuses it too, and viem then works out a tip of zero. |
+| Make a fill wait | viem gives a request up after 10 s, and falls back in the same way. |
+| Fail a fill as a revert, which viem does not swallow | It would be a false answer. |
 
 **Test.** `payments.test.mjs`, with viem, ethers and web3.py at four fees.

@@ -28,6 +28,20 @@ test("a filled transaction keeps what was given, and fails as its estimate would
   }
 });
 
+test("an estimate and a fill refuse what is too large to send, and a call does not", async () => {
+  const { address: from, client } = await newUser(1);
+  const sized = (/** @type {number} */ bytes) => ({ from, to: from, data: pad("0x", { size: bytes }) });
+  const listing = { from, to: from, accessList: [{ address: from, storageKeys: Array(4_000).fill(pad("0x1")) }] };
+  for (const call of [sized(128 * 1024), listing]) {
+    for (const method of ["eth_estimateGas", "eth_fillTransaction"]) assert.match((await failure(1, method, call)).message, /^oversized data/);
+    assert.match((await failure(1, "eth_fillTransaction", { ...call, gas: "0xffffff" })).message, /^oversized data/);
+    assert.equal(await rpc(1, "eth_call", call), "0x");
+  }
+  const nearly = sized(128 * 1024 - 128);
+  await rpc(1, "eth_fillTransaction", nearly);
+  assert.equal((await client.sendTransactionSync({ to: from, data: nearly.data })).status, "success");
+});
+
 test("a call may use more gas than a transaction, and an estimate may not", async () => {
   // It returns the gas that it has, unless that is under 2^24.
   const to = `0x${"77".repeat(20)}`;

@@ -8,8 +8,9 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { JsonRpcProvider, Wallet } from "ethers";
-import { fallback, http } from "viem";
-import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
+import { createNonceManager, fallback, http } from "viem";
+import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
+import { jsonRpc } from "viem/nonce";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
@@ -38,6 +39,11 @@ const PAYERS = {
   viem: withViem(() => http(urlAt(0, 1))),
   "viem with a legacy type": withViem(() => http(urlAt(0, 1)), "legacy"),
   "viem with a fallback": withViem(() => fallback([2, 1].map((gateway) => http(urlAt(gateway, 1))))),
+  // Each has its own manager, which is what one that a failed call has reset amounts to.
+  "viem with a nonce manager": ({ key }, to) => successes(() => {
+    const nonceManager = createNonceManager({ source: jsonRpc() });
+    return connect(1, privateKeyToAccount(key, { nonceManager })).sendTransactionSync({ to, value: 1n });
+  }),
   async ethers({ key }, to) {
     const provider = new JsonRpcProvider(urlAt(2, 1));
     return successes(async () => (await new Wallet(key, provider).sendTransaction({ to, value: 1n })).wait()).finally(() => provider.destroy());
@@ -59,6 +65,26 @@ for (const fee of [1_000_000, 1, 0, 3_000_000]) {
     }
   });
 }
+
+test("a fill that names no fee outlasts a rise between its quote and its estimate", { skip }, async () => {
+  const { address: from } = await newUser(1);
+  const status = async () => (await ask(urlAt(2, 1), "flotilla_getStatus")).result;
+  let fee = 4_000_000;
+  const { result, error } = await eventually(async () => {
+    // The sending gateway quotes the fee itself, and asks a full one for the estimate.
+    const [filled] = await paused("gateway-0", () => paused("gateway-1", async () => {
+      const asked = ask(urlAt(2, 1), "eth_fillTransaction", { from, to: from });
+      await status();
+      await setFee(++fee);
+      const { openSlot } = await status();
+      await eventually(async () => (await status()).openSlot > openSlot);
+      return [asked];
+    }));
+    // After a long pause it gives the full ones up.
+    return filled.then((reply) => (reply.error?.code === -32002 ? undefined : reply));
+  });
+  assert.equal(error?.message ?? Number(result.tx.maxFeePerGas), fee);
+});
 
 test("a follower quotes a fee that was cut, and a gateway that cannot reach the log quotes none", { skip }, async (t) => {
   await setFee(1_000);

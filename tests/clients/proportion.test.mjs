@@ -32,7 +32,8 @@ const INPUTS = [
   ["bytes of call data", 100_000, (size) => call("eth_call", { to, data: `0x${"00".repeat(size)}` })],
   ["overridden accounts", 200, (size) => call("eth_call", { to }, "latest", Object.fromEntries(many(size, () => [address(), { code: "0x00", state: {} }])))],
   ["overridden words", 3_000, (size) => call("eth_call", { to }, "latest", { [to]: { state: Object.fromEntries(many(size, () => [word(), word()])) } })],
-  ["keys in an access list", 800, (size) => call("eth_estimateGas", { to, accessList: [{ address: to, storageKeys: many(size, word) }] })],
+  ["keys in a call's access list", 800, (size) => call("eth_call", { to, accessList: [{ address: to, storageKeys: many(size, word) }] })],
+  ["keys in an estimate's access list", 390, (size) => call("eth_estimateGas", { to, accessList: [{ address: to, storageKeys: many(size, word) }] })],
   ["addresses in an access list", 600, (size) => call("eth_createAccessList", { to, accessList: many(size, () => ({ address: address(), storageKeys: [] })) })],
   ["authorizations", 60, (size) => call("eth_estimateGas", { to, authorizationList: many(size, () => ({ ...authorization, v: undefined })) })],
   ["cold words read", 700, (size) => call("eth_createAccessList", { to }, "latest", looping(size, `807f${word().slice(2)}60401b015450`))],
@@ -61,15 +62,20 @@ async function cpuFor(requests) {
 
 for (const [name, size, make] of INPUTS) {
   test(`ten times the ${name}`, { skip }, async (t) => {
-    /** @type {unknown[]} */
-    const small = [];
-    const large = await make(10 * size);
-    while (small.length < 10) small.push(await make(size));
-    await within(400, async () => {
-      const [ten, one] = [await cpuFor(small), await cpuFor([large])];
+    // The gateway's other work only adds to a sample, so the least of several is nearest the truth.
+    let [ten, one] = [Infinity, Infinity];
+    const isInProportion = () => one < 4 * ten + 200;
+    for (let samples = 0; samples < 3 && !isInProportion(); samples++) {
+      /** @type {unknown[]} */
+      const small = [];
+      const large = await make(10 * size);
+      while (small.length < 10) small.push(await make(size));
+      await within(400, async () => {
+        [ten, one] = [Math.min(ten, await cpuFor(small)), Math.min(one, await cpuFor([large]))];
+      });
       t.diagnostic(`${one} ms, against ${ten}`);
-      assert.ok(one < 4 * ten + 200);
-    });
+    }
+    assert.ok(isInProportion());
   });
 }
 

@@ -165,6 +165,18 @@ impl RpcError {
         }
     }
 
+    /// Whether a call failed for this reason, here or on the full gateway that ran it.
+    pub fn says(&self, refusal: &Refusal) -> bool {
+        match self {
+            Self::Execution(message) => *message == refusal.to_string(),
+            Self::Relayed(object) | Self::Rendered(_, object) => {
+                serde_json::from_str::<serde_json::Value>(object.start())
+                    .is_ok_and(|error| error["message"] == refusal.to_string())
+            }
+            _ => false,
+        }
+    }
+
     pub fn into_json(self) -> Json {
         if let Self::Relayed(object) | Self::Rendered(_, object) = self {
             return *object;

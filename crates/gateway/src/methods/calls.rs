@@ -7,9 +7,10 @@ use super::{Api, Reply};
 use crate::{clients::Connection, error::RpcError, limits, message::Params, mirror::State, render::Json};
 use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, KECCAK256_EMPTY, TxKind, U64};
+use alloy_rlp::Encodable;
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{CALL_GAS_CAP, Env, Error, Estimate, Machine, Status, Unsigned};
-use flotilla_protocol::{Chain, Slot, TX_GAS_CAP};
+use flotilla_protocol::{Chain, MAX_TX_BYTES, Refusal, Slot, TX_GAS_CAP};
 use overrides::Overrides;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -21,6 +22,8 @@ use std::{
 
 /// Most calls have all their keys after fewer rounds.
 const ROUNDS_BEFORE_SUSPENDING: usize = 16;
+/// What `r` and `s` add to a transaction in which they are zero.
+pub(super) const SIGNATURE_BYTES: usize = 64;
 
 impl Api {
     pub(super) async fn call(&self, chain: Chain, params: &Params<'_>) -> Reply {
@@ -36,6 +39,9 @@ impl Api {
 
     pub(super) async fn estimate_gas(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
+        if least_bytes(&call) > MAX_TX_BYTES {
+            return Err(Refusal::Oversized.into());
+        }
         let show = |estimate| match estimate {
             Estimate::Gas(gas) => Ok(Json::quantity(gas)),
             Estimate::Fails { status, allowance, .. } if status.to_string() == "out of gas" => {
@@ -172,6 +178,12 @@ impl Api {
             limits::FETCH_ROUNDS
         )))
     }
+}
+
+/// Signed, it is no shorter than this, whatever its type, nonce and fees.
+fn least_bytes(call: &Unsigned) -> usize {
+    let listed = call.access_list.as_ref().map_or(0, Encodable::length);
+    call.input.length() + listed + call.authorizations.as_ref().map_or(0, Encodable::length) + SIGNATURE_BYTES
 }
 
 /// The block after the open one, at each time that a slot of this length can give it, and if it comes early.

@@ -1,6 +1,6 @@
 //! `eth_fillTransaction`. Without it viem downloads the latest block before each send, to learn the base fee.
 
-use super::{Client, Polling, Reply, next_nonce::quantity_in};
+use super::{Client, Polling, Reply, calls::SIGNATURE_BYTES, next_nonce::quantity_in};
 use crate::{
     clients::Charge,
     error::RpcError,
@@ -33,24 +33,47 @@ impl Client {
         let kind = type_of(&request)?;
         let may_vary = request.gas_price.or(request.max_priority_fee_per_gas).is_none();
         let may_vary_gas = request.gas.is_none() && request.max_fee_per_gas.is_none();
-        fill_defaults(&mut request, kind, self.api.mirror.gas_price().await?.into())?;
         request.chain_id = Some(chain.id(self.api.chain_ids()));
-        if request.gas.is_none() {
-            let call = Json::of(&[&request]).to_string();
-            request.gas = Some(quantity_in(&self.read(url, "eth_estimateGas", Some(&call), polling).await?)?);
-        }
+        request = match self.priced(chain, request.clone(), kind, polling).await {
+            // The fee can rise between the quote and the estimate, which may wait for a redo.
+            Err(error) if error.says(&Refusal::FeeCapTooLow) => {
+                self.priced(chain, request, kind, polling).await?
+            }
+            priced => priced?,
+        };
         if request.nonce.is_none() {
             let from = request.from.unwrap_or_default();
             let account = format!(r#"["{from}","pending"]"#);
             request.nonce = Some(quantity_in(&self.next_nonce(chain, from, Some(&account), polling).await?)?);
-            if may_vary {
-                vary(&mut request, self.api.fills.fetch_add(1, Relaxed).into(), may_vary_gas);
-            }
+        }
+        // A nonce that is given may be shared too: after a failure, viem's `nonceManager` repeats those in flight.
+        if may_vary {
+            vary(&mut request, self.api.fills.fetch_add(1, Relaxed).into(), may_vary_gas);
         }
         let unsigned = request.clone().build_typed_tx().or(Err(Refusal::UnsupportedType))?;
         let blank = Signature::new(U256::ZERO, U256::ZERO, false);
         let raw = Bytes::from(TxEnvelope::from(unsigned.into_signed(blank)).encoded_2718());
+        if raw.len() + SIGNATURE_BYTES > MAX_TX_BYTES {
+            return Err(Refusal::Oversized.into());
+        }
         Ok(Json::of(&json!({ "raw": raw, "tx": request })))
+    }
+
+    /// The request with all but its nonce filled in.
+    async fn priced(
+        &self,
+        chain: Chain,
+        mut request: TransactionRequest,
+        kind: TxType,
+        polling: Polling,
+    ) -> Result<TransactionRequest, RpcError> {
+        fill_defaults(&mut request, kind, self.api.mirror.gas_price().await?.into())?;
+        if request.gas.is_none() {
+            let call = Json::of(&[&request]).to_string();
+            let estimate = self.read(Some(chain), "eth_estimateGas", Some(&call), polling).await?;
+            request.gas = Some(quantity_in(&estimate)?);
+        }
+        Ok(request)
     }
 
     fn request_in(&self, params: Option<&str>) -> Result<(TransactionRequest, Charge), RpcError> {
