@@ -8,4 +8,12 @@
 
 **Test.** "a fallback's gateway and follower do not add up to a drop".
 
-**Limit.** The package cannot tell if one URL leads to both kinds of node. The manual now rules that out.
+**Behind one URL** the package cannot choose the node, and a proxy may split a batch. So the proof must be in one reply. A follower's status of a transaction that it has not seen execute now has `searchedThrough`. After a `null` receipt the package asks for the status, and only a gateway's proves a drop. The same holds for a refused send's hidden copy. `pollReceipt` no longer dates a gateway's drop by a follower's newest slot.
+
+Sending the bytes once more would also reach only a gateway, but a refused send must not be sent again.
+
+**Tests.** "a final payment is not called dropped though its URL also leads to a follower that is behind", and two scripted ones, "a follower at a gateway's URL…". All failed without the fix.
+
+**Limit.** A follower of 0.4.0 does not mark its replies.
+
+**Cost:** one more read before a drop is reported, and it searches every chain. `resend` through followers alone never reports a drop.

@@ -22,7 +22,10 @@ import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
  * @property {AbortSignal} [signal]
  */
 
-const CANNOT_PAY = /^(insufficient funds|max fee per gas less than)/;
+/** @param {unknown} error */
+const lacksFunds = (error) => replyOf(error)?.details?.startsWith("insufficient funds");
+/** @param {unknown} error */
+const offersTooLittle = (error) => replyOf(error)?.details?.startsWith("max fee per gas less than");
 
 /** @param {Client} client @param {Account | Address | null | undefined} account */
 export function signerOf({ chain, account: own }, account) {
@@ -40,7 +43,18 @@ export function signerOf({ chain, account: own }, account) {
  * @param {Client} client of the home chain @param {Call & DeclareOptions} parameters
  * @returns {Promise<DeclaredCall>}
  */
-export async function declareChains(client, { account, chainIds, declareBy, gas, maxFeePerGas, abi, signal, to, data, value, authorizationList, ...rest }) {
+export async function declareChains(client, parameters) {
+  // With no fee given, someone else may pay.
+  return declare(client, parameters, { signerPays: parameters.maxFeePerGas !== undefined });
+}
+
+/**
+ * @param {Client} client @param {Call & DeclareOptions} parameters
+ * @param {{ signerPays: boolean }} terms whether a signer that cannot pay for the gas is refused
+ * @returns {Promise<DeclaredCall>}
+ */
+export async function declare(client, parameters, { signerPays }) {
+  let { account, chainIds, declareBy, gas, maxFeePerGas, abi, signal, to, data, value, authorizationList, ...rest } = parameters;
   const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
   if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of this action`);
   if (!to && !data) throw new TypeError("a call needs `to`, or `data` to create a contract");
@@ -52,6 +66,8 @@ export async function declareChains(client, { account, chainIds, declareBy, gas,
   /** @param {string} method @param {Call} call @param {bigint} [fee] */
   const simulateAt = (method, call, fee) =>
     read(client, method, [formatTransactionRequest({ ...call, from: signer.address, maxFeePerGas: fee }), "latest"], signal).catch((cause) => {
+      // With no fee, it lacks even the value.
+      if (fee === undefined && lacksFunds(cause)) throw new RefusedError({ cause });
       throw replyOf(cause)?.code === 3 ? new RevertedError({ cause, abi }) : cause;
     });
   let fee = maxFeePerGas;
@@ -59,9 +75,10 @@ export async function declareChains(client, { account, chainIds, declareBy, gas,
   async function simulate(method, call) {
     fee ??= BigInt(await read(client, "eth_gasPrice", [], signal));
     return simulateAt(method, call, fee).catch((cause) => {
-      if (!CANNOT_PAY.test(replyOf(cause)?.details ?? "")) throw cause;
-      // A whole access list costs more than what is sent. With no fee given, someone else may pay.
-      if (method === "eth_createAccessList" || maxFeePerGas === undefined) return simulateAt(method, call);
+      if (!lacksFunds(cause) && !offersTooLittle(cause)) throw cause;
+      // A fee that was only quoted binds nobody, and a whole access list costs more than what is sent.
+      const isBinding = lacksFunds(cause) ? signerPays : maxFeePerGas !== undefined;
+      if (!isBinding || method === "eth_createAccessList") return simulateAt(method, call);
       throw new RefusedError({ cause });
     });
   }

@@ -3,7 +3,7 @@
 import { formatTransactionReceipt, keccak256, parseTransaction, recoverTransactionAddress } from "viem";
 import { DroppedError, RefusedError, UnknownOutcomeError } from "./errors.mjs";
 import { waitForFinality } from "./finality.mjs";
-import { findReceipt, nodesOf, read, replyOf } from "./gateway.mjs";
+import { fateOnceUsed, nodesOf, read, replyOf } from "./gateway.mjs";
 import { abortError, defaultSignal, jittered, ownReply, sleep } from "./waits.mjs";
 
 /** @import { Client, Hex, TransactionSerialized } from "viem" */
@@ -82,5 +82,5 @@ async function finalFate(client, raw, signal) {
   const signer = await recoverTransactionAddress({ serializedTransaction: /** @type {TransactionSerialized} */ (raw) });
   const used = BigInt(await read(client, "eth_getTransactionCount", [signer, "finalized"], signal));
   if (used <= (parseTransaction(raw).nonce ?? 0)) return undefined;
-  return (await findReceipt(client, keccak256(raw), signal)) ?? "dropped";
+  return fateOnceUsed(client, keccak256(raw), signal);
 }

@@ -68,7 +68,7 @@ export async function read(client, method, params, signal = defaultSignal()) {
 
 /**
  * @param {Client} client @param {AbortSignal} [signal]
- * @returns {Promise<Record<"chainIdBase" | "chains" | "slotMs" | "openSlot" | "finalSlot", number>>}
+ * @returns {Promise<Record<"chainIdBase" | "chains" | "slotMs" | "openSlot" | "finalSlot", number> & { follows?: number[] }>}
  */
 export const getStatus = (client, signal) => read(client, "flotilla_getStatus", [], signal);
 
@@ -76,4 +76,17 @@ export const getStatus = (client, signal) => read(client, "flotilla_getStatus", 
 export async function findReceipt(client, hash, signal) {
   const receipt = await read(client, "eth_getTransactionReceipt", [hash], signal);
   return receipt ? formatTransactionReceipt(receipt) : undefined;
+}
+
+/**
+ * What became of a transaction whose nonce was seen to be used, or nothing if the replies cannot tell.
+ * One URL may lead to a follower too, whose `null` only means that it is behind. A status says which kind of node gave it.
+ * @param {Client} client @param {Hash} hash @param {AbortSignal} signal @returns {Promise<Receipt | "dropped" | undefined>}
+ */
+export async function fateOnceUsed(client, hash, signal) {
+  const receipt = await findReceipt(client, hash, signal);
+  if (receipt) return receipt;
+  const { state, searchedThrough } = await read(client, "flotilla_getTransactionStatus", [hash], signal);
+  if (state === "executed" || state === "final") return findReceipt(client, hash, signal);
+  return (state === "unknown" || state === "dropped") && searchedThrough === undefined ? "dropped" : undefined;
 }

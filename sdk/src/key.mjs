@@ -5,7 +5,7 @@ import { declareChains } from "./declare.mjs";
 import { deliver } from "./deliver.mjs";
 import { RefusedError } from "./errors.mjs";
 import { read } from "./gateway.mjs";
-import { claimExecuted, idOf, noteRefused } from "./refused.mjs";
+import { claimExecuted, idOf, noteRefused, wasRefused } from "./refused.mjs";
 import { abortError, defaultSignal, sleep, unlessAborted } from "./waits.mjs";
 
 /** @import { Address, Client, Hex, LocalAccount, TransactionSerializable } from "viem" */
@@ -34,7 +34,10 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
   const usualFee = () => read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n));
   async function signAndDeliver() {
     const fee = maxFeePerGas ?? (await usualFee());
-    let [declared, next] = await Promise.all([declareChains(client, { ...call, maxFeePerGas: fee, signal }), nonce ?? pendingNonce()]);
+    const declaring = declareChains(client, { ...call, maxFeePerGas: fee, signal });
+    let [[{ status }], next] = await Promise.all([Promise.allSettled([declaring]), nonce ?? pendingNonce()]);
+    // A hidden copy that has just executed can be why the estimate fails.
+    if (status === "rejected" && id && wasRefused(id)) next = await pendingNonce();
     for (;;) {
       const earlier = id && (await claimExecuted(client, { id, signer: signer.address, nextNonce: next }, signal));
       if (!earlier) break;
@@ -42,6 +45,7 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
       if (!(await sleep(client.pollingInterval, signal))) throw abortError(signal);
       next = await pendingNonce();
     }
+    const declared = await declaring;
     const expiring = expiresAtMs === undefined ? declared : listing(declared, EXPIRY_ADDRESS, [toHex(expiresAtMs, { size: 32 })]);
     const transaction = { ...unique(expiring, fee), chainId, nonce: next, maxFeePerGas: fee };
     const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ (transaction));

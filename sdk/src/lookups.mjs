@@ -6,7 +6,7 @@ import { read } from "./gateway.mjs";
 /** @typedef {{ hash: Hash, signal?: AbortSignal }} Lookup */
 /**
  * @typedef {{ state: "unknown" | "pending" | "executed" | "revoked" | "dropped" | "final", slot: number | null,
- *   chains: number[], revisions: number }} TransactionStatus
+ *   chains: number[], revisions: number, searchedThrough?: number }} TransactionStatus
  */
 /** @typedef {{ address: Address, slot: Hex, value: Hex }} StorageAccess */
 /**

@@ -23,15 +23,19 @@ export async function pollReceipt(client, { hash, signal = defaultSignal() }, st
     let finalSlot = -1;
     try {
       if (droppedBy < Infinity) ({ finalSlot } = await getStatus(node, signal));
-      const { state } = await getTransactionStatus(node, { hash, signal });
+      const { state, searchedThrough } = await getTransactionStatus(node, { hash, signal });
       const receipt = states.includes(state) && (await findReceipt(node, hash, signal));
       if (receipt) return receipt;
       cause = new Error(`its state is "${state}"${receipt === false ? "" : ", but it has no receipt on this chain"}`);
       // A follower that has lost its gateway would say so for ever.
       if (state === "unknown") turn++;
       if (state !== "dropped") droppedBy = Infinity;
-      else if (droppedBy === Infinity) droppedBy = (await getStatus(node, signal)).openSlot;
       else if (droppedBy <= finalSlot) throw new DroppedError({ hash });
+      else if (droppedBy === Infinity) {
+        const { openSlot, follows } = await getStatus(node, signal);
+        // A follower at the same URL may not have reached the drop that a gateway told of.
+        if (!follows || searchedThrough !== undefined) droppedBy = openSlot;
+      }
     } catch (error) {
       if (error instanceof DroppedError) throw error;
       cause = error;

@@ -3,7 +3,7 @@
 // A refusal speaks for one send. A proxy that repeats sends may have left another copy with another gateway.
 
 import { keccak256, stringify, toHex } from "viem";
-import { findReceipt, nodesOf, read } from "./gateway.mjs";
+import { fateOnceUsed, nodesOf, read } from "./gateway.mjs";
 
 /** @import { Address, Client, Hash, Hex } from "viem" */
 /** @import { Call } from "./declare.mjs" */
@@ -23,6 +23,9 @@ export function noteRefused(send) {
   const [oldest] = refused.add(send);
   if (refused.size > REMEMBERED) refused.delete(oldest);
 }
+
+/** @param {Hash} id */
+export const wasRefused = (id) => [...refused].some((send) => send.id === id);
 
 /**
  * A refused send of this call that has executed after all. Each is given once.
@@ -45,14 +48,16 @@ export async function claimExecuted(client, { id, signer, nextNonce }, signal) {
  * @param {Client} client @param {Address} signer @param {Refused} send @param {AbortSignal} signal
  */
 async function fateOf(client, signer, { nonce, raw }, signal) {
-  let failure;
-  for (const node of nodesOf(client)) {
+  const [nodes, failures] = [nodesOf(client), /** @type {unknown[]} */ ([])];
+  for (const node of nodes) {
     try {
       if (Number(await read(node, "eth_getTransactionCount", [signer, "latest"], signal)) <= nonce) return "pending";
-      return (await findReceipt(node, keccak256(raw), signal)) ?? "dropped";
+      const fate = await fateOnceUsed(node, keccak256(raw), signal);
+      if (fate) return fate;
     } catch (error) {
-      failure = error;
+      failures.push(error);
     }
   }
-  throw failure;
+  if (failures.length < nodes.length) return "pending";
+  throw failures.at(-1);
 }

@@ -1,7 +1,7 @@
 // Sends through a wallet, which signs anew each time that it is asked. So it is asked once.
 
 import { formatTransactionRequest, isHash, toHex } from "viem";
-import { declareChains } from "./declare.mjs";
+import { declare } from "./declare.mjs";
 import { RefusedError, UnknownOutcomeError } from "./errors.mjs";
 import { membersOf } from "./gateway.mjs";
 import { pollReceipt } from "./poll.mjs";
@@ -16,7 +16,7 @@ const UNSIGNED = [4001, 4100, 4200, 5000];
 /** @param {Client} client @param {number} chainId @param {Address} from @param {SendParameters} parameters */
 export async function sendWithWallet(client, chainId, from, { nonce, maxFeePerGas, expiresAtMs, onSigned, signal, ...call }) {
   if (onSigned || expiresAtMs !== undefined) throw new TypeError("onSigned and expiresAtMs need a local account: a wallet sends by itself");
-  const declared = await declareChains(client, { ...call, maxFeePerGas, signal });
+  const declared = await declare(client, { ...call, maxFeePerGas, signal }, { signerPays: true });
   const { request, current } = await unlessAborted(signal, firstToAnswer(membersOf(client)));
   if (current !== chainId) throw new RefusedError({ cause: new Error(`the wallet is on chain ${current}, not ${chainId}`) });
 

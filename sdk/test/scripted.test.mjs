@@ -23,7 +23,7 @@ const state = (state) => result({ state });
 
 /** Each method gives its answers in turn, and then repeats the last. Nothing reaches a socket. */
 function gateway(script) {
-  const answers = { eth_getTransactionCount: [result("0x7")], eth_gasPrice: [result("0xffffffffffff")], ...script };
+  const answers = { eth_getTransactionCount: [result("0x7")], eth_gasPrice: [result("0xffffffffffff")], flotilla_getTransactionStatus: [state("unknown")], ...script };
   const calls = [];
   const asked = (method) => calls.filter((call) => call.method === method).map(({ params }) => params);
   async function fetchFn(_, { body }) {
@@ -180,6 +180,22 @@ test("a retry pays nothing more if a proxy's hidden copy of the refused send has
   }
 });
 
+test("a retry gives the hidden copy's receipt though that copy makes its estimate fail", async () => {
+  for (const [failure, name] of [[error(-32000, "insufficient funds"), "RefusedError"], [error(3, "execution reverted", "0x"), "RevertedError"]]) {
+    // The copy executes before the retry, during it, or never.
+    for (const counts of [["0x8"], ["0x7", "0x8"], []]) {
+      const { client, asked } = gateway({
+        [SEND]: [tooLow],
+        eth_estimateGas: [result("0x5208"), failure],
+        eth_getTransactionCount: ["0x7", ...counts].map(result),
+        eth_getTransactionReceipt: [([transactionHash]) => ({ result: { transactionHash, status: "0x1" } })],
+      });
+      const pay = () => send(client, { ...payment, gas: undefined }).then((receipt) => receipt.transactionHash, (error) => error.name);
+      assert.deepEqual([await pay(), await pay()], ["RefusedError", counts.length ? keccak256(asked(SEND)[0][0]) : name]);
+    }
+  }
+});
+
 test("a retry signs no later nonce while a hidden copy of the refused send may be waiting", async () => {
   // What waits with nonce 7 is the copy, or another transaction, or is refused in the end.
   for (const [count, isCopy, nonces] of [["0x8", true, [7]], ["0x8", false, [7, 8]], ["0x7", false, [7, 7]]]) {
@@ -210,6 +226,29 @@ test("a fallback's gateway and follower do not add up to a hidden copy that neve
   const client = connect(fallback([ahead.transport, behind.transport]));
   await assert.rejects(send(client, payment), { name: "RefusedError" });
   assert.equal((await send(client, payment)).transactionHash, keccak256(ahead.asked(SEND)[0][0]));
+});
+
+test("a follower at a gateway's URL proves neither a drop nor that a hidden copy never executed", async () => {
+  const script = {
+    eth_getTransactionReceipt: [...Array(3).fill(result(null)), ([transactionHash]) => ({ result: { transactionHash, status: "0x1" } })],
+    flotilla_getTransactionStatus: [result({ state: "unknown", searchedThrough: 3 }), state("final")],
+  };
+  const { client, asked } = gateway({ ...script, [SEND]: [tooLow, executed], eth_getTransactionCount: ["0x7", "0x8"].map(result) });
+  await assert.rejects(send(client, payment), { name: "RefusedError" });
+  const [[raw]] = asked(SEND);
+  assert.equal((await send(client, payment)).transactionHash, keccak256(raw));
+
+  const later = gateway({ ...script, [SEND]: [error(-32601, "")], eth_getTransactionCount: [result("0x8")] });
+  assert.equal((await resend(later.client, { raw })).status, "success");
+});
+
+test("a follower at a gateway's URL does not make a drop seem final", async () => {
+  const { client } = gateway({
+    flotilla_getStatus: [result({ finalSlot: 2, openSlot: 3, follows: [501] }), result({ finalSlot: 5, openSlot: 9 })],
+    flotilla_getTransactionStatus: [...Array(3).fill(state("dropped")), state("final")],
+    eth_getTransactionReceipt: [result({ status: "0x1" })],
+  });
+  assert.equal((await waitForFinality(client, { hash })).status, "success");
 });
 
 test("what the package lists takes no call's gas over the cap", async () => {

@@ -3,9 +3,12 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { cpSync, mkdtempSync, readdirSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, relative } from "node:path";
+import { pipeline } from "node:stream";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { parseTransaction, toHex, zeroAddress } from "viem";
@@ -13,6 +16,7 @@ import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "vi
 import { formatAbiItem } from "viem/utils";
 import { balances, call, chainIds, declaring, deploy, leg, send, system } from "./contracts.mjs";
 import { Counter, GATEWAY, SYSTEM, ask, calldata, chainId, compileFile, eventually, httpUrl, newCounter, newUser, reached, rpc, socketUrl } from "./support.mjs";
+import { follow } from "./tools/follower.mjs";
 import { reorg, skip } from "./tools/operator.mjs";
 
 const ROOT = join(import.meta.dirname, "../..");
@@ -116,7 +120,9 @@ test("a call is estimated at the price that it will pay, and refused if it canno
   const { contractAddress: to } = await client.sendTransactionSync({ data: "0x623a5f555f526003601df3" });
   assert.ok((await sdk.declareChains(wallet, { to })).gas > 43_000n);
   assert.equal((await sdk.send(key, { to })).status, "success");
-  await assert.rejects(sdk.send(key, { to, account: privateKeyToAccount(generatePrivateKey()) }), sdk.RefusedError);
+  // An address takes the wallet's path, and a key the other.
+  for (const account of [newAddress(), privateKeyToAccount(generatePrivateKey())]) await assert.rejects(sdk.send(key, { to, account }), sdk.RefusedError);
+  for (const payer of [wallet, key]) await assert.rejects(sdk.send(payer, { to, value: 10n ** 19n }), sdk.RefusedError);
   await assert.rejects(sdk.send(key, { to, maxFeePerGas: 1n }), sdk.RefusedError);
 });
 
@@ -226,6 +232,28 @@ test("finality gives the receipt from after a reorg, or says that a rival took t
     if (isRevoked) await assert.rejects(sdk.resend(client, { raw }), { name: "DroppedError" });
     return isRevoked;
   });
+});
+
+test("a final payment is not called dropped though its URL also leads to a follower that is behind", { skip }, async (t) => {
+  /** @type {import("node:net").Socket[]} */
+  const sockets = [];
+  const link = createServer((near) => {
+    sockets.push(near);
+    pipeline(near, connect(Number(new URL(GATEWAY).port), new URL(GATEWAY).hostname), near, () => {});
+  }).listen(0, "127.0.0.1").unref();
+  await once(link, "listening");
+  const { base } = await follow(t, "behind", `http://127.0.0.1:${Object(link.address()).port}`);
+  link.close();
+  sockets.forEach((socket) => socket.destroy());
+  const raw = await (await newUser(1)).sign(0);
+  await reached("finalized", (await rpc(1, "eth_sendRawTransactionSync", raw)).blockNumber);
+
+  // Of the first ten requests, the gateway gets only those for the nonce.
+  let requests = 0;
+  /** @param {string} url @param {{ body: string }} init */
+  const fetchFn = (url, init) => fetch(++requests > 10 || init.body.includes("eth_getTransactionCount") ? url : `${base}/chain/1`, init);
+  const client = viem.createClient({ chain: network.chain(1), transport: viem.http(undefined, { fetchFn }) });
+  assert.equal((await sdk.resend(client, { raw })).status, "success");
 });
 
 test("getCoinPayments gives each payment once, however it was made, and they add up to the balance", async () => {

@@ -139,6 +139,7 @@ impl Api {
         let hash = params.required(0)?;
         self.mirror.catch_up().await?;
         let likely = self.sender.as_ref().and_then(|sender| sender.home_of(&hash)).or(url);
+        let finalized = self.mirror.ledger()?.heights().finalized;
         let (state, slot, chains, revisions) = match self.mirror.fate(likely, hash).await? {
             Some(Fate::Executed { slot, is_final, chains, revisions }) => {
                 (if is_final { "final" } else { "executed" }, Some(slot), chains, revisions)
@@ -148,7 +149,12 @@ impl Api {
             None => ("unknown", None, ChainSet::EMPTY, 0),
         };
         let chains: Vec<_> = chains.iter().map(|chain| chain.id(self.chain_ids())).collect();
-        Ok(Json::of(&json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions })))
+        let mut status = json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions });
+        // It may have executed in a slot that a follower has yet to reach.
+        if slot.is_none() && self.mirror.source.view().is_none() {
+            status["searchedThrough"] = json!(finalized);
+        }
+        Ok(Json::of(&status))
     }
 
     pub(super) async fn journal(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
