@@ -8,6 +8,6 @@
 
 **Fix.** Past twelve in all, a call gets a room only if its connection has none, and past fourteen only if its address has none. Reads' turns are kept in the same way. One address can no longer fill them, though several can.
 
-**Test.** `walks_leave_room_for_another_connections_and_any_number_of_connections_for_another_address`. Its case of two connections was an expected failure.
+**Test.** `walks_leave_room_for_another_connections_and_any_number_of_connections_for_another_address`. Its case of two connections was an expected failure. It runs with the other request coming first and last. `known_n239_…` shows what is left: four addresses hold every room.
 
 **Cost.** Busy connections together suspend three fewer calls at once.

@@ -15,7 +15,7 @@
 
 Timestamps lost again as a sign of health, for the reasons in [the page's design](../status-page.md). Inferring a lack of balance from the gas used lost too, since a contract that reverts can use just as much.
 
-**Limit.** Without a trace, the page says that a leg "may have lacked" its value, and marks all of the adjacent legs at home that may have failed.
+**Limit.** Without a trace, the page says that a leg "may have lacked" its value, and marks all of the adjacent legs at home that may have failed. That is true, but less than a trace says. No small fix is possible: a record has no calls within a chain and no cause for an empty failure, and running it again needs state that gateways have dropped. Storing those would change every record's hashed format. A follower keeps the state.
 
 **Tests.** `page.test.mjs`, and `page-health.test.mjs` at the default slot length, both in Chromium.
 

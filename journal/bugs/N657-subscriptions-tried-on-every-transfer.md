@@ -6,7 +6,7 @@
 
 **Fix.** A filter is listed by every combination of its values, in as many fields as keep that within two keys for each term. The signature is the first to be left out.
 
-**What is left.** A filter with many values in two fields is listed by one of them, so such filters can be made to be tried on most logs.
+**What is left.** A filter with many values in two fields is listed by one of them, so such filters can be made to be tried on most logs. `known_n657_…` shows that with ten addresses and ten topics.
 
 **Test.** `a_common_event_is_not_tried_on_those_who_follow_several_events_of_other_contracts`. `proportion.test.mjs` compares sixteen other kinds of input at ten times the size, and found none out of proportion.
 

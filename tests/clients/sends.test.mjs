@@ -23,6 +23,10 @@ const nextNonce = (gateway, address) => ask(urlAt(gateway, 1), "eth_getTransacti
 const receiptOf = (gateway, raw) => eventually(async () => (await sendSync(gateway, raw)).result);
 /** A new user, once the builders serve again. */
 const nextUser = () => eventually(() => newUser(1).catch(() => undefined));
+/** Reorgs a sealed block away while the builders are paused. A seal that is on its way can make one try fall short. @param {string} block */
+async function abandon(block) {
+  for (let depth; (depth = Number(await rpc(1, "eth_blockNumber")) - Number(block) + 1) > 0; ) await reorg(depth);
+}
 
 test("an early send that proves unaffordable gets that error and no hash, and leaves its nonce free", { skip }, async () => {
   for (const gateway of [0, 2]) {
@@ -165,7 +169,7 @@ test("pending nonces that wait for a redo take no turns from other reads", { ski
   const socket = new WebSocket(urlAt(0, 1).replace("http", "ws"));
   await once(socket, "open");
   const first = await paused("builder", async () => {
-    await reorg(Number(await rpc(1, "eth_blockNumber")) - Number(blockNumber) + 1);
+    await abandon(blockNumber);
     for (const [method, params] of [...nonces, ["eth_getBlockByNumber", ["finalized", false]]]) {
       socket.send(JSON.stringify({ jsonrpc: "2.0", id: method, method, params }));
     }
@@ -178,12 +182,19 @@ test("a call or an estimate waits for a redo only if it reads what that may writ
   const [{ sign }, stranger] = [await nextUser(), { from: `0x${"77".repeat(20)}`, to: `0x${"78".repeat(20)}` }];
   // It deploys code that stores a word and returns it.
   const { blockNumber, contractAddress: to } = (await sendSync(0, await sign(0, { to: undefined, gas: 100_000n, data: "0x6a6001805f555f5260205ff35f52600b6015f3" }))).result;
-  await reached("latest", blockNumber);
   const requests = { eth_call: { to }, eth_estimateGas: { to }, eth_createAccessList: { to }, eth_simulateV1: { blockStateCalls: [{ calls: [{ to }] }] } };
-  const askAll = () => Promise.all(Object.entries(requests).map(([method, call]) => rpc(1, method, call).then((it) => it[0]?.calls ?? it)));
+  /** Nothing if the redo has outlasted the whole 8 s that a call waits. @param {[string, object]} request @returns {Promise<unknown>} */
+  async function answerTo([method, call]) {
+    const [asked, { result, error }] = [performance.now(), await ask(urlAt(0, 1), method, call)];
+    if (error?.code === -32002 && performance.now() - asked >= 8_000) return undefined;
+    assert.equal(error, undefined);
+    return result[0]?.calls ?? result;
+  }
+  const askAll = () => Promise.all(Object.entries(requests).map((request) => eventually(() => answerTo(request))));
   const before = await askAll();
+  await reached("latest", blockNumber);
   const [during] = await paused("builder", async () => {
-    await reorg(Number(await rpc(1, "eth_blockNumber")) - Number(blockNumber) + 1);
+    await abandon(blockNumber);
     return [askAll(), assert.equal(Number(await rpc(1, "eth_estimateGas", stranger)), 21_000)];
   });
   assert.deepEqual(await during, before);

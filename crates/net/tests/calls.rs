@@ -333,19 +333,60 @@ async fn other_parameters_count_only_from_a_node_that_proves_who_it_is() {
     assert_eq!(mismatch(&test, &["log-0"]).await, None);
 }
 
-/// The gateway's way to the builder leads to a port that stays silent until the link heals.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals() {
+/// A gateway's network and its way to the builder, which leads to `link` instead. The voter's way is sound.
+async fn cut_off_from_builder(link: &TcpListener) -> (TestCluster, Network, Peer) {
     let nodes = [Role::Log, Role::Builder, Role::Gateway].map(|role| specs(role, 1)).concat();
     let test = TestCluster::new(Params::default(), nodes);
     let (_voter, builder) = (start(&test).await, test.node("builder-0"));
     let router =
         Router::new().route_role(Role::Gateway, |caller, WhoAmI| async move { caller.name.to_string() });
     tokio::spawn(async move { builder.serve(router).await });
-    let (link, mut config) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), (*test.cluster).clone());
-    let port = std::mem::replace(&mut config.nodes[1].port, link.local_addr().unwrap().port());
+    let mut config = (*test.cluster).clone();
+    config.nodes[1].port = link.local_addr().unwrap().port();
     let gateway = test.node_with("gateway-0", &config).net;
     let peer = gateway.peer(&config.nodes[1]);
+    (test, gateway, peer)
+}
+
+async fn assert_reaches_builder(rules: Rules, link_resets: bool) {
+    let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (_test, gateway, peer) = cut_off_from_builder(&link).await;
+    gateway.version.raise(rules);
+    let reset = async {
+        loop {
+            // Closing with bytes unread sends a reset.
+            _ = link.accept().await.unwrap().0.peek(&mut [0]).await;
+        }
+    };
+    let calls = async {
+        while peer.call(&WhoAmI, LONG).await.is_err() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        () = reset, if link_resets => {}
+        reached = tokio::time::timeout(Duration::from_secs(3), calls) => reached.expect("N594: it found no other way"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N594:")]
+async fn known_n594_a_gateway_reaches_the_builder_past_a_silent_link_before_rules_5() {
+    assert_reaches_builder(Rules::V4, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N594:")]
+async fn known_n594_a_gateway_reaches_the_builder_past_a_link_that_resets_connections() {
+    assert_reaches_builder(Rules::V5, true).await;
+}
+
+/// The gateway's way to the builder leads to a port that stays silent until the link heals.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals() {
+    let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (test, gateway, peer) = cut_off_from_builder(&link).await;
+    let port = test.cluster.nodes[1].port;
     assert!(peer.call(&WhoAmI, Duration::from_secs(1)).await.is_err(), "voters of 0.4.0 do not relay");
 
     gateway.version.raise(Rules::V5);

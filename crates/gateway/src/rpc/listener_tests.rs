@@ -217,6 +217,8 @@ async fn a_request_is_abandoned_by_a_later_close_but_not_by_a_half_close() {
             assert!(timeout(limits::READ_TIMEOUT, &mut abandoned).await.is_err());
         }
         theirs.shutdown().await.unwrap();
+        // The paused clock would not wait for the close to arrive.
+        assert_eq!(tcp.clone().read(&mut [0]).await.unwrap(), 0);
         assert_eq!(timeout(limits::READ_TIMEOUT, abandoned).await.is_err(), is_at_once);
     }
 }

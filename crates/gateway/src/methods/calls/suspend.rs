@@ -148,18 +148,36 @@ mod tests {
         connection.scope(check).await;
     }
 
+    /// Whether `host` gets a room once a connection from each of the `busy` hosts has taken all that it can.
+    async fn has_room(host: u8, busy: impl IntoIterator<Item = u8>, comes_first: bool) -> bool {
+        let (clients, suspended) = (crate::rpc::clients(), Suspended::default());
+        let connect = |host| clients.admit([10, 0, 0, host].into()).unwrap();
+        let (room, mut rooms) = (|| suspended.room(Duration::from_secs(1)), Vec::new());
+        let _request = comes_first.then(|| connect(host).charge(1));
+        for host in busy {
+            connect(host).scope(async { rooms.extend(iter::from_fn(|| room().now_or_never()?)) }).await;
+        }
+        assert!(rooms.len() >= FOR_ANY);
+        connect(host).scope(room()).await.is_some()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn walks_leave_room_for_another_connections_and_any_number_of_connections_for_another_address() {
         for (connections, host) in [(1, 1), (1, 2), (2, 1), (2, 2), (99, 2)] {
-            let (clients, suspended) = (crate::rpc::clients(), Suspended::default());
-            let connect = |host| clients.admit([10, 0, 0, host].into()).unwrap();
-            let (room, mut rooms) = (|| suspended.room(Duration::from_secs(1)), Vec::new());
-            let _request = connect(host).charge(1);
-            for _ in 0..connections {
-                connect(1).scope(async { rooms.extend(iter::from_fn(|| room().now_or_never()?)) }).await;
+            for comes_first in [true, false] {
+                let busy = iter::repeat_n(1, connections);
+                assert!(
+                    has_room(host, busy, comes_first).await,
+                    "{host} beside {connections}, {comes_first}"
+                );
             }
-            assert!(rooms.len() >= FOR_ANY);
-            assert!(connect(host).scope(room()).await.is_some(), "host {host} beside {connections}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N239:")]
+    async fn known_n239_the_walks_of_several_addresses_leave_room_for_another() {
+        assert!(has_room(9, 1..=3, true).await);
+        assert!(has_room(9, 1..=5, true).await, "N239: they hold every room");
     }
 }

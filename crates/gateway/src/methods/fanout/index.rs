@@ -131,4 +131,18 @@ mod tests {
         };
         assert_eq!([1, 200].map(|byte| index.candidates(&log(byte)).count()), [3, 0]);
     }
+
+    #[test]
+    #[should_panic(expected = "N657:")]
+    fn known_n657_a_log_is_not_tried_on_a_wide_filter_for_other_contracts() {
+        let (mut index, words) = (FilterIndex::default(), Vec::from_iter((0..10).map(B256::with_last_byte)));
+        let filter = Filter::new().address(Vec::from_iter(words.iter().copied().map(Address::from_word)));
+        index.insert(&filter.topic1(words), 0);
+        let tried = |byte| {
+            let address = Address::with_last_byte(byte);
+            index.candidates(&Log { address, topics: vec![B256::ZERO; 2], data: Default::default() }).count()
+        };
+        assert_eq!(tried(1), 1);
+        assert!(tried(200) == 0, "N657: it is listed by its topic alone");
+    }
 }
