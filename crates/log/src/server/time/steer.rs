@@ -53,7 +53,11 @@ impl Round {
         // Counts differ if a monotonic clock stood still or drifted, or if the leader's has just jumped.
         let counts = self.readings.iter().filter_map(|reading| reading.count).chain(own);
         let nearest = counts.min_by_key(|count| count.abs_diff(wall))?;
-        let count = own.filter(|own| own.abs_diff(nearest) <= CLOCK_TOLERANCE).unwrap_or(nearest);
+        // A median that is not sure may be one stale clock, so it sets no count back at once.
+        let stays = |own: &Duration| {
+            own.abs_diff(nearest) <= CLOCK_TOLERANCE || nearest < *own && self.sure_median().is_none()
+        };
+        let count = own.filter(stays).unwrap_or(nearest);
         let slew = if count.abs_diff(wall) <= MAX_TIME_GAP { elapsed / SLEW_DIVISOR } else { Duration::ZERO };
         Some(wall.clamp(count.saturating_sub(slew), count.saturating_add(slew)))
     }
@@ -137,6 +141,24 @@ mod tests {
         for wall in [0.0, -DAY] {
             assert_eq!(errors([Voter { count: Some(-DAY), ..set(wall) }, RIGHT, RIGHT], 3, 1), [0; 3]);
         }
+    }
+
+    #[test]
+    fn nor_does_it_set_them_back_while_another_voter_is_down() {
+        let paused = |seconds: f64| Voter { count: Some(-seconds), ..set(-seconds) };
+        assert_eq!(errors([RIGHT, paused(60.0)], 3, 10)[0], -1);
+        assert_eq!(errors([RIGHT, RIGHT, paused(DAY)], 5, 1000)[..2], [0; 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "time runs slow")]
+    fn known_time_keeps_pace_while_one_voter_is_down_and_anothers_clock_is_behind() {
+        assert_eq!(errors([RIGHT, set(-60.0)], 3, 1000), [0; 2], "time runs slow");
+    }
+
+    #[test]
+    fn a_count_that_is_ahead_of_a_sure_median_is_set_back() {
+        assert_eq!(errors([RIGHT, Voter { count: Some(DAY), ..RIGHT }], 3, 1), [0; 2]);
     }
 
     #[test]
