@@ -270,12 +270,12 @@ impl<'a> Guard<'a> {
             if let Some(loss) = &reach.loss {
                 trust.lose(loss.clone());
             } else if is_in_doubt {
-                let mut missing = self.missing(holders, &heard, &reach).await;
+                let mut missing = Self::missing(holders, &heard, &reach);
                 unlisted.retain(|name, _| !reach.retired.contains(name));
                 missing.extend(self.silent_newcomers(&reach, &heard, &unlisted).await);
                 for (name, progress) in &unlisted {
                     reach.check_covers(progress.newest_final.0, name)?;
-                    missing.extend(self.objection(name, progress, &reach).await);
+                    missing.extend(Self::objection(name, progress, &reach));
                 }
                 if reach.sealed.is_none() {
                     missing.extend(forgotten(self.voter, self.node, &heard.revocations).await);
@@ -284,8 +284,14 @@ impl<'a> Guard<'a> {
                 if is_emptied && !reach.is_new && !self.has_disks_back(doubts) {
                     missing.extend(self.unheard_builders(&request, &reach));
                 }
+                let rival = self.rival([&heard.chain_nodes, &unlisted], &reach).await;
                 let is_vouched = trust.get().vouched && heard.archive.is_some();
-                if has_listened && (missing.is_empty() || is_vouched) {
+                if let Some((name, slot)) = rival {
+                    trust.hold(format!(
+                        "{name} has another final record for slot {slot} than the log, which no vouch overrides. Stop \
+                         every node, and move the wrong directories aside or run `flotilla restore`"
+                    ));
+                } else if has_listened && (missing.is_empty() || is_vouched) {
                     if reach.is_new && self.has_started {
                         return Err(Error::SecondGenesis);
                     }
@@ -309,7 +315,7 @@ impl<'a> Guard<'a> {
     }
 
     /// Those that may have slots which the log lacks.
-    async fn missing(&self, holders: &[Holder], heard: &Heard, reach: &Reach) -> Vec<String> {
+    fn missing(holders: &[Holder], heard: &Heard, reach: &Reach) -> Vec<String> {
         let mut missing = Vec::from_iter(match &heard.archive {
             Some(Ok(())) => None,
             Some(Err(error)) => Some(format!("the archive ({error})")),
@@ -324,7 +330,7 @@ impl<'a> Guard<'a> {
             match heard.chain_nodes.get(name) {
                 None if shards.is_empty() && !may_have_moved => {}
                 None => missing.push(name.clone()),
-                Some(progress) => missing.extend(self.objection(name, progress, reach).await),
+                Some(progress) => missing.extend(Self::objection(name, progress, reach)),
             }
         }
         // Until a slot is verified, the holders may have yet to build their shards.
@@ -360,12 +366,19 @@ impl<'a> Guard<'a> {
             && members.voters.len().saturating_sub(full) < members.quorum()
     }
 
-    /// What the log lacks, by this chain node's disk.
-    async fn objection(&self, name: &str, progress: &Progress, reach: &Reach) -> Option<String> {
-        let (slot, hash) = progress.newest_final;
-        if slot > 0 && self.is_other(slot, hash, reach).await {
-            return Some(format!("{name} to have the log's slot {slot}, and not another"));
+    /// A chain node whose newest final slot is of another history, and that slot.
+    async fn rival(&self, heard: [&BTreeMap<String, Progress>; 2], reach: &Reach) -> Option<(String, Slot)> {
+        for (name, progress) in heard[0].iter().chain(heard[1]) {
+            let (slot, hash) = progress.newest_final;
+            if slot > 0 && self.is_other(slot, hash, reach).await {
+                return Some((name.clone(), slot));
+            }
         }
+        None
+    }
+
+    /// What the log lacks, by this chain node's disk.
+    fn objection(name: &str, progress: &Progress, reach: &Reach) -> Option<String> {
         if reach.lacks_sealed(progress) {
             return Some(format!(
                 "the voters' disks that have slot {}, which {name} saw sealed (`flotilla restore` can bring it back)",

@@ -156,10 +156,15 @@ impl Trust {
     }
 
     pub fn wait_for(&self, what: &str) {
-        let reason = Some(format!(
+        self.hold(format!(
             "it cannot know whether the log is behind, and waits for {what}. \
              If that is gone for good, run `flotilla vouch`"
         ));
+    }
+
+    /// Says why the doubt stays.
+    pub fn hold(&self, reason: String) {
+        let reason = Some(reason);
         if self.get().waits_for != reason {
             tracing::warn!(reason, "this voter waits");
             self.change(|belief| belief.waits_for = reason);

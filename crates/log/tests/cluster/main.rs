@@ -10,3 +10,4 @@ mod mending;
 mod revocations;
 mod support;
 mod time;
+mod witnesses;

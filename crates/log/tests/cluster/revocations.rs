@@ -1,10 +1,10 @@
-use crate::{archive::restore_voter, support::*};
-use flotilla_log::{GetProgress, SlotInfo, Vouch, testing::TestLog};
-use flotilla_net::{
-    Revocations, Router,
-    testing::{TestCluster, specs},
+use crate::{
+    support::*,
+    witnesses::{restored_with_two_holders, tell},
 };
-use flotilla_protocol::{RecordHeader, Shard, cluster::Role};
+use flotilla_log::{Progress, Vouch};
+use flotilla_net::{Revocations, testing::specs};
+use flotilla_protocol::cluster::Role;
 use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -22,8 +22,7 @@ async fn a_voter_that_restarts_beside_a_leader_takes_the_revocations_of_two_late
     for name in ["chain-0", "chain-1"] {
         let node = log.nodes.node(name);
         node.net.revoked.add(&Revocations([("both".into(), 1), (format!("only-{name}"), 1)].into()));
-        let router = Router::new().route(|GetProgress| std::future::ready(Default::default()));
-        tokio::spawn(async move { node.serve(router).await });
+        tell(node, Progress::default());
     }
     let taken = async || Some(voter.net.revoked.get()).filter(|taken| taken.version() > 0);
     assert_eq!(Vec::from_iter(eventually("a revocation", taken).await.0.into_keys()), ["both"]);
@@ -46,22 +45,13 @@ async fn the_leader_refuses_a_revocation_that_would_leave_no_quorum() {
 async fn a_restored_log_waits_for_the_operator_if_one_node_remembers_a_revocation() {
     let remembered = Revocations([("stolen".into(), 1)].into());
     for (witness, is_true) in [("chain-0", true), ("gateway-0", false)] {
-        let mut config = config(1);
-        let mut holders = specs(Role::Chain, 2);
-        holders
-            .iter_mut()
-            .for_each(|it| it.shards = ALL.iter().flat_map(|chain| Shard::all(chain, 0)).collect());
-        config.nodes.extend(holders);
-        let header = RecordHeader::empty(RecordHeader::genesis(&config.params).child(0, 0), CHAINS).into();
-        let log = TestLog::stopped(TestCluster::of(config), Default::default());
-        restore_voter(&log, "log-0", SlotInfo { header, roots: None, is_final: true }).await;
+        let (log, _) = restored_with_two_holders().await;
         for name in ["chain-0", "chain-1", "gateway-0"] {
             let node = log.nodes.node(name);
             if name == witness {
                 node.net.revoked.add(&remembered);
             }
-            let router = Router::new().route(|GetProgress| std::future::ready(Default::default()));
-            tokio::spawn(async move { node.serve(router).await });
+            tell(node, Progress::default());
         }
         let voter = log.nodes.node("log-0");
         tokio::spawn(flotilla_log::run(voter.clone()));
@@ -79,4 +69,19 @@ async fn a_restored_log_waits_for_the_operator_if_one_node_remembers_a_revocatio
         let listed = async || log.operator().revocations().await.ok().filter(|listed| *listed == expected);
         eventually("the operator's list", listed).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "K28:")]
+async fn known_k28_a_restored_log_heeds_a_revocation_that_only_a_stopped_gateway_remembers() {
+    let (log, _) = restored_with_two_holders().await;
+    ["chain-0", "chain-1"].into_iter().for_each(|name| tell(log.nodes.node(name), Progress::default()));
+    let (voter, gateway) = (log.nodes.node("log-0"), log.nodes.node("gateway-0"));
+    gateway.net.revoked.add(&Revocations([("stolen".into(), 1)].into()));
+    tokio::spawn(flotilla_log::run(voter.clone()));
+    let waits = || voter.ready.reason().is_some_and(|reason| reason.contains("gateway-0"));
+    eventually("its decision", async || (voter.ready.get() || waits()).then_some(())).await;
+    tell(gateway, Progress::default());
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(waits() || voter.net.revoked.get().version() > 0, "K28: the key counts again");
 }
