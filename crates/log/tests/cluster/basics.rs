@@ -229,3 +229,30 @@ async fn the_leader_shuts_out_earlier_releases_as_soon_as_the_move_to_new_rules_
     builder.appender.flush().await.unwrap();
     assert!(leader.net.version.has_reached(Rules::V5));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_voter_that_has_the_move_only_in_its_snapshot() {
+    let mut config = config(3);
+    config.params.rules = Rules::V4;
+    let mut log = start(config).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let seal = Seal { rules: Rules::V5, ..builder.tip.plain_seal(1) };
+    builder.appender.seal(seal).await.unwrap();
+    builder.tip.apply_seal(seal);
+    builder.slot(0).await;
+    // Each snapshot begins a file. The first ones may have been under way.
+    let leader = log.leader().await;
+    for _ in 0..3 {
+        let newest = files(&log, &leader, "raft").pop();
+        while files(&log, &leader, "raft").pop() == newest {
+            builder.slot(0).await;
+        }
+    }
+    for voter in ["log-0", "log-1", "log-2"] {
+        log.stop_node(voter).await;
+    }
+    let alone = log.nodes.node(&leader);
+    assert!(!alone.net.version.has_reached(Rules::V5));
+    tokio::spawn(flotilla_log::run(alone.clone()));
+    eventually("the move", async || alone.net.version.has_reached(Rules::V5).then_some(())).await;
+}

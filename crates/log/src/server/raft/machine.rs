@@ -47,7 +47,7 @@ impl Machine {
             return Err(Error::OtherCluster);
         }
         let voters = watch::Sender::new(meta.last_membership.voter_ids().collect());
-        Ok(Self {
+        let machine = Self {
             feed: Feed::new(ledger).into(),
             voters,
             store,
@@ -55,7 +55,16 @@ impl Machine {
             version,
             applied: meta,
             listing: Mutex::default(),
-        })
+        };
+        machine.raise_version();
+        Ok(machine)
+    }
+
+    /// Shuts out the releases that the ledger has moved past.
+    fn raise_version(&self) {
+        if let Some(rules) = self.feed.read(Ledger::moved_to) {
+            self.version.raise(rules);
+        }
     }
 
     /// An empty log must begin as its peers' did, though the config may name other voters by now.
@@ -95,9 +104,7 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Blank => (Ok(Applied::Done), Vec::new()),
             };
             self.feed.read(Ledger::check_version).map_err(io::Error::other)?;
-            if let Some(rules) = self.feed.read(Ledger::moved_to) {
-                self.version.raise(rules);
-            }
+            self.raise_version();
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
@@ -125,6 +132,7 @@ impl RaftStateMachine<Types> for Machine {
         self.applied = meta.clone();
         self.voters.send_replace(meta.last_membership.voter_ids().collect());
         self.feed.replace(ledger);
+        self.raise_version();
         Ok(())
     }
 
