@@ -5,7 +5,10 @@
 
 use crate::{Archive, ArchiveError, object_names};
 use alloy_primitives::B256;
-use flotilla_protocol::{RecordHeader, Slot, codec};
+use flotilla_protocol::{
+    RecordHeader, Slot,
+    codec::{self, DecodeError},
+};
 
 const VERSION: u8 = 1;
 
@@ -14,14 +17,14 @@ fn name(slot: Slot, listed: B256) -> String {
 }
 
 fn encode(header: &RecordHeader) -> Vec<u8> {
-    let bytes = codec::encode(&(VERSION, header));
+    let bytes = [vec![VERSION], codec::encode(header)].concat();
     [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()
 }
 
-fn decode(object: &[u8]) -> Option<RecordHeader> {
-    let ([VERSION, header @ ..], checksum) = object.split_last_chunk::<4>()? else { return None };
-    let is_whole = crc32fast::hash(&object[..=header.len()]) == u32::from_le_bytes(*checksum);
-    is_whole.then(|| codec::decode(header).ok())?
+/// Its version and what follows that, unless it is damaged.
+fn contents(object: &[u8]) -> Option<(&u8, &[u8])> {
+    let (bytes, checksum) = object.split_last_chunk::<4>()?;
+    bytes.split_first().filter(|_| crc32fast::hash(bytes) == u32::from_le_bytes(*checksum))
 }
 
 impl Archive {
@@ -32,7 +35,7 @@ impl Archive {
             for name in object_names(&name) {
                 match copy.get_object(&name, None).await {
                     Ok(None) => copy.put_object(&name, bytes.clone().into()).await?,
-                    Ok(Some(found)) if decode(&found).is_some() => {}
+                    Ok(Some(found)) if contents(&found).is_some() => {}
                     Ok(Some(_)) | Err(ArchiveError::BadSector(_)) => continue,
                     Err(error) => return Err(error),
                 }
@@ -45,7 +48,12 @@ impl Archive {
 
     /// The caller must check it against `listed`.
     pub async fn anchor(&self, slot: Slot, listed: B256) -> Result<Option<RecordHeader>, ArchiveError> {
-        let object = self.whole_object(&name(slot, listed), |object| decode(object).is_some()).await?;
-        Ok(object.and_then(|object| decode(&object)))
+        let object = name(slot, listed);
+        let found = self.whole_object(&object, |found| contents(found).is_some()).await?;
+        let header = found.as_deref().and_then(contents).map(|(&version, header)| match version {
+            VERSION => codec::decode(header),
+            other => Err(DecodeError::Version(other)),
+        });
+        header.transpose().map_err(|cause| ArchiveError::OtherFormat { object, cause })
     }
 }

@@ -15,7 +15,7 @@ use flotilla_log::{
     Progress, SlotInfo,
     server::{Archive, ArchiveError},
 };
-use flotilla_protocol::{Chain, EncodedPart, FINALITY_DEPTH, RecordHash, Shard, Slot};
+use flotilla_protocol::{Chain, EncodedPart, FINALITY_DEPTH, RecordHash, Shard, Slot, codec::DecodeError};
 use futures::{StreamExt, TryStreamExt, stream};
 
 const OBJECTS_AT_ONCE: usize = 8;
@@ -123,9 +123,13 @@ pub enum Soundness {
 pub async fn check_snapshot(archive: &Archive, shard: Shard, name: &str) -> Result<Soundness, ArchiveError> {
     let get =
         async |name: String| archive.whole_object(&name, |bytes| snapshot::is_named_by(&name, bytes)).await;
-    let bytes = get(format!("{}/{name}", snapshot_folder(shard))).await?;
-    let Some(snapshot) = bytes.and_then(|bytes| Snapshot::decode(shard, &bytes)) else {
-        return Ok(Soundness::Useless);
+    let object = format!("{}/{name}", snapshot_folder(shard));
+    let snapshot = match get(object.clone()).await?.map(|bytes| Snapshot::decode(shard, &bytes)) {
+        Some(Ok(snapshot)) => snapshot,
+        Some(Err(cause @ DecodeError::Version(_))) => {
+            return Err(ArchiveError::OtherFormat { object, cause });
+        }
+        _ => return Ok(Soundness::Useless),
     };
     let is_there = async |object: Option<_>| object.is_some();
     if !stream::iter(snapshot.state_objects()).map(get).buffered(OBJECTS_AT_ONCE).try_all(is_there).await? {

@@ -18,7 +18,10 @@ use crate::{
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::LogClient;
-use flotilla_protocol::{Branch, RecordHeader, Shard, Slot, codec};
+use flotilla_protocol::{
+    Branch, RecordHeader, Shard, Slot,
+    codec::{self, DecodeError},
+};
 use flotilla_view::{SizedCache, sized_cache};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use serde::{Deserialize, Serialize};
@@ -37,6 +40,7 @@ const MAX_LAG: u64 = 1 << 14;
 /// No restored log is on an earlier branch.
 pub const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
 
+/// Its first byte is its version, which any further change must raise.
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub slot: Slot,
@@ -113,20 +117,23 @@ async fn put(log: &LogClient, start_of_name: &str, bytes: Bytes) -> Result<B256,
 impl Snapshot {
     pub async fn read(log: &LogClient, shard: Shard, name: &str) -> Result<Self, Failure> {
         let bytes = get(log, format!("{}/{name}", snapshot_folder(shard))).await?;
-        Self::decode(shard, &bytes)
-            .ok_or_else(|| Failure::Unusable(format!("{name} is not a snapshot of {shard}")))
+        Self::decode(shard, &bytes).map_err(|cause| {
+            Failure::Unusable(format!("cannot read {name} as a snapshot of {shard}: {cause}"))
+        })
     }
 
-    pub fn decode(shard: Shard, bytes: &[u8]) -> Option<Self> {
+    pub fn decode(shard: Shard, bytes: &[u8]) -> Result<Self, DecodeError> {
         let is_sound = |read: &Self| {
             read.slices.shard == shard
                 && 1usize.checked_shl(read.slices.levels.into()) == Some(read.objects.len())
         };
         // Before release 0.4.0, no flag followed it.
         let legacy = |_| codec::decode(bytes).map(|snapshot| (snapshot, true));
-        let (mut snapshot, is_unproved): (Self, _) = codec::decode(bytes).or_else(legacy).ok()?;
+        let (mut snapshot, is_unproved): (Self, _) = codec::decode(bytes).or_else(legacy)?;
         snapshot.index.is_unproved = is_unproved;
-        Some(snapshot).filter(is_sound)
+        Some(snapshot)
+            .filter(is_sound)
+            .ok_or_else(|| DecodeError::malformed("its slices are not the shard's"))
     }
 
     pub fn state_objects(&self) -> impl Iterator<Item = String> {
@@ -252,5 +259,22 @@ impl Supply for Reader<'_> {
 
     fn blame(&self, shard: Shard, cause: Error) -> Failure {
         Failure::Unusable(format!("the snapshot of {shard} at slot {} is wrong: {cause}", self.snapshot.slot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::Chain;
+
+    #[test]
+    fn a_snapshot_has_the_bytes_of_release_0_4_0_and_one_with_no_flag_is_unproved() {
+        let (stored, shard) =
+            (include_bytes!("snapshot-0.4.0.bin"), Shard::of_block(Chain::new(1).unwrap(), 0, 1));
+        let snapshot = Snapshot::decode(shard, stored).unwrap();
+        assert!(!snapshot.index.is_unproved && snapshot.index.entries() > 0);
+        assert!(snapshot.size.leaves < snapshot.size.bytes);
+        assert_eq!(codec::encode(&(snapshot, false)), stored);
+        assert!(Snapshot::decode(shard, &stored[..stored.len() - 1]).unwrap().index.is_unproved);
     }
 }

@@ -13,7 +13,11 @@
 //! | `history/` | what the newest `load` recorded |
 //! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes, and which voters have seen the network run |
 
-use crate::{files, local::LOOPBACK, revocations_file::read_revocations};
+use crate::{
+    files,
+    local::LOOPBACK,
+    revocations_file::{contents, read_revocations},
+};
 use alloy_primitives::B256;
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
@@ -142,7 +146,7 @@ impl ClusterDir {
     pub fn let_in(&self, name: &str) -> Result<()> {
         let mut reissued = read_revocations(&self.reissues_file())?;
         reissued.merge(&self.revocations_of(name)?);
-        files::write_json(&self.reissues_file(), &reissued)
+        files::write_json(&self.reissues_file(), &contents(reissued, true))
     }
 
     /// A node's key stays here when the node is removed from the config.

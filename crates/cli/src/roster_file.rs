@@ -62,3 +62,33 @@ pub async fn keep(node: Node) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_net::testing::{TestCluster, specs};
+    use flotilla_protocol::{Params, cluster::Role};
+
+    #[test]
+    fn each_file_counts_in_its_own_format_and_a_later_one_is_passed_over() {
+        let nodes = TestCluster::new(Params::default(), specs(Role::Log, 1));
+        let is_read = |file: &str, text: &str| {
+            let node = nodes.node("log-0");
+            files::write(&node.data_dir.join(file), text).unwrap();
+            load(&node);
+            node.net.roster.is_candidate("log-9")
+        };
+        let of_0_4_0 = r#"[{"name":"log-9","host":"127.0.0.1","port":9}]"#;
+        let voter = StoreAddress { name: "log-9".into(), host: "127.0.0.1".into(), port: 9 };
+        assert_eq!(serde_json::to_string(&[voter]).unwrap(), of_0_4_0);
+        assert!(is_read(VOTERS_FILE, of_0_4_0) && !is_read(VOTERS_FILE, "{"));
+
+        let (network, hints) = (
+            network(&nodes.node("log-0")),
+            r#"{"entries":{},"voters":{"log-9":{"host":"127.0.0.1","port":9}}}"#,
+        );
+        let roster =
+            |version| format!(r#"{{"format":"roster/{version}","network":"{network}","hints":{hints}}}"#);
+        assert!(is_read(FILE, &roster(1)) && !is_read(FILE, &roster(2)));
+    }
+}

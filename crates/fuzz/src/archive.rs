@@ -7,7 +7,10 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_chain::{Soundness, check_snapshot, snapshot_folder};
-use flotilla_log::{server::Archive, testing::archive_in};
+use flotilla_log::{
+    server::{Archive, ArchiveError},
+    testing::archive_in,
+};
 use flotilla_protocol::{ChainSet, RecordHeader, Shard, SlotInfo, codec};
 use std::{fs, path::PathBuf, sync::LazyLock};
 use tempfile::{TempDir, tempdir};
@@ -66,7 +69,7 @@ pub const ANCHOR: Target = Target {
     seeds: || vec![FILLED.objects[1].1.split_last_chunk::<4>().unwrap().0.into()],
     run: |input| {
         fs::write(&FILLED.objects[1].0, [input, &crc32fast::hash(input).to_le_bytes()].concat()).unwrap();
-        let header = RUNTIME.block_on(FILLED.archive.anchor(1, B256::ZERO)).unwrap();
+        let header = unless_refused(RUNTIME.block_on(FILLED.archive.anchor(1, B256::ZERO))).flatten();
         let chain = FIXTURE.parts[0].chain;
         header.map(|header| (header.evm_hash(chain), header.env.ancestor_hash(chain, 0))).is_some()
     },
@@ -83,9 +86,17 @@ pub const SNAPSHOT: Target = Target {
     },
     run: |input| {
         let name = format!("{:x}", put(&format!("{}/", snapshot_folder(shard())), input));
-        matches!(RUNTIME.block_on(check_snapshot(&FILLED.archive, shard(), &name)).unwrap(), Soundness::Whole)
+        unless_refused(RUNTIME.block_on(check_snapshot(&FILLED.archive, shard(), &name)))
+            == Some(Soundness::Whole)
     },
 };
+
+fn unless_refused<T>(read: Result<T, ArchiveError>) -> Option<T> {
+    match read {
+        Err(ArchiveError::OtherFormat { .. }) => None,
+        read => Some(read.unwrap()),
+    }
+}
 
 fn shard() -> Shard {
     Shard::of(FIXTURE.parts[0].chain, 0, &B256::ZERO)

@@ -3,7 +3,7 @@
 
 use crate::{
     holdings::{Holdings, Mark, VoterLog},
-    tree::{Path, Point, Tree, only},
+    tree::{Gap, Path, Point, Tree, only},
 };
 use flotilla_chain::{Soundness, snapshot_sources};
 use flotilla_protocol::{Shard, Slot};
@@ -57,6 +57,8 @@ pub struct Evidence {
     pub shards: Vec<Shard>,
     /// The newest slot that an archive has an object for, whole or not.
     pub newest_archived: Slot,
+    /// The gaps whose next anchor could not be read, and why.
+    pub unread_anchors: Vec<(Gap, String)>,
 }
 
 /// How one history can go on.
@@ -187,6 +189,13 @@ impl Evidence {
     /// What may be the older part of a history is no choice while a later part can be restored. Otherwise that is a loss.
     fn choice(&self, path: &Path, consent: Consent) -> Option<Choice> {
         let mut choice = self.choice_alone(path, consent)?;
+        if let Some((gap, cause)) = self.unread_anchors.iter().find(|(gap, _)| path.begins_after(gap)) {
+            choice.losses.push(format!(
+                "the anchor of slot {} cannot be read, so the records behind that gap are set aside, though they may be \
+                 of this history ({cause})",
+                gap.anchor
+            ));
+        }
         for later in self.later_parts(path) {
             if self.choice_alone(&later, consent).is_some() {
                 return None;

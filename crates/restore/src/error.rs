@@ -27,6 +27,12 @@ pub enum Error {
     )]
     Unreadable(Slot, String),
     #[error(
+        "cannot read all of a snapshot. Run this again once it can be read, or move shards/{0} away if it never can: {1}"
+    )]
+    Snapshot(String, String),
+    #[error("the archive failed for a while, so run this again: {0}")]
+    Outage(String),
+    #[error(
         "the disks have different seals of slot {0}, and nothing shows which the log kept. Move aside the data of the \
          nodes that were cut off"
     )]

@@ -8,6 +8,8 @@
 mod decide;
 mod disk;
 mod error;
+#[cfg(test)]
+mod format_tests;
 mod holdings;
 mod owed;
 mod plan;

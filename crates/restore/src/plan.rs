@@ -55,6 +55,10 @@ impl Plan {
         let choice = survey.decide(consent).await?;
         let (path, end) = (survey.evidence.tree.path(choice.end), choice.end.slot);
         let mut report = String::from_iter(choice.losses.iter().map(|loss| format!("LOST: {loss}\n")));
+        // Inventories leave out what was archived, so they are incomplete once another history has been set aside.
+        if survey.evidence.tree.tips().count() == 1 {
+            round.begin_filling(end).await?;
+        }
         if let count @ 1.. = survey.keep_only(&path).await? {
             report +=
                 &format!("{count} archived records are damaged or not of this history, and are set aside\n");

@@ -3,6 +3,7 @@
 //! | Folder | Holds |
 //! |---|---|
 //! | `disks-<plans so far>-<newest archived slot>` | An [`Inventory`] for each node. A new plan or record ends that round. |
+//! | `filling-<plans so far>` | The slots that a deciding run began to archive. Those records end no round. |
 //! | `pieces` | The [`Remains`] that inventories name. |
 //! | `plans` | Each restore's [`Plan`]. |
 
@@ -39,6 +40,8 @@ pub struct Round<'a> {
     /// The plans with the highest number.
     pub last_plans: Vec<Plan>,
     pub newest_archived: Slot,
+    /// The same, before any run that failed added records.
+    began_at: Slot,
     plans: u64,
     gatherings: u64,
     /// By node, the numbers of its gatherings.
@@ -58,12 +61,18 @@ impl<'a> Round<'a> {
             inventories,
             last_plans: Vec::new(),
             newest_archived,
+            began_at: newest_archived,
             plans,
             gatherings: 0,
             numbers: BTreeMap::new(),
         };
         for (_, name) in all.iter().filter(|(number, _)| *number == plans) {
             round.last_plans.push(archive.take(PLANS, name).await?);
+        }
+        for (from, name) in archive.left(&round.fillings()).await? {
+            if (from..=archive.take(&round.fillings(), &name).await?).contains(&newest_archived) {
+                round.began_at = from;
+            }
         }
         for (number, name) in archive.left(&round.folder()).await? {
             round.gatherings = number;
@@ -84,7 +93,19 @@ impl<'a> Round<'a> {
     }
 
     fn folder(&self) -> String {
-        format!("disks-{}-{}", self.plans, self.newest_archived)
+        format!("disks-{}-{}", self.plans, self.began_at)
+    }
+
+    fn fillings(&self) -> String {
+        format!("filling-{}", self.plans)
+    }
+
+    /// Lets the round outlast a run that fails while it archives records up to `end`. A machine may be lost by then.
+    pub async fn begin_filling(&self, end: Slot) -> Result<()> {
+        if end > self.newest_archived {
+            self.archive.leave(&self.fillings(), self.began_at, &end).await?;
+        }
+        Ok(())
     }
 
     /// The last plan, if nothing has been archived or gathered since.

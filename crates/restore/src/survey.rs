@@ -94,10 +94,12 @@ impl<'a> Survey<'a> {
 
     async fn follow_anchors(&mut self, header: &RecordHeader) -> Result<()> {
         let mut left = self.evidence.tree.gap_before(header);
-        while let Some(gap) = &left
-            && let Some(anchor) = self.round.archive.anchor(gap.anchor, gap.listed).await?
-        {
-            left = self.evidence.tree.cross(gap, &anchor);
+        while let Some(gap) = left.take() {
+            match self.round.archive.anchor(gap.anchor, gap.listed).await {
+                Ok(anchor) => left = anchor.and_then(|anchor| self.evidence.tree.cross(&gap, &anchor)),
+                Err(error @ ArchiveError::OtherFormat { .. }) => return Err(error.into()),
+                Err(error) => self.evidence.unread_anchors.push((gap, error.to_string())),
+            }
         }
         Ok(())
     }
@@ -204,8 +206,10 @@ impl<'a> Survey<'a> {
                 let snapshot =
                     &mut self.evidence.snapshots.get_mut(&shard).expect("a choice names it")[index];
                 if snapshot.soundness.is_none() {
+                    let object = format!("{}/{}", snapshot_folder(shard), snapshot.name);
+                    let checked = check_snapshot(self.round.archive, shard, &snapshot.name).await;
                     snapshot.soundness =
-                        Some(check_snapshot(self.round.archive, shard, &snapshot.name).await?);
+                        Some(checked.map_err(|cause| Error::Snapshot(object, cause.to_string()))?);
                     is_read = false;
                 }
             }
@@ -216,7 +220,18 @@ impl<'a> Survey<'a> {
         let needed = stream::iter(choice.bases.needed_from..=choice.end.slot);
         needed.map(|slot| self.check(&path, slot)).buffered(RECORDS_AT_ONCE).try_collect::<()>().await?;
         self.confirm_damage().await?;
+        self.confirm_unread_anchors().await?;
         Ok(choice)
+    }
+
+    /// Fails if what hid an anchor has passed.
+    async fn confirm_unread_anchors(&self) -> Result<()> {
+        for (gap, cause) in &self.evidence.unread_anchors {
+            if self.round.archive.anchor(gap.anchor, gap.listed).await.is_ok() {
+                return Err(Error::Outage(cause.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless what was damaged still is, since an answer may have been garbled on its way.
@@ -324,7 +339,10 @@ fn outline(
     let chains = cluster.params.all_chains().iter();
     let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();
     let (snapshots, newest_archived) = (BTreeMap::new(), round.newest_archived);
-    (slots, Evidence { tree, disks, restores, snapshots, shards, newest_archived })
+    (
+        slots,
+        Evidence { tree, disks, restores, snapshots, shards, newest_archived, unread_anchors: Vec::new() },
+    )
 }
 
 /// By slot, each snapshot's shard and name, and the first record that it needs.

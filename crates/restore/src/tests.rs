@@ -140,6 +140,7 @@ impl Mix {
             restores: self.restores.clone(),
             snapshots: [(shard(), snapshots)].into(),
             shards: vec![shard()],
+            unread_anchors: Vec::new(),
             newest_archived: archived.map(|(point, ..)| point.slot).max().unwrap_or(0),
         }
     }

@@ -280,6 +280,11 @@ impl<'a> Path<'a> {
         self.at(point.slot).is_some_and(|span| point.slot < span.last.slot || point == span.last)
     }
 
+    /// Whether it has the record after the gap, and nothing from before.
+    pub fn begins_after(&self, gap: &Gap) -> bool {
+        self.spans[0].last == gap.end
+    }
+
     /// Whether this begins after the other's tip, and no hash shows whether it descends from that.
     pub fn may_follow(&self, older: &Path) -> bool {
         let tip = older.tip.slot;

@@ -57,6 +57,27 @@ fn machines_put_together_what_none_has_whole_and_all_follow_one_decision() {
 }
 
 #[test]
+fn a_restore_that_fails_while_it_fills_the_archive_keeps_what_was_gathered() {
+    let (mut network, nodes) = (Network::up(&[]), [&VOTERS[..], &CHAIN_NODES].concat());
+    network.go_on();
+    network.go_on();
+    network.stop_once_archived();
+    let slot = slot_of(&network.told[1].0);
+    network.lose_voters();
+    network.unarchive_from(slot - 1);
+    network.gather(&nodes);
+    fs::create_dir(network.record(slot)).unwrap();
+    network.restore(1, &["--name", "log-0"]);
+    assert!(network.record(slot - 1).exists());
+    fs::remove_dir(network.record(slot)).unwrap();
+
+    network.lose(&CHAIN_NODES);
+    network.restore_each(&nodes, &[]);
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+#[test]
 fn a_log_from_before_an_earlier_restore_makes_way_for_those_that_are_not_behind() {
     let (mut network, nodes) = (Network::up(&[]), [&VOTERS[..], &CHAIN_NODES].concat());
     network.go_on();
