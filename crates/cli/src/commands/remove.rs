@@ -6,6 +6,14 @@ use anyhow::{Context, Result, ensure};
 use flotilla_log::ledger::Change;
 use flotilla_net::{control::Drain, health::STOP_LIMIT};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use std::time::Duration;
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const END_POLL: Duration = Duration::from_millis(100);
 
 pub async fn run(Subject { node: name, dir }: Subject) -> Result<()> {
     let operator = Operator::open(&dir)?;
@@ -35,8 +43,20 @@ pub async fn run(Subject { node: name, dir }: Subject) -> Result<()> {
     };
     let cluster = finishing.await.context("the change is unfinished, so run it again")?;
     println!("removed {name}; its data may be deleted, and config.toml no longer lists it");
+    if let Some(node) = node
+        && timeout(2 * STOP_LIMIT, ended(node)).await.is_err()
+    {
+        println!("its port is still open; stop {name} before you add a node on its machine");
+    }
     super::plan::print_zones(&cluster.nodes);
     Ok(())
+}
+
+/// A node ends once it hears of its revocation. `plan --add` may then give its ports to another.
+async fn ended(node: &NodeSpec) {
+    while let Ok(Ok(_)) = timeout(CONNECT_TIMEOUT, TcpStream::connect((&*node.host, node.port))).await {
+        sleep(END_POLL).await;
+    }
 }
 
 /// With the log's voters and shards.

@@ -5,6 +5,7 @@ use crate::{
     harness::{Cluster, Node, exits, until},
 };
 use flotilla_load::run::RpcFailure;
+use std::{net::TcpStream, time::Duration};
 
 fn last_log(cluster: &Cluster, node: &Node) -> String {
     until("it has ended", || (!node.is_running()).then_some(()));
@@ -46,6 +47,26 @@ fn a_builder_that_is_removed_hands_over_before_it_loses_its_key() {
         "{log}"
     );
     assert!(log.contains("no longer building"), "{log}");
+}
+
+#[test]
+fn remove_waits_for_a_slow_node_to_free_its_ports() {
+    let cluster = Cluster::up(&["--chains", "2"]);
+    let node = cluster.node("verifier-2");
+    node.suspend();
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            until("it is revoked", || cluster.dir.path().join("revoked.json").exists().then_some(()));
+            std::thread::sleep(Duration::from_secs(1));
+            node.resume();
+        });
+        exits(0, &mut cluster.command(&["remove", &node.name]));
+        let address = node.metrics.split('/').nth(2).unwrap();
+        assert!(
+            TcpStream::connect(address).is_err(),
+            "a node that `plan --add` gives its ports could not start"
+        );
+    });
 }
 
 #[test]
