@@ -92,6 +92,10 @@ groups:
         expr: increase(flotilla_log_archive_mended_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "An archive lost or damaged objects, which were written again. Unless it is new, check its disk."}
+      - alert: FlotillaChainFileUnreadable
+        expr: increase(flotilla_chain_file_read_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot read some old witnesses or blocks, and goes on without them. Check its disk."}
       - alert: FlotillaDiskFilling
         expr: flotilla_node_disk_free_bytes / flotilla_node_disk_size_bytes < 0.15
         for: 10m

@@ -19,6 +19,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="FlotillaFinalityStalled"}', value: 1}
           - {labels: '{alertname="FlotillaRecordRejected"}', value: 1}
+  - name: a chain node fails one read of an old file
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_chain_file_read_failures_total{instance="c0"}', values: 0x5 1x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="FlotillaChainFileUnreadable"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="FlotillaChainFileUnreadable"})
+        eval_time: 19m
+        exp_samples: [{labels: '{instance="c0"}', value: 1}]
   - name: five log nodes fail to archive in turn, for two minutes each
     interval: 1m
     input_series:

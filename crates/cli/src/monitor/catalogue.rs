@@ -35,7 +35,21 @@ const LABELLED: [(&str, &str, &[&str]); 6] = [
     ("flotilla_builder_overloaded_total", "reason", &[]),
     ("flotilla_gateway_errors_total", "code", &["-32005", "-32002", "-32603"]),
     ("flotilla_gateway_evictions_total", "resource", &[]),
-    ("flotilla_gateway_overloaded_total", "reason", &[]),
+    (
+        "flotilla_gateway_overloaded_total",
+        "reason",
+        &[
+            "no_builder",
+            "halted",
+            "log_full",
+            "shard_unavailable",
+            "redo_stalled",
+            "forwarding",
+            "gateway_behind",
+            "execution",
+            "verification",
+        ],
+    ),
 ];
 
 /// Those for which zero is true until they are set.

@@ -13,6 +13,7 @@ mod extracts;
 mod gateways;
 mod harness;
 mod health;
+mod held_rules;
 mod index;
 mod keys;
 mod load;

@@ -11,7 +11,7 @@ use std::{
 };
 use tokio::runtime::Runtime;
 
-const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
+pub const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
 pub const NEWEST: u16 = flotilla_protocol::Rules::NEWEST.number();
@@ -27,7 +27,7 @@ pub fn listed(cluster: &Cluster, node: &str) -> Option<Value> {
     status["nodes"].as_array()?.iter().find(|listed| listed["name"] == node).cloned()
 }
 
-fn start(cluster: &Cluster, node: &str, flags: &[&str]) -> Restarted {
+pub fn start(cluster: &Cluster, node: &str, flags: &[&str]) -> Restarted {
     start_as(&cluster.program, cluster, node, flags)
 }
 
@@ -89,8 +89,16 @@ fn a_fresh_cluster_has_every_series_that_alerts_name_and_every_metric_has_help()
         Vec::from_iter(cluster.nodes().into_iter().map(|node| (scrape(&cluster, &node.name), node)));
     let words = ALERTS.lines().filter_map(|line| line.trim().strip_prefix("expr: "));
     let words = words.flat_map(|expr| expr.split([' ', '(', ')', '[']));
-    // A pattern or a role is no one series that every such node has.
-    let words = words.flat_map(|word| word.split("{reason=~")).flat_map(|word| word.split("{role="));
+    let each_reason = |word: &str| match word.split_once("{reason=~\"") {
+        Some((name, reasons)) => reasons
+            .trim_end_matches("\"}")
+            .split('|')
+            .map(|it| format!("{name}{{reason=\"{it}\"}}"))
+            .collect(),
+        None => vec![word.to_owned()],
+    };
+    // Each node has only its own role.
+    let words = words.flat_map(|word| word.split("{role=")).flat_map(each_reason);
     // The bridge's own test looks for those of attesters.
     let named = Vec::from_iter(
         words.filter(|word| word.starts_with("flotilla_") && !word.starts_with("flotilla_bridge_")),
@@ -107,6 +115,8 @@ fn a_fresh_cluster_has_every_series_that_alerts_name_and_every_metric_has_help()
             assert!(has(series) || !is_owed, "{} lacks {series}", node.name);
             assert!(is_owed || scrapes.iter().any(|(_, other)| other.role == owner), "nobody has {series}");
         }
+        let role = format!("role=\"{}\"", node.role);
+        assert!(text.lines().any(|line| line.starts_with("flotilla_node_info{") && line.contains(&role)));
         assert!(has("flotilla_node_disk_free_bytes{disk=\"data\"}"));
         assert_eq!(has("flotilla_node_disk_free_bytes{disk=\"archive\"}"), node.role == "log");
         for name in text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
