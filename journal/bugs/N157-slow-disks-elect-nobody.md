@@ -8,7 +8,9 @@
 
 **Not chosen.** A longer timeout slows every failover.
 
-**Syncs of 2 s.** After [a second fix](../health.md), 8 of 48 seeds still elected nobody within 30 s. A round took five syncs, because openraft stores each vote again once it has won, and handles no message meanwhile. That second write shuts out no leader that the first does not, and a restarted voter never resumes its office. So it now changes only memory. All 48 then passed, but on the next build one did not. In all, 1 of 178 runs failed, and its cause was not traced. So `so_do_nearly_all_voters_whose_syncs_take_two_seconds` allows three of 48.
+**Syncs of 2 s.** After [a second fix](../health.md), 8 of 48 seeds still elected nobody within 30 s. A round took five syncs, because openraft stores each vote again once it has won, and handles no message meanwhile. That second write shuts out no leader that the first does not, and a restarted voter never resumes its office. So it now changes only memory. All 48 then passed, but on the next build one did not. In all, 1 of 178 runs failed. So `so_do_nearly_all_voters_whose_syncs_take_two_seconds` allows three of 48.
+
+**The cause of those.** One failing seed, with five voters, was traced. Three stood together, and each voter stored their votes in turn, so the round took three syncs. But a first round is given at most 4.8 s, and two rivals stood again just as the third had won. The next round was split, and a rival with a longer log stood against the winner of the one after. Giving the first round longer was not tried: one stalled sync would then lengthen a failed round on healthy disks too, and rivals could still spoil later ones. `known_n157_…_in_one_round` shows the repeated rounds at 2 s in every run.
 
 **Left.** A vote's call times out after 4 s, so disks whose syncs always take about that long elect nobody (`known_n157_…`).
 

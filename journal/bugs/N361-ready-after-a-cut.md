@@ -13,3 +13,5 @@
 **Test.** `a_node_that_was_cut_off_is_not_ready_until_it_has_the_bodies_that_it_missed`, in the log's simulation. Every seed that runs it failed without the fix.
 
 **Cost.** After 3 s without a leader no log node is ready, until about a second after the election.
+
+`known_n361_…` shows what is left.

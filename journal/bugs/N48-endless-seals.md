@@ -12,3 +12,5 @@ The log still takes such seals, because its old entries must apply as they did.
 **Test.** `with_the_unfinal_window_full_it_refuses_work_and_seals_no_more`, which used to demand the opposite.
 
 **Cost.** Block numbers stand still in a stall, and a read that names the open block times out.
+
+`known_n48_…` shows what is left, by the size of a snapshot with 2,000 unfinal slots. It copies none, so a fix that sends snapshots in pieces must replace it.

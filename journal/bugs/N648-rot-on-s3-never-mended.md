@@ -7,3 +7,4 @@
 - **Rejected:** copying it aside on the server, which fails too. Overwriting with no proof could destroy the only copy of another history's record.
 - **Tests:** `records_that_rot_on_an_s3_server_block_no_start_and_are_written_again`, `an_unreadable_record_is_no_loss_and_only_its_own_bytes_take_its_place` and `an_outage_or_a_refusal_shows_nothing_of_a_record`. Without the fix the first hangs and the second fails. The third guards against too wide a fix.
 - **Cost:** a failed read is made twice. Where ETags are not MD5s, the log starts and names the object, and the operator must remove it.
+- **Left:** `known_n648_…` shows that case.

@@ -5,6 +5,6 @@
 - **Cause:** `GetProgress` was answered from what the disk showed at the start. The node's follower was meant to tell the rest, but it needs a connection the other way, and voters listen for only a second.
 - **Fix:** the answer has the newest seal and status that the node has heard of.
 - **Not chosen:** reading the disk for each answer, which would race with the bookmark's writes.
-- **Left:** chain nodes know nothing of receipts that were given while all of them were down or cut off. Backups that lack only those still serve (K1).
+- **Left:** chain nodes know nothing of receipts that were given while all of them were down or cut off. Backups that lack only those still serve (K1). `known_k1_old_disks_…` shows that, in a simulation with no chain nodes.
 - **Test:** `a_running_node_tells_of_the_seals_and_events_since_its_start`. It was not run without the fix. The tester's case was, and failed.
 - **Cost:** none to speak of.

@@ -9,3 +9,5 @@
 **Test.** `a_new_mount_serves_within_a_second_however_long_the_last_ones_hung`, which failed without the fix.
 
 **Cost.** An archive may hold 224 of a node's 512 blocking threads, where it held 128. That lasts for twelve mounts whose calls never return. A slow call may be given up once after a healthy remount.
+
+`known_u31_…` shows that the thirteenth gets no thread.

@@ -573,3 +573,16 @@ fn settings_are_only_the_operators_and_a_reorg_gives_each_slot_its_old_ones() {
     assert_eq!(Ledger::decode(&bench.ledger.encode()).unwrap(), bench.ledger);
     assert!(bench.ledger.replay(false).contains(&Notice::Other(Event::Configured(second))));
 }
+
+/// Raft sends a snapshot whole, so its size decides. That grows in proportion to the unfinal slots.
+#[test]
+#[should_panic(expected = "N48:")]
+fn known_n48_a_snapshot_with_forty_thousand_unfinal_slots_fits_in_a_message() {
+    let mut bench = Bench::new();
+    for _ in 0..2000 {
+        let seal = bench.seal();
+        assert_eq!(bench.append(&[seal]), (1, None));
+    }
+    let bytes = 20 * bench.ledger.encode().len();
+    assert!(bytes <= flotilla_protocol::MAX_MESSAGE_BYTES, "N48: it takes {bytes} bytes");
+}

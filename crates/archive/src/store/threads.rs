@@ -103,6 +103,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_new_mount_serves_within_a_second_however_long_the_last_ones_hung() {
+        assert_eq!(mounts_that_serve(8).await, 8);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "U31: only 12 ")]
+    async fn known_u31_so_does_the_thirteenth() {
+        let served = mounts_that_serve(13).await;
+        assert!(served == 13, "U31: only {served} new mounts got a thread");
+    }
+
+    /// Each takes the place of one that has hung for hours.
+    async fn mounts_that_serve(count: u32) -> u32 {
         let table = tempfile::NamedTempFile::new().unwrap();
         let mount = |own: u32, other: u32| {
             let lines = format!("1 0 8:1 / / rw\n{own} 1 0:9 / /my\\040nfs rw\n{other} 1 0:8 / /my rw\n");
@@ -110,7 +122,7 @@ mod tests {
         };
         mount(2, 100);
         let threads = Threads::new(Some(Mounts::new(table.path().into(), "/my nfs/archive".into())));
-        for id in 2..10 {
+        for id in 2..2 + count {
             let start = Instant::now();
             while start.elapsed() < Duration::from_hours(7) {
                 std::mem::forget(threads.turn().await);
@@ -120,8 +132,11 @@ mod tests {
             mount(id + 1, 100 + id);
             let start = Instant::now();
             _ = threads.run(|| Ok(())).await;
-            threads.run(|| Ok(())).await.unwrap();
+            if threads.run(|| Ok(())).await.is_err() {
+                return id - 2;
+            }
             assert_eq!(start.elapsed(), WATCH_INTERVAL);
         }
+        count
     }
 }

@@ -16,6 +16,9 @@ pub enum Fault {
     Status(u16),
     /// Sends only the headers, as SeaweedFS does if its disk has rotted.
     NoBody,
+    HalfBody,
+    /// Gives an ETag that is no MD5, as for an encrypted object.
+    OpaqueTag,
 }
 
 /// Takes a request's method and key.
@@ -61,16 +64,21 @@ impl MockS3 {
         let (status, headers, body) = match fault {
             Some(Fault::Hang) => return socket.read_u8().await.map(drop),
             Some(Fault::Status(status)) => (status, String::new(), Vec::new()),
-            None | Some(Fault::NoBody) => self.answer(method, key, header("range: bytes="), body),
+            _ => self.answer(method, key, header("range: bytes="), body),
         };
         let tag = hex::encode(Md5::digest(self.objects.lock().get(key).unwrap_or(&Vec::new())));
-        let has_body = method != "HEAD" && fault.is_none();
+        let tag = if let Some(Fault::OpaqueTag) = fault { "opaque" } else { &tag };
+        let sent = match (method, fault) {
+            ("HEAD", _) | (_, Some(Fault::NoBody)) => 0,
+            (_, Some(Fault::HalfBody)) => body.len() / 2,
+            _ => body.len(),
+        };
         let head = format!(
             "HTTP/1.1 {status} -\r\n{headers}Content-Length: {}\r\nConnection: close\r\nETag: \"{tag}\"\r\n\
              Last-Modified: Thu, 01 Jan 1970 00:00:00 GMT\r\n\r\n",
             body.len()
         );
-        socket.write_all(&[head.as_bytes(), if has_body { &body } else { &[] }].concat()).await
+        socket.write_all(&[head.as_bytes(), &body[..sent]].concat()).await
     }
 
     fn answer(&self, method: &str, key: &str, range: Option<&str>, body: Vec<u8>) -> (u16, String, Vec<u8>) {

@@ -111,6 +111,28 @@ async fn an_unreadable_record_is_no_loss_and_only_its_own_bytes_take_its_place()
 }
 
 #[tokio::test]
+#[should_panic(expected = "N648: Unidentified")]
+async fn known_n648_an_unreadable_record_is_mended_though_its_etag_is_no_md5() {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    archive.write(info.clone(), record.clone()).await.unwrap();
+    *mock.faults.lock() = |method, key| unreadable_records(method, key).or(Some(Fault::OpaqueTag));
+    archive.write(info, record).await.expect("N648");
+}
+
+/// These are a starting log's questions.
+#[tokio::test]
+async fn a_record_whose_reads_fail_part_way_still_counts_and_is_kept() {
+    let ((archive, mock), own, other) = (on_mock().await, record(vec![7; 100]), record(vec![8; 100]));
+    archive.write(own.0, own.1.clone()).await.unwrap();
+    *mock.faults.lock() = |method, key| unreadable_records(method, key).and(Some(Fault::HalfBody));
+    assert_eq!(archive.later_than(0).await.unwrap(), Some(1));
+    assert!(!archive.hash_of(1).await.unwrap_err().is_loss());
+    assert!(archive.write(other.0, other.1).await.is_err());
+    *mock.faults.lock() = |_, _| None;
+    assert_eq!(archive.record(1).await.unwrap().1, own.1);
+}
+
+#[tokio::test]
 async fn an_outage_or_a_refusal_shows_nothing_of_a_record() {
     let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
     archive.write(info, record).await.unwrap();

@@ -80,6 +80,18 @@ async fn a_node_that_starts_from_a_fresh_snapshot_has_its_windows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N653: Pruned")]
+async fn known_n653_so_does_one_that_keeps_more_state_than_the_snapshots_taker() {
+    let mut rig = Rig::with_snapshots().await;
+    let nodes = &mut Arc::make_mut(&mut rig.log.nodes.cluster).nodes;
+    nodes.iter_mut().find(|node| node.name == "whole").unwrap().state_slots = Some(10_000);
+    rig.start("whole", GENESIS).await;
+    rig.wait_for_final("whole").await;
+    let (keys, values) = rig.model.sample(1, 500);
+    assert_eq!(rig.ask("whole", Read { oldest: 1, newest: 1, keys }).await.expect("N653").values, values);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn new_disks_copy_from_each_other_while_the_archive_is_down() {
     let mut rig = Rig::with(None, Some(flotilla_chain::INDEX_SLOTS)).await;
     rig.advance(9).await;

@@ -228,6 +228,21 @@ fn nor_is_one_that_was_cut_off_too_briefly_to_count_as_dead() {
 }
 
 #[test]
+#[should_panic(expected = "N361:")]
+fn known_n361_a_node_is_not_ready_while_a_short_cut_makes_it_miss_bodies() {
+    let runs = for_seeds(0..12, async |dice| {
+        let world = calm_world(dice, 0).await?;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let absent = world.disks.keys().find(|name| ***name != *leader).unwrap();
+        world.ready[absent].wait().await;
+        cut(&world, |name| name == absent, |name| name != absent);
+        sleep(Duration::from_secs(2)).await;
+        Some(world.ready[absent].get() && !world.stored_on(&leader).is_subset(&world.stored_on(absent)))
+    });
+    assert!(!runs.contains(&Some(true)), "N361: it is ready without them");
+}
+
+#[test]
 fn a_far_node_finishes_its_refill_and_stays_ready() {
     let runs = for_seeds(seeds(0..12), async |dice| {
         let mut world = calm_world(dice, 0).await?;

@@ -226,6 +226,22 @@ fn so_do_nearly_all_voters_whose_syncs_take_two_seconds() {
     assert!(failed <= 3, "{failed} seeds have no lasting leader");
 }
 
+/// A round with rival candidates takes three syncs or more. The first is given under 5 s, so its winner is cut off.
+#[test]
+#[should_panic(expected = "N157:")]
+fn known_n157_voters_whose_syncs_all_take_two_seconds_elect_a_leader_in_one_round() {
+    let took = for_seeds(0..48, async |dice| {
+        let (mut world, leader) = led(dice).await;
+        world.disks.values().for_each(|disk| disk.lock().lag_ms = 2000);
+        sleep(Duration::from_secs(3)).await;
+        world.cut_power(&leader);
+        let began = Instant::now();
+        while world.operator.status().await.is_err() && began.elapsed() < Duration::from_secs(30) {}
+        began.elapsed().as_secs()
+    });
+    assert!(took.iter().all(|seconds| *seconds < 15), "N157: the elections took {took:?} s");
+}
+
 #[test]
 #[should_panic(expected = "N157:")]
 fn known_n157_voters_whose_syncs_all_take_four_seconds_elect_a_leader_and_keep_it() {
