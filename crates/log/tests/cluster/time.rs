@@ -91,3 +91,18 @@ async fn restarts_share_one_hour_until_the_operator_vouches() {
     restart(&mut log, &VOTERS, 135 * MINUTE).await;
     assert!(seals(&log, 135 * MINUTE).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_that_come_back_a_day_behind_wait_for_right_ones_or_the_operator() {
+    let mut log = running().await;
+    restart(&mut log, &VOTERS, DAY).await;
+    assert_eq!(log.operator().vouch_for_time(ahead(DAY)).await, Ok(true));
+    assert!(seals(&log, DAY).await);
+
+    let time = restart(&mut log, &VOTERS, 0).await;
+    assert!(time.now().is_none() && time.trouble().unwrap().contains("vouch --time"), "{time:?}");
+    assert_eq!(restart(&mut log, &VOTERS, DAY).await.trouble(), None);
+    restart(&mut log, &VOTERS, 0).await;
+    assert_eq!(log.operator().vouch_for_time(ahead(0)).await, Ok(true));
+    assert!(log.operator().time().await.unwrap().now().is_some());
+}

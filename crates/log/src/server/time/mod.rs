@@ -10,7 +10,7 @@ pub use steer::CLOCK_TOLERANCE;
 
 use super::{Voter, routes::write};
 use crate::{
-    ledger::{Command, Ledger, TimeJump},
+    ledger::{Command, Ledger, MAX_TIME_GAP, TimeJump},
     messages::NotLeader,
     time::NetworkTime,
 };
@@ -117,7 +117,7 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
     match voter.read_confirmed(decide).await? {
         (Some(allowed), _) => jump(voter, clocks, read_at, allowed.unconfirmed).await?,
         // Timestamps stand still. No count starts, so clocks that are then put right cause no gap.
-        (None, last) if clocks.as_secs() < last => {}
+        (None, last) if (1..=MAX_TIME_GAP.as_secs()).contains(&last.saturating_sub(clocks.as_secs())) => {}
         (None, last) => return Ok(NetworkTime::Stopped { at: Duration::from_secs(last), clocks }),
     }
     Ok(voter.time.running().unwrap_or(NetworkTime::Running { now: clocks, clocks: Some(clocks) }))
