@@ -36,6 +36,11 @@ impl Voter {
             self.feed.read(|ledger| (ledger.roster().is_some(), ledger.revocations().clone()));
         let planned = self.log.roster().planned();
         let names = JUDGES.into_iter().flat_map(|role| self.with_role(role)).map(|node| node.name);
+        let heard = self.lead(|presence, _| presence.attendance.judges.clone()).unwrap_or_default();
+        let Roll { entries, retired, .. } = self.roll();
+        let is_unlisted =
+            |name: &String| !is_recorded && !entries.contains_key(name) && !planned.contains(name);
+        let names = names.chain(heard.difference(&retired).filter(|name| is_unlisted(name)).cloned());
         names.filter(|name| is_recorded || planned.contains(name) || revoked.of(name).0.is_empty()).collect()
     }
 
@@ -75,5 +80,50 @@ impl Voter {
         let running = self.lead(|presence, _| presence.attendance.names())?;
         let names = roster.planned().into_iter().chain(running).filter(|name| !retired.contains(name));
         Ok(names.filter_map(|name| roster.entry(&name).map(|entry| (name, entry))).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{
+        messages::{ATTEND_POLL, Attend, Release},
+        testing::TestLog,
+    };
+    use flotilla_net::testing::{TestCluster, specs};
+    use flotilla_protocol::{Params, Rules, cluster::Role};
+    use std::time::Duration;
+
+    /// Release 0.4.0 only attends. Returns once the leader misses it.
+    async fn with_an_added_node_that_stopped() -> TestLog {
+        let nodes = TestCluster::new(Params { rules: Rules::V4, ..Params::default() }, specs(Role::Log, 1));
+        let log = TestLog::start_in(nodes, Default::default()).await;
+        let release = Release { version: "0.4.0".into(), rules: Rules::V4 };
+        let request = Attend { release, revocations: None, pause: Duration::ZERO };
+        log.verifier("added").0.leader.call(&request, ATTEND_POLL).await.unwrap();
+        while log.operator().releases().await.unwrap().nodes.contains_key("added") {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        log
+    }
+
+    async fn is_awaited(log: &TestLog) -> bool {
+        log.operator().releases().await.unwrap().absent.contains(&"added".into())
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stopped_node_that_never_enrolled_holds_the_rules_until_it_is_removed() {
+        let log = with_an_added_node_that_stopped().await;
+        assert!(is_awaited(&log).await);
+        log.operator().retire("added").await.unwrap();
+        assert!(!is_awaited(&log).await);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "the next leader forgets it")]
+    async fn known_a_stopped_node_that_never_enrolled_holds_the_rules_under_the_next_leader() {
+        let mut log = with_an_added_node_that_stopped().await;
+        log.stop_node("log-0").await;
+        log.start_all().await;
+        assert!(is_awaited(&log).await, "the next leader forgets it");
     }
 }
