@@ -6,3 +6,13 @@
 - **Fix:** it follows anchors back across a gap that has records behind it. Anchors only link, so those of an abandoned history add no choice. Where they are missing, an older part is no choice while a later one that may descend from it can be restored. If the later one cannot, its slots are reported as lost.
 - **Tests:** `anchors_join_old_records_to_their_own_history_alone` and `a_gap_with_no_anchors_does_not_let_a_history_be_rolled_back`. They were not run without the fix. The tester's case was, and failed.
 - **Cost:** one read, in sequence, for each 256 slots of such a gap. To keep an older part that nothing tells apart from a later one, the operator must move the later records away.
+
+## An anchor that cannot be read
+
+- **Found by:** a model reviewer of that fix.
+- **Showed:** `restore` stopped at it, whatever the operator allowed, though it did without a missing one.
+- **Fix:** the gap stays open, and the later part's losses name the anchor. So a plain run refuses, and `--to` prints `LOST:`. The anchor is read again before anything is written, and the run stops if that works.
+- **Rejected:** treating it as missing. An outage could then set old records aside with no `LOST:`.
+- **The same elsewhere:** an unreadable snapshot stopped `restore` with no way out named. The error now names the object to move away, as for a record.
+- **Tests:** `crates/restore/tests/unreadable.rs`. It was not run without the fix.
+- **Cost:** one more read of each such anchor.
