@@ -16,3 +16,5 @@
 **Tests.** `strangers_do_not_make_a_revoked_long_call_run_again` and `a_call_that_does_what_it_did_before_does_not_fail_though_its_frame_gives_no_time`. `check` now reports a failed entry whose gas would have been the same, and counts a budget for each redo.
 
 **Cost.** A redo's time is bounded less tightly than in [redo-time.md](../redo-time.md). A call that burned its gas at once and now spins runs for 1.25 times its old gas, plus 200,000, before it fails. If it ends with the same gas, it does not fail at all. Dry runs hold the execution thread for that long.
+
+**Without the fix.** With long runs reading only the call's own state, the first test failed: each call took 130 ms in traffic, and 65 ms alone. With no proof of divergence asked for, the second failed on a failed entry.

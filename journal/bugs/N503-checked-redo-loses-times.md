@@ -11,3 +11,5 @@
 **Test.** `a_checked_redo_gives_the_time_of_every_long_call`.
 
 **Cost.** None.
+
+**Without the fix.** With only the last call's times kept, that test still passed. So `a_checked_frame_keeps_the_times_of_all_its_calls_to_the_engine` was added, which then had 8 times of 200.

@@ -16,3 +16,5 @@
 **Tests.** `a_read_stays_owed_through_a_second_reorg_though_its_first_reader_was_replaced`, and the ledger's `from_rules_5_a_reorg_inside_a_redo_keeps_the_redone_frames_of_its_slot_for_their_keys`.
 
 **Cost.** A second redo reads up to one more slot's frames for their keys.
+
+**Without the fix.** With the log handing on sources as under rules 4, the ledger's test found no redone frame. With the builder skipping sources that have no places, the other failed because the write passed the redo.

@@ -6,3 +6,4 @@
 - **Fix:** it does without those that are absent. One that is unreadable, or that this round gathered, still stops it.
 - **Test:** `the_last_restores_pieces_may_be_removed_once_the_network_has_gone_on`.
 - **Cost and limits:** pieces that are removed earlier than the manual allows are not missed.
+- **Without the fix:** with every planned piece required, the test failed: `restore` exited 1, and named a missing piece.

@@ -6,3 +6,4 @@
 - **Fix:** attesters keep them as they appear, and serve them. Each is checked against the portal's hashes.
 - **Test:** "exits are served though their logs lie far apart…" and "a freeze pauses the network, and a refund needs no log", in `tests/clients/bridge/ethereum.mjs`.
 - **Cost and limits:** a small file for each message. One that no attester saw in time still needs a node with its log.
+- **Without the fix:** with messages read only from logs, the first test got no checkpoint that served the exit. In the second, `refund` could not find its message.

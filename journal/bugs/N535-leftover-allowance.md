@@ -6,3 +6,4 @@
 - **Fix:** an allowance that is enough is used, and a smaller one is reset first.
 - **Test:** "a deposit that failed leaves no allowance in the way of the next", in `tests/clients/bridge/ethereum.mjs`.
 - **Cost and limits:** one more read.
+- **Without the fix:** with an approval sent every time, the test's next deposit failed on a revert.

@@ -6,3 +6,4 @@
 - **Fix:** `Node::head` waits for the block of the last receipt, so this holds for every read, estimate and nonce after a send.
 - **Test:** "a claim is reported paid though the next node lacks its block", in `tests/clients/bridge/ethereum.mjs`.
 - **Cost and limits:** one more request for most reads.
+- **Without the fix:** with no wait for the receipt's block, the test failed on "the daily cap leaves 5 to claim another day".

@@ -17,3 +17,5 @@
 **Tests.** "refuses a copy with one database that is older than its state" in `follow.test.mjs`, and `a_store_with_no_marks_is_audited_and_then_marked`.
 
 **Cost.** Six small rows for each slot, and an empty slot now syncs all four databases. The first start on a store of 0.4.0 decodes every block once.
+
+**Without the fix.** With no check at the start, the first test failed because the mixed copy became ready. With `check_whole` doing nothing, the second found no marks.

@@ -9,3 +9,5 @@
 **Test.** `an_inherited_revert_has_no_far_receipt_to_lose`.
 
 **Cost:** one more set of chains in memory for each inherited transaction. No format changes. Not timed.
+
+**Without the fix.** With entries counted again, the test failed on a loss on the far chain.

@@ -9,3 +9,5 @@
 **Test.** `each_waiter_gets_its_own_entry_at_home_or_learns_that_there_is_none`.
 
 **Cost:** a place stays taken until its transaction is redone or dropped, or the redo ends, even if all its requests have given up. Each request gets its own copy of the entry. Not timed.
+
+**Without the fix.** With one waiter for a hash, the test failed because the second request got no place.

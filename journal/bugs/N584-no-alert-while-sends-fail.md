@@ -6,3 +6,4 @@
 - **Fix:** `FlotillaNoGateway`, and `FlotillaSendsFail` for ready gateways that refuse everything.
 - **Test:** `tests/alerts.yml`.
 - **Cost and limits:** a minute needs scrapes and evaluations every 15 s.
+- **Without the fix:** with either rule removed, the test failed because its alert did not fire.

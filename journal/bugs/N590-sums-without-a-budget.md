@@ -9,3 +9,5 @@
 **Test.** `a_path_whose_every_load_reaches_every_comparison_is_given_up`. In the finder's case the builder now goes from 508 to 510 MiB, and the learner works for 0.1 s.
 
 **Cost.** Such paths are run again when what they read has moved. No result changes.
+
+**Without the fix.** With no limit on visits, the test failed because the tangled paths had sums. Counting sums in a fragment's size was not taken out.

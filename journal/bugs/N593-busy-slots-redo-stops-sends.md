@@ -11,3 +11,5 @@
 **Test.** `a_stranger_passes_the_redo_of_a_busy_slot_unless_that_was_full`.
 
 **Cost.** A busy slot's redo now shares the builder with new sends, as a quiet one's always did, and so takes longer.
+
+**Without the fix.** With the owed gas taken from the frame's limit, the test failed because the stranger did not execute.

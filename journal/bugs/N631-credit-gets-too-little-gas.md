@@ -4,6 +4,10 @@
 
 **Cause.** Declaring 64 chains takes about 120,000 of the relayer's 400,000.
 
-**Fix.** The relayer gives that much more. There is no test but the finder's script.
+**Fix.** The relayer gives that much more.
+
+**Test.** "a credit's recipient gets over 250,000 gas…", in `tests/clients/bridge/cases.mjs`.
 
 **Cost:** a recipient that burns all its gas costs the relayer 520,000 a try, where it cost 400,000. Not timed.
+
+**Without the fix.** With 400,000 gas, the test failed because the recipient got 216,697.

@@ -11,3 +11,5 @@
 **Test.** "without its gateway it has no latest block…" in `follow.test.mjs`.
 
 **Cost:** a follower that has not caught up within 10 s answers those ranges with -32002, and gives none of their logs. No format changes. Not timed.
+
+**Without the fix.** With both checks taken out, the test failed: all three ranges got a page in place of -32002.

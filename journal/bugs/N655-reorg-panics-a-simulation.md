@@ -6,3 +6,4 @@
 - **Fix:** it is read once, and a miss starts the call again. Traces share that code.
 - **Test:** `a_commit_misses_a_fee_recipient_that_has_left_memory`.
 - **Cost:** none.
+- **Without the fix:** with the old commit, the test panicked at "the machine found the coinbase".

@@ -14,3 +14,5 @@ Plain traces would not do. A transaction of 130,000 gas can pass more data than 
 **Test.** `package.test.mjs`: "getCoinPayments gives each payment once…" compares them with the balance on two chains.
 
 **Cost.** Each watched block is executed again. A watcher that stops for longer than a gateway keeps traces needs a follower.
+
+**Without the fix.** With inner calls ignored, the test found one payment of five. With plain traces, it failed on "the calls pass more than 32 MiB of data".

@@ -6,3 +6,4 @@
 - **Fix:** each attester compares every checkpoint with its own history, and a difference or an unknown slot raises a critical alert.
 - **Test:** "an attester reports a false checkpoint, even once true ones follow it", in `tests/clients/bridge/ethereum.mjs`. Also `tests/alerts.yml`.
 - **Cost and limits:** the owner must still pause in time. `served` is not compared, since attesters may excuse different exits.
+- **Without the fix:** with no comparison, the test's metric never named the forged checkpoint. With `FlotillaFalseCheckpoint` or `FlotillaUnknownCheckpoint` removed, `tests/alerts.yml` failed.

@@ -6,3 +6,4 @@
 - **Fix:** it refuses that fee on a bridged network.
 - **Test:** "the base fee cannot rise above what an exit offers".
 - **Cost:** a bridged network's base fee cannot rise above what an exit offers, which is 0.1 gwei by default. Nodes do no extra work.
+- **Without the fix:** with the check taken out, the test failed because `params set` took the fee.

@@ -6,3 +6,4 @@
 - **Fix:** they fail the check, and are still counted apart.
 - **Test:** `time_that_runs_backwards_is_counted_apart_and_fails`.
 - **Cost:** none.
+- **Without the fix:** with promise 15 left out of the verdict, the test got `Ok` for a reordered history.
