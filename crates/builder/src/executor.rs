@@ -236,18 +236,34 @@ impl Executor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{address, home, sign};
+    use crate::testing::{address, home, sign, sign_with_gas};
     use alloy_primitives::U256;
     use flotilla_machine::MemoryState;
     use flotilla_protocol::{Account, Key, RecordHeader, Value};
+
+    fn funded() -> MemoryState {
+        let mut state = MemoryState::default();
+        let rich = Account { balance: U256::from(u128::MAX), ..Account::default() };
+        state.set(home(0), Key::Account(address(0)), Value::account(rich));
+        state
+    }
+
+    #[test]
+    fn a_checked_frame_keeps_the_times_of_all_its_calls_to_the_engine() {
+        let (params, state) = (Params::default(), funded());
+        let mut executor = Executor { fast: Engine::serial(params.clone()), ..Executor::checking(&params) };
+        let env = RecordHeader::genesis(&params).child(0, 0);
+        // The checker splits these into three runs, and the engine times each for its gas limit.
+        let offer = Vec::from_iter((0..200).map(|nonce| sign_with_gas(0, nonce, address(1), 1, 5_000_000)));
+        let outcome = executor.execute((&state, &state), &env, &offer, Limits::NONE, true);
+        assert_eq!([outcome.batch.transactions.len(), executor.long_runs().len()], [offer.len(); 2]);
+    }
 
     #[test]
     fn an_engine_that_a_check_finds_wrong_is_replaced() {
         let params = Params::default();
         let mut executor = Executor::new(&params, 2, Arc::default()).unwrap();
-        let mut state = MemoryState::default();
-        let rich = Account { balance: U256::from(u128::MAX), ..Account::default() };
-        state.set(home(0), Key::Account(address(0)), Value::account(rich));
+        let state = funded();
         let (env, offer) = (RecordHeader::genesis(&params).child(0, 0), [sign(0, 0, address(1), 1)]);
         let right = Engine::serial(params.clone()).execute(&state, &env, &offer, Limits::NONE).batch;
 
