@@ -195,3 +195,13 @@ fn a_log_that_is_slow_under_load_is_no_fault_unless_it_has_lost_its_leader() {
         assert_eq!(outcome(&bench), [is_refused, !is_refused], "{load}, {has_leader}");
     }
 }
+
+#[test]
+fn an_expired_send_is_refused_though_its_sender_waits_for_an_earlier_nonce() {
+    let (mut bench, [early, expired]) = (builder(), [1, 2].map(|nonce| sign(USERS[0], nonce, address(2), 1)));
+    bench.submit([&early]);
+    let mut pending = Pending::new(expired.clone(), 0, bench.now);
+    pending.expires_at_ms = 1;
+    bench.handle(Input::Submitted { epoch: 1, transactions: vec![pending] });
+    assert_eq!(bench.refused, [expired.hash]);
+}
