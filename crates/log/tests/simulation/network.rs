@@ -33,6 +33,8 @@ pub struct Weather {
     pub cuts: BTreeSet<(Name, Name)>,
     /// How much longer each message takes, by sender and receiver.
     pub slow: BTreeMap<(Name, Name), Duration>,
+    /// How much longer each body takes that a node fetches, as on a thin link.
+    pub thin: BTreeMap<Name, Duration>,
     /// Pairs of caller and callee. Calls the other way, and their answers, pass.
     pub undialled: BTreeSet<(Name, Name)>,
     /// The host that a caller reaches at a node's address, if not that node's own.
@@ -172,6 +174,10 @@ impl Link {
             Some(router) => router.dispatch(&self.from, method.as_bytes(), request).await.map_err(Into::into),
             None => Err(CallError::Unknown("connection reset".into())),
         };
+        let transfer = net.weather.lock().thin.get(from).copied().filter(|_| method == "log.body");
+        if let Some(transfer) = transfer {
+            sleep(transfer).await;
+        }
         (net.life(to) == life && net.cross(to, from).await).then_some(answer)
     }
 }

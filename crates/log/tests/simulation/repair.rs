@@ -227,6 +227,37 @@ fn nor_is_one_that_was_cut_off_too_briefly_to_count_as_dead() {
     assert!(runs.iter().any(Option::is_some));
 }
 
+/// Starts the node with a round trip of 300 ms to the others, and waits until it is ready.
+async fn refill_from_afar(world: &mut World, far: &Name) {
+    for near in world.disks.keys().filter(|name| *name != far) {
+        let links = [(near.clone(), far.clone()), (far.clone(), near.clone())];
+        world.net.weather.lock().slow.extend(links.map(|link| (link, Duration::from_millis(150))));
+    }
+    world.start(far);
+    timeout(Duration::from_secs(60), world.ready[far].wait()).await.expect("a refill");
+}
+
+#[test]
+fn a_far_node_drops_no_fetch_that_outlasts_its_reports() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let mut world = calm_world(dice, 0).await?;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let far = world.disks.keys().find(|name| ***name != *leader).unwrap().clone();
+        // Without verifiers, the few frames that it misses stay unfinal.
+        (0..3).for_each(|number| world.cut_power(&format!("verifier-{number}").into()));
+        world.cut_power(&far);
+        sleep(Duration::from_secs(1)).await;
+        (0..2).for_each(|number| world.cut_power(&format!("builder-{number}").into()));
+        let missed = world.stored_on(&leader);
+        assert!(!missed.is_subset(&world.stored_on(&far)));
+        world.net.weather.lock().thin.insert(far.clone(), Duration::from_secs(2));
+        refill_from_afar(&mut world, &far).await;
+        assert!(missed.is_subset(&world.stored_on(&far)));
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
 #[test]
 #[should_panic(expected = "N361:")]
 fn known_n361_a_node_is_not_ready_while_a_short_cut_makes_it_miss_bodies() {
@@ -251,12 +282,7 @@ fn a_far_node_finishes_its_refill_and_stays_ready() {
         world.cut_power(&far);
         sleep(Duration::from_secs(4)).await;
         let missed = world.stored_on(&leader);
-        for near in world.disks.keys().filter(|name| **name != far) {
-            let links = [(near.clone(), far.clone()), (far.clone(), near.clone())];
-            world.net.weather.lock().slow.extend(links.map(|link| (link, Duration::from_millis(150))));
-        }
-        world.start(&far);
-        timeout(Duration::from_secs(60), world.ready[&far].wait()).await.expect("a refill");
+        refill_from_afar(&mut world, &far).await;
         assert!(missed.is_subset(&world.stored_on(&far)));
         for _ in 0..200 {
             sleep(Duration::from_millis(100)).await;
