@@ -7,7 +7,7 @@ import { cpSync, existsSync, readFileSync, readdirSync, rmSync, writeFileSync } 
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { decodeAbiParameters, decodeFunctionData, parseEther, toHex } from "viem";
+import { decodeAbiParameters, decodeFunctionData, keccak256, parseEther, toHex } from "viem";
 import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
@@ -22,6 +22,12 @@ const needsNewContracts = { skip: isOld && "the contracts of 0.4.0 cannot change
 
 /** @param {string} functionName @param {unknown[]} args */
 const callBridge = (functionName, ...args) => first.writeContractSync({ address: bridge.address, abi: bridge.abi, functionName, args });
+
+/** An unsigned exit from chain 20, in the one form that counts. @param {string} to @param {number} nonce */
+function exitOfOneWei(to, nonce) {
+  const inner = call(bridge, "withdraw", COIN, 1n, to).data;
+  return { ...call(system, "callOn", chainId(1), bridge.address, inner), chainId: chainId(20), nonce, value: 1n, gas: 2_000_000n, maxFeePerGas: 10n ** 8n, accessList: declaring(1) };
+}
 
 /** @param {string} dir @param {string} key @param {string} node */
 function deploying(dir, key, node, coin = 1000) {
@@ -131,6 +137,17 @@ test("a recipient that has code is paid in a transaction of its own", needsNewCo
   }
 });
 
+test("a credit's recipient gets over 250,000 gas, though its payment declares 64 chains", needsNewContracts, async () => {
+  for (const chain of [1, 6]) {
+    const client = connect(chain, FAUCET);
+    // It stores the gas that it gets.
+    const address = (await client.sendTransactionSync({ data: "0x625a5f555f526003601df3" })).contractAddress ?? assert.fail();
+    await deposit(COIN, 8n, chain, address);
+    const gas = await eventually(async () => Number(await client.getStorageAt({ address, slot: "0x0" })));
+    assert.ok(gas > 250_000, `it got ${gas} gas on chain ${chain}`);
+  }
+});
+
 test("an exit that is ignored for a day stops checkpoints until it is served", async () => {
   const [{ account, flags }, { address: to }] = [await newKey(), await newKey()];
   await flotilla("bridge", "deposit", "--chain", 20, "--amount", ETHER, ...flags);
@@ -143,8 +160,7 @@ test("an exit that is ignored for a day stops checkpoints until it is served", a
   // This test is now the relayer, and does everything but send the exit.
   await without(["relayer"], async () => {
     // None of these can run, so none may count as owed.
-    const inner = call(bridge, "withdraw", COIN, 1n, to).data;
-    const exact = { ...call(system, "callOn", chainId(1), bridge.address, inner), chainId: chainId(20), nonce: 1, value: 1n, gas: 2_000_000n, maxFeePerGas: 10n ** 8n, accessList: declaring(1) };
+    const exact = exitOfOneWei(to, 1);
     const changes = [{ nonce: 0 }, { nonce: 9 }, { maxFeePerGas: 1n }, { gas: 21_000n }, { chainId: 1 }, { chainId: chainId(21), nonce: 0 }];
     const unrunnable = ["0x02ff", ...(await Promise.all(changes.map((change) => account.signTransaction({ ...exact, ...change }))))];
     for (const raw of unrunnable) await portal.write("exit", [raw]);
@@ -162,6 +178,19 @@ test("an exit that is ignored for a day stops checkpoints until it is served", a
   for (const hash of hashes) await claim(hash, flags);
   assert.equal(await balance(0, COIN, to), before + 2000n);
   await assert.rejects(flotilla("bridge", "claim", hashes[1], ...flags), /AlreadyPaid/);
+});
+
+test("a forced withdrawal fails if an exit with its nonce is posted after its first look", async (t) => {
+  const { account, address, flags } = await newKey();
+  await deposit(COIN, ETHER, 20, address);
+  await allDelivered();
+  const rival = await account.signTransaction(exitOfOneWei(address, 0));
+  const node = await faultyNode(t, async (method) => {
+    if (method === "eth_estimateGas") await portal.write("exit", [rival]);
+  });
+  const forcing = flotilla("bridge", "withdraw", "--force", "--chain", 20, "--amount", 7, "--ethereum", node, ...flags);
+  await assert.rejects(forcing, new RegExp(`${keccak256(rival)} on that chain has yet to run`));
+  await eventually(() => rpc(20, "eth_getTransactionReceipt", keccak256(rival)));
 });
 
 test("a signer takes back a withdrawal that its recipient refuses", async () => {
