@@ -7,9 +7,12 @@ use crate::{
     gateways::payment,
     harness::{Gateway, until},
 };
+use alloy_primitives::{Address, U256};
+use flotilla_load::run::Http;
 use flotilla_protocol::{Rules, cluster::Role};
 use machines::{FOUNDERS, Machines};
 use rustix::process::Signal;
+use serde_json::json;
 use std::{collections::BTreeSet, fs, thread::sleep, time::Duration};
 
 fn leader(network: &Machines) -> String {
@@ -43,6 +46,23 @@ fn reads_revocations_and_emptied_nodes_outlast_the_first_voters() {
     until("a gateway has the last revocation", || {
         fs::read_to_string(&kept).ok().filter(|it| it.contains(&leader))
     });
+}
+
+#[test]
+fn reads_go_on_when_the_last_founder_stops_while_it_leads() {
+    let mut network = Machines::up("");
+    // It never gives up the lead, so it has pointed no client to the other voters.
+    let last = leader(&network);
+    FOUNDERS.iter().filter(|name| **name != last).for_each(|old| network.replace(old));
+    network.kill(&last);
+    let (home, question) = (payment(0, 0, 1, 1).home, json!([Address::ZERO, "latest"]));
+    for url in network.config().gateway_urls() {
+        let gateway = Http::new(&url, Duration::from_secs(30));
+        until(&format!("{url} reads a balance"), || -> Option<U256> {
+            gateway.call(Some(home), "eth_getBalance", question.clone()).ok()
+        });
+    }
+    network.serves();
 }
 
 #[test]
