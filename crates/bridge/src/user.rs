@@ -6,7 +6,7 @@ use crate::{
     exit,
     rpc::{Receipt, calling},
 };
-use alloy_eips::BlockNumberOrTag::{Latest, Pending};
+use alloy_eips::BlockNumberOrTag::{Finalized, Latest, Pending};
 use alloy_primitives::{Address, TxHash, U256};
 use alloy_sol_types::SolCall;
 use flotilla_protocol::Chain;
@@ -111,8 +111,9 @@ impl Deployment {
             return Err(Error::NotPayable(index));
         }
         let index = U256::from(index);
+        // A checkpoint's slot is final, and once the network has ended a follower has no latest block.
         let Bridge::proveReturn { withdrawal, proof } =
-            self.home.read(BRIDGE, &Bridge::proveCall { index, count: U256::from(count) }, Latest)?;
+            self.home.read(BRIDGE, &Bridge::proveCall { index, count: U256::from(count) }, Finalized)?;
         let amount = withdrawal.amount;
         let receipt =
             self.send_to_portal(key, call(Portal::claimCall { number, index, withdrawal, proof }))?;

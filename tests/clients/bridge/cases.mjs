@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { promisify } from "node:util";
 import { decodeAbiParameters, decodeFunctionData, keccak256, parseEther, toHex } from "viem";
 import { call, declaring, system } from "../contracts.mjs";
-import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
+import { FAUCET, GATEWAY, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
 import { BINARY, COIN, DIR, Refuser, Token, accountOf, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, portal, without } from "./network.mjs";
@@ -418,6 +418,8 @@ test("when the network ends", async (t) => {
   }
 
   await t.test("users leave after seven days, with only a follower's help", async () => {
+    // It takes a follower some seconds to count as stale.
+    await eventually(async () => (await ask(`${follower[1]}/chain/1`, "eth_blockNumber")).error);
     const message = await flotilla("bridge", "deposit", "--chain", 3, "--amount", 77, ...user.flags);
     await wait(6);
     await assert.rejects(flotilla("bridge", "refund", message, ...user.flags), /NotFrozen/);
