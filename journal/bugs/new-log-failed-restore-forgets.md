@@ -5,5 +5,5 @@
 - **Cause:** a round of gathering ends at each new record, since that shows that the nodes have run. The restore's own records ended it too.
 - **Fix:** the run first notes which slots it will add, and those end no round. Release 0.4.0 ignores the note.
 - **Left:** a run that chose between histories leaves no note. Inventories omit what was archived, so they are incomplete once it has set records aside. Every machine must then be gathered again.
-- **Test:** `a_restore_that_fails_while_it_fills_the_archive_keeps_what_was_gathered`. It was not run without the fix.
+- **Test:** `a_restore_that_fails_while_it_fills_the_archive_keeps_what_was_gathered`. It failed without the fix.
 - **Cost:** one small object and one listing.

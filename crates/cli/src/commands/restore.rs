@@ -1,7 +1,7 @@
 //! `flotilla restore`: finds this machine's disks, and hands them to [`flotilla_restore`].
 
 use crate::{archives, bridged, cluster_dir::ClusterDir, local, node_lock};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_archive::Archive;
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use flotilla_restore::{Consent, Disk, Error, Point, storing_nodes};
@@ -52,7 +52,7 @@ pub async fn run(
     };
     let nodes = match &name {
         Some(name) => vec![named(name)?],
-        None => nodes_here(&dir, &cluster),
+        None => nodes_here(&dir, &cluster)?,
     };
     let data_of = |node: &NodeSpec| data_dir.clone().unwrap_or_else(|| dir.data(&node.name));
     for name in &without {
@@ -129,14 +129,24 @@ fn explain(error: Error) -> anyhow::Error {
 }
 
 /// A node that is here and has no data has lost its disk. Keys show that it is here only if they are all of one machine.
-fn nodes_here<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Vec<&'a NodeSpec> {
+fn nodes_here<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Result<Vec<&'a NodeSpec>> {
     let has_keys = cluster.nodes.iter().any(|node| dir.holds_key_of(&node.name));
     let keyed = Vec::from_iter(cluster.nodes.iter().filter(|node| !has_keys || dir.holds_key_of(&node.name)));
     let is_loopback = |node: &&NodeSpec| node.host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
     let has_one_machine =
         keyed.iter().all(is_loopback) || keyed.iter().all(|node| node.host == keyed[0].host);
     let is_here = |node: &&NodeSpec| has_one_machine && keyed.contains(node) || dir.data(&node.name).exists();
-    storing_nodes(cluster).filter(is_here).collect()
+    let here = Vec::from_iter(storing_nodes(cluster).filter(is_here));
+    // A node has one inventory, so what it left behind would take the place of its disk.
+    let has_left = |node: &&&NodeSpec| !keyed.is_empty() && keyed.iter().all(|own| own.host != node.host);
+    if let Some(NodeSpec { name, host, .. }) = here.iter().find(has_left) {
+        bail!(
+            "nothing was changed: {} is here, but {name} runs on {host}, and its key is not here. If it left that \
+             behind, move it aside. If that is its only disk, copy its key here",
+            dir.data(name).display()
+        );
+    }
+    Ok(here)
 }
 
 /// Only their owner can open the files that a restore makes, so it must run as the nodes' user.
@@ -156,6 +166,22 @@ fn check_owner(user: u32, places: &[PathBuf]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use flotilla_net::testing::{cluster, specs};
+    use flotilla_protocol::cluster::Role;
+
+    #[test]
+    fn what_a_moved_node_left_behind_is_not_taken_for_its_disk() {
+        let (folder, mut cluster) =
+            (tempfile::tempdir().unwrap(), cluster(Default::default(), specs(Role::Log, 2)));
+        let dir = ClusterDir::new(folder.path()).unwrap();
+        [dir.keys(), dir.data("log-1")].iter().for_each(|path| fs::create_dir_all(path).unwrap());
+        fs::write(dir.keys().join("log-0.pem"), "").unwrap();
+        assert_eq!(nodes_here(&dir, &cluster).unwrap().len(), 2);
+        cluster.nodes[1].host = "127.0.0.2".into();
+        assert!(nodes_here(&dir, &cluster).unwrap_err().to_string().contains("data/log-1 is here"));
+        fs::write(dir.keys().join("log-1.pem"), "").unwrap();
+        assert_eq!(nodes_here(&dir, &cluster).unwrap().len(), 2);
+    }
 
     #[test]
     fn only_the_owner_of_the_first_place_that_exists_may_restore() {
