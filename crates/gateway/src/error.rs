@@ -79,6 +79,9 @@ pub enum RpcError {
     /// Another node did not answer, or this one is out of touch. The same request may work later.
     #[error("unavailable: {0}")]
     Unavailable(String),
+    /// A chain node had no turn for it.
+    #[error("unavailable: {0}")]
+    ChainNodeBusy(String),
     /// The state that a read began on has since been abandoned or released. The gateway tries again.
     #[error("unavailable: the chain changed during the request")]
     Superseded,
@@ -146,6 +149,7 @@ impl RpcError {
             Self::InvalidParams(_) | Self::Refused(Refusal::Malformed(_)) => -32602,
             Self::Internal(_) | Self::Relayed(_) => -32603,
             Self::Unavailable(_)
+            | Self::ChainNodeBusy(_)
             | Self::Superseded
             | Self::Unsealed(_)
             | Self::Unfinal(_)
@@ -233,6 +237,7 @@ impl From<FetchError> for RpcError {
     fn from(error: FetchError) -> Self {
         match error {
             FetchError::Refused { error: ShardError::Pruned { oldest }, .. } => Self::Pruned { oldest },
+            FetchError::Refused { error: ShardError::Busy, .. } => Self::ChainNodeBusy(error.to_string()),
             // These causes can have an internal address, which is not for clients.
             FetchError::Unreachable { node, cause }
             | FetchError::Distrusted { node, cause: Distrust::Unknown(cause) } => {

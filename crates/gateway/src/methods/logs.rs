@@ -44,6 +44,17 @@ pub(super) fn reversed_range() -> RpcError {
     RpcError::invalid_params("invalid block range params")
 }
 
+/// A range's large old blocks can use up a chain node's turns by themselves, so the same query would only fail again.
+async fn unless_too_wide(search: impl Future<Output = Reply>) -> Reply {
+    match timeout(limits::LOG_QUERY_TIME, search).await {
+        Err(_) | Ok(Err(RpcError::ChainNodeBusy(_))) => {
+            // Ponder halves its range on the first four words.
+            Err(RpcError::Limit("block range too large to search in time: narrow it".into()))
+        }
+        Ok(reply) => reply,
+    }
+}
+
 impl Api {
     /// Gives the whole range or an error. A receipt usually names the open block, so either end may.
     pub(super) async fn logs(&self, chain: Chain, filter: Filter) -> Reply {
@@ -94,9 +105,7 @@ impl Api {
         if first == last {
             return search(usize::MAX).await;
         }
-        // Ponder halves its range on the first four words.
-        let too_wide = |_| RpcError::Limit("block range too large to search in time: narrow it".into());
-        timeout(limits::LOG_QUERY_TIME, search(limits::LOG_REPLY_BYTES)).await.map_err(too_wide)?
+        unless_too_wide(search(limits::LOG_REPLY_BYTES)).await
     }
 
     /// False if an earlier search has shown that a final block has nothing for `watch`.
@@ -162,5 +171,21 @@ impl Api {
             items.list.into_iter().for_each(|item| logs.push(item));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::rpc::shard::ShardError;
+    use flotilla_view::FetchError;
+
+    #[tokio::test]
+    async fn a_range_that_finds_a_chain_node_busy_is_told_to_narrow_and_a_failure_is_not() {
+        for (error, code) in [(ShardError::Busy, -32005), (ShardError::Failed("disk".into()), -32002)] {
+            let error = RpcError::from(FetchError::Refused { node: "chain-0".into(), error });
+            assert_eq!(error.code(), -32002);
+            assert_eq!(unless_too_wide(async { Err(error) }).await.err().map(|it| it.code()), Some(code));
+        }
     }
 }

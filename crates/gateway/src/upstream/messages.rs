@@ -78,7 +78,7 @@ async fn find(mirror: &Mirror, home: Chain, hash: TxHash) -> Result<Option<Place
 
 fn cause(error: RpcError) -> String {
     match error {
-        RpcError::Unavailable(cause) => cause,
+        RpcError::Unavailable(cause) | RpcError::ChainNodeBusy(cause) => cause,
         error => error.to_string(),
     }
 }
