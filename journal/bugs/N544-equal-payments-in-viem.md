@@ -4,7 +4,7 @@
 
 **Cause.** `eth_fillTransaction` gave both the same fields, so they were the same bytes, and a resend gets the receipt.
 
-**Fix.** A fill takes its tip from a counter, under the unchanged fee cap. With a legacy type or a low fee the gas varies too. At first a fill that was given its nonce did not vary, which [was a mistake](nonce-manager-reports-unpaid.md). A random tip was rejected: at a fee of 1 wei half would be equal.
+**Fix.** A fill takes its tip from a counter, under the unchanged fee cap. With a legacy type or a low fee the gas varies too. At first a fill that was given its nonce did not vary, which [was a mistake](N682-nonce-manager-reports-unpaid.md). A random tip was rejected: at a fee of 1 wei half would be equal.
 
 **Left.** A caller that sets those fields leaves nothing to vary. Two gateways' counters meet once in a million at the default fee, and once in 1,024 with a legacy type or no fee.
 

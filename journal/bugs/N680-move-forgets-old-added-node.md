@@ -1,4 +1,4 @@
-# The move to rules 5 did not wait for a node that was added under 0.4.0 (fixed in part)
+# N680: the move to rules 5 did not wait for a node that was added under 0.4.0 (fixed in part)
 
 - **Found by:** a model tester of upgrades.
 - **Showed:** the network moved 6 s after that node stopped for its own upgrade, so it could not hold the rules with `--rules 4`.

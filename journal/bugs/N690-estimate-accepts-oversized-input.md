@@ -1,4 +1,4 @@
-# Estimates and fills accepted what was too large to send
+# N690: estimates and fills accepted what was too large to send
 
 - **Found by:** a model tester of calls and estimates.
 - **Showed:** both accepted 200 KB of input, where the manual says 128 KiB.

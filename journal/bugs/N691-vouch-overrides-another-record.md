@@ -1,4 +1,4 @@
-# A vouch overrode a running chain node that had another final record
+# N691: a vouch overrode a running chain node that had another final record
 
 - **Found by:** a model developer of the log's guard, by reading.
 - **Showed:** a vouch for a silent node let the log serve, though a chain node had told it of a different record for a final slot. The voter's own message advised that vouch.

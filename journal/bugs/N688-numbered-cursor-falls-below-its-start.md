@@ -1,4 +1,4 @@
-# A cursor from a block number gave logs from below it
+# N688: a cursor from a block number gave logs from below it
 
 - **Found by:** a model tester who read [N645](N645-cursor-from-latest-skips-lower-blocks.md)'s fix, which caused it.
 - **Showed:** continued without `fromBlock`, it gave a new branch's lower blocks. One that began at a future block fell with no reorg at all.

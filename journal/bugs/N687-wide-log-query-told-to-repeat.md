@@ -1,4 +1,4 @@
-# A log query of many large old blocks was told to try again
+# N687: a log query of many large old blocks was told to try again
 
 - **Found by:** a model tester of the clients.
 - **Showed:** a query of 26 blocks of 29 MB, which had left the chain nodes, got -32002 in 14 of 14 tries. Ranges of two blocks worked.

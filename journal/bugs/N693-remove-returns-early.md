@@ -1,4 +1,4 @@
-# `remove` returned while the node still had its ports
+# N693: `remove` returned while the node still had its ports
 
 - **Found by:** a model tester of clients. Two nodes from `plan --add` failed their first start.
 - **Cause:** a node ends only when it hears of its revocation, and `plan --add` takes the lowest ports that the config leaves free.

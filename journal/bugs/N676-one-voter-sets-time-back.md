@@ -1,4 +1,4 @@
-# One voter's stale clock set the network's time back
+# N676: one voter's stale clock set the network's time back
 
 - **Found by:** a model tester of the core.
 - **Showed:** with one of three voters down, another woke from 60 s in which its clocks had stood still. The network's time fell by 60 s, for ten times as long, and a call met a deadline that had passed.

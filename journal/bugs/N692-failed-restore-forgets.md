@@ -1,4 +1,4 @@
-# A restore that failed forgot what had been gathered
+# N692: a restore that failed forgot what had been gathered
 
 - **Found by:** a model tester of the operator's tools, as a lead.
 - **Showed:** after a full archive stopped the deciding run, the next asked for `gather` again. If a machine was lost by then, `--without` gave up slots that it had already uploaded.

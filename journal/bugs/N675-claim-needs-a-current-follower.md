@@ -1,4 +1,4 @@
-# `bridge claim` failed on a follower once the network had ended
+# N675: `bridge claim` failed on a follower once the network had ended
 
 - **Found by:** a model developer, while running the bridge's tests without their fixes on a busy machine. No release has it.
 - **Showed:** ten seconds after the network stopped, every claim through a follower failed with "this follower has not caught up with its gateway". The test of that way out usually finished sooner.

@@ -1,4 +1,4 @@
-# `restore` took what a moved node had left behind for its disk (fixed in part)
+# N681: `restore` took what a moved node had left behind for its disk (fixed in part)
 
 - **Found by:** a model tester of the operator's tools.
 - **Showed:** no round of gathering and restoring finished, and the errors named other nodes. With a moved voter, most machines wrote a log that lacked its unfinal transaction.

@@ -1,4 +1,4 @@
-# After a full stop with clocks a day behind, transactions ran on a frozen timestamp
+# N677: after a full stop with clocks a day behind, transactions ran on a frozen timestamp
 
 - **Found by:** a model tester of the core.
 - **Showed:** expired deadlines were met, every node was ready, and `status` showed no trouble.

@@ -1,4 +1,4 @@
-# viem with a `nonceManager` reported payments that were not made
+# N682: viem with a `nonceManager` reported payments that were not made
 
 - **Found by:** a model tester of the clients.
 - **Showed:** 596 receipts for 587 equal payments after three failed estimates, and 1,787 for 1,295 under a quota.

@@ -1,4 +1,4 @@
-# A fill refused the fee that it had chosen
+# N689: a fill refused the fee that it had chosen
 
 - **Found by:** a model tester of the core, who changed the fee under load.
 - **Showed:** `eth_fillTransaction` with no fee got `max fee per gas less than block base fee`.

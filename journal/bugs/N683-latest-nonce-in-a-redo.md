@@ -1,4 +1,4 @@
-# During a redo, `cast send --sync` got the receipt of the payment before
+# N683: during a redo, `cast send --sync` got the receipt of the payment before
 
 - **Found by:** a model tester of the clients.
 - **Showed:** with the builder killed just before each reorg, cast reported 8 equal payments and made 4.

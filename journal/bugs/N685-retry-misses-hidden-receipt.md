@@ -1,4 +1,4 @@
-# The package's retry of a large payment missed its hidden copy
+# N685: the package's retry of a large payment missed its hidden copy
 
 - **Found by:** a model tester of the clients.
 - **Showed:** a proxy's repeat hid that a payment of 60% of a balance had executed. Every retry then failed for funds, which says that it had no effect.
