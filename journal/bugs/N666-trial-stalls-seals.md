@@ -26,6 +26,7 @@ If not, the engine runs as before, so cold keys are still found together and cou
 | Find its keys by a dry run in the builder | One that crashed the plain machine would stop every successor. |
 
 **Tests.** The two `a_competitor_on_trial_…`. Without the fix the engine ran 1,003 times for 1,000 links, and with it under ten.
-On a busy machine, a real cluster had a takeover and a competitor with 15M gas of P-256 and 400 links. A revoked payment was final after 86 s before the fix, and after 7.8 s with it.
+On a busy machine, a real cluster had a takeover and a competitor with 15M gas of P-256 and 400 links. A revoked payment was final after 86 s before the fix, and after 6.8 s with it.
+The longest walk, 7,600 links, took 19.9 s while the redo paused for 1 ms before each attempt. A walk now skips that pause, and it took 6.4 s.
 
 Cost: one more run of such a competitor, and a round trip to the child for each link.

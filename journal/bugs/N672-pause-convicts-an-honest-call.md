@@ -13,6 +13,6 @@ A child that is stopped, or waits for a core or a disk, is waited for with a war
 | Count only CPU time | A deadlock would hold the redo for good. |
 
 **Tests.** `a_paused_child_has_not_hung` and `a_child_that_sleeps_has_hung_but_not_for_the_builders_pauses`, both seen to fail with the old timer.
-The tester's script, changed to resume the child up to 0.4 s after the builder, failed the call before the fix and ran it after, in one run each.
+The tester's script, changed to resume the child up to 0.4 s after the builder, failed the call in its one run before the fix, and ran it in both runs after.
 
 Cost: a child that is stopped for good, while its builder runs, holds the redo until it is resumed or killed. A real hang takes longer to find on a busy machine.

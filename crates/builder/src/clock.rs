@@ -13,9 +13,22 @@ pub const MAX_AGE: Duration = Duration::from_secs(10);
 pub struct Clock {
     pub time: Duration,
     pub read_at: Instant,
+    /// The machine's uptime then, which unlike an [`Instant`] runs on while it is suspended.
+    pub uptime: Duration,
 }
 
 impl Clock {
+    /// For a machine that starts now.
+    pub fn new(time: Duration, now: Instant) -> Self {
+        Self { time, read_at: now, uptime: Duration::ZERO }
+    }
+
+    /// Counts any suspension since it was read.
+    pub fn advance(&mut self, uptime: Duration, now: Instant) {
+        *self =
+            Self { time: self.time.saturating_add(uptime.saturating_sub(self.uptime)), read_at: now, uptime };
+    }
+
     /// For a slot that opens now.
     pub fn timestamp(&self, now: Instant) -> u64 {
         self.time.saturating_add(now.saturating_duration_since(self.read_at)).as_secs()

@@ -4,6 +4,7 @@ use crate::{
     effect::Effect,
     failover::HEARTBEAT_INTERVAL,
     fetch::Fetcher,
+    follow::uptime,
     intake::Intake,
     offload::offload,
     overlap::Inbox,
@@ -74,7 +75,8 @@ impl Driver {
             self.sequencer.fetch(Instant::now());
             self.perform();
 
-            let fed = Instant::now();
+            let (uptime, fed) = (uptime(), Instant::now());
+            self.sequencer.keep_time(uptime, fed);
             self.sequencer.step_beside(&mut self.submissions, fed);
             let now = Instant::now();
             self.sequencer.fetch(now);

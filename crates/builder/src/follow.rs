@@ -16,6 +16,7 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream::FuturesOrdered,
 };
+use nix::time::ClockId;
 use std::time::{Duration, Instant};
 use tokio::{
     sync::{mpsc, watch},
@@ -146,6 +147,11 @@ impl Following {
     }
 }
 
+/// It includes the time for which the machine was suspended.
+pub fn uptime() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock").into()
+}
+
 /// Tells the sequencer the network's time. Without an answer from the log, it counts on from the last.
 async fn keep_time(
     log: LogClient,
@@ -155,9 +161,14 @@ async fn keep_time(
 ) -> ! {
     let mut has_warned = false;
     loop {
-        match log.time().await.map(|time| time.now().ok_or(time.trouble().unwrap_or_default())) {
+        let (uptime_before, asked_at) = (uptime(), Instant::now());
+        let answer = log.time().await;
+        let (read_at, uptime) = (Instant::now(), uptime());
+        match answer.map(|time| time.now().ok_or(time.trouble().unwrap_or_default())) {
+            // The machine was suspended meanwhile, so the answer's age is unknown.
+            Ok(Ok(_)) if uptime - uptime_before > read_at - asked_at + CLOCK_INTERVAL => continue,
             Ok(Ok(time)) => {
-                _ = sequencer.send(Input::Time(Clock { time, read_at: Instant::now() })).await;
+                _ = sequencer.send(Input::Time(Clock { time, read_at, uptime })).await;
                 has_time.send_replace(true);
                 condition.set(None);
                 has_warned = false;

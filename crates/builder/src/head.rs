@@ -69,7 +69,7 @@ impl Head {
             settings: None,
             verified: 0,
             opened: now,
-            clock: Clock { time: Duration::ZERO, read_at: now },
+            clock: Clock::new(Duration::ZERO, now),
             index: 0,
             redo: None,
             redo_cursor: 0,

@@ -158,6 +158,11 @@ impl Sequencer {
         }
     }
 
+    /// Call it before each step, as the machine may have been suspended.
+    pub fn keep_time(&mut self, uptime: Duration, now: Instant) {
+        self.head.clock.advance(uptime, now);
+    }
+
     /// The final slots at which shards may read what the view lacks.
     pub fn window(&self) -> RangeInclusive<Slot> {
         self.head.view.window(self.head.view.head()).expect("the head is held")

@@ -12,7 +12,7 @@ use flotilla_protocol::{
     Transaction, Value,
     cluster::{NodeSpec, Role},
     rpc::{
-        builder::{NotBuilding, Refusals, Refused, Submit},
+        builder::{NotBuilding, Refusals, Refused, Submission, Submit},
         shard::{Read, ShardError, Values},
     },
 };
@@ -132,14 +132,12 @@ impl Rig {
     }
 
     async fn submit(&self, session: u64, sequence: u64, transactions: &[Arc<Transaction>]) {
+        self.forward(session, sequence, transactions.iter().map(testing::submission).collect()).await;
+    }
+
+    async fn forward(&self, session: u64, sequence: u64, transactions: Vec<Submission>) {
         let (builder, epoch) = self.builder();
-        let request = Submit {
-            epoch,
-            session,
-            sequence,
-            transactions: transactions.iter().map(crate::testing::submission).collect(),
-            counted_at: None,
-        };
+        let request = Submit { epoch, session, sequence, transactions, counted_at: None };
         let insist = async { while builder.call(&request, PATIENCE).await.unwrap() == Err(NotBuilding) {} };
         timeout(PATIENCE, insist).await.expect("the batch was never taken");
     }

@@ -73,7 +73,7 @@ impl Process {
         };
         // Nothing here exceeds its allowance, so nothing may fail even with no budget.
         process.sequencer.set_redo_budget(Duration::ZERO);
-        process.sequencer.handle(Input::Time(Clock { time: Duration::ZERO, read_at: log.began }), now);
+        process.sequencer.handle(Input::Time(Clock::new(Duration::ZERO, log.began)), now);
         process.subscribe(log);
         process
     }

@@ -278,3 +278,23 @@ async fn builders_wait_and_say_why_while_a_gap_in_time_is_not_confirmed() {
     timeout(PATIENCE, ready.wait()).await.expect("it follows the log");
     rig.assert_time_passes().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the log took it after its expiry")]
+async fn known_a_send_that_the_log_lacks_at_its_expiry_never_gets_a_receipt() {
+    // On a busy machine it may expire before it runs.
+    for life in [1, 4, 16].map(Duration::from_secs) {
+        let mut rig = Rig::start(slots_of(1_000), 1).await;
+        rig.pay(1).await;
+        for voter in VOTERS {
+            rig.log.stop_node(voter).await;
+        }
+        let expires_at_ms = Some((WallClock::default().now() + life).as_millis() as u64);
+        rig.forward(2, 0, vec![Submission { expires_at_ms, ..testing::submission(&payment(2, 0)) }]).await;
+        tokio::time::sleep(life + Duration::from_secs(2)).await;
+        rig.log.start_all().await;
+        let later = rig.log.operator().status().await.unwrap().sealed + 2;
+        rig.follow_until(|rig| rig.sealed >= later).await;
+        assert_eq!(rig.receipts.len(), 1, "the log took it after its expiry");
+    }
+}

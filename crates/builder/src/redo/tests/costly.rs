@@ -261,7 +261,7 @@ fn calls_that_have_grown_spend_the_budget_though_none_of_them_waits() {
 #[test]
 fn a_slow_redo_keeps_its_slot_open_and_once_that_is_old_serves_only_what_does_not_read_the_time() {
     let mut bench = redo(&[(sign_with_gas(10, 0, CHASER, 0, 1_000_000), 22_000)]);
-    bench.handle(Input::Time(Clock { time: Duration::from_secs(1_000), read_at: bench.now }));
+    bench.handle(Input::Time(Clock::new(Duration::from_secs(1_000), bench.now)));
     bench.take_over();
     bench.read_owed_keys();
     bench.load_all();

@@ -205,3 +205,13 @@ fn an_expired_send_is_refused_though_its_sender_waits_for_an_earlier_nonce() {
     bench.handle(Input::Submitted { epoch: 1, transactions: vec![pending] });
     assert_eq!(bench.refused, [expired.hash]);
 }
+
+#[test]
+fn a_builder_whose_machine_was_suspended_seals_its_old_slot_before_it_runs_a_send() {
+    for (suspension, seals, executed) in [(0, 0, 1), (20, 1, 0)] {
+        let mut bench = builder();
+        bench.sequencer.keep_time(Duration::from_secs(suspension), bench.now);
+        bench.submit([&sign(USERS[0], 0, address(2), 1)]);
+        assert_eq!((bench.seals, bench.executed.len()), (seals, executed));
+    }
+}

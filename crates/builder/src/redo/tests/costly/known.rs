@@ -110,7 +110,7 @@ fn known_u15_a_competitor_reads_a_timestamp_of_at_most_fifteen_seconds_ago() {
     let mut bench = Bench { state: logs_the_time, ..idle() };
     bench.abandon_for(&[call(10, 0, CLOCK)], &[frame_of(&[(sign(0, 0, address(2), 1), 21_000)])]);
     let now = Params::default().timestamp + 60;
-    bench.handle(Input::Time(Clock { time: Duration::from_secs(now), read_at: bench.now }));
+    bench.handle(Input::Time(Clock::new(Duration::from_secs(now), bench.now)));
     bench.load_all();
     bench.finish(&[]);
     let age = now - U256::from_be_bytes(bench.results[0].logs[0].1.topics[0].0).to::<u64>();
