@@ -26,9 +26,15 @@ fn key(pending: &Pending) -> Option<(u64, Sender, u64)> {
 }
 
 impl Pool {
+    /// Evicts what has expired by this machine's clock or by the open slot's `timestamp`. So whatever the clock says,
+    /// a final block at or past an expiry tells a client that no later one has the transaction.
+    ///
     /// A sender that is on offer keeps its own until it is back.
-    pub fn evict_expired(&mut self, now: Instant) -> Vec<Pending> {
-        let is_due = |at: u64| SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_millis() >= at.into());
+    pub fn evict_expired(&mut self, timestamp: u64, now: Instant) -> Vec<Pending> {
+        let is_due = |at: u64| {
+            timestamp.saturating_mul(1000) >= at
+                || SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_millis() >= at.into())
+        };
         let due = Vec::from_iter(self.expiries.0.iter().copied().take_while(|(at, ..)| is_due(*at)));
         due.into_iter().filter_map(|(_, sender, nonce)| self.remove(sender, nonce, now)).collect()
     }
@@ -79,7 +85,19 @@ mod tests {
         pool.insert(expiring).unwrap();
         let exit = Pending::new(sign_exit(1, 0, U256::from(1)), 0, now);
         assert_eq!(pool.contest(exit, Form::of(&Params::default())).expires_at_ms, 1);
-        assert!(pool.evict_expired(now).is_empty());
+        assert!(pool.evict_expired(0, now).is_empty());
+    }
+
+    #[test]
+    fn a_transaction_expires_with_the_first_timestamp_that_is_not_before_its_expiry() {
+        const FUTURE: u64 = 1 << 40;
+        let (now, mut pool) = (Instant::now(), Pool::default());
+        for nonce in 0..2 {
+            let mut expiring = pending(1, nonce, 0, now);
+            expiring.expires_at_ms = FUTURE * 1000 + nonce;
+            pool.insert(expiring).unwrap();
+        }
+        assert_eq!([FUTURE - 1, FUTURE, u64::MAX].map(|at| pool.evict_expired(at, now).len()), [0, 1, 1]);
     }
 
     #[test]
@@ -103,12 +121,12 @@ mod tests {
             for (nonce, at) in [(2, 1), (3, 1), (3, NO_EXPIRY)] {
                 pool.insert(expiring(nonce, at)).unwrap();
             }
-            assert!(pool.evict_expired(now).iter().map(|it| it.nonce).eq([2]));
+            assert!(pool.evict_expired(0, now).iter().map(|it| it.nonce).eq([2]));
             pool.insert(pending(1, 2, 1, now)).expect("its nonce is free");
             assert_eq!(pool.evict_all().len(), 3);
 
             pool.insert(expiring(0, 1)).unwrap();
-            assert_eq!(pool.evict_expired(now).len(), 1);
+            assert_eq!(pool.evict_expired(0, now).len(), 1);
             assert_eq!([pool.len(), pool.bytes(), pool.runnable(), pool.expiries.0.len()], [0; 4]);
         }
     }

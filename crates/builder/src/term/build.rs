@@ -103,7 +103,10 @@ impl Term {
         let is_closed = self.is_closed(head);
         let blocks_all = is_stalled && (is_closed || self.is_blocked_by_redo());
         self.admission.tick(is_closed || blocks_all, now);
-        self.pool.evict_expired(now).into_iter().for_each(|it| self.outbox.refuse(it, Refusal::Expired));
+        let timestamp = self.run.env.as_ref().unwrap_or(head.tip.env()).timestamp;
+        for expired in self.pool.evict_expired(timestamp, now) {
+            self.outbox.refuse(expired, Refusal::Expired);
+        }
         if head.is_paused() {
             let refusal = Overload::Paused.retry_in(super::SHED_RETRY);
             self.pool
@@ -239,6 +242,7 @@ impl Term {
         for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
             Stage::BeforeExecution.record(now - pending.arrived);
         }
+        debug_assert!(settled.included.iter().all(|it| env.timestamp < it.expires_at_ms.div_ceil(1000)));
         if !settled.included.is_empty() {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             head.pace.spend(asked, self.run.budget.gas() - gas_before);

@@ -83,6 +83,16 @@ impl Rig {
         self.opened.last().unwrap().clone()
     }
 
+    async fn pay_until(&self, user: u8, expiry: Duration) {
+        let expires_at_ms = Some(expiry.as_millis() as u64);
+        let payment = Submission { expires_at_ms, ..testing::submission(&payment(user, 0)) };
+        self.forward(user.into(), 0, vec![payment]).await;
+    }
+
+    fn has_reached(&self, time: Duration) -> bool {
+        self.opened.last().is_some_and(|open| Duration::from_secs(open.timestamp) >= time)
+    }
+
     /// The slots that open with `node`'s clock wrong keep to the true time.
     async fn assert_unmoved_by(&mut self, node: &str) {
         for seconds in [YEAR, -YEAR] {
@@ -279,22 +289,64 @@ async fn builders_wait_and_say_why_while_a_gap_in_time_is_not_confirmed() {
     rig.assert_time_passes().await;
 }
 
+/// The builder runs a payment while the log is down, and that stays down until past the payment's expiry. Gives that
+/// expiry, once a slot with a later timestamp has opened.
+async fn outlast_an_expiry(life: Duration) -> (Rig, Duration) {
+    let mut rig = Rig::start(slots_of(1_000), 1).await;
+    rig.pay(1).await;
+    for voter in VOTERS {
+        rig.log.stop_node(voter).await;
+    }
+    let expiry = WallClock::default().now() + life;
+    rig.pay_until(2, expiry).await;
+    tokio::time::sleep(life + Duration::from_secs(2)).await;
+    rig.log.start_all().await;
+    rig.follow_until(|rig| rig.has_reached(expiry)).await;
+    (rig, expiry)
+}
+
+/// On a busy machine a payment may expire before it runs.
+fn lives() -> [Duration; 3] {
+    [1, 4, 16].map(Duration::from_secs)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_receipt_follows_a_timestamp_past_the_expiry_after_an_outage_or_in_a_redo() {
+    for life in lives() {
+        let (mut rig, expiry) = outlast_an_expiry(life).await;
+        let paid = rig.receipts.len();
+        rig.pay(3).await;
+        assert_eq!(rig.receipts.len(), paid + 1);
+
+        let branch = rig.revoke_all().await;
+        rig.follow_until(|rig| rig.opened.last().unwrap().branch == branch && rig.has_reached(expiry)).await;
+        assert_eq!(rig.receipts.iter().filter(|(_, at, _)| at.branch == branch).count(), paid);
+        if paid == 2 {
+            return;
+        }
+    }
+    panic!("the payment never ran");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timestamp_past_the_expiry_refuses_a_send_though_the_builders_clock_is_behind() {
+    let mut rig = Rig::start(slots_of(200), 1).await;
+    let expiry = Duration::from_secs(now() + 1_800);
+    rig.move_time(3_600).await;
+    rig.follow_until(|rig| rig.has_reached(expiry)).await;
+    rig.pay_until(1, expiry).await;
+    assert_eq!(rig.refusals(1, 0).await.refusals, [(payment(1, 0).hash, Refusal::Expired)]);
+
+    rig.pay_until(2, expiry + Duration::from_secs(3_600)).await;
+    rig.follow_until(|rig| !rig.receipts.is_empty()).await;
+    assert_eq!(rig.receipts[0].0, payment(2, 0).hash);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the log took it after its expiry")]
 async fn known_a_send_that_the_log_lacks_at_its_expiry_never_gets_a_receipt() {
-    // On a busy machine it may expire before it runs.
-    for life in [1, 4, 16].map(Duration::from_secs) {
-        let mut rig = Rig::start(slots_of(1_000), 1).await;
-        rig.pay(1).await;
-        for voter in VOTERS {
-            rig.log.stop_node(voter).await;
-        }
-        let expires_at_ms = Some((WallClock::default().now() + life).as_millis() as u64);
-        rig.forward(2, 0, vec![Submission { expires_at_ms, ..testing::submission(&payment(2, 0)) }]).await;
-        tokio::time::sleep(life + Duration::from_secs(2)).await;
-        rig.log.start_all().await;
-        let later = rig.log.operator().status().await.unwrap().sealed + 2;
-        rig.follow_until(|rig| rig.sealed >= later).await;
+    for life in lives() {
+        let (rig, _) = outlast_an_expiry(life).await;
         assert_eq!(rig.receipts.len(), 1, "the log took it after its expiry");
     }
 }
