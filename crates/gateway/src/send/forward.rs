@@ -30,8 +30,10 @@ const BATCHES_IN_FLIGHT: usize = 8;
 pub(super) const LEAST_GAP: Duration = Duration::from_micros(1_500);
 /// A gateway is busy with more pending transactions than this.
 const BUSY: usize = 16;
-/// Longer than the builder's long poll for refusals.
+/// Longer than the builder holds a call. A gateway whose link is too slow for it hears no reports, and turns unready.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// What was forwarded needs its refusal, however slow the link. A connection that falls silent fails its calls by itself.
+const REFUSALS_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const ANSWERS_AT_ONCE: usize = 256;
 const LOOKUPS_AT_ONCE: usize = 256;
@@ -63,7 +65,7 @@ impl Sender {
         let suspects = self.pending().forwarded().into_iter().map(|(_, hash)| hash).collect();
         // These stay suspects, since their clients may send them again.
         self.pending().shed_surge(Instant::now());
-        insist(peer, &Greet { epoch, session, suspects }).await;
+        insist(peer, &Greet { epoch, session, suspects }, CALL_TIMEOUT).await;
         tracing::info!(builder = peer.name(), epoch, "forwarding");
         self.unanswered_sweeps.store(0, Relaxed);
         self.tell_readiness();
@@ -87,7 +89,7 @@ impl Sender {
                     let counted_at = clock.lock().at(now.into_std());
                     let batch = Submit { epoch, session, sequence, transactions, counted_at };
                     sequence += 1;
-                    in_flight.push(async move { insist(peer, &batch).await });
+                    in_flight.push(async move { insist(peer, &batch, CALL_TIMEOUT).await });
                 }
                 let is_gathering = now < due;
                 tokio::select! {
@@ -109,7 +111,7 @@ impl Sender {
         let mut seen = 0;
         loop {
             let asked = Instant::now();
-            let (edition, pressure) = insist(peer, &AwaitPressure { epoch, seen }).await;
+            let (edition, pressure) = insist(peer, &AwaitPressure { epoch, seen }, CALL_TIMEOUT).await;
             pressure.clock.into_iter().for_each(|reading| clock.lock().note(reading, asked..=Instant::now()));
             self.unanswered_sweeps.store(0, Relaxed);
             if std::mem::replace(&mut seen, edition) < edition {
@@ -123,7 +125,7 @@ impl Sender {
     async fn collect_refusals(&self, peer: &Peer, request: Refusals) -> Infallible {
         let epoch = request.epoch;
         let answers = stream::unfold(request, |mut request| async move {
-            let refused = insist(peer, &request).await;
+            let refused = await_refusals(peer, &request).await;
             request.seen += refused.refusals.len() as u64;
             Some((refused, request))
         });
@@ -161,15 +163,46 @@ impl Sender {
     }
 }
 
+async fn await_refusals(peer: &Peer, request: &Refusals) -> Refused {
+    insist(peer, request, REFUSALS_TIMEOUT).await
+}
+
 /// Repeats a call until the builder takes it. A new route ends the wait by dropping it.
-async fn insist<R, T>(peer: &Peer, request: &R) -> T
+async fn insist<R, T>(peer: &Peer, request: &R, timeout: Duration) -> T
 where
     R: Request<Response = Result<T, NotBuilding>>,
 {
     loop {
-        if let Ok(Ok(response)) = peer.call(request, CALL_TIMEOUT).await {
+        if let Ok(Ok(response)) = peer.call(request, timeout).await {
             return response;
         }
         tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_net::{
+        Router,
+        testing::{TestCluster, spec},
+    };
+    use flotilla_protocol::{Params, cluster::Role};
+    use tokio::time::{sleep, timeout};
+
+    #[tokio::test]
+    async fn refusals_are_collected_though_every_answer_takes_over_two_seconds() {
+        let nodes = vec![spec("builder", Role::Builder), spec("gateway", Role::Gateway)];
+        let test = TestCluster::new(Params::default(), nodes);
+        let builder = test.node("builder");
+        let peer = test.node("gateway").net.peer(&builder.spec);
+        let router = Router::new().route_role(Role::Gateway, |_, _: Refusals| async {
+            sleep(Duration::from_millis(2_200)).await;
+            Ok(Refused { through: 7, ..Refused::default() })
+        });
+        tokio::spawn(async move { builder.serve(router).await });
+        let request = Refusals { epoch: 1, session: 1, seen: 0 };
+        let refused = timeout(Duration::from_secs(20), await_refusals(&peer, &request)).await;
+        assert_eq!(refused.expect("it gave up every call").through, 7);
     }
 }
