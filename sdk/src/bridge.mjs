@@ -66,7 +66,8 @@ export async function getClaims(client, { ethereum, hash }) {
   const logs = (await getTransactionReceipt(client, { hash })).logs.filter(({ address }) => address === bridgeAddress);
   const indexes = parseEventLogs({ abi: bridgeAbi, eventName: "Withdrawn", logs }).map(({ args }) => args.index);
 
-  const bridge = /** @type {const} */ ({ address: bridgeAddress, abi: bridgeAbi });
+  // Once the network has ended, a follower refuses `latest`.
+  const bridge = /** @type {const} */ ({ address: bridgeAddress, abi: bridgeAbi, blockTag: "finalized" });
   const portal = { address: await readContract(client, { ...bridge, functionName: "portal" }), abi: portalAbi };
   const last = await readContract(ethereum, { ...portal, functionName: "lastCheckpoint" });
   const number = (await readContract(ethereum, { ...portal, functionName: "isPayable", args: [last] })) ? last : last - 1n;

@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { decodeRevert, defineNetwork, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
-import { createClient, custom, fallback, http, keccak256, parseTransaction } from "viem";
+import { bridgeAbi, bridgeAddress, decodeRevert, defineNetwork, getClaims, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
+import { concat, createClient, custom, encodeEventTopics, fallback, http, keccak256, parseTransaction, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
 const url = "http://127.0.0.1:1";
@@ -321,4 +321,18 @@ test("bad input is named, and nothing is sent", async () => {
   assert.throws(() => defineNetwork({ url, chainIdBase: 501 }), /multiple of 100/);
   assert.throws(() => defineNetwork({ url: `${url}/chain/1`, chainIdBase: 500 }), /not a gateway's own URL/);
   assert.throws(() => defineNetwork({ url, chainIdBase: 500, chains: 2 }).chain(3), /no chain 3/);
+});
+
+test("a claim is made through a follower whose network has ended", async () => {
+  const words = (...numbers) => concat(numbers.map((number) => toHex(number, { size: 32 })));
+  const topics = encodeEventTopics({ abi: bridgeAbi, eventName: "Withdrawn", args: { index: 0n, token: payment.to, to: payment.to } });
+  const onlyFinal = (value) => ([, block]) => (block === "finalized" ? result(value) : error(-32002, "this follower has not caught up"))();
+  const follower = gateway({
+    flotilla_getTransactionStatus: [state("final")],
+    eth_getTransactionReceipt: [result({ logs: [{ address: bridgeAddress, topics, data: words(3) }] })],
+    eth_call: [words(9), words(1, 1, 3, 128, 0)].map(onlyFinal),
+  });
+  const ethereum = gateway({ eth_call: [words(1), words(1), words(5, 0, 0, 1)].map(result) }).client;
+  const [claim] = await getClaims(follower.client, { ethereum, hash });
+  assert.equal(claim.args[2].amount, 3n);
 });
