@@ -17,6 +17,6 @@ Timestamps lost again as a sign of health, for the reasons in [the page's design
 
 **Limit.** Without a trace, the page says that a leg "may have lacked" its value, and marks all of the adjacent legs at home that may have failed. That is true, but less than a trace says. No small fix is possible: a record has no calls within a chain and no cause for an empty failure, and running it again needs state that gateways have dropped. Storing those would change every record's hashed format. A follower keeps the state.
 
-**Tests.** `page.test.mjs`, and `page-health.test.mjs` at the default slot length, both in Chromium.
+**Tests.** `page.test.mjs`, and `page-health.test.mjs` at the default slot length, both in Chromium. `known("N563")` shows the limit.
 
 **Cost:** `flotilla_getStatus` has more fields and new words for a stall, and looks at each shard's last poll. The page traces some failed transactions. A failed read's cause is now only in the gateway's debug log. Not timed.

@@ -10,6 +10,6 @@
 
 **Test.** `a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals`, whose first call fails with the relay off. The tester's case now gets a receipt after 3.1 s, or a refusal after 2.8 s. Two `known_n594_…` tests show that the builder stays out of reach before rules 5, and past a link that resets connections.
 
-**Also open.** A model tester of the clients found the same 30 s on a link that stays open with a round trip over 2 s. Each call to the builder times out, and a voter is tried only for a connection that does not open. Closing it after repeated timeouts was not tried.
+A link that is slow but open is [N686](N686-slow-builder-link-leaves-sends-unanswered.md).
 
 **Cost:** a voter carries that gateway's traffic meanwhile. A node that is merely slow to shake hands can be reached through a voter for 5 s, and calls in flight then fail once. A firewall that resets connections looks like a stopped node, and is not bypassed.

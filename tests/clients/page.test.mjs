@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeErrorResult, encodeFunctionData, keccak256, parseAbi, toHex } from "viem";
 import { call, leg, system } from "./contracts.mjs";
+import { known } from "./known.mjs";
 import { FAUCET, GATEWAY, SYSTEM, calldata, chainId, newCounter, newUser, rpc } from "./support.mjs";
 import { paused, reorg, skip as noOperator } from "./tools/operator.mjs";
 import { open, skip } from "./tools/status-page.mjs";
@@ -95,6 +96,18 @@ test("each leg has a numbered row, and the one that failed has its reason", { sk
     }
   }
 });
+
+if (!skip) {
+  known("N563", "with no trace, it still says which of two legs at home failed", async (t) => {
+    const { page, follow } = await open(t, GATEWAY);
+    const [to, { sign }] = [await newCounter(1), await newUser(1)];
+    const legs = [1n, 13n].map((amount) => leg(1, { to, data: calldata("add", amount) }));
+    await page.route("**/any", (route) => (route.request().postData()?.includes("debug_") ? route.abort() : route.continue()));
+    await follow((await rpc(1, "eth_sendRawTransactionSync", await sign(0, call(system, "run", legs)))).transactionHash);
+    const result = await page.getByRole("row", { name: /^chain 1, leg 2 / }).getByRole("cell").last().textContent();
+    assert.equal(result, "failed: unlucky", `N563: ${result}`);
+  });
+}
 
 test("it ignores spaces around a hash, and a mistyped one leaves nothing of the last", { skip }, async (t) => {
   const { page, follow } = await open(t, GATEWAY);

@@ -439,6 +439,20 @@ fn a_seal_may_name_only_a_verified_slot() {
     assert_eq!(bench.ledger.listing(3).unwrap().info.header.state_root_slot(), 1);
 }
 
+/// The builder names slot 1, and slot 2's verdict reaches the log before that seal does.
+#[test]
+#[should_panic(expected = "U16:")]
+fn known_u16_no_block_has_an_older_root_than_the_newest_that_was_verified_at_its_seal() {
+    let mut bench = Bench::new();
+    bench.slots(2);
+    bench.verify(1);
+    let seal = Seal { sealing: Sealing { verified: 1, salt: B256::ZERO }, ..bench.tip.plain_seal(0) };
+    bench.verify(2);
+    bench.append(&[Item::Seal(seal)]);
+    let named = bench.ledger.listing(3).map(|it| it.info.header.state_root_slot());
+    assert!(named.is_none_or(|slot| slot == 2), "U16: it has the root of {named:?}");
+}
+
 #[test]
 fn the_stored_seals_of_each_release_still_apply() {
     let params = Params { chains: CHAINS, rules: Rules::V1, ..Params::default() };

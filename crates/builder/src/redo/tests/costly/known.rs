@@ -27,6 +27,25 @@ fn known_k32_a_takeover_just_after_a_reorg_serves_strangers_however_long_its_fra
 }
 
 #[test]
+#[should_panic(expected = "N679:")]
+fn known_n679_a_send_has_its_outcome_in_ten_seconds_though_each_reorg_comes_before_the_last_ones_keys() {
+    let (mut bench, send) = (idle(), sign(0, 0, address(2), 1));
+    bench.reorg(1);
+    let deadline = bench.now + Duration::from_secs(10);
+    bench.submit([&send]);
+    while bench.now <= deadline {
+        bench.reorg(1);
+        bench.run_for(0.2);
+    }
+    let is_answered =
+        |bench: &Bench| bench.executed.contains(&send.hash) || bench.refused.contains(&send.hash);
+    let was_in_time = is_answered(&bench);
+    bench.owe(&sign(10, 0, address(11), 1));
+    assert!(is_answered(&bench));
+    assert!(was_in_time, "N679: it came only once a redo's keys were known");
+}
+
+#[test]
 #[should_panic(expected = "K37:")]
 fn known_k37_a_resend_of_a_revoked_transaction_has_its_receipt_in_ten_seconds() {
     let owed = walks();
