@@ -10,6 +10,7 @@ import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { toHex } from "viem";
+import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 /** @type {Map<string, Buffer>} */
@@ -17,6 +18,8 @@ const objects = new Map();
 let delayMs = 0;
 /** While this is set, reads wait in it. @type {((_?: unknown) => void)[] | undefined} */
 let stalled;
+/** The same for large reads alone. @type {typeof stalled} */
+let stalledLarge;
 const s3 = createServer(async (request, response) => {
   const { pathname, searchParams } = new URL(request.url ?? "", "http://s3");
   const [body, found] = [await buffer(request).catch(() => undefined), objects.get(pathname)];
@@ -37,6 +40,7 @@ const s3 = createServer(async (request, response) => {
   const range = /bytes=(\d+)-(\d+)/.exec(request.headers.range ?? "");
   if (!range) return reply(200, found);
   const [from, to] = [Number(range[1]), Math.min(Number(range[2]), found.length - 1)];
+  if (stalledLarge && to - from > 200_000) await new Promise((resume) => stalledLarge?.push(resume));
   reply(206, found.subarray(from, to + 1), { "content-range": `bytes ${from}-${to}/${found.length}` });
 }).on("connection", (socket) => socket.unref());
 await once(s3.listen(0, "127.0.0.1").unref(), "listening");
@@ -47,11 +51,16 @@ await useOwnCluster("--chains", "2", "--chain-nodes", "2", "--slot-ms", "100", "
 const { ask, chainId, eventually, httpUrl, newUser, reached, rpc } = await import("./support.mjs");
 const { restart, skip } = await import("./tools/operator.mjs");
 
+/** Init code that logs a chain of hashes of its address, 1.1 MB long. */
+const LARGE_LOG = "0x305f525f5b6020812090602001908152806210c8e0116004575fa0";
+
 if (!skip) {
   /** @type {(() => void)[]} */
   const restarted = [];
   after(() => restarted.forEach((end) => end()));
   let archived = "";
+  /** Archived blocks of over 1 MiB. @type {string[]} */
+  const large = [];
 
   before(async () => {
     const { sign } = await newUser(1);
@@ -59,6 +68,12 @@ if (!skip) {
     const config = `${process.env.FLOTILLA_DIR}/config.toml`;
     writeFileSync(config, readFileSync(config, "utf8").replaceAll('role = "chain"\n', 'role = "chain"\nblocks_mib = 1\n'));
     for (const node of ["chain-0", "chain-1"]) restarted.push(await restart(node));
+    for (const logger = await newUser(1); large.length < 12; ) {
+      const raw = await logger.sign(large.length, { to: undefined, gas: 16_000_000n, data: LARGE_LOG });
+      const { blockNumber } = await eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw)).result);
+      large.push(blockNumber);
+      await reached("latest", blockNumber);
+    }
     for (let slot = 20n; slot <= 300n; slot += 20n) await reached("finalized", slot);
     // These push the earlier blocks out of the chain nodes, and out of the log's segments of 64 MiB.
     const segments = () => [0, 1, 2].map((node) => readdirSync(`${process.env.FLOTILLA_DIR}/data/log-${node}/log`).filter((name) => name.startsWith("bodies-")));
@@ -95,5 +110,21 @@ if (!skip) {
     delayMs = 200;
     const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
     assert.deepEqual(result, [], error?.message);
+  });
+
+  known("N687", "a log query of many large old blocks leaves a turn for the lookup of another", async (t) => {
+    delayMs = 0;
+    const waiting = (stalledLarge = /** @type {NonNullable<typeof stalled>} */ ([]));
+    t.after(() => ((stalledLarge = undefined), waiting.forEach((read) => read())));
+    // On a slow machine the query's fetches may have given up before the lookup comes.
+    for (let tries = 0; tries < 3; tries++) {
+      const query = ask(httpUrl(1), "eth_getLogs", { fromBlock: large[1], toBlock: large.at(-1) });
+      await eventually(() => waiting.length);
+      // By then it has asked the second chain node too.
+      await sleep(1_000);
+      const { error } = await ask(httpUrl(1), "eth_getBlockReceipts", large[0]);
+      await query;
+      assert.doesNotMatch(error?.message ?? "", /too many old blocks/, `N687: ${error?.message}`);
+    }
   });
 }
