@@ -2,7 +2,7 @@
 
 use crate::{cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_log::{CLOCK_TOLERANCE, LogClient, Vouch, date, ledger::MAX_TIME_GAP};
+use flotilla_log::{CLOCK_TOLERANCE, LogClient, NetworkTime, Vouch, date, ledger::MAX_TIME_GAP};
 use flotilla_net::WallClock;
 use flotilla_protocol::cluster::Role;
 use futures::future::join_all;
@@ -64,20 +64,25 @@ async fn vouch_for_time(log: &LogClient) -> Result<()> {
 /// Keeps a cluster that runs on this machine at this machine's time, through stops and suspensions.
 ///
 /// The time since boot counts a suspension, and nobody can set it. A wall clock that has moved over an hour against it
-/// has been set, and only the operator can vouch for that.
+/// has been set, and only the operator can vouch for that. So it is with one that is that far behind the last timestamp.
 pub async fn keep_to_own_clock(dir: ClusterDir) {
     let since_boot = || Duration::from(ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock"));
     let wall = WallClock::default();
     let booted = wall.now().saturating_sub(since_boot());
     let watch = async || -> Result<()> {
         let operator = Operator::open(&dir)?;
-        let log = operator.log();
+        let (log, mut has_warned) = (operator.log(), false);
         loop {
             let (time, own) = (log.time().await?, wall.now());
             let was_set = own.abs_diff(booted + since_boot()) > MAX_TIME_GAP;
             let is_own =
                 |time: Option<Duration>| time.is_some_and(|time| time.abs_diff(own) <= CLOCK_TOLERANCE);
-            if !was_set && is_own(time.clocks()) && !is_own(time.now()) {
+            let is_behind = matches!(time, NetworkTime::Stopped { at, clocks } if clocks < at);
+            if let Some(trouble) = time.trouble().filter(|_| is_behind && !has_warned) {
+                eprintln!("{trouble}");
+                has_warned = true;
+            }
+            if !was_set && !is_behind && is_own(time.clocks()) && !is_own(time.now()) {
                 log.vouch_for_time(own).await?;
             }
             sleep(WATCH_INTERVAL).await;

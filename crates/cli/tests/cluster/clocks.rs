@@ -160,6 +160,27 @@ fn no_timestamp_follows_a_clock_that_is_set_ahead_while_up_runs() {
     status_once(&cluster, "the gap is named", asks_for_a_vouch);
 }
 
+#[test]
+fn up_that_starts_with_its_clock_far_behind_waits_until_that_is_right() {
+    let cluster = stopped_cluster();
+    add_a_year(&cluster, AHEAD);
+    let nodes = start_all(&cluster);
+    status_once(&cluster, "the gap is named", asks_for_a_vouch);
+    exits(0, &mut cluster.command(&["vouch", "--time"]));
+    assert_final_time(&cluster, 1, 1);
+    drop(nodes);
+
+    set_minutes(&cluster, AHEAD, 0);
+    let _up = start(&cluster, &["up"]);
+    status_once(&cluster, "the clocks are read", |status| status["time"]["clocks"].is_u64());
+    std::thread::sleep(Duration::from_secs(3));
+    let status = status_once(&cluster, "the time is told", |status| status["time"]["clocks"].is_u64());
+    assert!(asks_for_a_vouch(&status), "it vouched for a slow clock: {}", status["time"]);
+    add_a_year(&cluster, AHEAD);
+    status_once(&cluster, "time runs", |status| status["time"]["network"].is_u64());
+    assert_final_time(&cluster, 2, 1);
+}
+
 /// No disk or clock tells this from a year's stop, after which `up` must resume.
 #[test]
 #[should_panic(expected = "and ran at")]
