@@ -34,7 +34,7 @@ These lost on paper, apart from the one for `up`.
 - One command after a stop of over an hour, or after several in a day that add up to that.
 - A correction of most clocks by 30 s took effect at once, and now takes 5 minutes.
 - Two of three voters that are wrong by under an hour are followed at a tenth. Other machines could outvote them before. That lead passes once they are corrected.
-- With one of three voters down, the slower of the other two clocks leads.
+- With one of three voters down, the slower of the other two clocks leads, if a count agrees with it ([N676](bugs/N676-one-voter-sets-time-back.md)).
 - A new network takes whatever the clocks show. So does `up` at its start: it must resume after a year's stop with no command, and that has the same disks and clocks as a clock that is a year ahead.
 - Each voter makes four small calls a second to each other one. Builders call only the leader.
 

@@ -4,6 +4,14 @@
 - **Showed:** with one of three voters down, another woke from 60 s in which its clocks had stood still. The network's time fell by 60 s, for ten times as long, and a call met a deadline that had passed.
 - **Cause:** a silent voter counts as early, so the median was the stale clock. The leader then took the count nearest to that, with no limit.
 - **Fix:** a count is set back at once only if the median would stand whatever the silent voters showed. Otherwise it slews.
-- **Left:** for as long as one voter is down and another's wall clock is behind, time runs a tenth slow. If that voter's count is stale too and it leads, time is as far behind as it is. Two clocks cannot show which is right, and following the later one would let a fast clock move timestamps ahead for good. `known_time_keeps_pace_…` shows the first.
-- **Test:** `nor_does_it_set_them_back_while_another_voter_is_down`. It was not run without the fix. The tester's case was, and failed.
+- **Test:** `nor_does_it_set_them_back_while_another_voter_is_down`. Without the fix it failed, with time 60 s back. So did the tester's case.
 - **Cost:** none measured. A count that is ahead by itself is corrected more slowly while the median is not sure.
+
+## A slow wall clock
+
+- **Showed:** with one voter down and another's wall clock 10 minutes slow, time ran a tenth slow. After 240 s an expired deadline was met.
+- **Fix:** if the median is not sure and every count is over 2 s past it, time slews back only as far as most voters' clocks ask. No count may run over 2 s ahead of the earliest.
+- **Not chosen:** correcting only when all answering clocks agree on the direction. A clock that drifts ahead takes its own count along, so that would bring [N338](N338-drifting-clocks.md) back. Slewing right to the earliest count would lose a message's delay in each round. Both lost on paper.
+- **Left:** while a voter is down, time still follows another whose count is as far behind as its wall clock: one that drifts slow, or was paused and has not had its clock set since. That gives the same readings as a right voter beside one that drifted ahead, and following the later one would move timestamps ahead for good. `known_n676_…` shows it.
+- **Test:** `time_keeps_pace_while_one_voter_is_down_and_anothers_clock_is_behind`, which failed without the fix. The tester's `slowclock` case is now right.
+- **Cost:** while a voter is down, time that is already ahead stays so if one of the other two clocks is as far ahead.

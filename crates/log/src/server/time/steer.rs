@@ -44,7 +44,12 @@ impl Round {
 
     /// The same, if it would stand whatever the silent voters' clocks showed.
     pub fn sure_median(&self) -> Option<Duration> {
-        self.median().filter(|median| self.readings[self.majority - 1].wall - *median <= CLOCK_TOLERANCE)
+        self.median().filter(|median| self.latest_median() - *median <= CLOCK_TOLERANCE)
+    }
+
+    /// The median if every silent voter's clock were ahead. Most voters must have answered.
+    fn latest_median(&self) -> Duration {
+        self.readings[self.majority - 1].wall
     }
 
     /// Corrects a voter's `own` count, which was last corrected `elapsed` ago.
@@ -59,7 +64,13 @@ impl Round {
         };
         let count = own.filter(stays).unwrap_or(nearest);
         let slew = if count.abs_diff(wall) <= MAX_TIME_GAP { elapsed / SLEW_DIVISOR } else { Duration::ZERO };
-        Some(wall.clamp(count.saturating_sub(slew), count.saturating_add(slew)))
+        // If every count is past it too, a later clock may be the right one. The earliest count then sets the pace.
+        let target = if self.sure_median().is_none() && nearest.saturating_sub(wall) > CLOCK_TOLERANCE {
+            count.min(self.latest_median()).min(nearest.saturating_add(CLOCK_TOLERANCE))
+        } else {
+            wall
+        };
+        Some(target.clamp(count.saturating_sub(slew), count.saturating_add(slew)))
     }
 }
 
@@ -151,9 +162,38 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "time runs slow")]
-    fn known_time_keeps_pace_while_one_voter_is_down_and_anothers_clock_is_behind() {
-        assert_eq!(errors([RIGHT, set(-60.0)], 3, 1000), [0; 2], "time runs slow");
+    fn time_keeps_pace_while_one_voter_is_down_and_anothers_clock_is_behind() {
+        for behind in [-3.0, -60.0, -3000.0] {
+            for slow in [set(behind), Voter { count: None, ..set(behind) }] {
+                assert_eq!(errors([RIGHT, slow], 3, 1000), [0; 2]);
+                assert_eq!(errors([RIGHT, slow, set(-30.0)], 5, 1000), [0; 3]);
+            }
+        }
+    }
+
+    #[test]
+    fn counts_that_are_read_late_do_not_drag_each_other_back() {
+        let (own, late) = (reading(&RIGHT), reading(&Voter { count: Some(-0.5), ..set(-60.0) }));
+        assert_eq!(Round::new(vec![own, late], 3).steer(own.count, Duration::from_secs(1)), own.count);
+    }
+
+    #[test]
+    fn while_a_voter_is_down_time_slews_back_as_far_as_both_other_clocks_ask() {
+        assert_eq!(errors([set(-30.0), set(-60.0)], 3, 1000), [-30; 2]);
+        assert_eq!(errors([set(-30.0); 2], 3, 1000), [-30; 2]);
+    }
+
+    #[test]
+    fn a_lead_that_a_restarted_voter_takes_from_a_drifting_one_stops_growing() {
+        let fast = Voter { wall: 5.0, count: Some(5.0), drift: 1.0 / 12.0 };
+        assert_eq!(errors([fast, Voter { count: None, ..RIGHT }], 3, 1000), [7, 5]);
+    }
+
+    #[test]
+    #[should_panic(expected = "N676:")]
+    fn known_n676_time_keeps_pace_while_one_voter_is_down_and_anothers_clocks_stood_still() {
+        let paused = Voter { count: Some(-60.0), ..set(-60.0) };
+        assert_eq!(errors([RIGHT, paused], 3, 1000), [0; 2], "N676: time runs slow");
     }
 
     #[test]
