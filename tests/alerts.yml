@@ -133,6 +133,16 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
         eval_time: 13m
         exp_samples: [{labels: '{alertname="FlotillaFalseCheckpoint"}', value: 1}, {labels: '{alertname="FlotillaUnknownCheckpoint"}', value: 1}]
+  - name: one attester loses Ethereum while another watches
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_bridge_unwatched_seconds{instance="a0"}', values: 5x20}
+      - {series: 'flotilla_bridge_unwatched_seconds{instance="a1"}', values: 0+60x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing", alertname="FlotillaAttesterBlind"}', eval_time: 10m, exp_samples: []}
+      - expr: count by (instance, severity) (ALERTS{alertstate="firing", alertname="FlotillaAttesterBlind"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="a1", severity="warning"}', value: 1}]
   - name: one attester is down, and the other loses Ethereum
     interval: 1m
     input_series:

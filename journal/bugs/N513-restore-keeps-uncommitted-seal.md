@@ -6,4 +6,4 @@
 - **Fix:** a seal that is verified, or that a node other than a voter has, was committed. Failing that, the newest log decides. A tie is refused.
 - **Test:** `evidence_chooses_between_two_seals_whatever_their_order`.
 - **Cost and limits:** the pieces of a disputed slot are read twice.
-- **Without the fix:** with `committed` taking the last seal of the highest branch, the test failed on the wrong seal. It calls only that function. It still passed when `Fork::sealed` gathered no `announced` seals, and no test of a whole restore has two seals but the finder's case.
+- **Without the fix:** with `committed` taking the last seal of the highest branch, the test failed on the wrong seal. It calls only that function. `a_plan_keeps_the_seal_that_a_chain_node_gathered_and_not_a_voters_rival` makes a whole plan. It failed on a tie when `Fork::sealed` gathered no `announced` seals.

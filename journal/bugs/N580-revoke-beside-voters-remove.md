@@ -10,4 +10,4 @@
 
 **Cost:** before a revocation the leader asks each voter that it may hit, for up to 500 ms, and then whether the others are ready. Changes of voters wait meanwhile. A voter's key cannot be revoked while that would leave no quorum. Not timed.
 
-**Without the fix.** With the leader's check taken out, the test failed because the revocation succeeded. It still passed when a change of voters did not first honour the log's revocations. That half closes a short race, and no test was written for it.
+**Without the fix.** With the leader's check taken out, the test failed because the revocation succeeded. When a change of voters did not first honour the log's revocations, `a_change_of_voters_does_not_count_on_a_revoked_one_that_has_yet_to_stop` failed because the removal succeeded.

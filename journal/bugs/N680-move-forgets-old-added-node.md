@@ -5,6 +5,6 @@
 - **Cause:** 0.4.0 does not enrol, and the leader's config lacked the node. The leader knew it only while it called.
 - **Fix:** until the roster is recorded, a leader waits for every such node that it has heard, unless it is removed or revoked.
 - **Not chosen:** putting it in the hints, which outlast a leader. An entry needs an address, which the node never gives.
-- **Left:** a leader that is elected while the node is down does not know of it (`known_a_stopped_node_…`).
-- **Test:** `a_stopped_node_that_never_enrolled_holds_the_rules_until_it_is_removed`. It was not run without the fix. The tester's case was, and failed.
+- **Left:** a leader that is elected while the node is down does not know of it (`known_n680_…`).
+- **Test:** `a_stopped_node_that_never_enrolled_holds_the_rules_until_it_is_removed`. Without the fix it failed, because the node was not awaited. So did the tester's case.
 - **Cost:** a set of names on the leader.

@@ -23,7 +23,7 @@ pub const RECORDS_AT_ONCE: usize = 8;
 /// All that one disk has and the archive's records do not.
 #[derive(Serialize, Deserialize)]
 pub struct Inventory {
-    node: String,
+    pub node: String,
     pub holdings: Holdings,
     /// A voter's, encoded.
     pub ledger: Option<Vec<u8>>,

@@ -181,7 +181,43 @@ pub fn ledgers_of(survey: &Survey, path: &Path) -> Result<Vec<LastLedger>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use flotilla_protocol::Params;
+    use crate::{
+        holdings::Holdings,
+        plan::Plan,
+        round::{Inventory, PIECES, Round},
+    };
+    use flotilla_log::testing::archive_in;
+    use flotilla_net::testing::{cluster, specs};
+    use flotilla_protocol::{Params, cluster::Role};
+
+    #[tokio::test]
+    async fn a_plan_keeps_the_seal_that_a_chain_node_gathered_and_not_a_voters_rival() {
+        let cluster = cluster(Params { chains: 1, ..Params::default() }, specs(Role::Log, 1));
+        let after = |parent: &RecordHeader, timestamp| SlotInfo {
+            header: RecordHeader::empty(parent.child(0, timestamp), 1).into(),
+            roots: None,
+            is_final: false,
+        };
+        let newest = SlotInfo { is_final: true, ..after(&RecordHeader::genesis(&cluster.params), 1) };
+        for timestamps in [[2, 3], [3, 2]] {
+            let dir = tempfile::tempdir().unwrap();
+            let archive = archive_in(&[dir.path()], &cluster.params);
+            archive.write(newest.clone(), Remains::default().record(&newest.header).unwrap()).await.unwrap();
+            let [announced, rival] = timestamps.map(|timestamp| after(&newest.header, timestamp));
+            let of_voter = Ledger::genesis(cluster.params.clone(), Vec::new()).encode();
+            let mut round = Round::open(&archive).await.unwrap();
+            for (node, seal, ledger) in [("chain-0", &announced, None), ("log-0", &rival, Some(of_voter))] {
+                let piece = Remains { headers: vec![seal.clone()], ..Remains::default() };
+                let pieces = [(2, archive.leave(PIECES, 2, &piece).await.unwrap())].into();
+                let holdings = Holdings::default();
+                let inventory = Inventory { node: node.into(), holdings, ledger, pieces, unused_branch: 1 };
+                round.inventories.insert(node.into(), inventory);
+            }
+            let plan = Plan::make(&cluster, &round, Consent::default()).await.unwrap();
+            let ledger = Ledger::decode(plan.ledger().unwrap()).unwrap();
+            assert_eq!(ledger.listing(2).unwrap().info.header, announced.header);
+        }
+    }
 
     #[test]
     fn evidence_chooses_between_two_seals_whatever_their_order() {

@@ -120,7 +120,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "the next leader forgets it")]
-    async fn known_a_stopped_node_that_never_enrolled_holds_the_rules_under_the_next_leader() {
+    async fn known_n680_a_stopped_node_that_never_enrolled_holds_the_rules_under_the_next_leader() {
         let mut log = with_an_added_node_that_stopped().await;
         log.stop_node("log-0").await;
         log.start_all().await;

@@ -2,7 +2,7 @@ use crate::{
     support::*,
     witnesses::{restored_with_two_holders, tell},
 };
-use flotilla_log::{Progress, Vouch};
+use flotilla_log::{ChangeError, Progress, Vouch, ledger::Change};
 use flotilla_net::{Revocations, testing::specs};
 use flotilla_protocol::cluster::Role;
 use std::time::Duration;
@@ -39,6 +39,27 @@ async fn the_leader_refuses_a_revocation_that_would_leave_no_quorum() {
     assert!(refusal.contains("of the 3 voters would be ready"), "{refusal}");
     eventually("the dead voter is revoked", async || log.operator().revoke(of("log-2")).await.ok()).await;
     assert_eq!(log.operator().revocations().await, Ok(of("log-2")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_voters_does_not_count_on_a_revoked_one_that_has_yet_to_stop() {
+    let mut log = start(config(5)).await;
+    let name = |id: u16| format!("log-{id}");
+    for id in 0..5 {
+        log.ready(&name(id)).await;
+    }
+    let leader = log.leader().await;
+    let followers = Vec::from_iter((0..5).filter(|id| name(*id) != leader));
+    log.stop_node(&name(followers[0])).await;
+    // These voters do not attend, so none hears of it.
+    let revoke = async || log.operator().revoke(Revocations([(name(followers[1]), 1)].into())).await.ok();
+    eventually("the revocation", revoke).await;
+
+    let outcome = log.operator().change_nodes(Change::RemoveVoter(followers[2])).await;
+    assert!(
+        matches!(&outcome, Err(ChangeError::Refused(why)) if why.contains("of the 4 voters would be ready")),
+        "{outcome:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -217,3 +217,28 @@ fn a_snapshot_does_not_bring_back_a_history_that_was_given_up() {
         assert!(archived(&network) == live, "{refusal}");
     }
 }
+
+#[test]
+#[should_panic(expected = "N692:")]
+fn known_n692_a_restore_that_fails_after_choosing_a_history_keeps_what_was_gathered() {
+    let mut network = Network::brisk();
+    network.run_past(FORK + 3);
+    let abandoned = network.records(FORK + 1..=FORK + 3);
+    go_back_to_the_fork(&mut network);
+    network.run_past(FORK + 10);
+    let exists = |node: &&str| network.path("data").join(node).exists();
+    let nodes = Vec::from_iter(VOTERS.into_iter().chain(CHAIN_NODES).filter(exists));
+    network.lose_voters();
+    network.unarchive_from(FORK + 1);
+    put_back(&abandoned);
+    network.gather(&nodes);
+    let refusal = network.restore(1, &["--name", "log-0"]);
+    assert!(refusal.contains("several histories"), "{refusal}");
+    let longest = choices(&refusal).into_iter().max_by_key(|choice| end_of(choice)).unwrap();
+
+    fs::create_dir(network.record(FORK + 8)).unwrap();
+    network.restore(1, &["--name", "log-0", "--to", longest]);
+    assert!(network.record(FORK + 7).exists());
+    fs::remove_dir(network.record(FORK + 8)).unwrap();
+    assert!(!network.awaits_gathering(&["--to", longest]), "N692: every machine must be gathered again");
+}

@@ -3,8 +3,14 @@
 use super::*;
 
 impl Network {
-    fn gather(&self, nodes: &[&str]) {
+    pub(super) fn gather(&self, nodes: &[&str]) {
         nodes.iter().for_each(|node| drop(self.restore(0, &["gather", "--name", node])));
+    }
+
+    /// Restores one voter, and says whether that was refused for want of other nodes' gatherings.
+    pub(super) fn awaits_gathering(&self, flags: &[&str]) -> bool {
+        let output = self.cluster.command(&["restore", "--name", "log-0"]).args(flags).output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("not gathered yet")
     }
 
     /// All must end with the same outcome.
@@ -114,4 +120,24 @@ fn what_was_gathered_before_the_nodes_ran_again_does_not_count() {
     network.restore_each(&nodes, &[]);
     network.cluster.resume(&[]);
     network.go_on();
+}
+
+#[test]
+#[should_panic(expected = "N681:")]
+fn known_n681_what_a_moved_node_left_behind_with_its_key_does_not_void_every_gathering() {
+    let (mut network, nodes) = (Network::up(&[]), [&VOTERS[..], &CHAIN_NODES].concat());
+    network.go_on();
+    network.stop_once_archived();
+    network.save("old");
+    network.cluster.resume(&[]);
+    network.go_on();
+    network.stop_once_archived();
+    network.lose_voters();
+    let left = network.path("old/data/chain-0");
+    for _ in 0..3 {
+        network.gather(&nodes);
+        // As its old machine does, if that still has its key.
+        network.restore(0, &["gather", "--name", "chain-0", "--data-dir", left.to_str().unwrap()]);
+    }
+    assert!(!network.awaits_gathering(&[]), "N681: no round of gathering ends");
 }
