@@ -12,7 +12,7 @@ use flotilla_load::run::Http;
 use serde_json::{Value, json};
 use std::{
     fs,
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -43,13 +43,18 @@ fn set_minutes(cluster: &Cluster, cause: &str, minutes: u64) {
 }
 
 fn start_all(cluster: &Cluster) -> Vec<Restarted> {
-    cluster.nodes().iter().map(|it| start(cluster, &["node", "--name", &it.name])).collect()
+    cluster.nodes().iter().map(|it| Restarted(start(cluster, &["node", "--name", &it.name]))).collect()
 }
 
-fn start(cluster: &Cluster, arguments: &[&str]) -> Restarted {
+/// The cluster stops it in order, so its nodes free their ports before another test can take them.
+fn start_up(cluster: &mut Cluster) {
+    cluster.up = Some(start(cluster, &["up"]));
+}
+
+fn start(cluster: &Cluster, arguments: &[&str]) -> Child {
     let (dir, mut command) = (cluster.dir.path(), cluster.command(arguments));
     command.env("LD_PRELOAD", dir.join("clock.so")).envs([AHEAD, SUSPENDED].map(|it| (it, dir.join(it))));
-    Restarted(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
 }
 
 fn status_once(cluster: &Cluster, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
@@ -134,9 +139,9 @@ fn a_restore_with_no_voters_disk_does_not_renew_the_hour() {
 
 #[test]
 fn up_needs_no_command_after_a_year_stopped_or_suspended() {
-    let cluster = stopped_cluster();
+    let mut cluster = stopped_cluster();
     add_a_year(&cluster, AHEAD);
-    let _up = start(&cluster, &["up"]);
+    start_up(&mut cluster);
     assert_final_time(&cluster, 1, 1);
     let later = cluster.status()["time"]["network"].as_u64().unwrap() + YEAR;
     add_a_year(&cluster, SUSPENDED);
@@ -151,8 +156,8 @@ fn up_needs_no_command_after_a_year_stopped_or_suspended() {
 
 #[test]
 fn no_timestamp_follows_a_clock_that_is_set_ahead_while_up_runs() {
-    let cluster = stopped_cluster();
-    let _up = start(&cluster, &["up"]);
+    let mut cluster = stopped_cluster();
+    start_up(&mut cluster);
     assert_final_time(&cluster, 1, 0);
     add_a_year(&cluster, AHEAD);
     std::thread::sleep(Duration::from_secs(3));
@@ -162,7 +167,7 @@ fn no_timestamp_follows_a_clock_that_is_set_ahead_while_up_runs() {
 
 #[test]
 fn up_that_starts_with_its_clock_far_behind_waits_until_that_is_right() {
-    let cluster = stopped_cluster();
+    let mut cluster = stopped_cluster();
     add_a_year(&cluster, AHEAD);
     let nodes = start_all(&cluster);
     status_once(&cluster, "the gap is named", asks_for_a_vouch);
@@ -171,7 +176,7 @@ fn up_that_starts_with_its_clock_far_behind_waits_until_that_is_right() {
     drop(nodes);
 
     set_minutes(&cluster, AHEAD, 0);
-    let _up = start(&cluster, &["up"]);
+    start_up(&mut cluster);
     status_once(&cluster, "the clocks are read", |status| status["time"]["clocks"].is_u64());
     std::thread::sleep(Duration::from_secs(3));
     let status = status_once(&cluster, "the time is told", |status| status["time"]["clocks"].is_u64());
@@ -185,8 +190,8 @@ fn up_that_starts_with_its_clock_far_behind_waits_until_that_is_right() {
 #[test]
 #[should_panic(expected = "and ran at")]
 fn known_k12_no_timestamp_follows_a_clock_that_is_ahead_when_up_starts() {
-    let cluster = stopped_cluster();
+    let mut cluster = stopped_cluster();
     add_a_year(&cluster, AHEAD);
-    let _up = start(&cluster, &["up"]);
+    start_up(&mut cluster);
     assert_final_time(&cluster, 1, 0);
 }

@@ -67,7 +67,7 @@ pub struct Cluster {
     pub ports: Ports,
     /// The operator's.
     pub program: String,
-    up: Option<Child>,
+    pub up: Option<Child>,
 }
 
 impl Cluster {
