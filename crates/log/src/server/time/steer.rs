@@ -197,6 +197,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N676:")]
+    fn known_n676_a_voter_that_restarts_takes_no_stale_count() {
+        let restarted = reading(&Voter { count: None, ..RIGHT });
+        let paused = reading(&Voter { count: Some(-60.0), ..set(-60.0) });
+        let count = Round::new(vec![restarted, paused], 3).steer(None, Duration::ZERO);
+        assert!(count.is_none_or(|count| count + CLOCK_TOLERANCE >= restarted.wall), "N676: time falls back");
+    }
+
+    #[test]
     fn a_count_that_is_ahead_of_a_sure_median_is_set_back() {
         assert_eq!(errors([RIGHT, Voter { count: Some(DAY), ..RIGHT }], 3, 1), [0; 2]);
     }
