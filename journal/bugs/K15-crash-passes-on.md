@@ -27,6 +27,8 @@ Two of its five were seen to fail, with keys left unowed and with writes left un
 
 **Cost.** Each batch waits for one round trip to the standbys, 4 ms at most. A standby keeps about 15 MB at 40,000 tx/s. After a takeover, a resend of what was refused in those seconds has a trial too. Each batch also waits for one write to the page cache, within the same 4 ms.
 At first the child and the builder took turns, and `takeover-during-redo` took 6.5 s to redo against 4.4, on three busy cores. So they now overlap. It then took 7.3, 4.8 and 5.5 s, against 6.2 and 3.4 before the fix, under a load too uneven to tell them apart.
+That workload hid the worst cost. Calls that steer each other's cold keys cannot overlap, and each key takes two or more round trips to the child. With a second reorg, their redo took 5.7 to 7.0 s, against 1.0 to 2.4 s on 0.4.0,
+and refusals took up to 8 s. That is [N695](N695-trial-slows-a-steered-redo.md), which is open.
 
 **Left.** A lone builder's replacement on an empty disk can die once more. A redo's bounded dry runs, on the plain machine, still happen in the builder once its budget is spent. A successor has a new budget, and so tries that transaction first.
 `known_k15_…` and `known_k16_…` show those two.

@@ -212,3 +212,39 @@ fn known_k16_the_builder_runs_no_suspect_before_its_child_does_though_the_budget
     assert!(!is_failed(Bench::new()));
     assert!(!is_failed(with_budget_spent()), "K16: it had a dry run in the builder");
 }
+
+#[test]
+#[should_panic(expected = "N695:")]
+fn known_n695_a_takeover_at_most_doubles_a_redo_of_calls_that_steer_each_others_cold_keys() {
+    /// Each call reads one slot, which follows from the one that the call before it read.
+    fn short_walk(key: &Key) -> Value {
+        const STEP: Bytes = bytes!("5f54" "5f5260205f20805401" "5f55");
+        match *key {
+            Key::Account(WALKER) => {
+                Value::account(Account { code_hash: Some(keccak256(STEP)), ..Account::default() })
+            }
+            Key::Code(_) => Value::Code(STEP),
+            _ => state(key),
+        }
+    }
+    let owed = Vec::from_iter((10..210).map(|user| (call(user, 0, WALKER), 50_000)));
+    let second_redo = |mut bench: Bench| {
+        bench.run_for(0.3);
+        assert!(!bench.executed.is_empty() && !bench.is_redone());
+        bench.abandon_again_for(&[]);
+        let began = bench.now;
+        bench.load_all();
+        assert_eq!(bench.finish(&owed).len(), owed.len());
+        bench.now - began
+    };
+    let fresh = || Bench { commits: true, state: short_walk, ..Bench::new() };
+    let (mut incumbent, mut successor) =
+        (fresh(), Bench { child: Some(Box::new(child_in_process())), ..fresh() });
+    incumbent.take_over();
+    incumbent.abandon(&[frame_of(&owed)]);
+    incumbent.load_all();
+    inherit(&mut successor, &owed);
+    successor.load_all();
+    let [usual, on_trial] = [incumbent, successor].map(second_redo);
+    assert!(on_trial <= 2 * usual, "N695: it took {on_trial:?}, against {usual:?} with no takeover");
+}
