@@ -22,8 +22,8 @@ import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
  * @property {AbortSignal} [signal]
  */
 
-/** @param {unknown} error */
-const lacksFunds = (error) => replyOf(error)?.details?.startsWith("insufficient funds");
+/** A gateway of 0.4.0 gives a simulation only the gas that the balance buys. @param {unknown} error */
+const lacksFunds = (error) => /^(insufficient funds|intrinsic gas too low)/.test(replyOf(error)?.details ?? "");
 /** @param {unknown} error */
 const offersTooLittle = (error) => replyOf(error)?.details?.startsWith("max fee per gas less than");
 

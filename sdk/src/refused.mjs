@@ -3,7 +3,7 @@
 // A refusal speaks for one send. A proxy that repeats sends may have left another copy with another gateway.
 
 import { keccak256, stringify, toHex } from "viem";
-import { fateOnceUsed, nodesOf, read } from "./gateway.mjs";
+import { fateOnceUsed, findReceipt, nodesOf, read } from "./gateway.mjs";
 
 /** @import { Address, Client, Hash, Hex } from "viem" */
 /** @import { Call } from "./declare.mjs" */
@@ -41,6 +41,10 @@ export async function claimExecuted(client, { id, signer, nextNonce }, signal) {
     refused.delete(send);
     if (fate !== "dropped") return { raw: send.raw, receipt: fate };
   }
+  // A follower calls a nonce free until its use is final. Only the first is looked up, since there may be thousands.
+  const first = [...refused].find((send) => send.id === id);
+  const receipt = first && (await findReceipt(client, keccak256(first.raw), signal).catch(() => undefined));
+  if (receipt && refused.delete(first)) return { raw: first.raw, receipt };
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bridgeAbi, bridgeAddress, decodeRevert, defineNetwork, getClaims, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
+import { bridgeAbi, bridgeAddress, declareChains, decodeRevert, defineNetwork, getClaims, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
 import { concat, createClient, custom, encodeEventTopics, fallback, http, keccak256, parseTransaction, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
@@ -188,7 +188,7 @@ test("a retry gives the hidden copy's receipt though that copy makes its estimat
         [SEND]: [tooLow],
         eth_estimateGas: [result("0x5208"), failure],
         eth_getTransactionCount: ["0x7", ...counts].map(result),
-        eth_getTransactionReceipt: [([transactionHash]) => ({ result: { transactionHash, status: "0x1" } })],
+        eth_getTransactionReceipt: [([transactionHash]) => ({ result: counts.length ? { transactionHash, status: "0x1" } : null })],
       });
       const pay = () => send(client, { ...payment, gas: undefined }).then((receipt) => receipt.transactionHash, (error) => error.name);
       assert.deepEqual([await pay(), await pay()], ["RefusedError", counts.length ? keccak256(asked(SEND)[0][0]) : name]);
@@ -336,3 +336,25 @@ test("a claim is made through a follower whose network has ended", async () => {
   const [claim] = await getClaims(follower.client, { ethereum, hash });
   assert.equal(claim.args[2].amount, 3n);
 });
+
+test("a gateway of 0.4.0 has other words for a lack of funds", async () => {
+  const estimate = ([{ maxFeePerGas }]) => (maxFeePerGas ? error(-32000, "intrinsic gas too low: gas 0, minimum needed 21000") : result("0x5208"))();
+  const [{ client }, call] = [gateway({ eth_estimateGas: [estimate] }), { ...payment, gas: undefined }];
+  assert.equal((await declareChains(client, call)).gas, 21_000n);
+  await assert.rejects(send(client, call), { name: "RefusedError" });
+});
+
+/** Whether a retry gives the receipt of the last of so many refused sends, while a follower still calls its nonce free. */
+async function findsHiddenCopy(refusals) {
+  const hidden = () => asked(SEND)[refusals - 1] && keccak256(asked(SEND)[refusals - 1][0]);
+  const { client, asked } = gateway({
+    [SEND]: [tooLow],
+    eth_getTransactionReceipt: [([transactionHash]) => ({ result: transactionHash === hidden() ? { transactionHash, status: "0x1" } : null })],
+  });
+  for (let sent = 0; sent < refusals; sent++) await assert.rejects(send(client, payment), { name: "RefusedError" });
+  return send(client, payment).then(({ transactionHash }) => transactionHash === hidden(), () => false);
+}
+
+test("a retry gives the hidden copy's receipt though a follower tells it the nonce", async () => assert.ok(await findsHiddenCopy(1)));
+
+test("known issue N685: so it does if the copy is a later retry's", async () => assert.ok(!(await findsHiddenCopy(2)), "N685 no longer shows"));
