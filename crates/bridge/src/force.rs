@@ -7,7 +7,10 @@ use crate::{
     rpc::calling,
 };
 use alloy_consensus::{Signed, TxEip1559};
-use alloy_eips::{BlockNumberOrTag::Latest, Decodable2718};
+use alloy_eips::{
+    BlockNumberOrTag::{Finalized, Latest},
+    Decodable2718,
+};
 use alloy_primitives::{Address, Bytes, TxHash, U256};
 use alloy_sol_types::{SolCall, SolValue};
 use flotilla_protocol::{Chain, Params, Transaction};
@@ -59,20 +62,27 @@ impl Deployment {
             }
             let hash = *posted.hash();
             Ok(if self.is_overtaken(chain, signer, &posted)? {
-                Err(Error::OvertakenExit(hash))
+                Err(Error::Displaced(hash))
             } else {
                 Ok(hash)
             })
         })?
     }
 
-    /// Whether another transaction has taken the exit's nonce or its coin.
+    /// Whether another transaction has the exit's nonce for good. Fails if the exit cannot run now, but may later.
     fn is_overtaken(&self, chain: Chain, signer: Address, exit: &Signed<TxEip1559>) -> Result<bool> {
-        let node = self.chain(chain);
-        let (account, nonce) = (node.account(signer, Latest)?, exit.tx().nonce);
-        let is_spent =
-            account.nonce > nonce || (account.nonce == nonce && account.balance < exit::cost(exit));
-        Ok(is_spent && node.request::<Value>("eth_getTransactionReceipt", json!([exit.hash()]))?.is_null())
+        let (node, nonce) = (self.chain(chain), exit.tx().nonce);
+        let has_run =
+            || node.request("eth_getTransactionReceipt", json!([exit.hash()])).map(|it: Value| !it.is_null());
+        let account = node.account(signer, Latest)?;
+        if (account.nonce == nonce && account.balance >= exit::cost(exit)) || has_run()? {
+            return Ok(false);
+        }
+        if node.nonce(signer, Finalized)? > nonce && node.has_not_executed(*exit.hash())? {
+            return Ok(true);
+        }
+        let cause = "it is posted, but lacks its nonce or its coin for now. Run the same command again";
+        Err(Error::UnknownOutcome(*exit.hash(), cause.into()))
     }
 
     /// Those of these messages that are exits in the right form, with their indexes.

@@ -109,11 +109,6 @@ pub enum Error {
     )]
     EarlierExit(TxHash),
     #[error(
-        "forced withdrawal {0} is posted but cannot run, since another transaction has taken its nonce or its coin. \
-         Try again once that one is final"
-    )]
-    OvertakenExit(TxHash),
-    #[error(
         "the portal holds less of this token than it owes, so it has paid {paid} in full settlement of {due}"
     )]
     PaidShort { due: alloy_primitives::U256, paid: alloy_primitives::U256 },

@@ -112,9 +112,9 @@ impl Relayer<'_> {
             deployment.messages(unserved)?.into_iter().filter_map(|message| exit::parse(&params, message))
         {
             let chain = deployment.chain(exit.home);
-            if exit::can_run(&exit, chain.account(exit.signer, Latest)?)
-                && let Err(error) = chain.request::<TxHash>("eth_sendRawTransaction", json!([exit.raw]))
-            {
+            let send = || chain.request::<TxHash>("eth_sendRawTransaction", json!([exit.raw]));
+            let signer = chain.account(exit.signer, Latest);
+            if let Err(error) = signer.and_then(|it| exit::can_run(&exit, it).then(send).transpose()) {
                 tracing::warn!(%error, transaction = %exit.hash, "cannot send an exit");
             }
         }

@@ -265,11 +265,25 @@ impl Node {
         if let Some(receipt) = self.receipt(entry)? {
             return mined(receipt);
         }
+        if self.network == Network::Flotilla {
+            for version in entry.versions() {
+                if !self.has_not_executed(*version.hash())? {
+                    return Ok(Progress::Unseen);
+                }
+            }
+            return Ok(Progress::Displaced);
+        }
         // Ethereum's nodes drop old receipts, so there only a block can show that it never ran.
         let lacks_it = |hashes: Vec<TxHash>| entry.versions().iter().all(|it| !hashes.contains(it.hash()));
-        let is_displaced =
-            self.network == Network::Flotilla || self.block_that_used(sender, nonce).is_ok_and(lacks_it);
+        let is_displaced = self.block_that_used(sender, nonce).is_ok_and(lacks_it);
         Ok(if is_displaced { Progress::Displaced } else { Progress::Untraced })
+    }
+
+    /// On Flotilla. One URL may lead to a follower too, which may only be behind, so this takes a gateway's word alone.
+    pub(crate) fn has_not_executed(&self, hash: TxHash) -> Result<bool> {
+        let status: Value = self.request("flotilla_getTransactionStatus", json!([hash]))?;
+        Ok(matches!(status["state"].as_str(), Some("unknown" | "dropped"))
+            && status["searchedThrough"].is_null())
     }
 
     /// The transactions of the finalized block that used this nonce. It looks back no further than twice what it must,

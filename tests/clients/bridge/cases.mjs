@@ -305,10 +305,25 @@ test("a command pays once", async (t) => {
   await t.test("and says so if its saved exit has lost its nonce", async (t) => {
     await killedAsItSends(t, forcing);
     await connect(3, account).sendTransactionSync({ to: address });
-    await eventually(async () => (await rpc(3, "eth_getTransactionCount", address, "latest")) === "0x2");
-    await assert.rejects(flotilla(...forcing(config.ethereum)), /is posted but cannot run/);
+    await eventually(async () => (await rpc(3, "eth_getTransactionCount", address, "finalized")) === "0x2");
+    await assert.rejects(flotilla(...forcing(config.ethereum)), /will never run/);
     const hash = await flotilla(...forcing(config.ethereum));
     assert.equal((await eventually(() => rpc(3, "eth_getTransactionReceipt", hash))).status, "0x1");
+  });
+
+  await t.test("though its saved exit lacks coin for a while", async (t) => {
+    const before = await sent();
+    await killedAsItSends(t, forcing);
+    const emptied = await faultyNode(t, (method, params) => (method === "eth_getBalance" ? "0x0" : rpc(3, method, ...params)));
+    await without(["relayer"], () => assert.rejects(flotilla(...forcing(config.ethereum), "--gateway", emptied), /may still take effect/));
+    await eventually(async () => (await rpc(3, "eth_getTransactionCount", address, "finalized")) === "0x4");
+    // A follower that is behind answers the lookups.
+    /** @type {Record<string, unknown>} */
+    const behind = { eth_getTransactionReceipt: null, flotilla_getTransactionStatus: { state: "unknown", searchedThrough: 1 } };
+    const mixed = await faultyNode(t, (method, params) => (method in behind ? behind[method] : rpc(3, method, ...params)));
+    await assert.rejects(flotilla(...forcing(config.ethereum), "--gateway", mixed), /may still take effect/);
+    await flotilla(...forcing(config.ethereum));
+    assert.equal(await sent(), before + 1);
   });
 
   await t.test("though the node has pruned its receipt, or its state too", async (t) => {
