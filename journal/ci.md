@@ -35,3 +35,7 @@ Nothing is retried, and stolen time is only printed.
 | A seed of the builder's simulation did not repeat | The product's: a new engine read the wall clock |
 | A file vanished from a stopped log node | The test's: a disk operation outlived the node's task. `stop_node` now waits for the disk's lock. |
 | Ponder reset a connection | Probably its closing of an idle one, which was not reproduced. No connection is now reused, and each Ponder has its own port. |
+
+## A range of ports that was not yet empty
+
+On a crowded machine `up` several times found a port taken. A test's claim on a range can end before its nodes do, so a range now counts as free only if nothing listens in it. That cause is inferred: the holder was never caught.

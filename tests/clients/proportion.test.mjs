@@ -62,20 +62,15 @@ async function cpuFor(requests) {
 
 for (const [name, size, make] of INPUTS) {
   test(`ten times the ${name}`, { skip }, async (t) => {
-    // The gateway's other work only adds to a sample, so the least of several is nearest the truth.
-    let [ten, one] = [Infinity, Infinity];
-    const isInProportion = () => one < 4 * ten + 200;
-    for (let samples = 0; samples < 3 && !isInProportion(); samples++) {
-      /** @type {unknown[]} */
-      const small = [];
-      const large = await make(10 * size);
-      while (small.length < 10) small.push(await make(size));
-      await within(400, async () => {
-        [ten, one] = [Math.min(ten, await cpuFor(small)), Math.min(one, await cpuFor([large]))];
-      });
+    /** @type {unknown[]} */
+    const small = [];
+    const large = await make(10 * size);
+    while (small.length < 10) small.push(await make(size));
+    await within(400, async () => {
+      const [ten, one] = [await cpuFor(small), await cpuFor([large])];
       t.diagnostic(`${one} ms, against ${ten}`);
-    }
-    assert.ok(isInProportion());
+      assert.ok(one < 4 * ten + 200);
+    });
   });
 }
 

@@ -183,14 +183,7 @@ test("a call or an estimate waits for a redo only if it reads what that may writ
   // It deploys code that stores a word and returns it.
   const { blockNumber, contractAddress: to } = (await sendSync(0, await sign(0, { to: undefined, gas: 100_000n, data: "0x6a6001805f555f5260205ff35f52600b6015f3" }))).result;
   const requests = { eth_call: { to }, eth_estimateGas: { to }, eth_createAccessList: { to }, eth_simulateV1: { blockStateCalls: [{ calls: [{ to }] }] } };
-  /** Nothing if the redo has outlasted the whole 8 s that a call waits. @param {[string, object]} request @returns {Promise<unknown>} */
-  async function answerTo([method, call]) {
-    const [asked, { result, error }] = [performance.now(), await ask(urlAt(0, 1), method, call)];
-    if (error?.code === -32002 && performance.now() - asked >= 8_000) return undefined;
-    assert.equal(error, undefined);
-    return result[0]?.calls ?? result;
-  }
-  const askAll = () => Promise.all(Object.entries(requests).map((request) => eventually(() => answerTo(request))));
+  const askAll = () => Promise.all(Object.entries(requests).map(([method, call]) => rpc(1, method, call).then((it) => it[0]?.calls ?? it)));
   const before = await askAll();
   await reached("latest", blockNumber);
   const [during] = await paused("builder", async () => {

@@ -370,6 +370,11 @@ async fn assert_reaches_builder(rules: Rules, link_resets: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_reaches_the_builder_past_a_silent_link() {
+    assert_reaches_builder(Rules::V5, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "N594:")]
 async fn known_n594_a_gateway_reaches_the_builder_past_a_silent_link_before_rules_5() {
     assert_reaches_builder(Rules::V4, false).await;

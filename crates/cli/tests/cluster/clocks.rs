@@ -94,8 +94,10 @@ fn no_timestamp_follows_them_running_or_after_a_full_stop_until_the_operator_vou
     drop(running);
     let _running = start_all(&cluster);
     let stopped = status_once(&cluster, "the gap is named", asks_for_a_vouch);
-    // Verifiers may first have older slots to finish.
-    status_once(&cluster, "the log is blamed", |status| status["stall"]["role"] == "log");
+    let idle = status_once(&cluster, "every sealed slot is verified", |it| {
+        it["verified_slot"] == stopped["sealed_slot"]
+    });
+    assert_eq!(idle["stall"]["role"], "log");
     std::thread::sleep(Duration::from_secs(3));
     assert!(exits(0, &mut cluster.command(&["status"])).contains("time stopped at"));
     assert_eq!(cluster.status()["sealed_slot"], stopped["sealed_slot"]);

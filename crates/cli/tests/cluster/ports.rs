@@ -1,7 +1,7 @@
 //! Free ranges of ports, for tests that run side by side.
 
 use std::{
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     time::{Duration, Instant},
 };
 
@@ -16,10 +16,13 @@ pub struct Ports {
 
 pub fn ports() -> Ports {
     let claim = |first| Some(Ports { first, _claim: TcpListener::bind(("127.0.0.1", first + 999)).ok()? });
+    // The last holder's nodes can outlive its claim by a moment.
+    let is_empty =
+        |it: &Ports| (it.first..it.first + 999).all(|port| TcpStream::connect(("127.0.0.1", port)).is_err());
     let started = Instant::now();
     loop {
         // Above the ports that `fetch` refuses. The last few below Linux's outgoing ports are left to `bench`.
-        if let Some(ports) = (11_000..28_000).step_by(1_000).find_map(claim) {
+        if let Some(ports) = (11_000..28_000).step_by(1_000).filter_map(claim).find(is_empty) {
             return ports;
         }
         assert!(started.elapsed() < QUEUE, "no range of ports is free");
