@@ -67,7 +67,7 @@ impl Api {
 
         // "From now on" includes all of a new branch, though not the removals of what the client never had. So after a
         // reorg below the start, it only goes back, and the next call starts lower.
-        let is_from_now = token.is_from_now.unwrap_or(from.is_latest());
+        let is_from_now = token.is_from_now.unwrap_or(from.is_latest() && token.first <= slot);
         let lower_start = |token: &mut Token| {
             if is_from_now {
                 token.first = token.first.min(token.cursor.slot);
