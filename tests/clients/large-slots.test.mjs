@@ -65,11 +65,11 @@ async function joined(url, method, ...params) {
   return whole;
 }
 
-/** A cursor for WATCHED at `/any`, without the two bytes that name its entry. @param {Hex} cursor */
+/** A cursor for WATCHED at `/any`, without the five bytes that name its entry and how it began. @param {Hex} cursor */
 function asFromRelease040(cursor) {
   /** @param {string} domain @param {(number[] | Uint8Array)[]} fields */
   const digest = (domain, ...fields) => blake3(concat([[1, domain.length], stringToBytes(domain), ...fields].map((it) => Uint8Array.from(it))));
-  const body = hexToBytes(cursor).slice(0, -10);
+  const body = hexToBytes(cursor).slice(0, -13);
   const scope = digest("log cursor 1", [0b11, 1, 20], hexToBytes(WATCHED), [0, 0, 0, 0]);
   return toHex(concat([body, digest("log cursor", [32], scope, [32], blake3(body)).slice(0, 8)]));
 }

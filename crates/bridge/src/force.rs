@@ -17,6 +17,13 @@ use flotilla_protocol::{Chain, Params, Transaction};
 use serde_json::{Value, json};
 use std::ops::Range;
 
+enum Fate {
+    CanRun,
+    HasRun,
+    /// Another transaction has its nonce for good.
+    Displaced,
+}
+
 fn posted_by(input: &[u8]) -> Option<Signed<TxEip1559>> {
     Signed::decode_2718_exact(&Portal::exitCall::abi_decode(input).ok()?.transaction).ok()
 }
@@ -52,37 +59,46 @@ impl Deployment {
             None => rival(unserved.clone())?.map_or(Ok(post), Err)?,
         };
         let posted = posted_by(&post.input).expect("it has a new post's purpose");
+        let (hash, mut was_passed_over) = (*posted.hash(), false);
         // It stays in the outbox until there is a verdict, so that a rerun after a failed read posts no second exit.
-        self.ethereum.send_then(key, post, |receipt| -> Result<_> {
+        self.ethereum.send_then(key, post.clone(), |receipt| -> Result<_> {
+            let mut is_served = false;
             // Another command may have posted one meanwhile.
             for enqueued in receipt.events::<Portal::Enqueued>(self.config.portal) {
-                if let Some(earlier) = rival(unserved.end..enqueued.index.saturating_to())? {
+                let index = enqueued.index.saturating_to();
+                if let Some(earlier) = rival(unserved.end..index)? {
                     return Ok(Err(earlier));
                 }
+                is_served = index < unserved.start;
             }
-            let hash = *posted.hash();
-            Ok(if self.is_overtaken(chain, signer, &posted)? {
-                Err(Error::Displaced(hash))
-            } else {
-                Ok(hash)
-            })
-        })?
+            match self.fate(chain, signer, &posted)? {
+                Fate::Displaced => return Ok(Err(Error::Displaced(hash))),
+                Fate::CanRun => was_passed_over = is_served,
+                Fate::HasRun => {}
+            }
+            Ok(Ok(()))
+        })??;
+        // A checkpoint found that it could not pay, so it is no longer owed. A copy has its nonce, so only one can run.
+        if was_passed_over {
+            self.ethereum.send(key, post)?;
+        }
+        Ok(hash)
     }
 
-    /// Whether another transaction has the exit's nonce for good. Fails if the exit cannot run now, but may later.
-    fn is_overtaken(&self, chain: Chain, signer: Address, exit: &Signed<TxEip1559>) -> Result<bool> {
-        let (node, nonce) = (self.chain(chain), exit.tx().nonce);
-        let has_run =
-            || node.request("eth_getTransactionReceipt", json!([exit.hash()])).map(|it: Value| !it.is_null());
+    /// Fails if the exit cannot run now, but may later.
+    fn fate(&self, chain: Chain, signer: Address, exit: &Signed<TxEip1559>) -> Result<Fate> {
+        let (node, nonce, hash) = (self.chain(chain), exit.tx().nonce, *exit.hash());
         let account = node.account(signer, Latest)?;
-        if (account.nonce == nonce && account.balance >= exit::cost(exit)) || has_run()? {
-            return Ok(false);
+        if account.nonce == nonce && account.balance >= exit::cost(exit) {
+            Ok(Fate::CanRun)
+        } else if !node.request::<Value>("eth_getTransactionReceipt", json!([hash]))?.is_null() {
+            Ok(Fate::HasRun)
+        } else if node.nonce(signer, Finalized)? > nonce && node.has_not_executed(hash)? {
+            Ok(Fate::Displaced)
+        } else {
+            let cause = "it is posted, but lacks its nonce or its coin for now. Run the same command again, with a gateway";
+            Err(Error::UnknownOutcome(hash, cause.into()))
         }
-        if node.nonce(signer, Finalized)? > nonce && node.has_not_executed(*exit.hash())? {
-            return Ok(true);
-        }
-        let cause = "it is posted, but lacks its nonce or its coin for now. Run the same command again";
-        Err(Error::UnknownOutcome(*exit.hash(), cause.into()))
     }
 
     /// Those of these messages that are exits in the right form, with their indexes.

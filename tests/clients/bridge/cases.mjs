@@ -326,6 +326,23 @@ test("a command pays once", async (t) => {
     assert.equal(await sent(), before + 1);
   });
 
+  await t.test("though a checkpoint passed its exit over for lack of coin", async (t) => {
+    const user = await newKey();
+    await deposit(COIN, ETHER, 3, user.address);
+    await allDelivered();
+    /** @param {string} node */
+    const command = (node) => ["bridge", "withdraw", "--force", "--chain", 3, "--amount", ETHER, "--ethereum", node, ...user.flags];
+    const richer = await faultyNode(t, (method, params) => (method === "eth_getBalance" ? toHex(2n * ETHER) : rpc(3, method, ...params)));
+    await mined(await anvil("eth_sendRawTransaction", await killedAsItSends(t, (node) => [...command(node), "--gateway", richer])));
+    const count = await portal.read("queueLength");
+    await eventually(async () => (await checkpoint())[2] >= count);
+    await deposit(COIN, ETHER, 3, user.address);
+    await allDelivered();
+    const hash = await flotilla(...command(config.ethereum));
+    assert.equal(await portal.read("queueLength"), count + 2n);
+    assert.equal((await eventually(() => rpc(3, "eth_getTransactionReceipt", hash))).status, "0x1");
+  });
+
   await t.test("though the node has pruned its receipt, or its state too", async (t) => {
     const before = await sent();
     await anvil("eth_sendRawTransaction", await killedAsItSends(t, depositing));

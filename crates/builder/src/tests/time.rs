@@ -344,7 +344,7 @@ async fn a_timestamp_past_the_expiry_refuses_a_send_though_the_builders_clock_is
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the log took it after its expiry")]
-async fn known_a_send_that_the_log_lacks_at_its_expiry_never_gets_a_receipt() {
+async fn known_n684_a_send_that_the_log_lacks_at_its_expiry_never_gets_a_receipt() {
     for life in lives() {
         let (rig, _) = outlast_an_expiry(life).await;
         assert_eq!(rig.receipts.len(), 1, "the log took it after its expiry");
