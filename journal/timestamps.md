@@ -31,7 +31,7 @@ I nearly missed a third clock: `plan` wrote its machine's time into genesis. Slo
 The builder runs nothing under a timestamp over 10 s old, and seals first.
 With slots longer than 10 s, a transaction that arrives late in one ends it early.
 
-Between readings it counts on by the machine's uptime, which [includes a suspension](bugs/suspended-builder-runs-at-an-old-time.md).
+Between readings it counts on by the machine's uptime, which [includes a suspension](bugs/N678-suspended-builder-runs-at-an-old-time.md).
 
 ## A redo keeps its timestamps
 

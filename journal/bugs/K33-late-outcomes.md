@@ -22,7 +22,7 @@ The review's plan needed three additions:
 | Case | Late outcomes before | After | What is left |
 |---|---|---|---|
 | `k33-slow-redo` | 4,449 | 3 | Those were sent 17 ms before the reorg, and waited as long as the redo, 13 s. So they were probably in it. |
-| `k36-late-refusals-in-redo` | Refusals took 8.1 s | Right | |
+| `k36-late-refusals-in-redo` | Refusals took 8.1 s | Right | It fails again, as [N695](N695-trial-slows-a-steered-redo.md) |
 | `k40-cold-start` | 55 | 0 | Refusals at the deadline in 3 seconds, as before |
 | `k41-steered-keys` | 9,754 | 0 | Refusals at the deadline in 8 seconds, as before. 94% are still refused. |
 

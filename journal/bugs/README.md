@@ -16,7 +16,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K13: a restarted gateway forgets its pending and refused sends](K13-forgotten-sends.md)
 - [K14: a block's `stateRoot` changes under its hash](K14-state-root.md)
 - [K15 and K16: a transaction that crashed the builder crashed its successors](K15-crash-passes-on.md)
-- [K17 and K27: a redo has no bound in time (fixed in part)](K17-redo-has-no-bound.md)
+- [K17 and K27: a redo has no bound in time (open)](K17-redo-has-no-bound.md)
 - [K18: a valid slot could need more memory than a verifier has](K18-verifier-memory.md)
 - [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K20: the archive grows for ever (open)](K20-growth.md)
@@ -31,6 +31,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K34: sends with no definite outcome after a gateway's partition](K34-generator-discarded-an-answer.md)
 - [K42 and K43: of sixteen long calls to an idle cluster, at most one ran (fixed in part)](K42-long-calls-take-turns.md)
 - [K44, K46: late outcomes and refusals in overload (in part)](K44-one-clock.md)
+- [K47: past a busy contract's cap, calls are refused late (open)](K47-late-refusals-past-the-cap.md)
 - [K58: the simulation passed seeds that broke promises](K58-simulation-excused-breaches.md)
 - [K59 and K68: seeds depended on the machine, and one never ended (partly open)](K59-seeds-depended-on-the-machine.md)
 - [K60, K61 and K62: `check` excused too much (fixed in part)](K60-excuses-in-check.md)
@@ -475,6 +476,34 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N669: a far log node cancelled its own refill again and again](N669-far-node-cancels-its-refill.md)
 - [N670: the package refused a send that could pay](N670-package-refuses-a-payable-send.md)
 - [N671: a storm that overloads the verifiers delays unrelated sends (open)](N671-storm-delays-unrelated-sends.md)
+- [N672: pausing a builder in a redo failed an honest call that had a receipt](N672-pause-convicts-an-honest-call.md)
+- [N673: `withdraw --force` succeeded for an exit that could never run](N673-dead-exit-called-posted.md)
+- [N674: `restore` trusted a pause that a reorg could undo](N674-restore-trusts-unfinalized-pause.md)
+- [N675: `bridge claim` failed on a follower once the network had ended](N675-claim-needs-a-current-follower.md)
+- [N676: one voter's stale clock set the network's time back](N676-one-voter-sets-time-back.md)
+- [N677: after a full stop with clocks a day behind, transactions ran on a frozen timestamp](N677-clocks-behind-after-a-stop.md)
+- [N678: a builder whose machine was suspended ran new transactions at an old time](N678-suspended-builder-runs-at-an-old-time.md)
+- [N679: reorgs in quick succession hold sends past 10 s (open)](N679-reorg-storm-holds-sends.md)
+- [N680: the move to rules 5 did not wait for a node that was added under 0.4.0 (fixed in part)](N680-move-forgets-old-added-node.md)
+- [N681: `restore` took what a moved node had left behind for its disk (fixed in part)](N681-restore-takes-leftover-data.md)
+- [N682: viem with a `nonceManager` reported payments that were not made](N682-nonce-manager-reports-unpaid.md)
+- [N683: during a redo, `cast send --sync` got the receipt of the payment before](N683-latest-nonce-in-a-redo.md)
+- [N684: A payment got its receipt 20 s after its expiry (fixed in part)](N684-payment-lands-after-its-expiry.md)
+- [N685: the package's retry of a large payment missed its hidden copy](N685-retry-misses-hidden-receipt.md)
+- [N686: a slow link to the builder left sends unanswered](N686-slow-builder-link-leaves-sends-unanswered.md)
+- [N687: a log query of many large old blocks was told to try again](N687-wide-log-query-told-to-repeat.md)
+- [N688: a cursor from a block number gave logs from below it](N688-numbered-cursor-falls-below-its-start.md)
+- [N689: a fill refused the fee that it had chosen](N689-fill-refuses-its-own-fee.md)
+- [N690: estimates and fills accepted what was too large to send](N690-estimate-accepts-oversized-input.md)
+- [N691: a vouch overrode a running chain node that had another final record](N691-vouch-overrides-another-record.md)
+- [N692: a restore that failed forgot what had been gathered](N692-failed-restore-forgets.md)
+- [N693: `remove` returned while the node still had its ports](N693-remove-returns-early.md)
+- [N694: a fresh gateway lacked the series of `FlotillaSendsFail`](N694-alert-series-missing.md)
+- [N695: after a takeover, a redo of calls that steer each other's keys is three or four times as slow](N695-trial-slows-a-steered-redo.md)
+- [N696: the first fix of N673 called a live exit dead](N696-live-exit-called-dead.md)
+- [N697: `up` vouched for a clock that was a day behind](N697-up-vouches-for-a-slow-clock.md)
+- [N698: `withdraw --force` succeeded for an exit that was no longer owed](N698-passed-over-exit-called-posted.md)
+- [N699: a cursor from a future block gave earlier logs](N699-future-cursor-falls.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)
@@ -486,6 +515,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U10: the package's equal payments could be the same bytes](U10-equal-payments-in-the-package.md)
 - [U11: one gateway refuses what waits on another (fixed in part)](U11-refused-here-waiting-there.md)
 - [U13: the deposit watcher missed coin that a contract sent within one chain](U13-watcher-misses-contracts-coin.md)
+- [U15: a competing transaction can read a timestamp over 15 s old (open)](U15-competitor-reads-an-old-time.md)
+- [U16: `stateRootBlock` can be older than the newest verified slot (open)](U16-state-root-block-is-not-the-newest.md)
 - [U18: the Foundry stand-in took `DELEGATECALL`](U18-delegatecall-in-the-stand-in.md)
 - [U20: nothing watched for a false checkpoint](U20-unwatched-checkpoints.md)
 - [U21: genesis could plant money that nothing backs](U21-unbacked-genesis.md)

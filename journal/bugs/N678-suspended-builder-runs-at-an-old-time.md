@@ -1,4 +1,4 @@
-# A builder whose machine was suspended ran new transactions at an old time
+# N678: a builder whose machine was suspended ran new transactions at an old time
 
 **Found by** a model tester of the core. With the standby down, the builder's machine was suspended for 20 s. Up to 28 new transactions then read a timestamp that old, against the promised 15 s.
 

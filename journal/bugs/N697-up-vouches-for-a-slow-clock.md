@@ -1,4 +1,4 @@
-# `up` vouched for a clock that was a day behind
+# N697: `up` vouched for a clock that was a day behind
 
 - **Found by:** a model tester of the fix of [N677](N677-clocks-behind-after-a-stop.md), which caused it. No release has it.
 - **Showed:** transactions ran on the timestamp of the stop, even after the clock was put right. An expired deadline was met.
