@@ -15,6 +15,7 @@ used its own generator and check. Cells give runs 1 / 2 / 3, and times are in ms
 | Receipt p99 | 74 / 46 / 51 | 53 / 50 / 50 |
 | Refused | 427 / 0 / 0 | 271 / 0 / 0 |
 | Nodes' CPU, µs a transaction | 415 / 351 / 345 | 379 / 334 / 344 |
+| Of the median run: gateways, verifiers, builders, log, chain nodes | 108, 82, 68, 49, 44 | 105, 79, 68, 49, 43 |
 | Violations | 0 | 0 |
 | **150,000 tx/s for 15 s:** seed | 27287 / 3667 / 18939 | 18067 / 15744 / 5489 |
 | Final tx/s | 65,958 / 105,273 / 111,158 | 86,045 / 96,852 / 108,247 |
@@ -29,6 +30,7 @@ used its own generator and check. Cells give runs 1 / 2 / 3, and times are in ms
 | **`three-failures.toml`, 50 s:** seed | 5837 / 12936 / 7613 | 32716 / 23920 / 3709 |
 | Kill: first receipt | 511 / 545 / 472 | 511 / 521 / 477 |
 | Reorg: first receipt | 1,000 / 2,580 / 680 | 460 / 447 / 1,260 |
+| Reorg: revoked | 377,144 / 377,009 / 379,835 | 377,760 / 377,249 / 342,655 |
 | Reorg: redone | 4,150 / 2,660 / 2,540 | 2,220 / 2,270 / **11,790** |
 | Pause: first receipt | 501 / 523 / 474 | 479 / 454 / 565 |
 | Not served | 11,289 / 0 / 0 | 0 / 0 / **573,016** |

@@ -3,7 +3,8 @@
 - **Found by:** a model reviewer and a model tester of [N696](N696-live-exit-called-dead.md)'s fix. No release has it.
 - **Showed:** a checkpoint passed over an exit that could not pay. The user topped up and ran the command again, which exited 0. Nobody sent the exit.
 - **Cause:** the command asked whether the exit could run, and not whether it was still unserved.
-- **Fix:** it posts the same signed exit again, so only one can run.
+- **Fix:** it fails, keeps the post in the outbox, and advises another amount, which gets the same nonce.
+- **Failed attempt:** posting the same exit again. A model tester killed the command between closing one outbox entry and saving the next, sent the exit, and was paid twice by the rerun.
 - **Left:** a rerun just between the signing and the posting of that checkpoint still succeeds. It has no test.
-- **Test:** "a command pays once, though a checkpoint passed its exit over for lack of coin", which failed without it.
-- **Cost:** Ethereum's gas for the second post.
+- **Test:** "a command pays once, though a checkpoint passed its exit over for lack of coin". Its first form showed the false success without a fix.
+- **Cost:** the user must force another amount.

@@ -59,9 +59,9 @@ impl Deployment {
             None => rival(unserved.clone())?.map_or(Ok(post), Err)?,
         };
         let posted = posted_by(&post.input).expect("it has a new post's purpose");
-        let (hash, mut was_passed_over) = (*posted.hash(), false);
+        let hash = *posted.hash();
         // It stays in the outbox until there is a verdict, so that a rerun after a failed read posts no second exit.
-        self.ethereum.send_then(key, post.clone(), |receipt| -> Result<_> {
+        self.ethereum.send_then(key, post, |receipt| -> Result<_> {
             let mut is_served = false;
             // Another command may have posted one meanwhile.
             for enqueued in receipt.events::<Portal::Enqueued>(self.config.portal) {
@@ -72,17 +72,11 @@ impl Deployment {
                 is_served = index < unserved.start;
             }
             match self.fate(chain, signer, &posted)? {
-                Fate::Displaced => return Ok(Err(Error::Displaced(hash))),
-                Fate::CanRun => was_passed_over = is_served,
-                Fate::HasRun => {}
+                Fate::CanRun if is_served => Err(Error::PassedOver(hash)),
+                Fate::CanRun | Fate::HasRun => Ok(Ok(hash)),
+                Fate::Displaced => Ok(Err(Error::Displaced(hash))),
             }
-            Ok(Ok(()))
-        })??;
-        // A checkpoint found that it could not pay, so it is no longer owed. A copy has its nonce, so only one can run.
-        if was_passed_over {
-            self.ethereum.send(key, post)?;
-        }
-        Ok(hash)
+        })?
     }
 
     /// Fails if the exit cannot run now, but may later.

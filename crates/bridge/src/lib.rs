@@ -109,6 +109,11 @@ pub enum Error {
     )]
     EarlierExit(TxHash),
     #[error(
+        "a checkpoint passed over forced withdrawal {0}, which could not pay then. It is no longer owed, but anyone can \
+         still send it. Until it runs, a forced withdrawal of another amount takes its place"
+    )]
+    PassedOver(TxHash),
+    #[error(
         "the portal holds less of this token than it owes, so it has paid {paid} in full settlement of {due}"
     )]
     PaidShort { due: alloy_primitives::U256, paid: alloy_primitives::U256 },

@@ -331,14 +331,15 @@ test("a command pays once", async (t) => {
     await deposit(COIN, ETHER, 3, user.address);
     await allDelivered();
     /** @param {string} node */
-    const command = (node) => ["bridge", "withdraw", "--force", "--chain", 3, "--amount", ETHER, "--ethereum", node, ...user.flags];
+    const command = (node, amount = ETHER) => ["bridge", "withdraw", "--force", "--chain", 3, "--amount", amount, "--ethereum", node, ...user.flags];
     const richer = await faultyNode(t, (method, params) => (method === "eth_getBalance" ? toHex(2n * ETHER) : rpc(3, method, ...params)));
     await mined(await anvil("eth_sendRawTransaction", await killedAsItSends(t, (node) => [...command(node), "--gateway", richer])));
     const count = await portal.read("queueLength");
     await eventually(async () => (await checkpoint())[2] >= count);
     await deposit(COIN, ETHER, 3, user.address);
     await allDelivered();
-    const hash = await flotilla(...command(config.ethereum));
+    await assert.rejects(flotilla(...command(config.ethereum)), /no longer owed/);
+    const hash = await flotilla(...command(config.ethereum, ETHER - 1n));
     assert.equal(await portal.read("queueLength"), count + 2n);
     assert.equal((await eventually(() => rpc(3, "eth_getTransactionReceipt", hash))).status, "0x1");
   });
