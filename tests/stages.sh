@@ -3,8 +3,6 @@
 
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 export PATH=$PATH:$target/tools/bin:$target/seaweedfs/bin:$target/prometheus/bin
-# Only with this can Tokio be seeded, so that a simulation repeats.
-[[ ${RUSTFLAGS:-} == *tokio_unstable* ]] || export RUSTFLAGS="${RUSTFLAGS:-} --cfg tokio_unstable"
 
 scratch=$(mktemp -d)
 touch "$scratch/stages"

@@ -42,9 +42,11 @@ impl Rules {
     pub const V3: Self = Self::V2.next();
     /// Those of release 0.4.0.
     pub const V4: Self = Self::V3.next();
-    /// `docs/operate/upgrade.md` lists what each changes. Once a version is released, its results never change.
+    /// Those of release 0.5.0.
     pub const V5: Self = Self::V4.next();
-    pub const NEWEST: Self = Self::V5;
+    /// `docs/operate/upgrade.md` lists what each changes. Once a version is released, its results never change.
+    pub const V6: Self = Self::V5.next();
+    pub const NEWEST: Self = Self::V6;
 
     pub const fn new(number: NonZeroU16) -> Self {
         Self(number)
