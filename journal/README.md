@@ -159,7 +159,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Limits near faults](limits-near-faults.md)
 - [One simulation of the whole cluster](simulation.md)
 - [Testing power cuts without a second machine](power-cuts.md)
-- [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../README.md#known-issues) list what is still open.
+- [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../docs/known-issues.md) list what is still open.
 - [Review](review.md)
 - [What independent checks left open](checks-of-right-answers.md)
 - [What the ordered redo and the other fixes cost together](cost-of-right-answers.md)

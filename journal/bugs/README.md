@@ -1,7 +1,7 @@
 # Bugs
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
-[The known issues](../../README.md#known-issues) list what is still open.
+[The known issues](../../docs/known-issues.md) list what is still open.
 
 - [H1: a builder whose every link was narrow kept its job](H1-narrow-builder.md)
 - [K1: voters from backups served without the open slot's receipts (fixed in part)](K1-backups-lack-the-open-slot.md)
