@@ -195,7 +195,7 @@ async fn note_progress(pulse: Pulse, standing: watch::Sender<Standing>) {
 mod tests {
     use super::*;
     use crate::{executor::Executor, prefetch::Predictor, redo::Loader};
-    use flotilla_log::testing::TestLog;
+    use flotilla_log_server::testing::TestLog;
     use flotilla_net::Alarm;
     use flotilla_net::testing::specs;
     use flotilla_protocol::{Params, cluster::Role};

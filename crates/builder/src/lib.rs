@@ -75,6 +75,7 @@ use flotilla_protocol::{
 };
 use flotilla_view::{Shards, Vetter};
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use std::{sync::Arc, time::Instant};
 use tokio::{
     runtime::Handle,
@@ -113,7 +114,16 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
 }
 
 /// Like [`run_with_trials`], with other values for flow control. Gateways must have the same.
-pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Result<(), Error> {
+/// It is boxed so that this crate compiles it, and its callers do not.
+pub fn run_tuned(
+    node: Node,
+    command: Option<TrialCommand>,
+    tuning: Tuning,
+) -> BoxFuture<'static, Result<(), Error>> {
+    Box::pin(serve(node, command, tuning))
+}
+
+async fn serve(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
     let log = LogClient::of(&node);
     let placement = log.placements();

@@ -5,7 +5,8 @@ mod time;
 
 use crate::testing;
 use alloy_primitives::{Address, TxHash, U256};
-use flotilla_log::{Follower, Select, testing::TestLog};
+use flotilla_log::{Follower, Select};
+use flotilla_log_server::testing::TestLog;
 use flotilla_net::{Network, Node, Peer, Router, testing::specs};
 use flotilla_protocol::{
     Account, Chain, Epoch, Event, Key, Lease, LogIndex, Params, Position, Refusal, Shard, SlotEnv,

@@ -66,6 +66,7 @@ use files::StoreDir;
 use flotilla_log::{GetFinalHeader, GetFinalSlot, GetProgress, LogClient, Progress};
 use flotilla_net::{Node, Router};
 use flotilla_protocol::{Shard, cluster::NodeSpec, genesis::GenesisState};
+use futures::future::BoxFuture;
 use keeper::{Change, Keeper};
 use service::Service;
 use std::{
@@ -93,7 +94,16 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
 }
 
 /// The same with another [`INDEX_SLOTS`], so that a short test reaches the archive.
-pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> Result<()> {
+/// It is boxed so that this crate compiles it, and its callers do not.
+pub fn run_tuned(
+    node: Node,
+    genesis: Arc<dyn GenesisState>,
+    index_slots: u64,
+) -> BoxFuture<'static, Result<()>> {
+    Box::pin(start(node, genesis, index_slots))
+}
+
+async fn start(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> Result<()> {
     let (publisher, published) = watch::channel(None);
     let newest: service::Published = published.clone();
     let (failures, mut failed) = mpsc::channel(1);

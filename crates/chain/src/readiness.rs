@@ -115,7 +115,7 @@ async fn watch_shards(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use flotilla_log::testing::TestLog;
+    use flotilla_log_server::testing::TestLog;
     use flotilla_net::{Router, testing::specs};
 
     #[tokio::test(flavor = "multi_thread")]

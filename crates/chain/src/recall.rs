@@ -95,7 +95,7 @@ fn failed(cause: impl ToString) -> ShardError {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use flotilla_log::testing::TestLog;
+    use flotilla_log_server::testing::TestLog;
     use flotilla_protocol::{Chain, Params};
     use futures::future::join_all;
 

@@ -11,10 +11,8 @@ use crate::{
     window::slots_in,
     witnesses,
 };
-use flotilla_log::{
-    Progress, SlotInfo,
-    server::{Archive, ArchiveError},
-};
+use flotilla_archive::{Archive, ArchiveError};
+use flotilla_log::{Progress, SlotInfo};
 use flotilla_protocol::{Chain, EncodedPart, FINALITY_DEPTH, RecordHash, Shard, Slot, codec::DecodeError};
 use futures::{StreamExt, TryStreamExt, stream};
 

@@ -7,7 +7,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_chain::{Soundness, check_snapshot, snapshot_folder};
-use flotilla_log::{
+use flotilla_log_server::{
     server::{Archive, ArchiveError},
     testing::archive_in,
 };

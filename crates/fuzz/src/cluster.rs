@@ -1,7 +1,7 @@
 //! A whole cluster inside this process, so that libFuzzer sees what its handlers do with an input.
 
 use flotilla_load::{Population, Traffic, Workload, population::PopulationState};
-use flotilla_log::{server::Tuning, testing::TestLog};
+use flotilla_log_server::{server::Tuning, testing::TestLog};
 use flotilla_net::{
     Node,
     testing::{TestCluster, spec, specs},

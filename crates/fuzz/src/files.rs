@@ -10,7 +10,7 @@ use flotilla_load::{
     Population, Workload,
     history::{self, Class, Header, Item, Plan, Reader, Writer},
 };
-use flotilla_log::testing::extend_journal;
+use flotilla_log_server::testing::extend_journal;
 use flotilla_protocol::{Chain, Key, RecordHeader, genesis::GenesisState};
 use std::{
     fs,

@@ -6,7 +6,7 @@ use crate::{
     records::FIXTURE,
 };
 use flotilla_load::traffic::Generated;
-use flotilla_log::testing::{is_raft_message, made_up_frame, sample_raft_messages, sample_requests};
+use flotilla_log_server::testing::{is_raft_message, made_up_frame, sample_raft_messages, sample_requests};
 use flotilla_net::{CallError, Peer, Refusal, tagged, testing};
 use flotilla_protocol::{
     Key, RecordHeader, Shard, Slot, Tip,

@@ -38,6 +38,7 @@ use flotilla_log::{LogClient, Select};
 use flotilla_net::{Node, Router, ServeError, listen_ip};
 use flotilla_protocol::{ExtendError, Slot};
 use flotilla_view::{Shards, SharedView, Vetter};
+use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use std::{io, net::SocketAddr, sync::Arc};
 
@@ -72,8 +73,13 @@ pub async fn run_with_genesis(node: Node, genesis: Option<GenesisFiles>) -> Resu
 }
 
 /// Like [`run_with_genesis`], with other values for flow control. Builders must have the same.
-pub async fn run_tuned(node: Node, genesis: Option<GenesisFiles>, tuning: Tuning) -> Result<(), Error> {
-    serve(node, None, genesis, tuning).await
+/// It is boxed so that this crate compiles it, and its callers do not.
+pub fn run_tuned(
+    node: Node,
+    genesis: Option<GenesisFiles>,
+    tuning: Tuning,
+) -> BoxFuture<'static, Result<(), Error>> {
+    Box::pin(serve(node, None, genesis, tuning))
 }
 
 /// Like [`run`], given what a [`Select::Frames`] follower of the log sees.

@@ -9,11 +9,11 @@ use flotilla_protocol::{
 use std::{ops::Range, sync::Arc};
 
 pub use flotilla_protocol::MAX_FRAME_BYTES;
-pub(crate) use flotilla_protocol::MAX_FRAME_HEADER_BYTES as MAX_HEAD_BYTES;
+pub use flotilla_protocol::MAX_FRAME_HEADER_BYTES as MAX_HEAD_BYTES;
 
 /// A frame both packed and unpacked. The two share their memory.
 #[derive(Clone)]
-pub(crate) struct Body {
+pub struct Body {
     pub packed: Bytes,
     pub frame: Arc<Frame>,
 }
@@ -53,7 +53,7 @@ impl Body {
 }
 
 /// A body's header, and where its parts are.
-pub(crate) struct Head {
+pub struct Head {
     pub header: FrameHeader,
     length: usize,
 }

@@ -5,7 +5,7 @@ use flotilla_protocol::{FrameHash, Slot};
 use std::collections::{HashMap, VecDeque};
 
 /// First in, first out.
-pub(crate) struct BodyCache {
+pub struct BodyCache {
     bodies: HashMap<FrameHash, Body>,
     order: VecDeque<(Slot, FrameHash)>,
     bytes: usize,

@@ -1,21 +1,20 @@
-//! The settlement log and its client.
+//! The settlement log's rules, messages and client. Its nodes are in `flotilla-log-server`.
 //!
 //! Raft orders small commands into the [`ledger`], which holds all the rules: epochs, seals, verdicts, reorgs
 //! and finality. Frame bodies never pass through Raft. They are striped over all log nodes, and a frame is
 //! ordered only once two have synced it. Every other role uses a [`LogClient`].
 
-pub mod disk;
+pub mod body;
+pub mod cache;
+pub mod client;
 pub mod ledger;
-pub mod server;
+pub mod messages;
+pub mod roster;
 pub mod testing;
+pub mod time;
 
-mod body;
-mod cache;
-mod client;
 mod members;
-mod messages;
-mod roster;
-mod time;
+mod witnesses;
 
 pub use body::MAX_FRAME_BYTES;
 pub use client::{
@@ -28,16 +27,16 @@ pub use messages::{
     AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, LogNodes, Progress, Release,
     Releases, Vouch, Work, Workload, execution_cost,
 };
-pub use server::{CLOCK_TOLERANCE, Error, run};
 pub use time::{NetworkTime, date};
 
 use flotilla_protocol::{Params, cluster::NodeSpec};
 
 /// How many nodes keep each body.
-const COPIES: usize = 3;
+pub const COPIES: usize = 3;
 /// How many of them must have synced it before its frame is ordered.
-const SYNCED_COPIES: usize = 2;
+pub const SYNCED_COPIES: usize = 2;
 
-fn genesis<'a>(params: &Params, founders: impl IntoIterator<Item = &'a NodeSpec>) -> ledger::Ledger {
+/// The ledger before its first entry.
+pub fn genesis<'a>(params: &Params, founders: impl IntoIterator<Item = &'a NodeSpec>) -> ledger::Ledger {
     ledger::Ledger::genesis(params.clone(), founders.into_iter().map(Into::into).collect())
 }

@@ -22,7 +22,7 @@ const SWAP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Of log nodes, and as many of the others.
 const SWAPS_AT_ONCE: usize = 4;
 
-pub(crate) async fn follow(node: &Node, log: &LogClient) -> Infallible {
+pub async fn follow(node: &Node, log: &LogClient) -> Infallible {
     let mut last = None;
     let first = async {
         while !enrol(node, log, &mut last).await {
@@ -92,7 +92,7 @@ async fn swap_with_some(node: &Node, mut others: Vec<NodeSpec>) {
     swap_hints(node, others).await;
 }
 
-pub(crate) async fn swap_hints(node: &Node, others: Vec<NodeSpec>) {
+pub async fn swap_hints(node: &Node, others: Vec<NodeSpec>) {
     let request = &SwapHints { own: node.entry(), hints: node.net.roster.hints() };
     let swap = |other| async move {
         if let Ok(hints) = node.net.peer(&other).call(request, SWAP_TIMEOUT).await {

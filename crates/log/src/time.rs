@@ -12,12 +12,12 @@ use std::{
 const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetTime;
+pub struct GetTime;
 request!(GetTime, "log.time", Result<NetworkTime, NotLeader>);
 
 /// The operator's word that this is the time. The answer is false unless the voters' clocks show it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct VouchForTime(pub Duration);
+pub struct VouchForTime(pub Duration);
 request!(VouchForTime, "log.vouch_time", Result<bool, NotLeader>);
 
 /// Times are since the Unix epoch. `clocks` is the median of the voters' wall clocks.

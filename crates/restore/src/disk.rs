@@ -7,10 +7,8 @@ use crate::{
     tree::Point,
 };
 use flotilla_chain::{ChainDisk, Settings, check_network};
-use flotilla_log::{
-    ledger::Ledger,
-    server::offline::{self, LogDisk},
-};
+use flotilla_log::ledger::Ledger;
+use flotilla_log_server::server::offline::{self, LogDisk};
 use flotilla_protocol::{
     Slot, SlotEnv,
     cluster::{Cluster, NodeSpec, Role},

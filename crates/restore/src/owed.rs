@@ -5,10 +5,8 @@
 
 use crate::remains::Remains;
 use alloy_primitives::Bytes;
-use flotilla_log::{
-    ledger::{FrameRef, Ledger},
-    server::offline::holders,
-};
+use flotilla_log::ledger::{FrameRef, Ledger};
+use flotilla_log_server::server::offline::holders;
 use flotilla_protocol::{
     Branch, EncodedPart, Frame, RecordHeader, RedoSource, Reorg, SignedEntry, Slot, cluster::Cluster,
 };

@@ -13,10 +13,8 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_archive::Archive;
-use flotilla_log::{
-    ledger::{FinalBranches, History, HistoryId, Ledger},
-    server::offline::{ARCHIVED_REVOCATIONS, NewVoter, restored_ledger},
-};
+use flotilla_log::ledger::{FinalBranches, History, HistoryId, Ledger};
+use flotilla_log_server::server::offline::{ARCHIVED_REVOCATIONS, NewVoter, restored_ledger};
 use flotilla_protocol::{Settings, Slot, SlotInfo, Split, cluster::Cluster, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,10 +1,8 @@
 //! Puts a record together from what is left of it, and cuts it into frames again. There is no I/O here.
 
 use flotilla_chain::{Unheaded, describe, rehead};
-use flotilla_log::{
-    ledger::{FrameRef, Listing},
-    server::offline::holders,
-};
+use flotilla_log::ledger::{FrameRef, Listing};
+use flotilla_log_server::server::offline::holders;
 use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, Frame, FrameHash, FrameHeader, Params, PartInfo, Record, RecordHash,
     RecordHeader, Slot, SlotInfo, Tip, cluster::Cluster,

@@ -9,7 +9,8 @@
 
 use crate::{disk::Disk, error::Result, holdings::Holdings, plan::Plan, remains::Remains};
 use flotilla_archive::Archive;
-use flotilla_log::{ledger::Ledger, server::offline::unused_branch};
+use flotilla_log::ledger::Ledger;
+use flotilla_log_server::server::offline::unused_branch;
 use flotilla_protocol::{Branch, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};

@@ -186,7 +186,7 @@ mod tests {
         plan::Plan,
         round::{Inventory, PIECES, Round},
     };
-    use flotilla_log::testing::archive_in;
+    use flotilla_log_server::testing::archive_in;
     use flotilla_net::testing::{cluster, specs};
     use flotilla_protocol::{Params, cluster::Role};
 

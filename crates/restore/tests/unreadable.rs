@@ -3,7 +3,7 @@
 use alloy_primitives::B256;
 use flotilla_archive::Archive;
 use flotilla_chain::snapshot_folder;
-use flotilla_log::testing::archive_in;
+use flotilla_log_server::testing::archive_in;
 use flotilla_net::testing::{cluster, specs};
 use flotilla_protocol::{
     Chain, Params, Record, RecordHeader, Shard, SlotInfo,

@@ -6,7 +6,7 @@ use super::{
     os::Hardware,
 };
 use flotilla_load::{Workload, workload::Target};
-use flotilla_log::server::Tuning;
+use flotilla_log_server::server::Tuning;
 use flotilla_net::testing::specs;
 use flotilla_protocol::{
     Params, Rules, Shard,

@@ -7,7 +7,8 @@ use super::{
 };
 use anyhow::Result;
 use flotilla_load::Population;
-use flotilla_log::{LogClient, Release, server};
+use flotilla_log::{LogClient, Release};
+use flotilla_log_server::server;
 use flotilla_net::{Identity, Network, Node, OPERATOR, Ready};
 use flotilla_protocol::{
     Params, Rules,

@@ -13,7 +13,8 @@ mod shard;
 use audit::Seen;
 use clap::Parser;
 use flotilla_load::Workload;
-use flotilla_log::{Follower, Select, server::Tuning, testing::TestLog};
+use flotilla_log::{Follower, Select};
+use flotilla_log_server::{server::Tuning, testing::TestLog};
 use flotilla_net::{
     Peer,
     testing::{TestCluster, specs},

@@ -8,7 +8,7 @@ use crate::{
     ledger::block::Rows,
 };
 use alloy_primitives::B256;
-use flotilla_log::testing::{TestLog, archive_in};
+use flotilla_log_server::testing::{TestLog, archive_in};
 use flotilla_net::testing::{TestCluster, specs};
 use flotilla_protocol::{
     Chain, Params, Shard, Slot,

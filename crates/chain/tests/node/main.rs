@@ -12,10 +12,8 @@ mod spare;
 mod support;
 
 use flotilla_chain::{Error, MAX_READ_KEYS};
-use flotilla_log::{
-    Appender, GetFinalSlot, LogClient, OtherHistory,
-    testing::{TestLog, archive_in},
-};
+use flotilla_log::{Appender, GetFinalSlot, LogClient, OtherHistory};
+use flotilla_log_server::testing::{TestLog, archive_in};
 use flotilla_net::{
     Ready,
     testing::{TestCluster, spec, specs},

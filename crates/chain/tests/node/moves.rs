@@ -2,10 +2,8 @@
 
 use super::*;
 use alloy_primitives::B256;
-use flotilla_log::{
-    LogError,
-    server::offline::{NewVoter, restored_ledger},
-};
+use flotilla_log::LogError;
+use flotilla_log_server::server::offline::{NewVoter, restored_ledger};
 use flotilla_net::control::Isolate;
 
 const SPLIT: Chain = CHAINS[1].0;

@@ -8,10 +8,8 @@ use crate::{
 };
 use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
-use flotilla_log::{
-    LogClient, Release,
-    server::{Host, run_on},
-};
+use flotilla_log::{LogClient, Release};
+use flotilla_log_server::server::{Host, run_on};
 use flotilla_net::{Mismatch, Node, Ready, Revocations};
 use flotilla_protocol::{
     Rules,

@@ -2,7 +2,8 @@
 
 use crate::{cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_log::{CLOCK_TOLERANCE, LogClient, NetworkTime, Vouch, date, ledger::MAX_TIME_GAP};
+use flotilla_log::{LogClient, NetworkTime, Vouch, date, ledger::MAX_TIME_GAP};
+use flotilla_log_server::CLOCK_TOLERANCE;
 use flotilla_net::WallClock;
 use flotilla_protocol::cluster::Role;
 use futures::future::join_all;

@@ -6,7 +6,7 @@ use flotilla_load::{
     run::{Http, RpcFailure},
     traffic::Signed,
 };
-use flotilla_log::testing::S3Server;
+use flotilla_log_server::testing::S3Server;
 use flotilla_net::{Identity, Network, Peer, control::Isolate};
 use flotilla_protocol::{Chain, rpc::builder::Misbehave};
 use rustix::process::{Pid, Signal, kill_process};

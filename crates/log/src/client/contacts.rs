@@ -5,7 +5,7 @@ use flotilla_net::{Address, Hints, Network, Peer};
 use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
 
-pub(crate) struct Contacts(pub Network);
+pub struct Contacts(pub Network);
 
 impl Contacts {
     pub fn adopt(&self, nodes: &LogNodes) {

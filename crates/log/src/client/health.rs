@@ -21,7 +21,7 @@ const TICK: Duration = Duration::from_millis(500);
 
 impl LogClient {
     /// Reports for as long as this client lasts. Further calls do nothing, and nor does the operator's.
-    pub(crate) fn report_round_trips(&self) {
+    pub fn report_round_trips(&self) {
         if let Some(peers) = self.0.peers {
             let reporting = report(Arc::downgrade(&self.0), shared_interval(TICK, peers));
             self.0.reporting.call_once(|| drop(tokio::spawn(self.0.alarm.guard(reporting))));

@@ -26,7 +26,7 @@ impl LogClient {
     }
 
     /// Waits for as long as pushed statuses show that there is no need to ask the leader.
-    pub(crate) async fn while_pushed(&self, is_old: impl Fn(Status) -> bool) {
+    pub async fn while_pushed(&self, is_old: impl Fn(Status) -> bool) {
         while self.next_pushed_status().await.is_some_and(&is_old) {}
     }
 

@@ -32,7 +32,7 @@ const WIDEN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a call goes on trying.
 pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
-pub(crate) struct Leader {
+pub struct Leader {
     finder: Finder,
     /// It ends when its last caller leaves.
     search: Mutex<Option<WeakShared<Search>>>,

@@ -13,7 +13,7 @@ mod lag;
 mod leader;
 mod lineage;
 mod notices;
-pub(crate) mod objects;
+pub mod objects;
 mod placement;
 mod read;
 mod reconfigure;
@@ -27,13 +27,13 @@ mod upload;
 
 pub use appender::{AppendError, Appender};
 pub use confirmed::Confirmed;
-pub(crate) use contacts::Contacts;
+pub use contacts::Contacts;
 pub use follower::{Follower, Select};
 pub use lineage::OtherHistory;
-pub(crate) use read::ask_for_body;
+pub use read::ask_for_body;
 pub use reconfigure::ChangeError;
 pub use records::RecordReader;
-pub(crate) use safety::Safety;
+pub use safety::Safety;
 pub use settings::Change;
 
 use crate::{
@@ -84,9 +84,9 @@ pub enum LogError {
 
 /// Cheap to clone. Calls find the leader themselves, and retry through elections.
 #[derive(Clone)]
-pub struct LogClient(pub(crate) Arc<Inner>);
+pub struct LogClient(pub Arc<Inner>);
 
-pub(crate) struct Inner {
+pub struct Inner {
     pub leader: leader::Leader,
     pub stores: stores::Stores,
     pub contacts: Arc<Contacts>,
@@ -126,7 +126,7 @@ impl LogClient {
         Self::with(&node.net, node.cluster.clone())
     }
 
-    pub(crate) fn roster(&self) -> &Roster {
+    pub fn roster(&self) -> &Roster {
         &self.0.contacts.0.roster
     }
 
@@ -260,7 +260,7 @@ impl LogClient {
         self.propose(Command::Reject { slot, record, whole }).await.map(drop)
     }
 
-    pub(crate) async fn propose(&self, command: Command) -> Result<Applied, LogError> {
+    pub async fn propose(&self, command: Command) -> Result<Applied, LogError> {
         self.propose_after(None, command).await
     }
 
@@ -285,7 +285,7 @@ impl LogClient {
     }
 
     /// Takes a leader's word for which log nodes there are, unless it has had a later one.
-    pub(crate) fn adopt(&self, nodes: &LogNodes) {
+    pub fn adopt(&self, nodes: &LogNodes) {
         if self.0.stores.adopt(nodes) {
             self.0.contacts.adopt(nodes);
         }

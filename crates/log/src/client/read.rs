@@ -97,7 +97,7 @@ impl LogClient {
         voters[(self.0.stores.salt + slot as usize % voters.len()) % voters.len()].clone()
     }
 
-    pub(crate) async fn lookup(&self, request: Lookup) -> Result<Found, LogError> {
+    pub async fn lookup(&self, request: Lookup) -> Result<Found, LogError> {
         // Any voter can give a final slot, and the leader's way to the archive may be the only one that hangs.
         let elsewhere = async {
             tokio::time::sleep(LOOKUP_PATIENCE).await;
@@ -140,11 +140,11 @@ impl LogClient {
         }
     }
 
-    pub(crate) async fn locate(&self, hash: FrameHash) -> Result<Option<FrameRef>, LogError> {
+    pub async fn locate(&self, hash: FrameHash) -> Result<Option<FrameRef>, LogError> {
         Ok(self.0.leader.call(&ListUnfinal(Some(hash)), Duration::ZERO).await?.pop())
     }
 
-    pub(crate) async fn fetch_body(&self, frame: &FrameRef) -> Result<Body, LogError> {
+    pub async fn fetch_body(&self, frame: &FrameRef) -> Result<Body, LogError> {
         if let Some(body) = self.0.unfinal.lock().get(&frame.hash) {
             return Ok(body);
         }
@@ -310,7 +310,7 @@ impl LogClient {
 }
 
 /// A body that is not the one asked for counts as a failure of the node.
-pub(crate) async fn ask_for_body(
+pub async fn ask_for_body(
     peer: &Peer,
     hash: FrameHash,
 ) -> Result<Result<Option<Body>, StoreError>, CallError> {

@@ -12,7 +12,7 @@ use std::{
 };
 
 /// Which copies make a body as safe as Raft makes its header, both before and after any change that is under way.
-pub(crate) struct Safety {
+pub struct Safety {
     /// That of the [`LogNodes`].
     pub version: u64,
     pub change: Option<Change>,

@@ -46,7 +46,7 @@ const PUT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that owes acknowledgements for this much is sent no more. Repair gives it its copies later.
 const MAX_UPLOADING_BYTES: usize = 32 << 20;
 
-pub(crate) struct Store {
+pub struct Store {
     pub id: StoreId,
     pub peer: Peer,
     pub address: StoreAddress,
@@ -132,7 +132,7 @@ impl Store {
     }
 }
 
-pub(crate) struct Stores {
+pub struct Stores {
     pub network: Network,
     /// Differs between nodes, to spread their reads.
     pub salt: usize,
@@ -164,7 +164,7 @@ impl Drop for Download<'_> {
 }
 
 /// Some frame could not be read.
-pub(crate) struct Shortfall {
+pub struct Shortfall {
     /// Every node answered, and none had it.
     pub lost: bool,
 }

@@ -57,7 +57,7 @@ impl Ledger {
         self.lineage.current
     }
 
-    pub(crate) fn unsettled(&self, cleared: &Clearings) -> Clearings {
+    pub fn unsettled(&self, cleared: &Clearings) -> Clearings {
         let unsettled = cleared.iter().filter(|(doubt, _)| !self.lineage.settled.contains(doubt));
         unsettled.map(|(&doubt, &branch)| (doubt, branch)).collect()
     }

@@ -44,7 +44,7 @@ pub enum MembersCommand {
 }
 
 /// Adds a log node under the next id, or changes its address. False if there is no room.
-pub(crate) fn join(stores: &mut Vec<StoreAddress>, address: StoreAddress) -> bool {
+pub fn join(stores: &mut Vec<StoreAddress>, address: StoreAddress) -> bool {
     match stores.iter().position(|known| known.name == address.name) {
         Some(id) => stores[id] = address,
         None if stores.len() < MAX_STORES => stores.push(address),

@@ -22,9 +22,9 @@ pub use branches::FinalBranches;
 pub use command::*;
 pub use flotilla_protocol::SlotInfo;
 pub use history::{Clearings, DoubtId, History, HistoryId};
-pub(crate) use members::join;
+pub use members::join;
 pub use members::{Change, Members, MembersCommand};
-pub(crate) use restore::RESTORE_STRIDE;
+pub use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
 pub use review::Unverified;
 pub use time::{MAX_TIME_GAP, TimeJump};
@@ -105,7 +105,7 @@ pub struct Listing {
 
 impl Listing {
     /// As it is when sealed.
-    pub(crate) fn new(header: Arc<RecordHeader>, frames: Vec<FrameRef>) -> Self {
+    pub fn new(header: Arc<RecordHeader>, frames: Vec<FrameRef>) -> Self {
         Self { info: SlotInfo { is_final: header.slot() == 0, header, roots: None }, frames: frames.into() }
     }
 }
@@ -129,7 +129,7 @@ impl Sealed {
 
 /// Stands for all that a ledger has told its followers, bar heartbeats. Two histories may share an index, but not this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mark(alloy_primitives::B256);
+pub struct Mark(alloy_primitives::B256);
 
 /// What applying commands has brought about.
 #[derive(Debug, Default)]
@@ -299,7 +299,7 @@ impl Ledger {
         self.index
     }
 
-    pub(crate) fn mark(&self) -> Mark {
+    pub fn mark(&self) -> Mark {
         Mark(codec::digest("mark", &(self.tip.position(), &self.lease, self.verified, self.finalized)))
     }
 
@@ -316,7 +316,7 @@ impl Ledger {
     }
 
     /// The newest final slot's.
-    pub(crate) fn final_header(&self) -> &Arc<RecordHeader> {
+    pub fn final_header(&self) -> &Arc<RecordHeader> {
         self.sealed[self.place(self.finalized)].header()
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 /// A restore cannot know how far the lost log's epochs and indexes had come. So it starts each from its newest slot
 /// times this, which is past all that an earlier start can have reached. It also leaves each log this many Raft terms.
-pub(crate) const RESTORE_STRIDE: u64 = 1 << 24;
+pub const RESTORE_STRIDE: u64 = 1 << 24;
 
 /// The newest slot that the last restore brought back, or 0. Clients may have been told that it is final.
 pub fn restored_through(lease: &Lease) -> Slot {
@@ -18,7 +18,7 @@ pub fn restored_through(lease: &Lease) -> Slot {
 }
 
 impl Status {
-    pub(crate) fn restored_through(&self) -> Slot {
+    pub fn restored_through(&self) -> Slot {
         restored_through(&self.lease)
     }
 
@@ -40,7 +40,7 @@ impl Ledger {
 
     /// This genesis ledger, moved on to where `newest` is final, `unfinal` are sealed on top of it, and nobody holds
     /// the lease.
-    pub(crate) fn restored(
+    pub fn restored(
         self,
         history: History,
         newest: Listing,
@@ -95,7 +95,7 @@ impl Ledger {
     }
 
     /// The Raft term in which a log begins with this ledger. Voters that began with different ones can tell by that.
-    pub(crate) fn first_term(&self) -> u64 {
+    pub fn first_term(&self) -> u64 {
         if self.sealed_slot() == 0 {
             return 0;
         }

@@ -11,12 +11,12 @@ const TAGGED: u8 = 2;
 
 impl Ledger {
     /// Fails once the network has moved past this release, which may then skip fields or misread entries.
-    pub(crate) fn check_version(&self) -> Result<(), UnknownRules> {
+    pub fn check_version(&self) -> Result<(), UnknownRules> {
         self.moved_to().map_or(Ok(()), |rules| rules.check())
     }
 
     /// The rules, unless they are those of genesis.
-    pub(crate) fn moved_to(&self) -> Option<Rules> {
+    pub fn moved_to(&self) -> Option<Rules> {
         Some(self.rules()).filter(|rules| *rules > self.params.rules)
     }
 

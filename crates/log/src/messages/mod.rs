@@ -28,6 +28,7 @@ pub use upkeep::*;
 pub use upload::*;
 pub use work::*;
 
+use flotilla_archive::ArchiveError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -49,4 +50,10 @@ pub enum StoreError {
     NoSuchArchive,
     #[error("another node did not relay its piece of the body")]
     Incomplete,
+}
+
+impl From<ArchiveError> for StoreError {
+    fn from(error: ArchiveError) -> Self {
+        Self::Failed(error.to_string())
+    }
 }

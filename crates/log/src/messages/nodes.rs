@@ -44,7 +44,7 @@ impl From<&NodeSpec> for StoreInfo {
 
 impl LogNodes {
     /// Those that a log with these founders begins with.
-    pub(crate) fn of<'a>(founders: impl IntoIterator<Item = &'a NodeSpec>) -> Self {
+    pub fn of<'a>(founders: impl IntoIterator<Item = &'a NodeSpec>) -> Self {
         Self { version: 0, change: None, stores: founders.into_iter().map(Into::into).collect() }
     }
 
@@ -56,7 +56,7 @@ impl LogNodes {
         self.voters_after(None)
     }
 
-    pub(crate) fn voters_after(&self, change: Option<Change>) -> impl Iterator<Item = &StoreInfo> {
+    pub fn voters_after(&self, change: Option<Change>) -> impl Iterator<Item = &StoreInfo> {
         let votes = move |(id, store): &(StoreId, &StoreInfo)| {
             change == Some(Change::AddVoter(*id)) || store.votes && change != Some(Change::RemoveVoter(*id))
         };
@@ -69,7 +69,7 @@ impl LogNodes {
         self.stores.get(usize::from(id))
     }
 
-    pub(crate) fn has_made(&self, change: Change) -> bool {
+    pub fn has_made(&self, change: Change) -> bool {
         self.subject(change).is_some_and(|store| match change {
             Change::AddVoter(_) => store.votes,
             Change::RemoveVoter(_) => !store.votes,
@@ -121,6 +121,12 @@ request!(Retire, "log.retire", Result<Result<(), Obstacle>, NotLeader>);
 pub enum Obstacle {
     Refused(String),
     NotYet(String),
+}
+
+impl From<NotLeader> for Obstacle {
+    fn from(NotLeader: NotLeader) -> Self {
+        Self::NotYet("the log's leader keeps changing".into())
+    }
 }
 
 /// The holder of `epoch` has no uncommitted frame that was stored under an earlier [`LogNodes::version`].

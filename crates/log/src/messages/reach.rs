@@ -77,7 +77,7 @@ pub struct Progress {
 
 impl Progress {
     /// Such a node follows no records, so it cannot show that the log has them all.
-    pub(crate) fn is_bare(&self) -> bool {
+    pub fn is_bare(&self) -> bool {
         !self.has_shards && self.newest_final.0 == 0
     }
 }

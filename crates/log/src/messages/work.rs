@@ -38,7 +38,7 @@ pub struct Work {
     pub verifiers: Vec<(Arc<str>, u16)>,
     /// The version of the placement, which says what witnesses these records have.
     pub placement: u64,
-    pub(crate) version: u64,
+    pub version: u64,
 }
 
 impl Unverified {

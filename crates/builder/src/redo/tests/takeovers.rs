@@ -3,7 +3,7 @@
 use super::*;
 use crate::{digest::Digest, redo::Loader, testing::sign_with_gas};
 use alloy_primitives::{Address, bytes, keccak256};
-use flotilla_log::testing::TestLog;
+use flotilla_log_server::testing::TestLog;
 use flotilla_net::testing::specs;
 use flotilla_protocol::{MAX_CODE_BYTES, cluster::Role};
 

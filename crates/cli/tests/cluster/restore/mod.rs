@@ -21,7 +21,7 @@ use flotilla_load::{
     run::Http,
     traffic::{Signed, Unsigned},
 };
-use flotilla_log::testing::S3Server;
+use flotilla_log_server::testing::S3Server;
 use flotilla_protocol::{Chain, ChainIds};
 use rustix::{
     fs::{CWD, FileType, Mode, inotify, mknodat},

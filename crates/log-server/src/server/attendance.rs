@@ -1,0 +1,82 @@
+//! Which release each node runs, as the leader has heard, and so which rules the network may move to.
+
+use flotilla_log::messages::{ATTEND_POLL, Release, Releases};
+use flotilla_protocol::{Rules, cluster::Role};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use tokio::time::Instant;
+
+/// A node that runs is heard within this time.
+const ROUND: Duration = ATTEND_POLL.saturating_mul(3);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+pub(super) struct Attendance {
+    /// When every node that runs has had time to call.
+    complete_at: Instant,
+    /// Until when each node counts.
+    heard: BTreeMap<String, (Instant, Release)>,
+    /// Every judge that it has heard, however long ago. Those of release 0.4.0 do not enrol.
+    pub judges: BTreeSet<String>,
+}
+
+/// Their nodes would stop at rules that they lack, or refuse them. Chain nodes execute nothing.
+pub(super) const JUDGES: [Role; 4] = [Role::Log, Role::Builder, Role::Verifier, Role::Gateway];
+
+impl Attendance {
+    pub fn new(longest_pause: Duration) -> Self {
+        Self {
+            complete_at: Instant::now() + ROUND + longest_pause,
+            heard: BTreeMap::new(),
+            judges: BTreeSet::new(),
+        }
+    }
+
+    pub fn hear(&mut self, name: &str, release: Release, pause: Duration) {
+        self.heard.insert(name.into(), (Instant::now() + ROUND + pause.min(LONGEST_PAUSE), release));
+    }
+
+    /// Those that it has heard lately.
+    pub fn names(&self) -> Vec<String> {
+        self.present().map(|(name, _)| name.clone()).collect()
+    }
+
+    /// A node counts while it is heard, even if the roster lacks it. A silent one may return as any release.
+    fn present(&self) -> impl Iterator<Item = (&String, &Release)> {
+        let present = self.heard.iter().filter(|(_, (until, _))| Instant::now() < *until);
+        present.map(|(name, (_, release))| (name, release))
+    }
+
+    /// The `expected` nodes count even while they are down.
+    pub fn releases(&self, rules: Rules, expected: &[String]) -> Releases {
+        let nodes = BTreeMap::from_iter(self.present().map(|(name, it)| (name.clone(), it.clone())));
+        let absent = Vec::from_iter(expected.iter().filter(|name| !nodes.contains_key(*name)).cloned());
+        let is_complete = absent.is_empty() && Instant::now() >= self.complete_at;
+        let agreed = nodes.values().map(|release| release.rules).min().filter(|_| is_complete);
+        Releases { rules, agreed, nodes, absent }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn rules_are_agreed_only_when_every_expected_node_and_every_other_that_runs_knows_them() {
+        let mut attendance = Attendance::new(Duration::ZERO);
+        let mut round = async |wait: Duration, heard: &[(&str, Rules)]| {
+            tokio::time::advance(wait).await;
+            for &(name, rules) in heard {
+                attendance.hear(name, Release { version: String::new(), rules }, Duration::ZERO);
+            }
+            attendance.releases(Rules::V1, &["builder".into(), "gateway".into()]).agreed
+        };
+        let upgraded = [("builder", Rules::V2), ("gateway", Rules::V2)];
+        assert_eq!(round(Duration::ZERO, &upgraded).await, None, "others may not have found this leader");
+        assert_eq!(round(ROUND, &upgraded[..1]).await, None, "the gateway is down");
+        assert_eq!(round(Duration::ZERO, &[("gateway", Rules::V1)]).await, Some(Rules::V1));
+        assert_eq!(round(Duration::ZERO, &[upgraded[1], ("added", Rules::V1)]).await, Some(Rules::V1));
+        assert_eq!(round(ROUND, &upgraded).await, Some(Rules::V2));
+    }
+}

@@ -1,0 +1,70 @@
+//! Fetches the bodies that this node lacks.
+
+use super::{AUDIT_INTERVAL, Keeper};
+use crate::server::Error;
+use flotilla_log::{
+    LogError,
+    body::Body,
+    client::ask_for_body,
+    ledger::{FrameRef, Listing},
+    messages::{Found, Lookup},
+};
+use flotilla_protocol::cluster::Role;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+
+const PARALLEL_REPAIRS: usize = 8;
+
+impl Keeper {
+    pub(super) async fn repair_all(&self, missing: Vec<&FrameRef>) -> Result<bool, Error> {
+        let repairs: Vec<_> = missing.into_iter().map(|frame| self.repair(frame)).collect();
+        let repaired: Vec<_> = stream::iter(repairs).buffer_unordered(PARALLEL_REPAIRS).try_collect().await?;
+        Ok(!repaired.contains(&false))
+    }
+
+    /// From a log node or, failing that, from a builder's memory.
+    async fn fetch(&self, frame: &FrameRef) -> Result<Body, LogError> {
+        let mut fetched = self.log.fetch_body(frame).await;
+        // It may have been archived since it was listed. Waiting for builders that are cut off would hold up other repairs.
+        if fetched.is_err() && !self.is_needed(frame).await {
+            return Err(LogError::Unavailable);
+        }
+        for builder in &self.node.net.roster.with_role(Role::Builder) {
+            if fetched.is_err()
+                && let Ok(Ok(Some(body))) = ask_for_body(&self.node.net.peer(builder), frame.hash).await
+            {
+                fetched = Ok(body);
+            }
+        }
+        fetched
+    }
+
+    async fn repair(&self, frame: &FrameRef) -> Result<bool, Error> {
+        match self.fetch(frame).await {
+            Ok(body) => {
+                metrics::counter!("flotilla_log_repaired_bodies_total").increment(1);
+                Ok(self.shelves.store.put(body).await.is_ok())
+            }
+            Err(LogError::Lost) if self.is_lost(frame).await => {
+                Err(Error::BodyLost { slot: frame.slot, frame: frame.hash })
+            }
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// No node had the body. That is a loss only if it is needed, and both are still so a while later.
+    async fn is_lost(&self, frame: &FrameRef) -> bool {
+        if !self.is_needed(frame).await {
+            return false;
+        }
+        sleep(5 * AUDIT_INTERVAL).await;
+        matches!(self.fetch(frame).await, Err(LogError::Lost)) && self.is_needed(frame).await
+    }
+
+    async fn is_needed(&self, frame: &FrameRef) -> bool {
+        let is_unfinal = matches!(self.log.locate(frame.hash).await, Ok(Some(_)));
+        let listing = self.log.lookup(Lookup { slot: frame.slot, with_frames: true }).await;
+        let is_listed = matches!(listing, Ok(Found::OnLog(Listing { frames, .. })) if frames.contains(frame));
+        is_unfinal || is_listed && self.log.status().await.is_ok_and(|status| status.archived < frame.slot)
+    }
+}

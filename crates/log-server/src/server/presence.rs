@@ -1,0 +1,82 @@
+//! Whom the leader has heard from. None of this is replicated, and a new leader gives everyone a fresh start.
+
+use super::{attendance::Attendance, leases::Leases};
+use flotilla_log::messages::Report;
+use flotilla_net::health::Delays;
+use flotilla_protocol::{Epoch, Slot};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// Long enough that a quick restart does not set off a round of repairs.
+pub(super) const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A builder's delays count for this long, which is less than a standby's patience.
+const DELAYS_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A live builder was already waiting for the election to end, so it needs less time than usual to be heard.
+const SILENCE_AT_ELECTION: Duration = Duration::from_millis(200);
+
+pub(super) struct Presence {
+    pub term: u64,
+    pub attendance: Attendance,
+    /// Since when this voter has led without a break.
+    since: Instant,
+    builder: (Epoch, Instant),
+    pub leases: Leases,
+    /// When each last reported, whether it has room, and how far it has audited.
+    stores: BTreeMap<Arc<str>, (Instant, bool, Slot)>,
+    /// As in the newest [`StoresUnder`](flotilla_log::messages::StoresUnder) of an active builder.
+    pub stored_under: u64,
+    builder_delays: Option<(Epoch, Instant, Delays)>,
+}
+
+impl Presence {
+    pub fn new(term: u64, epoch: Epoch, just_elected: bool, leases: Leases, attendance: Attendance) -> Self {
+        let now = Instant::now();
+        let heard = now.checked_sub(SILENCE_AT_ELECTION).filter(|_| just_elected).unwrap_or(now);
+        Self {
+            term,
+            attendance,
+            since: now,
+            builder: (epoch, heard),
+            leases,
+            stores: BTreeMap::new(),
+            stored_under: 0,
+            builder_delays: None,
+        }
+    }
+
+    pub fn hear_builder_delays(&mut self, epoch: Epoch, delays: Delays) {
+        self.builder_delays = Some((epoch, Instant::now(), delays));
+    }
+
+    pub fn builder_delays(&self, epoch: Epoch) -> Option<Delays> {
+        let (of, heard, delays) = self.builder_delays.as_ref()?;
+        (*of == epoch && heard.elapsed() < DELAYS_TIMEOUT).then(|| delays.clone())
+    }
+
+    pub fn hear_builder(&mut self, epoch: Epoch) {
+        self.builder = (epoch, Instant::now());
+    }
+
+    /// Counts only up to `acked`, when a quorum last followed this leader, so its own stalls are not silence.
+    pub fn builder_silence(&mut self, epoch: Epoch, acked: Instant) -> Duration {
+        if epoch > self.builder.0 {
+            self.hear_builder(epoch);
+        }
+        acked.saturating_duration_since(self.builder.1)
+    }
+
+    pub fn hear_store(&mut self, name: Arc<str>, report: &Report) {
+        self.stores.insert(name, (Instant::now(), report.has_room, report.audited));
+    }
+
+    pub fn audited(&self, name: &str) -> Slot {
+        self.stores.get(name).map_or(0, |(.., audited)| *audited)
+    }
+
+    /// Whether it is alive, and whether it has room.
+    pub fn store(&self, name: &str) -> (bool, bool) {
+        let (heard, has_room, _) = self.stores.get(name).copied().unwrap_or((self.since, true, 0));
+        (heard.elapsed() < STORE_TIMEOUT, has_room)
+    }
+}

@@ -1,0 +1,133 @@
+//! Lets a voter that stopped in good order prove that its disk has forgotten nothing. No I/O.
+//!
+//! It leaves its last vote and entry with just enough peers to make a quorum with it. If it comes back with those, and
+//! every one of the peers still has them, it counts as sure itself. It cannot have run in between: any other start
+//! [warns](super::standing::Warn) a majority that leaves the voter out, and so one of these peers, which then forgets.
+//!
+//! Until it comes back, its farewell also answers for it when another voter starts. That one's own farewell may have
+//! been kept by the voter that has stopped, or be from before a change of voters.
+//!
+//! After a crash there is no such proof. An old copy of the disk would look the same to every voter that is up.
+
+use super::{
+    LogId, Vote,
+    incarnation::Known,
+    standing::{Boot, LeaderId},
+};
+use flotilla_log::ledger::Clearings;
+use flotilla_protocol::request;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Farewell {
+    pub boot: Boot,
+    /// Both are on its disk.
+    pub standing: (Vote, Option<LogId>),
+    /// The entry that set the voters, of which it and the keepers are a quorum.
+    pub members: Option<LogId>,
+    pub cleared: Clearings,
+    pub keepers: Vec<String>,
+}
+
+/// The answer is false unless the peer now keeps it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Leave {
+    pub farewell: Farewell,
+    pub ticket: u64,
+    /// 0.4.0 leaves none, so its farewell answers for it to nobody else.
+    #[serde(default)]
+    pub warnings: Option<Warnings>,
+}
+request!(Leave, "raft.leave", bool);
+
+/// What starting voters have told the one that leaves. Its keepers remember that in its place.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Warnings {
+    pub barred: Option<LeaderId>,
+    pub incarnations: Known,
+}
+
+/// What one voter has for another.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Kept {
+    /// Drawn again at each of the other's starts, so that a farewell which was delayed past one is refused.
+    pub ticket: u64,
+    pub farewell: Option<Farewell>,
+    /// The first start since then.
+    claimed_by: Option<Boot>,
+    #[serde(skip)]
+    has_warnings: bool,
+}
+
+/// By name.
+#[derive(Default)]
+pub(super) struct Farewells(Mutex<BTreeMap<String, Kept>>);
+
+impl Farewells {
+    fn with<T>(&self, name: &str, act: impl FnOnce(&mut Kept) -> T) -> T {
+        act(self
+            .0
+            .lock()
+            .entry(name.into())
+            .or_insert_with(|| Kept { ticket: rand::random(), ..Kept::default() }))
+    }
+
+    pub fn of(&self, name: &str) -> Kept {
+        self.with(name, |kept| kept.clone())
+    }
+
+    /// Those that answer for their voters.
+    pub fn stopped(&self) -> BTreeMap<String, Farewell> {
+        let all = self.0.lock();
+        let unclaimed = all.iter().filter(|(_, kept)| kept.has_warnings && kept.claimed_by.is_none());
+        unclaimed.filter_map(|(name, kept)| Some((name.clone(), kept.farewell.clone()?))).collect()
+    }
+
+    pub fn keep(&self, name: &str, Leave { farewell, ticket, warnings }: Leave) -> bool {
+        self.with(name, |kept| {
+            if kept.ticket == ticket {
+                (kept.farewell, kept.claimed_by, kept.has_warnings) =
+                    (Some(farewell), None, warnings.is_some());
+            }
+            kept.ticket == ticket
+        })
+    }
+
+    pub fn note_start(&self, name: &str, boot: Boot) {
+        self.with(name, |kept| {
+            kept.ticket = rand::random();
+            if *kept.claimed_by.get_or_insert(boot) != boot {
+                kept.farewell = None;
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_farewell_serves_one_start_however_late_it_is_repeated() {
+        let farewells = Farewells::default();
+        let farewell = Farewell {
+            boot: 1,
+            standing: (Vote::new(0, 0), None),
+            members: None,
+            cleared: [].into(),
+            keepers: vec![],
+        };
+        let ticket = farewells.of("a").ticket;
+        let warnings = || Some(Warnings { barred: None, incarnations: Known::default() });
+        let leave =
+            || farewells.keep("a", Leave { farewell: farewell.clone(), ticket, warnings: warnings() });
+        assert!(leave() && farewells.stopped().contains_key("a"));
+        for (boot, is_kept) in [(2, true), (2, true), (3, false), (2, false)] {
+            farewells.note_start("a", boot);
+            assert!(!leave() && farewells.stopped().is_empty());
+            assert_eq!(farewells.of("a").farewell.is_some(), is_kept);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a starting member has heard from its peers, and whether that is enough. No I/O.
+//!
+//! It goes by the voters of the newest log that it hears of. Those differ by at most one from any set that has committed
+//! an entry or elected a leader since. So a majority of them, without the member itself, meets every quorum that counted
+//! on what the member may have forgotten.
+
+use super::{
+    Configuration, LogId, Vote,
+    farewell::Farewell,
+    standing::{LeaderId, Standing},
+};
+use flotilla_log::ledger::Clearings;
+use std::collections::BTreeMap;
+
+/// By name.
+pub(super) type Answers = BTreeMap<String, Standing>;
+
+pub(super) struct Survey {
+    pub configuration: Configuration,
+    /// Those of its other voters.
+    pub answers: Answers,
+    /// The member's own, if it shows that its disk is the newest.
+    pub farewell: Option<Farewell>,
+    /// Those of other voters, which answer for them.
+    stopped: Vec<Farewell>,
+    votes: bool,
+}
+
+impl Survey {
+    /// The member's disk has this `standing`.
+    pub fn new(
+        name: &str,
+        standing: (Vote, Option<LogId>),
+        mut configuration: Configuration,
+        mut answers: Answers,
+    ) -> Self {
+        answers.values().for_each(|peer| configuration.update(&peer.configuration));
+        answers.retain(|peer, _| configuration.votes(peer));
+        let kept_by = |peer: &String| answers.get(peer).filter(|it| it.is_sure)?.kept.farewell.as_ref();
+        let holds = |farewell: &&Farewell| {
+            (farewell.standing, farewell.members) == (standing, configuration.since)
+                && farewell.keepers.iter().all(|keeper| kept_by(keeper) == Some(farewell))
+        };
+        let farewell = answers.keys().filter_map(kept_by).find(holds).cloned();
+        let mut survey =
+            Self { votes: configuration.votes(name), configuration, answers, farewell, stopped: vec![] };
+        if !survey.is_sure() {
+            let others = survey.configuration.addresses().filter(|(_, voter)| voter.name != name);
+            // An entry that no running voter has would be a floor that none can reach.
+            let newest = standing.1.max(survey.configuration.last);
+            let stopped = others.filter_map(|(_, voter)| survey.farewell_of(&voter.name));
+            survey.stopped = stopped.filter(|it| it.standing.1 <= newest).cloned().collect();
+        }
+        survey
+    }
+
+    /// That of a voter which gave no sure answer, if all of its keepers say that it has not started since.
+    fn farewell_of(&self, voter: &str) -> Option<&Farewell> {
+        let sure = |peer: &str| self.answers.get(peer).filter(|it| it.is_sure);
+        let kept_by = |peer: &String| sure(peer)?.stopped.get(voter);
+        let holds = |farewell: &&Farewell| {
+            farewell.members == self.configuration.since
+                && farewell.keepers.iter().all(|keeper| kept_by(keeper) == Some(farewell))
+        };
+        self.answers.keys().filter_map(kept_by).find(holds).filter(|_| sure(voter).is_none())
+    }
+
+    pub fn highest_vote(&self) -> Option<LeaderId> {
+        let stopped = self.stopped.iter().map(|farewell| farewell.standing.0);
+        self.answers.values().map(|peer| peer.vote).chain(stopped).map(|vote| vote.leader_id).max()
+    }
+
+    pub fn cleared(&self) -> impl Iterator<Item = &Clearings> {
+        let farewells = self.farewell.iter().chain(&self.stopped).map(|farewell| &farewell.cleared);
+        self.answers.values().map(|peer| &peer.cleared).chain(farewells)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.answers.len() + usize::from(self.votes) == self.configuration.voters.len()
+    }
+
+    /// Whether every quorum has a member that is known to have forgotten nothing.
+    pub fn is_sure(&self) -> bool {
+        self.answers.values().filter(|peer| peer.is_sure).count()
+            + usize::from(self.farewell.is_some())
+            + self.stopped.len()
+            >= self.configuration.quorum()
+    }
+
+    /// Enough that are sure or, for a voter, all. On the operator's word, any quorum will do.
+    pub fn is_enough(&self, is_vouched: bool) -> bool {
+        let is_quorum = self.answers.len() + 1 >= self.configuration.quorum();
+        self.is_sure() || self.votes && (self.is_complete() || is_vouched && is_quorum)
+    }
+
+    /// A peer that is itself catching up stands in with its floor for peers that did not answer.
+    pub fn floor(&self) -> Option<LogId> {
+        let floor_of = |peer: &Standing| peer.last().max(peer.floor.filter(|_| !self.is_complete()));
+        let stopped = self.stopped.iter().map(|farewell| farewell.standing.1);
+        self.answers.values().map(floor_of).chain(stopped).max().flatten()
+    }
+}

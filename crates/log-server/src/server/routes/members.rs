@@ -1,0 +1,69 @@
+//! Tells every node the roster, the placement, the rules and the revoked keys.
+
+use super::Routes;
+use crate::server::{Voter, attendance::JUDGES};
+use alloy_primitives::B256;
+use flotilla_log::messages::*;
+use flotilla_net::{Caller, Revocations, Roll, Router};
+use flotilla_protocol::{Placement, Rules, codec};
+use std::sync::Arc;
+use tokio::time::timeout;
+
+pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
+    Routes(router, voter)
+        .add(None, placement)
+        .add(None, attend)
+        .add(None, enrol)
+        .add(None, |voter, _, GetRevocations| async move {
+            voter.read_confirmed(|ledger| ledger.revocations().clone()).await
+        })
+        .add(None, |voter, _, GetReleases| async move {
+            let expected = voter.judges();
+            let rules = voter.feed.read(|ledger| ledger.rules());
+            voter.lead(|presence, _| presence.attendance.releases(rules, &expected))
+        })
+        .0
+}
+
+async fn placement(
+    voter: Arc<Voter>,
+    _: Caller,
+    GetPlacement { after }: GetPlacement,
+) -> Result<Option<Arc<Placement>>, NotLeader> {
+    let Some(after) = after else { return voter.read_confirmed(|ledger| ledger.placement().cloned()).await };
+    voter.lead(|_, _| ())?;
+    voter.feed.wait_for_placement(after, PLACEMENT_POLL).await;
+    Ok(voter.feed.read(|ledger| ledger.placement().filter(|placed| placed.version > after).cloned()))
+}
+
+async fn enrol(
+    voter: Arc<Voter>,
+    caller: Caller,
+    Enrol { own, seen }: Enrol,
+) -> Result<Option<(B256, Roll)>, NotLeader> {
+    voter.confirm_lead().await?;
+    voter.enrol(&caller, own).await?;
+    let news = voter.log.roster().wait_for(|_| {
+        let roll = voter.roll();
+        let digest = codec::digest("roll", &roll);
+        (Some(digest) != seen).then_some((digest, roll))
+    });
+    Ok(timeout(ATTEND_POLL, news).await.ok())
+}
+
+async fn attend(
+    voter: Arc<Voter>,
+    caller: Caller,
+    Attend { release, revocations: seen, pause }: Attend,
+) -> Result<(Rules, Option<Revocations>), NotLeader> {
+    voter.lead(|presence, _| {
+        presence.attendance.hear(&caller.name, release, pause);
+        if caller.role.is_some_and(|role| JUDGES.contains(&role)) {
+            presence.attendance.judges.insert(caller.name.to_string());
+        }
+    })?;
+    voter.feed.wait_for_revocations(seen, ATTEND_POLL).await;
+    Ok(voter.feed.read(|ledger| {
+        (ledger.rules(), Some(ledger.revocations()).filter(|now| Some(now.version()) != seen).cloned())
+    }))
+}

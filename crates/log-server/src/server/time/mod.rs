@@ -1,0 +1,144 @@
+//! The network's time, from which slots get their timestamps.
+//!
+//! Each voter counts it on its monotonic clock, and [steers](steer) towards the voters' median wall clock. A voter that
+//! starts takes another's count, so neither a restart nor an election moves time. It jumps only through the log: when
+//! no voter has a count and the [allowance](Ledger::allowed_time_jump) covers the gap, or when the operator vouches.
+
+mod steer;
+
+pub use steer::CLOCK_TOLERANCE;
+
+use super::{Voter, routes::write};
+use flotilla_log::{
+    ledger::{Command, Ledger, MAX_TIME_GAP, TimeJump},
+    messages::NotLeader,
+    time::NetworkTime,
+};
+use flotilla_net::{Peer, WallClock};
+use flotilla_protocol::request;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use steer::{Reading, Round};
+use tokio::time::{Instant, sleep};
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// How far the median may be from the time that the operator vouches for.
+const VOUCH_TOLERANCE: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadClocks;
+request!(ReadClocks, "log.clocks", Reading);
+
+pub(super) struct Timekeeper {
+    wall: WallClock,
+    last: Mutex<Correction>,
+    /// Held by a leader from its decision on a jump until its count has made it.
+    jumping: tokio::sync::Mutex<()>,
+}
+
+/// What the newest round gave.
+#[derive(Clone, Copy)]
+struct Correction {
+    at: Instant,
+    count: Option<Duration>,
+    median: Option<Duration>,
+}
+
+impl Correction {
+    fn as_of(self, at: Instant) -> Self {
+        let later = |time: Duration| time.saturating_add(at - self.at);
+        Self { at, count: self.count.map(later), median: self.median.map(later) }
+    }
+}
+
+impl Timekeeper {
+    pub fn new(wall: WallClock) -> Self {
+        let last = Correction { at: Instant::now(), count: None, median: None };
+        Self { wall, last: last.into(), jumping: Default::default() }
+    }
+
+    pub fn read(&self) -> Reading {
+        Reading { wall: self.wall.now(), count: self.last.lock().as_of(Instant::now()).count }
+    }
+
+    fn running(&self) -> Option<NetworkTime> {
+        let Correction { count, median, .. } = self.last.lock().as_of(Instant::now());
+        count.map(|now| NetworkTime::Running { now, clocks: median })
+    }
+}
+
+/// Keeps this voter's count right. A leader also warns of clocks that need the operator.
+pub(super) async fn keep(voter: &Voter) -> ! {
+    let mut next_warning = Instant::now();
+    loop {
+        correct(voter).await;
+        let gap = voter.time.running().and_then(|time| time.trouble()).filter(|_| *voter.leading.borrow());
+        if let Some(gap) = gap.filter(|_| Instant::now() >= next_warning) {
+            tracing::warn!("{gap}");
+            next_warning = Instant::now() + WARNING_INTERVAL;
+        }
+        sleep(ROUND_INTERVAL).await;
+    }
+}
+
+/// Reads the voters' clocks, and steers by them. Gives their median, if that is sure.
+async fn correct(voter: &Voter) -> Option<Duration> {
+    let began = Instant::now();
+    let ask = async |peer: &Peer| Some((peer.call(&ReadClocks, READ_TIMEOUT).await.ok()?, Instant::now()));
+    let others = voter.rejoin.others();
+    let answers = join_all(others.iter().map(ask)).await;
+    let mut last = voter.time.last.lock();
+    let now = Instant::now();
+    // A voter that was paused meanwhile cannot tell how old the answers are.
+    let answers = answers.into_iter().flatten().filter(|_| now - began <= 2 * READ_TIMEOUT);
+    let own = Reading { wall: voter.time.wall.now(), count: last.as_of(now).count };
+    let readings = answers.map(|(reading, received)| reading.after(now - received)).chain([own]);
+    let round = Round::new(readings.collect(), others.len() + 1);
+    *last = Correction { at: now, count: round.steer(own.count, now - last.at), median: round.median() };
+    round.sure_median()
+}
+
+/// For the leader. If no voter has a count, it starts one where it may.
+pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
+    voter.lead(|_, _| ())?;
+    if let Some(time) = voter.time.running() {
+        return Ok(time);
+    }
+    let (median, read_at) = (correct(voter).await, Instant::now());
+    let _turn = voter.time.jumping.lock().await;
+    let (None, Some(clocks)) = (voter.time.running(), median) else {
+        return Ok(voter.time.running().unwrap_or(NetworkTime::Disputed));
+    };
+    let decide = |ledger: &Ledger| (ledger.allowed_time_jump(clocks.as_secs()), ledger.last_known_time());
+    match voter.read_confirmed(decide).await? {
+        (Some(allowed), _) => jump(voter, clocks, read_at, allowed.unconfirmed).await?,
+        // Timestamps stand still. No count starts, so clocks that are then put right cause no gap.
+        (None, last) if (1..=MAX_TIME_GAP.as_secs()).contains(&last.saturating_sub(clocks.as_secs())) => {}
+        (None, last) => return Ok(NetworkTime::Stopped { at: Duration::from_secs(last), clocks }),
+    }
+    Ok(voter.time.running().unwrap_or(NetworkTime::Running { now: clocks, clocks: Some(clocks) }))
+}
+
+/// For the leader. Moves time to the voters' median, and says false instead if that is not about `vouched`.
+pub(super) async fn vouch(voter: &Voter, vouched: Duration) -> Result<bool, NotLeader> {
+    voter.lead(|_, _| ())?;
+    let (median, read_at) = (correct(voter).await, Instant::now());
+    let Some(clocks) = median.filter(|median| median.abs_diff(vouched) <= VOUCH_TOLERANCE) else {
+        return Ok(false);
+    };
+    let _turn = voter.time.jumping.lock().await;
+    jump(voter, clocks, read_at, 0).await?;
+    tracing::info!(unix_seconds = clocks.as_secs(), "the operator has vouched for the voters' clocks");
+    Ok(true)
+}
+
+/// The log has the jump before any count does, so no timestamp escapes the allowance.
+async fn jump(voter: &Voter, to: Duration, at: Instant, unconfirmed: u64) -> Result<(), NotLeader> {
+    _ = write(voter, voter.name(), Command::JumpTime(TimeJump { to: to.as_secs(), unconfirmed })).await?;
+    *voter.time.last.lock() = Correction { at, count: Some(to), median: Some(to) };
+    Ok(())
+}

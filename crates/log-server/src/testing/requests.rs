@@ -1,0 +1,44 @@
+//! Well-formed requests to a log node, for a fuzzer to start from.
+
+use bytes::Bytes;
+use flotilla_log::{body::Body, ledger::Command, messages::*};
+use flotilla_net::tagged;
+use flotilla_protocol::{ChainSet, Frame, rpc::Request};
+
+/// Each with its method.
+pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
+    let (hash, body) = (frame.header.hash(), Body::pack(frame).packed);
+    let chains = ChainSet::from_iter(frame.header.parts.iter().map(|part| part.chain));
+    let pieces = (0..3).map(|place| sample(RelayPiece { frame: hash, piece: Piece::of(&body, place, 3) }));
+    let mark = tagged::decode(&tagged::encode(&hash)).expect("a mark is a hash");
+    let others = [
+        sample(PutBody {
+            frame: hash,
+            piece: Some(Piece::whole(&body)),
+            relay_to: vec![0, 1],
+            share: None,
+            origins: Default::default(),
+        }),
+        sample(Propose { command: Command::Append { epoch: 1, items: Vec::new() }, after: None }),
+        sample(Propose { command: Command::Reject { slot: 1, record: hash, whole: false }, after: None }),
+        sample(RoundTrips {
+            to_voters: [("log-0".into(), Default::default())].into(),
+            valid_for: Default::default(),
+        }),
+        sample(CompareBuilders { epoch: 1, delays: Default::default() }),
+        sample(GetWork { seen_version: None, cores: 1, workload: Default::default() }),
+        sample(Subscribe { with_frames: true, reads_pages: true }),
+        sample(AwaitLead(Some(Cursor { index: 0, mark }))),
+        sample(ListUnfinal(Some(hash))),
+        sample(Lookup { slot: 1, with_frames: true }),
+        sample(GetBody(hash)),
+        sample(GetExtract { frame: hash, origins: Default::default(), session: 1 }),
+        sample(GetParts { frames: vec![hash], chains }),
+        sample(ReadArchive { slot: 1, chains, offset: 0, source: Source::Any }),
+    ];
+    pieces.chain(others).collect()
+}
+
+fn sample<R: Request>(request: R) -> (&'static str, Bytes) {
+    (R::METHOD, tagged::encode(&request))
+}

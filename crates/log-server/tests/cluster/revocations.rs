@@ -1,0 +1,108 @@
+use crate::{
+    support::*,
+    witnesses::{restored_with_two_holders, tell},
+};
+use flotilla_log::{ChangeError, Progress, Vouch, ledger::Change};
+use flotilla_net::{Revocations, testing::specs};
+use flotilla_protocol::cluster::Role;
+use std::time::Duration;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_restarts_beside_a_leader_takes_the_revocations_of_two_late_chain_nodes() {
+    let mut config = config(3);
+    config.nodes.extend(specs(Role::Chain, 2));
+    let mut log = start(config).await;
+    let leader = log.leader().await;
+    let follower = if leader == "log-0" { "log-1" } else { "log-0" };
+    log.stop_node(follower).await;
+    let voter = log.nodes.node(follower);
+    tokio::spawn(flotilla_log_server::run(voter.clone()));
+    eventually("the voter's return", async || voter.ready.get().then_some(())).await;
+
+    for name in ["chain-0", "chain-1"] {
+        let node = log.nodes.node(name);
+        node.net.revoked.add(&Revocations([("both".into(), 1), (format!("only-{name}"), 1)].into()));
+        tell(node, Progress::default());
+    }
+    let taken = async || Some(voter.net.revoked.get()).filter(|taken| taken.version() > 0);
+    assert_eq!(Vec::from_iter(eventually("a revocation", taken).await.0.into_keys()), ["both"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_refuses_a_revocation_that_would_leave_no_quorum() {
+    let mut log = start(config(3)).await;
+    let of = |name: &str| Revocations([(name.into(), 1)].into());
+    futures::future::join_all(["log-0", "log-1"].map(|voter| log.ready(voter))).await;
+    log.stop_node("log-2").await;
+    log.leader().await;
+    let refusal = log.operator().revoke(of("log-1")).await.unwrap_err().to_string();
+    assert!(refusal.contains("of the 3 voters would be ready"), "{refusal}");
+    eventually("the dead voter is revoked", async || log.operator().revoke(of("log-2")).await.ok()).await;
+    assert_eq!(log.operator().revocations().await, Ok(of("log-2")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_voters_does_not_count_on_a_revoked_one_that_has_yet_to_stop() {
+    let mut log = start(config(5)).await;
+    let name = |id: u16| format!("log-{id}");
+    for id in 0..5 {
+        log.ready(&name(id)).await;
+    }
+    let leader = log.leader().await;
+    let followers = Vec::from_iter((0..5).filter(|id| name(*id) != leader));
+    log.stop_node(&name(followers[0])).await;
+    // These voters do not attend, so none hears of it.
+    let revoke = async || log.operator().revoke(Revocations([(name(followers[1]), 1)].into())).await.ok();
+    eventually("the revocation", revoke).await;
+
+    let outcome = log.operator().change_nodes(Change::RemoveVoter(followers[2])).await;
+    assert!(
+        matches!(&outcome, Err(ChangeError::Refused(why)) if why.contains("of the 4 voters would be ready")),
+        "{outcome:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_log_waits_for_the_operator_if_one_node_remembers_a_revocation() {
+    let remembered = Revocations([("stolen".into(), 1)].into());
+    for (witness, is_true) in [("chain-0", true), ("gateway-0", false)] {
+        let (log, _) = restored_with_two_holders().await;
+        for name in ["chain-0", "chain-1", "gateway-0"] {
+            let node = log.nodes.node(name);
+            if name == witness {
+                node.net.revoked.add(&remembered);
+            }
+            tell(node, Progress::default());
+        }
+        let voter = log.nodes.node("log-0");
+        tokio::spawn(flotilla_log_server::run(voter.clone()));
+        let cause = format!("revokes stolen, as {witness} remembers");
+        eventually("a wait", async || {
+            assert!(!voter.ready.get(), "the key counts again");
+            voter.ready.reason().filter(|reason| reason.contains(&cause))
+        })
+        .await;
+
+        let expected = if is_true { remembered.clone() } else { Revocations::default() };
+        if !voter.net.revoked.add(&expected) {
+            log.nodes.operator().peer(&voter.spec).call(&Vouch, Duration::from_secs(30)).await.unwrap();
+        }
+        let listed = async || log.operator().revocations().await.ok().filter(|listed| *listed == expected);
+        eventually("the operator's list", listed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "K28:")]
+async fn known_k28_a_restored_log_heeds_a_revocation_that_only_a_stopped_gateway_remembers() {
+    let (log, _) = restored_with_two_holders().await;
+    ["chain-0", "chain-1"].into_iter().for_each(|name| tell(log.nodes.node(name), Progress::default()));
+    let (voter, gateway) = (log.nodes.node("log-0"), log.nodes.node("gateway-0"));
+    gateway.net.revoked.add(&Revocations([("stolen".into(), 1)].into()));
+    tokio::spawn(flotilla_log_server::run(voter.clone()));
+    let waits = || voter.ready.reason().is_some_and(|reason| reason.contains("gateway-0"));
+    eventually("its decision", async || (voter.ready.get() || waits()).then_some(())).await;
+    tell(gateway, Progress::default());
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(waits() || voter.net.revoked.get().version() > 0, "K28: the key counts again");
+}
