@@ -4,6 +4,7 @@ import { decodeFunctionData, formatTransactionRequest, isAddressEqual, zeroAddre
 import { parseAccount } from "viem/utils";
 import { RefusedError, RevertedError } from "./errors.mjs";
 import { read, replyOf } from "./gateway.mjs";
+import { optionalNumber } from "./numbers.mjs";
 import { isOpenProxy } from "./proxies.mjs";
 import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
 
@@ -57,6 +58,7 @@ export async function declare(client, parameters, { signerPays }) {
   let { account, chainIds, declareBy, gas, maxFeePerGas, abi, signal, to, data, value, authorizationList, ...rest } = parameters;
   const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
   if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of this action`);
+  [gas, maxFeePerGas, value] = Object.entries({ gas, maxFeePerGas, value }).map(([name, given]) => optionalNumber(name, given));
   if (!to && !data) throw new TypeError("a call needs `to`, or `data` to create a contract");
   const { chain, signer } = signerOf(client, account);
   if (declareBy && declareBy !== "accessList" && declareBy !== "run") throw new TypeError('declareBy must be "accessList" or "run"');

@@ -1,9 +1,13 @@
 // Sends signed bytes until their outcome is known. It never signs.
+//
+// No error settles it. A proxy may have made that up, or left another copy with another gateway. Only a final block does.
 
-import { formatTransactionReceipt, keccak256, parseTransaction, recoverTransactionAddress } from "viem";
+import { formatTransactionReceipt, keccak256, parseTransaction, recoverTransactionAddress, toHex } from "viem";
 import { DroppedError, RefusedError, UnknownOutcomeError } from "./errors.mjs";
+import { expiryIn } from "./expiry.mjs";
 import { waitForFinality } from "./finality.mjs";
-import { fateOnceUsed, nodesOf, read, replyOf } from "./gateway.mjs";
+import { fateOnceClosed, nodesOf, read, replyOf, retryAfterOf } from "./gateway.mjs";
+import { optionalNumber } from "./numbers.mjs";
 import { abortError, defaultSignal, jittered, ownReply, sleep } from "./waits.mjs";
 
 /** @import { Client, Hex, TransactionSerialized } from "viem" */
@@ -11,12 +15,12 @@ import { abortError, defaultSignal, jittered, ownReply, sleep } from "./waits.mj
 /** @import { OutcomeOptions } from "./finality.mjs" */
 /** @typedef {OutcomeOptions & { raw: Hex, expiresAtMs?: number }} ResendParameters */
 
+/** With no time for a retry, these say that the same bytes will fare no better. */
+const REFUSALS = [6, -32000, -32005, -32600, -32601, -32602];
 const NOT_READY = 5;
-/** The codes which promise that one send will not execute. Any other failure promises nothing. */
-const REFUSALS = [NOT_READY, 6, -32000, -32005, -32600, -32601, -32602];
 
 /**
- * Finds out what became of signed bytes, by sending them again. They may have been sent before, so no refusal settles it.
+ * Finds out what became of signed bytes, by sending them again.
  * @param {Client} client of their home chain @param {ResendParameters} parameters
  * @returns {Promise<Receipt>}
  */
@@ -25,7 +29,7 @@ export async function resend(client, parameters) {
   if (!parameters.raw) throw new UnknownOutcomeError({ cause: new TypeError("resend needs `raw`: with only a hash, call waitForFinality") });
   const { chainId } = parseTransaction(parameters.raw);
   if (chainId && chainId !== client.chain?.id) throw new TypeError(`it is signed for chain ${chainId}, but the client's is ${client.chain?.id}`);
-  return settle(client, { receipt: await deliver(client, parameters, { isInDoubt: true }), raw: parameters.raw }, parameters);
+  return settle(client, { receipt: await deliver(client, parameters, { isResend: true }), raw: parameters.raw }, parameters);
 }
 
 /**
@@ -41,46 +45,56 @@ export async function settle(client, { receipt, raw }, { abi, throwOnRevert = tr
 
 /**
  * @param {Client} client @param {ResendParameters} parameters
- * @param {{ isInDoubt: boolean }} history whether an earlier send may execute. Once true, that stays true.
+ * @param {{ isResend: boolean, onRefusal?: () => void }} caller
  * @returns {Promise<Receipt>}
  */
-export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isInDoubt }) {
-  const hash = keccak256(raw);
-  const nodes = nodesOf(client);
+export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isResend, onRefusal }) {
+  const [hash, expiry, unsigned] = [keccak256(raw), expiryOf(raw), optionalNumber("expiresAtMs", expiresAtMs)];
   /** @type {any} */
-  const request = { method: "eth_sendRawTransactionSync", params: expiresAtMs === undefined ? [raw] : [raw, null, { expiresAtMs }] };
-  if (signal.aborted && !isInDoubt) throw abortError(signal);
-  let cause = signal.reason;
-  for (let attempt = 0; !signal.aborted; attempt++) {
-    const node = nodes[attempt % nodes.length];
-    const sent = node.request(request, { retryCount: 0 }).then((/** @type {any} */ receipt) => {
+  const request = { method: "eth_sendRawTransactionSync", params: [raw, null, { resend: true, expiresAtMs: unsigned === undefined ? undefined : toHex(unsigned) }] };
+  if (signal.aborted && !isResend) throw abortError(signal);
+  const turns = nodesOf(client).map((node) => ({ node, due: 0 }));
+  let [cause, refusal, wasOnlyRefused] = [signal.reason, undefined, !isResend];
+  for (let attempt = 0; ; attempt++) {
+    const turn = turns.reduce((first, other) => (other.due < first.due ? other : first));
+    if (turn.due) await sleep(turn.due - performance.now(), signal);
+    if (refusal || (attempt > 0 && Date.now() >= expiry)) {
+      const fate = await finalFate(turn.node, raw, signal).catch(() => undefined);
+      if (fate === "dropped" && !wasOnlyRefused) throw new DroppedError({ hash });
+      if (typeof fate === "string") throw new RefusedError({ cause: refusal ?? cause });
+      if (fate) return fate;
+    }
+    if (signal.aborted) throw new UnknownOutcomeError({ hash, raw, cause: refusal ?? cause });
+
+    const sent = turn.node.request(request, { retryCount: 0 }).then((/** @type {any} */ receipt) => {
       if (receipt?.transactionHash !== hash) throw new Error("the reply is not this transaction's receipt");
       return formatTransactionReceipt(receipt);
     });
     const { result, error } = await ownReply(signal, sent);
     if (result) return result;
     cause = error ?? signal.reason;
-    const { code = 0, data } = replyOf(error) ?? {};
-    if (!REFUSALS.includes(code)) {
-      isInDoubt = true;
-    } else if (code !== NOT_READY && data?.retryAfterMs === undefined) {
-      if (!isInDoubt) break;
-      const fate = await finalFate(node, raw, signal).catch(() => undefined);
-      if (fate === "dropped") throw new DroppedError({ hash });
-      if (fate) return fate;
+    const [code, wait] = [replyOf(error)?.code ?? 0, retryAfterOf(error)];
+    wasOnlyRefused &&= code === NOT_READY || REFUSALS.includes(code);
+    if (REFUSALS.includes(code) && wait === undefined) {
+      refusal ??= error;
+      onRefusal?.();
     }
-    await sleep(jittered(data?.retryAfterMs ?? Math.min(25 * 2 ** attempt, 1000)), signal);
+    turn.due = performance.now() + jittered(wait ?? Math.min(25 * 2 ** attempt, 1000));
   }
-  throw isInDoubt ? new UnknownOutcomeError({ hash, raw, cause }) : new RefusedError({ cause });
 }
 
+/** @param {Hex} raw */
+const expiryOf = (raw) => expiryIn(parseTransaction(raw).accessList ?? []);
+
 /**
- * Nothing until a final transaction has used its nonce. The receipt is read after that, so its absence is final too.
+ * Nothing until a final block has used its nonce or passed its expiry. The receipt is read after that, so its absence is final too.
  * @param {Client} client @param {Hex} raw @param {AbortSignal} signal
  */
 async function finalFate(client, raw, signal) {
   const signer = await recoverTransactionAddress({ serializedTransaction: /** @type {TransactionSerialized} */ (raw) });
   const used = BigInt(await read(client, "eth_getTransactionCount", [signer, "finalized"], signal));
-  if (used <= (parseTransaction(raw).nonce ?? 0)) return undefined;
-  return fateOnceUsed(client, keccak256(raw), signal);
+  if (used > (parseTransaction(raw).nonce ?? 0)) return fateOnceClosed(client, keccak256(raw), "dropped", signal);
+  if (expiryOf(raw) === Infinity) return undefined;
+  const { timestamp } = await read(client, "eth_getBlockByNumber", ["finalized", false], signal);
+  return Number(timestamp) * 1000 >= expiryOf(raw) ? fateOnceClosed(client, keccak256(raw), "expired", signal) : undefined;
 }

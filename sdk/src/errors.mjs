@@ -42,10 +42,12 @@ export class UnknownOutcomeError extends BaseError {
     });
     this.hash = hash;
     this.raw = raw;
+    /** Why a gateway refused it, if one did. */
+    this.reason = replyOf(cause)?.data?.reason;
   }
 }
 
-/** Every send of it was refused, it cannot pay, or the wallet declined to sign. */
+/** It was not signed, since it cannot pay or the wallet declined, or else a final block has ruled it out. */
 export class RefusedError extends BaseError {
   /** @param {{ cause: unknown }} fields */
   constructor({ cause }) {

@@ -48,7 +48,18 @@ export function causesOf(error) {
 export const replyOf = (error) => causesOf(error).find(({ name }) => name === "RpcRequestError");
 
 /**
- * Asks again for as long as the gateway gives a `retryAfterMs`, and `retryCount` times if it is unavailable.
+ * The wait in milliseconds that a failed request was asked for, by a gateway's `retryAfterMs` or by HTTP's `Retry-After`.
+ * @param {unknown} error @returns {number | undefined}
+ */
+export function retryAfterOf(error) {
+  /** @type {string} */
+  const header = causesOf(error).find(({ headers }) => headers instanceof Headers)?.headers.get("Retry-After") ?? "";
+  const ms = /^\d+$/.test(header) ? Number(header) * 1000 : Date.parse(header) - Date.now();
+  return ms > 0 ? ms : replyOf(error)?.data?.retryAfterMs;
+}
+
+/**
+ * Asks again for as long as it is told when to, and `retryCount` times if it is unavailable.
  * @param {Client} client @param {string} method @param {unknown[]} params @returns {Promise<any>}
  */
 export async function read(client, method, params, signal = defaultSignal()) {
@@ -60,7 +71,7 @@ export async function read(client, method, params, signal = defaultSignal()) {
     } catch (error) {
       const reply = replyOf(error);
       const mayRetry = (!reply || reply.code === -32002) && failures < retryCount;
-      const wait = mayRetry ? retryDelay * 2 ** failures++ : reply?.data?.retryAfterMs;
+      const wait = retryAfterOf(error) ?? (mayRetry ? retryDelay * 2 ** failures++ : undefined);
       if (wait === undefined || !(await sleep(jittered(wait), signal))) throw error;
     }
   }
@@ -79,14 +90,15 @@ export async function findReceipt(client, hash, signal) {
 }
 
 /**
- * What became of a transaction whose nonce was seen to be used, or nothing if the replies cannot tell.
+ * The receipt of a transaction that can execute no more, `absent` if it has none, or nothing if the replies cannot tell.
  * One URL may lead to a follower too, whose `null` only means that it is behind. A status says which kind of node gave it.
- * @param {Client} client @param {Hash} hash @param {AbortSignal} signal @returns {Promise<Receipt | "dropped" | undefined>}
+ * @template {string} const T
+ * @param {Client} client @param {Hash} hash @param {T} absent @param {AbortSignal} signal @returns {Promise<Receipt | T | undefined>}
  */
-export async function fateOnceUsed(client, hash, signal) {
+export async function fateOnceClosed(client, hash, absent, signal) {
   const receipt = await findReceipt(client, hash, signal);
   if (receipt) return receipt;
   const { state, searchedThrough } = await read(client, "flotilla_getTransactionStatus", [hash], signal);
   if (state === "executed" || state === "final") return findReceipt(client, hash, signal);
-  return (state === "unknown" || state === "dropped") && searchedThrough === undefined ? "dropped" : undefined;
+  return (state === "unknown" || state === "dropped") && searchedThrough === undefined ? absent : undefined;
 }

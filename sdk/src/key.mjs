@@ -1,25 +1,24 @@
 // Sends with a key that the application holds.
 
-import { bytesToBigInt, bytesToHex, keccak256, toHex } from "viem";
+import { bytesToBigInt, bytesToHex, keccak256 } from "viem";
 import { declareChains } from "./declare.mjs";
 import { deliver } from "./deliver.mjs";
-import { RefusedError } from "./errors.mjs";
+import { expiryItem, readDefaultExpiry } from "./expiry.mjs";
 import { read } from "./gateway.mjs";
-import { claimExecuted, idOf, noteRefused, wasRefused } from "./refused.mjs";
-import { abortError, defaultSignal, sleep, unlessAborted } from "./waits.mjs";
+import { optionalNumber } from "./numbers.mjs";
+import { defaultSignal, unlessAborted } from "./waits.mjs";
 
-/** @import { Address, Client, Hex, LocalAccount, TransactionSerializable } from "viem" */
+/** @import { AccessList, Client, LocalAccount, TransactionSerializable } from "viem" */
 /** @import { DeclaredCall } from "./declare.mjs" */
 /** @import { SendParameters } from "./send.mjs" */
 
 const ACCESS_LIST_ADDRESS_GAS = 2400n;
 const ACCESS_LIST_KEY_GAS = 1900n;
 const TX_GAS_CAP = 2n ** 24n;
-const EXPIRY_ADDRESS = "0x000000000000000000000000000000000000f109";
 /** Under this fee, tips are too few to tell transactions apart. */
 const LOW_FEE = 2n ** 20n;
 
-/** By chain and signer: settles when all their sends so far have ended. @type {Map<string, Promise<unknown>>} */
+/** By chain and signer: settles when all their sends so far have had their turn. @type {Map<string, Promise<unknown>>} */
 const queues = new Map();
 
 /**
@@ -27,37 +26,30 @@ const queues = new Map();
  * @param {Client} client @param {number} chainId @param {LocalAccount} signer @param {SendParameters} parameters
  */
 export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expiresAtMs, onSigned, signal = defaultSignal(), ...call }) {
-  const sender = `${chainId} ${signer.address.toLowerCase()}`;
-  // A caller that numbers or stores its transactions retries with the same nonce by itself.
-  const id = nonce === undefined && !onSigned ? idOf(sender, call) : undefined;
+  const givenExpiry = optionalNumber("expiresAtMs", expiresAtMs);
   const pendingNonce = () => read(client, "eth_getTransactionCount", [signer.address, "pending"], signal).then(Number);
   const usualFee = () => read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n));
-  async function signAndDeliver() {
-    const fee = maxFeePerGas ?? (await usualFee());
-    const declaring = declareChains(client, { ...call, maxFeePerGas: fee, signal });
-    let [[{ status }], next] = await Promise.all([Promise.allSettled([declaring]), nonce ?? pendingNonce()]);
-    // A hidden copy that has just executed can be why the estimate fails.
-    if (status === "rejected" && id && wasRefused(id)) next = await pendingNonce();
-    for (;;) {
-      const earlier = id && (await claimExecuted(client, { id, signer: signer.address, nextNonce: next }, signal));
-      if (!earlier) break;
-      if (earlier !== "pending") return earlier;
-      if (!(await sleep(client.pollingInterval, signal))) throw abortError(signal);
-      next = await pendingNonce();
-    }
-    const declared = await declaring;
-    const expiring = expiresAtMs === undefined ? declared : listing(declared, EXPIRY_ADDRESS, [toHex(expiresAtMs, { size: 32 })]);
-    const transaction = { ...unique(expiring, fee), chainId, nonce: next, maxFeePerGas: fee };
-    const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ (transaction));
-    await onSigned?.({ raw, hash: keccak256(raw) });
-    try {
-      return { raw, receipt: await deliver(client, { raw, expiresAtMs, signal }, { isInDoubt: false }) };
-    } catch (error) {
-      if (id && error instanceof RefusedError) noteRefused({ id, nonce: next, raw });
-      throw error;
-    }
+
+  /** A caller that sets the fee may have left exactly enough for the gas. @param {DeclaredCall} plain @param {DeclaredCall} expiring */
+  async function paysOnlyFor(plain, expiring) {
+    if (maxFeePerGas === undefined) return false;
+    const left = BigInt(await read(client, "eth_getBalance", [signer.address, "latest"], signal)) - (plain.value ?? 0n);
+    return plain.gas * maxFeePerGas <= left && left < expiring.gas * maxFeePerGas;
   }
-  return nonce === undefined ? inTurn(sender, signal, signAndDeliver) : signAndDeliver();
+
+  /** @param {() => void} [endTurn] */
+  async function signAndDeliver(endTurn) {
+    const [fee, defaultExpiry] = await Promise.all([maxFeePerGas ?? usualFee(), readDefaultExpiry(client, signal)]);
+    const [declared, next] = await Promise.all([declareChains(client, { ...call, maxFeePerGas: fee, signal }), nonce ?? pendingNonce()]);
+    const plain = unique(declared, fee);
+    const expiring = listing(plain, expiryItem(givenExpiry ?? defaultExpiry()));
+    const chosen = givenExpiry === undefined && (await paysOnlyFor(plain, expiring)) ? plain : expiring;
+    const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ ({ ...chosen, chainId, nonce: next, maxFeePerGas: fee }));
+    await onSigned?.({ raw, hash: keccak256(raw) });
+    // A refusal takes a while to become final, and the next send may have its nonce meanwhile. Only one of them can execute.
+    return { raw, receipt: await deliver(client, { raw, signal }, { isResend: false, onRefusal: endTurn }) };
+  }
+  return nonce === undefined ? inTurn(`${chainId} ${signer.address.toLowerCase()}`, signal, signAndDeliver) : signAndDeliver();
 }
 
 const randomBytes = () => crypto.getRandomValues(new Uint8Array(20));
@@ -70,15 +62,15 @@ const upTo = (most) => bytesToBigInt(randomBytes()) % (most + 1n);
  * @param {DeclaredCall} call @param {bigint} maxFeePerGas
  */
 const unique = (call, maxFeePerGas) => ({
-  ...(maxFeePerGas < LOW_FEE ? listing(call, bytesToHex(randomBytes()), []) : call),
+  ...(maxFeePerGas < LOW_FEE ? listing(call, { address: bytesToHex(randomBytes()), storageKeys: [] }) : call),
   maxPriorityFeePerGas: upTo(maxFeePerGas),
 });
 
-/** The call with one more item in its access list. @param {DeclaredCall} call @param {Address} address @param {Hex[]} storageKeys */
-const listing = (call, address, storageKeys) => ({
+/** The call with one more item in its access list. @param {DeclaredCall} call @param {AccessList[number]} item */
+const listing = (call, item) => ({
   ...call,
-  accessList: [...(call.accessList ?? []), { address, storageKeys }],
-  gas: raised(call.gas, ACCESS_LIST_ADDRESS_GAS + ACCESS_LIST_KEY_GAS * BigInt(storageKeys.length)),
+  accessList: [...(call.accessList ?? []), item],
+  gas: raised(call.gas, ACCESS_LIST_ADDRESS_GAS + ACCESS_LIST_KEY_GAS * BigInt(item.storageKeys.length)),
 });
 
 /** Adds what the cap allows. Gas that is already over it is left for the gateway to refuse. @param {bigint} gas @param {bigint} more */
@@ -87,12 +79,13 @@ function raised(gas, more) {
   return gas + more < TX_GAS_CAP ? gas + more : TX_GAS_CAP;
 }
 
-/** @template T @param {string} key @param {AbortSignal} signal @param {() => Promise<T>} work */
+/** @template T @param {string} key @param {AbortSignal} signal @param {(endTurn: () => void) => Promise<T>} work */
 function inTurn(key, signal, work) {
   const earlier = queues.get(key) ?? Promise.resolve();
-  const result = unlessAborted(signal, earlier).then(work);
+  let endTurn = () => {};
+  const turn = new Promise((resolve) => (endTurn = () => resolve(undefined)));
   /** @type {Promise<unknown>} */
-  const all = Promise.allSettled([earlier, result]).then(() => queues.get(key) === all && queues.delete(key));
+  const all = Promise.all([earlier, turn]).then(() => queues.get(key) === all && queues.delete(key));
   queues.set(key, all);
-  return result;
+  return unlessAborted(signal, earlier).then(() => work(endTurn)).finally(endTurn);
 }

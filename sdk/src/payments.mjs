@@ -2,6 +2,7 @@
 
 import { toHex } from "viem";
 import { getStatus, read } from "./gateway.mjs";
+import { wholeNumber } from "./numbers.mjs";
 
 /** @import { Address, Client, Hash, Hex } from "viem" */
 /** @typedef {{ type: string, chainId: Hex, from: Address, to: Address, value?: Hex, error?: string, calls?: Call[] }} Call */
@@ -15,6 +16,7 @@ const TRACER = { tracer: "callTracer", tracerConfig: { onlyPayments: true } };
  * @param {Client} client @param {{ blockNumber: bigint, signal?: AbortSignal }} block @returns {Promise<CoinPayment[]>}
  */
 export async function getCoinPayments(client, { blockNumber, signal }) {
+  blockNumber = wholeNumber("blockNumber", blockNumber);
   const [{ finalSlot }, chainId] = await Promise.all([getStatus(client, signal), read(client, "eth_chainId", [], signal)]);
   if (blockNumber > finalSlot) throw new RangeError(`block ${blockNumber} is not final yet`);
   return (await traceBlock(client, toHex(blockNumber), signal)).flatMap(({ txHash, result }) =>

@@ -2,6 +2,7 @@ import { encodeFunctionData } from "viem";
 import { signerOf } from "./declare.mjs";
 import { settle } from "./deliver.mjs";
 import { sendWithKey } from "./key.mjs";
+import { optionalNumber } from "./numbers.mjs";
 import { sendWithWallet } from "./wallet.mjs";
 
 /** @import { Abi, Client, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, Hash, Hex } from "viem" */
@@ -13,7 +14,7 @@ import { sendWithWallet } from "./wallet.mjs";
  * @typedef {object} SigningOptions
  * @property {number} [chainId] Checked against the client's chain.
  * @property {number} [nonce] Without it, a local account's sends on one chain take turns.
- * @property {number} [expiresAtMs] The Unix time from which the builder refuses it.
+ * @property {number} [expiresAtMs] The Unix time from which it cannot execute. By default that is in 30 s.
  * @property {(signed: { raw: Hex, hash: Hash }) => unknown} [onSigned] Awaited before the first send, to store the bytes.
  */
 /** @typedef {DeclareOptions & SigningOptions & OutcomeOptions} SendOptions */
@@ -25,7 +26,9 @@ import { sendWithWallet } from "./wallet.mjs";
  * @param {Client} client of the home chain @param {SendParameters} parameters
  * @returns {Promise<Receipt>}
  */
-export async function send(client, { chainId, throwOnRevert, ...parameters }) {
+export async function send(client, { chainId, throwOnRevert, ...given }) {
+  const nonce = optionalNumber("nonce", given.nonce);
+  const parameters = { ...given, nonce: nonce === undefined ? nonce : Number(nonce), maxFeePerGas: optionalNumber("maxFeePerGas", given.maxFeePerGas) };
   const { chain, signer } = signerOf(client, parameters.account);
   if (chainId !== undefined && Number(chainId) !== chain.id) throw new TypeError(`the call is for chain ${chainId}, but the client's is ${chain.id}`);
   const sent = await (signer.type === "local"

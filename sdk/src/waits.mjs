@@ -2,6 +2,9 @@
 
 import { BaseError } from "viem";
 
+/** A longer one would fire at once. */
+const LONGEST_TIMER = 2 ** 31 - 1;
+
 /** What an action obeys if it is given no signal. */
 export const defaultSignal = () => AbortSignal.timeout(120_000);
 
@@ -41,7 +44,7 @@ export function ownReply(signal, request) {
 /** Gives false if the signal cut it short. @param {number} ms @param {AbortSignal} signal */
 export async function sleep(ms, signal) {
   let timer;
-  await unlessAborted(signal, new Promise((resolve) => (timer = setTimeout(resolve, ms)))).catch(() => {});
+  await unlessAborted(signal, new Promise((resolve) => (timer = setTimeout(resolve, Math.min(Math.max(ms, 0), LONGEST_TIMER))))).catch(() => {});
   clearTimeout(timer);
   return !signal.aborted;
 }

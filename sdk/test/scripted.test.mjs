@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bridgeAbi, bridgeAddress, declareChains, decodeRevert, defineNetwork, getClaims, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
+import { bridgeAbi, bridgeAddress, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
 import { concat, createClient, custom, encodeEventTopics, fallback, http, keccak256, parseTransaction, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
@@ -19,11 +19,26 @@ const receipt = (status) => ([raw]) => ({ result: { transactionHash: keccak256(r
 const [executed, reverted] = [receipt("0x1"), receipt("0x0")];
 const overloaded = (retryAfterMs) => error(-32005, "overloaded", { retryAfterMs, reason: "execution" });
 const tooLow = error(-32000, "nonce too low");
+const expired = error(-32000, "expired", { reason: "expired" });
 const state = (state) => result({ state });
+const found = ([transactionHash]) => ({ result: { transactionHash, status: "0x1" } });
+const blockAt = (ms) => result({ timestamp: toHex(Math.floor(ms / 1000)) });
+/** Finality has passed every expiry. */
+const longAfter = { eth_getBlockByNumber: [blockAt(2 * Date.now())] };
+const expiryOf = (raw) => Number(parseTransaction(raw).accessList?.find(({ address }) => address.endsWith("f109"))?.storageKeys[0]);
+const USUAL = {
+  eth_getTransactionCount: [result("0x7")],
+  eth_gasPrice: [result("0xffffffffffff")],
+  eth_getBalance: [result("0xffffffffffffffffffff")],
+  eth_getHeaderByNumber: [blockAt(0)],
+  eth_getBlockByNumber: [blockAt(0)],
+  eth_getTransactionReceipt: [result(null)],
+  flotilla_getTransactionStatus: [state("unknown")],
+};
 
 /** Each method gives its answers in turn, and then repeats the last. Nothing reaches a socket. */
 function gateway(script) {
-  const answers = { eth_getTransactionCount: [result("0x7")], eth_gasPrice: [result("0xffffffffffff")], flotilla_getTransactionStatus: [state("unknown")], ...script };
+  const answers = { ...USUAL, ...script };
   const calls = [];
   const asked = (method) => calls.filter((call) => call.method === method).map(({ params }) => params);
   async function fetchFn(_, { body }) {
@@ -54,23 +69,102 @@ test("one signature outlasts every kind of passing failure", async () => {
     const { transactionHash } = await send(client, { ...payment, onSigned, expiresAtMs: 9 });
     const [[raw]] = signed;
     assert.deepEqual(signed, [[raw, 0]]);
-    assert.deepEqual(asked(SEND), Array(2).fill([raw, null, { expiresAtMs: 9 }]));
+    assert.deepEqual(asked(SEND), Array(2).fill([raw, null, { resend: true }]));
+    assert.equal(expiryOf(raw), 9);
     assert.equal(transactionHash, keccak256(raw));
   }
 });
 
-test("sends and reads wait for retryAfterMs", async (t) => {
+/** Runs long waits at once, and gives their lengths in millions of milliseconds. */
+function skipLongWaits(t) {
   const [waits, real] = [[], setTimeout];
-  t.mock.method(globalThis, "setTimeout", (wake, ms) => real(wake, ms >= 1e6 ? (waits.push(ms), 0) : ms));
+  t.mock.method(globalThis, "setTimeout", (wake, ms) => real(wake, ms >= 5e5 ? (waits.push(Math.floor(ms / 1e6 + 0.01)), 0) : ms));
+  return waits;
+}
+
+test("sends and reads wait for retryAfterMs", async (t) => {
+  const waits = skipLongWaits(t);
   const { client } = gateway({ eth_gasPrice: [...Array(5).fill(overloaded(1e6)), result("0x1")], [SEND]: [overloaded(2e6), executed] });
   await send(client, payment);
-  assert.deepEqual(waits.map((ms) => Math.floor(ms / 1e6)), [1, 1, 1, 1, 1, 2]);
+  assert.deepEqual(waits, [1, 1, 1, 1, 1, 2]);
 });
 
-test("it is refused if every send was", async () => {
-  const { client, asked } = gateway({ [SEND]: [overloaded(1), error(5, "", hash), error(-32000, "expired", { reason: "expired" })] });
-  await assert.rejects(send(client, payment), { name: "RefusedError", reason: "expired" });
-  assert.equal(asked(SEND).length, 3);
+test("sends and reads wait for Retry-After, which holds up no other gateway", async (t) => {
+  const waits = skipLongWaits(t);
+  const busy = (after, body = "") => () => new Response(body, { status: 429, headers: { "Retry-After": after } });
+  const [date, limited] = [new Date(Date.now() + 2.005e6).toUTCString(), JSON.stringify({ error: { code: -32005, message: "limited" } })];
+  const { client } = gateway({ eth_gasPrice: [...Array(4).fill(busy("1000")), busy(date), result("0x1")], [SEND]: [busy("3000", limited), executed] });
+  await send(client, payment);
+  assert.deepEqual(waits.splice(0), [1, 1, 1, 1, 2, 3]);
+
+  const [first, second] = [gateway({ [SEND]: [busy("1000")] }), gateway({ [SEND]: [lost, lost, executed] })];
+  await send(connect(fallback([first.transport, second.transport])), payment);
+  assert.deepEqual([waits, first.asked(SEND).length], [[], 1]);
+});
+
+test("it is refused only once a final block has reached its expiry", async () => {
+  const { client, asked } = gateway({ [SEND]: [overloaded(1), error(5, "", hash), expired], eth_getBlockByNumber: [8999, 9000].map(blockAt) });
+  const blocks = () => asked("eth_getBlockByNumber");
+  await assert.rejects(send(client, { ...payment, expiresAtMs: 9000 }), { name: "RefusedError" });
+  assert.deepEqual(blocks(), Array(2).fill(["finalized", false]));
+
+  const invalid = gateway({ [SEND]: [error(-32000, "insufficient funds"), expired], eth_getBlockByNumber: [0, 0, 2 * Date.now()].map(blockAt) });
+  await assert.rejects(send(invalid.client, payment), { name: "RefusedError", details: "insufficient funds" });
+});
+
+test("no error is a refusal while another copy can execute", async () => {
+  for (const refusal of [overloaded(1), error(5, "", hash), expired, tooLow, error(-32000, "internal error"), error(-32601, "")]) {
+    const [signal, abortAt] = abortable();
+    const stopped = gateway({ [SEND]: [refusal, abortAt(refusal)] });
+    await assert.rejects(send(stopped.client, { ...payment, signal }), { name: "UnknownOutcomeError" });
+    // A proxy's first try has executed, and the gateway of its second never finds that out.
+    const hidden = gateway({ ...longAfter, [SEND]: [refusal], eth_getTransactionReceipt: [found] });
+    assert.equal((await send(hidden.client, { ...payment, expiresAtMs: 9 })).status, "success");
+  }
+});
+
+test("a proxy's own error, after it has passed the send on, gives way to the receipt", async () => {
+  const failed = () => Response.json({ error: { code: -32000, message: "internal error" } }, { status: 500 });
+  assert.equal((await send(gateway({ [SEND]: [failed, executed] }).client, payment)).status, "success");
+});
+
+test("the default expiry counts from the later of the network's time and this machine's", async () => {
+  for (const ahead of [-1e7, 1e7]) {
+    const { client, asked } = gateway({ [SEND]: [executed], eth_getHeaderByNumber: [blockAt(Date.now() + ahead)] });
+    await send(client, payment);
+    const lifetime = expiryOf(asked(SEND)[0][0]) - Date.now() - Math.max(ahead, 0);
+    assert.ok(lifetime > 15_000 && lifetime <= 30_000, `${lifetime} ms`);
+  }
+});
+
+test("a send that leaves just enough for its gas gets no default expiry", async () => {
+  const maxFeePerGas = 2n ** 20n;
+  for (const [spare, gas] of [[-1n, 25_300n], [0n, 21_000n], [4300n * maxFeePerGas, 25_300n]]) {
+    const { client, asked } = gateway({ [SEND]: [executed], eth_getBalance: [result(toHex(1n + 21_000n * maxFeePerGas + spare))] });
+    await send(client, { ...payment, maxFeePerGas });
+    assert.equal(parseTransaction(asked(SEND)[0][0]).gas, gas);
+  }
+});
+
+test("stored bytes are refused once their expiry is final, and never if they sign none", async () => {
+  let raw;
+  await send(gateway({ [SEND]: [executed] }).client, { ...payment, onSigned: (signed) => (raw = signed.raw) });
+  await assert.rejects(resend(gateway({ ...longAfter, [SEND]: [expired] }).client, { raw }), { name: "RefusedError", reason: "expired" });
+
+  const [signal, abortAt] = abortable();
+  const { client } = gateway({ ...longAfter, [SEND]: [expired, expired, abortAt(expired)] });
+  raw = await client.account.signTransaction({ to: payment.to, chainId: chain.id, nonce: 7, maxFeePerGas: 1n });
+  await assert.rejects(resend(client, { raw, expiresAtMs: 9, signal }), { name: "UnknownOutcomeError", reason: "expired" });
+});
+
+test("a refusal that is not final yet holds up no later send of its account", async () => {
+  let isPaid = false;
+  const { client } = gateway({
+    [SEND]: [([raw]) => (expiryOf(raw) === 9 ? expired() : ((isPaid = true), executed([raw])))],
+    eth_getBlockByNumber: [() => blockAt(isPaid ? 1000 : 0)()],
+  });
+  const sends = [send(client, { ...payment, expiresAtMs: 9 }), send(client, payment)];
+  assert.deepEqual(await Promise.all(sends.map((sent) => sent.then(({ status }) => status, ({ name }) => name))), ["RefusedError", "success"]);
 });
 
 test("a refusal after a lost send leaves the outcome unknown, and resend finds it", async () => {
@@ -99,7 +193,7 @@ test("an abort is unknown while a send is unanswered, and sends nothing if it co
 });
 
 test("an abort's reason is never taken for the send's own reply", async () => {
-  const refused = await send(gateway({ [SEND]: [tooLow] }).client, payment).catch((error) => error);
+  const refused = await send(gateway({ ...longAfter, [SEND]: [tooLow] }).client, payment).catch((error) => error);
   const unknown = new UnknownOutcomeError({ hash, raw: "0x" });
   for (const reason of [refused, refused.cause, new Error("the job failed", { cause: refused }), unknown, { code: 4001 }]) {
     const [signal, abortAt] = abortable(reason);
@@ -167,79 +261,17 @@ test("equal payments differ at a fee of one wei too", async () => {
   assert.equal(new Set(receipts.map(({ transactionHash }) => transactionHash)).size, 8);
 });
 
-test("a retry pays nothing more if a proxy's hidden copy of the refused send has executed", async () => {
-  for (const hasExecuted of [true, false]) {
-    const { client, asked } = gateway({
-      [SEND]: [overloaded(1), error(-32000, "expired", { reason: "expired" }), executed],
-      eth_getTransactionCount: ["0x7", "0x8", "0x9"].map(result),
-      eth_getTransactionReceipt: [([transactionHash]) => ({ result: hasExecuted ? { transactionHash, status: "0x1" } : null })],
-    });
-    await assert.rejects(send(client, payment), { name: "RefusedError" });
-    const isFirst = async (call) => (await send(client, call)).transactionHash === keccak256(asked(SEND)[0][0]);
-    assert.deepEqual([await isFirst({ ...payment, value: 2n }), await isFirst(payment), await isFirst(payment)], [false, hasExecuted, false]);
-  }
-});
-
-test("a retry gives the hidden copy's receipt though that copy makes its estimate fail", async () => {
-  for (const [failure, name] of [[error(-32000, "insufficient funds"), "RefusedError"], [error(3, "execution reverted", "0x"), "RevertedError"]]) {
-    // The copy executes before the retry, during it, or never.
-    for (const counts of [["0x8"], ["0x7", "0x8"], []]) {
-      const { client, asked } = gateway({
-        [SEND]: [tooLow],
-        eth_estimateGas: [result("0x5208"), failure],
-        eth_getTransactionCount: ["0x7", ...counts].map(result),
-        eth_getTransactionReceipt: [([transactionHash]) => ({ result: counts.length ? { transactionHash, status: "0x1" } : null })],
-      });
-      const pay = () => send(client, { ...payment, gas: undefined }).then((receipt) => receipt.transactionHash, (error) => error.name);
-      assert.deepEqual([await pay(), await pay()], ["RefusedError", counts.length ? keccak256(asked(SEND)[0][0]) : name]);
-    }
-  }
-});
-
-test("a retry signs no later nonce while a hidden copy of the refused send may be waiting", async () => {
-  // What waits with nonce 7 is the copy, or another transaction, or is refused in the end.
-  for (const [count, isCopy, nonces] of [["0x8", true, [7]], ["0x8", false, [7, 8]], ["0x7", false, [7, 7]]]) {
-    const [signal, abortAt] = abortable();
-    let polls = 0;
-    const isWaiting = () => polls < 4;
-    function countAt([, tag]) {
-      if (tag === "latest" && ++polls === 2) return abortAt(result("0x7"))();
-      return { result: !isWaiting() ? count : tag === "pending" && asked(SEND).length ? "0x8" : "0x7" };
-    }
-    const { client, asked } = gateway({
-      [SEND]: [error(-32000, "replacement transaction underpriced"), executed],
-      eth_getTransactionCount: [countAt],
-      eth_getTransactionReceipt: [([transactionHash]) => ({ result: isCopy && !isWaiting() ? { transactionHash, status: "0x1" } : null })],
-    });
-    await assert.rejects(send(client, payment), { name: "RefusedError" });
-    await assert.rejects(send(client, { ...payment, signal }), { name: "AbortError" });
-    const { transactionHash } = await send(client, payment);
-    assert.deepEqual(asked(SEND).map(([raw]) => parseTransaction(raw).nonce), nonces);
-    assert.equal(transactionHash, keccak256(asked(SEND).at(-1)[0]));
-  }
-});
-
-test("a fallback's gateway and follower do not add up to a hidden copy that never executed", async () => {
-  const found = ([transactionHash]) => ({ result: { transactionHash, status: "0x1" } });
-  const ahead = gateway({ [SEND]: [tooLow, executed], eth_getTransactionCount: ["0x7", "0x8"].map(result), eth_getTransactionReceipt: [error(-32603, ""), found] });
-  const behind = gateway({ eth_getTransactionReceipt: [result(null)] });
-  const client = connect(fallback([ahead.transport, behind.transport]));
-  await assert.rejects(send(client, payment), { name: "RefusedError" });
-  assert.equal((await send(client, payment)).transactionHash, keccak256(ahead.asked(SEND)[0][0]));
-});
-
-test("a follower at a gateway's URL proves neither a drop nor that a hidden copy never executed", async () => {
+test("a follower at a gateway's URL proves neither a drop nor an expiry", async () => {
   const script = {
-    eth_getTransactionReceipt: [...Array(3).fill(result(null)), ([transactionHash]) => ({ result: { transactionHash, status: "0x1" } })],
+    ...longAfter,
+    eth_getTransactionReceipt: [...Array(2).fill(result(null)), found],
     flotilla_getTransactionStatus: [result({ state: "unknown", searchedThrough: 3 }), state("final")],
   };
-  const { client, asked } = gateway({ ...script, [SEND]: [tooLow, executed], eth_getTransactionCount: ["0x7", "0x8"].map(result) });
-  await assert.rejects(send(client, payment), { name: "RefusedError" });
-  const [[raw]] = asked(SEND);
-  assert.equal((await send(client, payment)).transactionHash, keccak256(raw));
+  const { client, asked } = gateway({ ...script, [SEND]: [expired] });
+  assert.equal((await send(client, payment)).status, "success");
 
   const later = gateway({ ...script, [SEND]: [error(-32601, "")], eth_getTransactionCount: [result("0x8")] });
-  assert.equal((await resend(later.client, { raw })).status, "success");
+  assert.equal((await resend(later.client, { raw: asked(SEND)[0][0] })).status, "success");
 });
 
 test("a follower at a gateway's URL does not make a drop seem final", async () => {
@@ -253,7 +285,7 @@ test("a follower at a gateway's URL does not make a drop seem final", async () =
 
 test("what the package lists takes no call's gas over the cap", async () => {
   const cap = 2n ** 24n;
-  for (const [options, added] of [[{ expiresAtMs: 9 }, 4300n], [{ maxFeePerGas: 1000n }, 2400n]]) {
+  for (const [options, added] of [[{ expiresAtMs: 9 }, 4300n], [{ maxFeePerGas: 1000n }, 6700n]]) {
     const { client, asked } = gateway({ [SEND]: [executed] });
     for (const gas of [21_000n, cap - 1n, cap, cap + 1n]) await send(client, { ...payment, ...options, gas });
     assert.deepEqual(asked(SEND).map(([raw]) => parseTransaction(raw).gas), [21_000n + added, cap, cap, cap + 1n]);
@@ -344,17 +376,24 @@ test("a gateway of 0.4.0 has other words for a lack of funds", async () => {
   await assert.rejects(send(client, call), { name: "RefusedError" });
 });
 
-/** Whether a retry gives the receipt of the last of so many refused sends, while a follower still calls its nonce free. */
-async function findsHiddenCopy(refusals) {
-  const hidden = () => asked(SEND)[refusals - 1] && keccak256(asked(SEND)[refusals - 1][0]);
+test("numbers given as text are read as numbers, or named", async () => {
   const { client, asked } = gateway({
-    [SEND]: [tooLow],
-    eth_getTransactionReceipt: [([transactionHash]) => ({ result: transactionHash === hidden() ? { transactionHash, status: "0x1" } : null })],
+    [SEND]: [executed],
+    eth_chainId: [result("0x1f5")],
+    flotilla_getStatus: [result({ finalSlot: 99 })],
+    debug_traceBlockByNumber: [result([])],
   });
-  for (let sent = 0; sent < refusals; sent++) await assert.rejects(send(client, payment), { name: "RefusedError" });
-  return send(client, payment).then(({ transactionHash }) => transactionHash === hidden(), () => false);
-}
+  for (const blockNumber of ["12", "0xc", 12, 12n]) await getCoinPayments(client, { blockNumber });
+  assert.deepEqual(asked("debug_traceBlockByNumber").map(([number]) => number), Array(4).fill("0xc"));
+  await send(client, { ...payment, value: "5", gas: "21000", nonce: "10", maxFeePerGas: "2000000", expiresAtMs: "9" });
+  const [[raw]] = asked(SEND);
+  const { value, gas, nonce, maxFeePerGas } = parseTransaction(raw);
+  assert.deepEqual([value, gas, nonce, maxFeePerGas, expiryOf(raw)], [5n, 25_300n, 10, 2_000_000n, 9]);
 
-test("a retry gives the hidden copy's receipt though a follower tells it the nonce", async () => assert.ok(await findsHiddenCopy(1)));
-
-test("known issue N685: so it does if the copy is a later retry's", async () => assert.ok(!(await findsHiddenCopy(2)), "N685 no longer shows"));
+  for (const bad of ["", "latest", "1.5", 1.5, -1n, 2 ** 53]) {
+    await assert.rejects(getCoinPayments(client, { blockNumber: bad }), { name: "TypeError", message: /^blockNumber/ });
+    for (const name of ["value", "gas", "nonce", "maxFeePerGas", "expiresAtMs"]) {
+      await assert.rejects(send(client, { ...payment, [name]: bad }), { name: "TypeError", message: new RegExp(`^${name}`) });
+    }
+  }
+});

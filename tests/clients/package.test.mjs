@@ -214,6 +214,32 @@ test("equal payments at once, whose first replies are all lost, each pay once", 
   assert.equal(await balance(1, to), 5);
 });
 
+test("a proxy's refused repeat does not hide its first try, which executes later", async () => {
+  /** @type {(() => Promise<Response>) | undefined} */
+  let firstTry;
+  /** @param {string} url @param {{ body: string }} init */
+  async function fetchFn(url, init) {
+    if (!init.body.includes("eth_sendRaw")) return fetch(url, init);
+    firstTry ??= () => fetch(url, { ...init, signal: null });
+    return Response.json({ error: { code: -32005, message: "overloaded", data: { retryAfterMs: 50, reason: "paused" } } });
+  }
+  const [client, to] = [await newClient(viem.http(undefined, { fetchFn })), newAddress()];
+  const stop = new AbortController();
+  const sent = sdk.send(client, { to, value: 1n, signal: stop.signal }).catch((/** @type {Error} */ error) => error);
+  await eventually(async () => firstTry);
+  stop.abort();
+  const { name, raw } = await sent;
+  assert.equal(name, "UnknownOutcomeError");
+  await firstTry?.();
+  assert.equal((await sdk.resend(await newClient(), { raw })).status, "success");
+
+  // This time its first try comes after the refusal is final.
+  firstTry = undefined;
+  await assert.rejects(sdk.send(client, { to, value: 2n, expiresAtMs: Date.now() + 1_000 }), { name: "RefusedError", reason: "paused" });
+  assert.equal((await (await Object(firstTry)()).json()).error.data.reason, "expired");
+  assert.equal(await balance(1, to), 1);
+});
+
 test("finality gives the receipt from after a reorg, or says that a rival took the nonce", { skip }, async () => {
   // On a slow machine the slot can be final before the reorg comes. Then the first receipts must stand, and it starts again.
   await eventually(async () => {
