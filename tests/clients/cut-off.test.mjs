@@ -61,7 +61,7 @@ test("a gateway is not ready while it is cut off from only the builder, or only 
       return (await ready()) === 503;
     });
     const raw = await sign(nonce);
-    const send = () => ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw, 1_000);
+    const send = () => ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw, 1_000, { resend: true });
     assert.equal((await send()).error?.code, 5, role);
     cut = "";
     await eventually(async () => (await send()).result);

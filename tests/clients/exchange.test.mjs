@@ -67,7 +67,7 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
   }));
 
   /** @param {number} home @param {import("viem").Hex} raw */
-  const send = (home, raw) => eventually(async () => (await ask(urlAt(draw(3), home), "eth_sendRawTransactionSync", raw)).result);
+  const send = (home, raw) => eventually(async () => (await ask(urlAt(draw(3), home), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
   /** @param {import("viem").Hex} raw */
   const state = async (raw) => (await rpc(2, "flotilla_getTransactionStatus", keccak256(raw))).state;
   /** How many sealed slots a reorg can abandon, which is fewer just after another. */
@@ -109,7 +109,7 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
   const signBatch = (first) => Promise.all(Array.from({ length: BATCH }, (_, nth) => sign(first + nth, { ...deposits[2], gas: 500_000n, maxFeePerGas: 10n ** 12n })));
   let batch = await signBatch(1);
   const sendBatch = async () => {
-    const calls = batch.map((raw, id) => ({ jsonrpc: "2.0", id, method: "eth_sendRawTransactionSync", params: [raw] }));
+    const calls = batch.map((raw, id) => ({ jsonrpc: "2.0", id, method: "eth_sendRawTransactionSync", params: [raw, null, { resend: true }] }));
     const given = /** @type {any[]} */ ([]);
     for (const { id, result } of await (await post(urlAt(draw(3), 2), calls)).json()) given[id] = result;
     for (const [id, raw] of batch.entries()) given[id] ??= await send(2, raw);

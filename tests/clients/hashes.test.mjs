@@ -73,7 +73,7 @@ test("a gateway that has yet to hear of a commit gives no second hash for it", {
 
 test("nor does one that no longer holds its slot", { skip }, async () => {
   const raw = await (await newUser(1)).sign(0);
-  const { blockNumber } = await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result);
+  const { blockNumber } = await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
   await reached("finalized", BigInt(blockNumber) + 18n);
   for (const gateway of [1, 2]) assert.equal(await answer(gateway, raw), "already known");
 });

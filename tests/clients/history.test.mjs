@@ -27,7 +27,7 @@ test("answers stay the same after a gateway has let their slot go", async () => 
       ]),
       ...["flotilla_getTransactionStatus", "flotilla_getJournal"].map((method) => rpc(3, method, hash)),
       ...["flotilla_getSlot", "flotilla_getRecord"].map((method) => rpc(3, method, slot)),
-      rpc(1, "eth_sendRawTransactionSync", raw),
+      rpc(1, "eth_sendRawTransactionSync", raw, null, { resend: true }),
     ]);
   const state = () =>
     Promise.all([

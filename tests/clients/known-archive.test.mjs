@@ -70,7 +70,7 @@ if (!skip) {
     for (const node of ["chain-0", "chain-1"]) restarted.push(await restart(node));
     for (const logger = await newUser(1); large.length < 12; ) {
       const raw = await logger.sign(large.length, { to: undefined, gas: 16_000_000n, data: LARGE_LOG });
-      const { blockNumber } = await eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw)).result);
+      const { blockNumber } = await eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
       large.push(blockNumber);
       await reached("latest", blockNumber);
     }
@@ -81,7 +81,7 @@ if (!skip) {
     for (let nonce = 0; nonce < 1_300 || segments().some((names, node) => names.join() === first[node].join()); ) {
       assert.ok(nonce < 5_000, "a log node takes no bodies");
       const signed = await Promise.all(Array.from({ length: 10 }, () => sign(nonce++, { gas: 5_200_000n, data: toHex(randomBytes(125_000)) })));
-      await Promise.all(signed.map((raw) => eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw)).result)));
+      await Promise.all(signed.map((raw) => eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result)));
     }
     await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 60n);
     await eventually(async () => segments().every((names, node) => !names.some((name) => first[node].includes(name))));

@@ -52,7 +52,7 @@ if (!skip) {
     const raw = await sponsor.sign(2, { to: address });
     const nonce = () => rpc(1, "eth_getTransactionCount", address, "pending");
     const waiting = await paused("builder", () => ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, 100).then(nonce));
-    await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result);
+    await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
     assert.equal(await nonce(), "0x2");
     assert.equal(waiting, "0x2", "N176: it gives the nonce that the contract uses");
   });

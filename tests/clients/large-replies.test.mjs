@@ -19,7 +19,7 @@ async function largeBlock() {
   const { sign } = await newUser(1);
   let nonce = 0;
   /** @param {import("viem").Hex} raw */
-  const blockOf = async (raw) => (await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result)).blockNumber;
+  const blockOf = async (raw) => (await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result)).blockNumber;
   const number = await eventually(async () => {
     const signed = await Promise.all(Array.from({ length: 60 }, () => sign(nonce++, { data: toHex(randomBytes(120_000)), gas: 6_000_000n })));
     const blocks = await Promise.all(signed.map(blockOf));

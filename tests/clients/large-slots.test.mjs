@@ -50,7 +50,7 @@ const { paused, restart, skip, urlAt } = await import("./tools/operator.mjs");
 const ask = async (url, method, ...params) =>
   (await fetch(url, { method: "POST", headers: { "accept-encoding": "identity" }, body: JSON.stringify({ id: 1, method, params }) })).json();
 /** @param {Hex} raw */
-const land = (raw) => eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result);
+const land = (raw) => eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
 /** @param {object} fields */
 const transact = async (fields) => land(await (await newUser(1)).sign(0, { gas: 16_700_000n, ...fields }));
 /** @param {string} url @param {string} method @param {unknown[]} params */

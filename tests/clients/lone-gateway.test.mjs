@@ -15,7 +15,7 @@ test("a lone full gateway recovers from clients that ask for every receipt again
   const { sign } = await newUser(1);
   const signed = await Promise.all(Array.from({ length: 1_000 }, (_, nonce) => sign(nonce)));
   await reached("latest", 3n);
-  const revoked = await Promise.all(signed.map((raw) => eventually(async () => (await ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw)).result)));
+  const revoked = await Promise.all(signed.map((raw) => eventually(async () => (await ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result)));
   const sockets = Array.from({ length: 40 }, (_, nth) => new WebSocket(urlAt(nth % 2, 1).replace("http", "ws"), { perMessageDeflate: false }));
   t.after(() => sockets.forEach((socket) => socket.terminate()));
   await Promise.all(sockets.map((socket) => once(socket, "open")));

@@ -46,7 +46,7 @@ test("Ponder narrows a range that has too many logs", { skip }, async () => {
   let toBlock = fromBlock;
   for (let nonce = 0; nonce < 5; nonce++) {
     const raw = await sign(nonce, { to: address, gas: 16_000_000n });
-    toBlock = (await eventually(() => rpc(1, "eth_sendRawTransactionSync", raw).catch(() => undefined))).blockNumber;
+    toBlock = (await eventually(() => rpc(1, "eth_sendRawTransactionSync", raw, null, { resend: true }).catch(() => undefined))).blockNumber;
   }
   const client = createPublicClient({ transport: http(httpUrl(1), { retryCount: 0, timeout: 0 }) });
   const error = await client.request({ method: "eth_getLogs", params: [{ address, fromBlock, toBlock }] }).then(() => assert.fail("they fit"), (cause) => cause);

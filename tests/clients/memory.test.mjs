@@ -91,7 +91,7 @@ test("resends of a transaction with large logs do not pile up in the full gatewa
   // Logs 1,500,000 bytes.
   const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data: "0x666216e3605fa0005f5260076019f3" });
   const raw = await (await newUser(1)).sign(0, { to, gas: 16_700_000n });
-  const resend = (/** @type {string} */ method, /** @type {number} */ gateway) => Promise.all([0, 1].map(() => postAlone(gateway, calls(500, method, [raw]))));
+  const resend = (/** @type {string} */ method, /** @type {number} */ gateway) => Promise.all([0, 1].map(() => postAlone(gateway, calls(500, method, method.endsWith("Sync") ? [raw, null, { resend: true }] : [raw]))));
   assert.equal((await ask(urlAt(2, 1), "eth_sendRawTransactionSync", raw)).result.logs[0].data.length, 3_000_002);
   const resendAll = async () => {
     for (const gateway of [2, 0]) for (const { error } of (await resend("eth_sendRawTransaction", gateway)).flat()) assert.match(error.message, /already known/);
@@ -104,10 +104,10 @@ test("a large receipt that is asked for hundreds of times at once stays within t
   const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data: "0x6c5b5f5fa05a611388105f5700005f52600d6013f3" });
   const raw = await (await newUser(1)).sign(0, { to, gas: 16_000_000n });
   for (const gateway of [0, 2]) {
-    const { result: receipt } = await ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw);
+    const { result: receipt } = await ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw, null, { resend: true });
     assert.ok(receipt.logs.length > 30_000);
     await within(1_024, async () => {
-      const replies = await postAlone(gateway, calls(150, "eth_sendRawTransactionSync", [raw]));
+      const replies = await postAlone(gateway, calls(150, "eth_sendRawTransactionSync", [raw, null, { resend: true }]));
       const told = replies.filter((/** @type {any} */ { result, error }) => (result?.transactionHash ?? (error.code === 4 && error.data)) === keccak256(raw));
       assert.equal(told.length, 150);
       assert.ok(replies.some((/** @type {any} */ reply) => reply.result));

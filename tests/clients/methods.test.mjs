@@ -116,5 +116,5 @@ test("a resend gets its old receipt, however long ago it expired", async () => {
   const receipt = await rpc(1, "eth_sendRawTransactionSync", raw);
   // By then the gateway no longer holds its slot.
   await reached("finalized", BigInt(receipt.blockNumber) + 17n);
-  assert.deepEqual(await rpc(1, "eth_sendRawTransactionSync", raw, null, { expiresAtMs: 1 }), receipt);
+  assert.deepEqual(await rpc(1, "eth_sendRawTransactionSync", raw, null, { expiresAtMs: 1, resend: true }), receipt);
 });

@@ -11,7 +11,6 @@ import { JsonRpcProvider, Wallet } from "ethers";
 import { createNonceManager, fallback, http } from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { jsonRpc } from "viem/nonce";
-import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "1", "--gateways", "3", "--slot-ms", "500");
@@ -103,7 +102,7 @@ test("ethers broadcasts though its quota of reads is used up", { skip }, async (
     stops.push(await restart(`gateway-${gateway}`));
     const [url, { sign }] = [urlAt(gateway, 1), await eventually(() => newUser(1).catch(() => undefined))];
     const first = await sign(0);
-    await eventually(() => ask(url, "eth_sendRawTransactionSync", first).then(({ result }) => result, () => {}));
+    await eventually(() => ask(url, "eth_sendRawTransactionSync", first, null, { resend: true }).then(({ result }) => result, () => {}));
     await ask(url, "flotilla_getGenesis");
     assert.equal((await ask(url, "eth_gasPrice")).error?.data.reason, "quota");
     const provider = new JsonRpcProvider(url);
@@ -113,25 +112,10 @@ test("ethers broadcasts though its quota of reads is used up", { skip }, async (
   }
 });
 
-if (!skip) {
-  known("N544", "viem counts equal payments rightly though their caller sets the gas and the fees", async () => {
-    const { client, address: to } = await newUser(1);
-    const prepare = () => client.prepareTransactionRequest({ to, gas: 21_000n, gasPrice: 10n ** 9n });
-    const requests = await Promise.all(Array.from({ length: AT_ONCE }, prepare));
-    const reported = await successes(() => client.sendTransactionSync(Object(requests.pop())));
-    assert.equal(reported, Number(await rpc(1, "eth_getTransactionCount", to, "latest")), "N544: each took the one receipt");
-  });
-
-  known("U11", "one gateway does not refuse what waits on another", async () => {
-    appendFileSync(`${process.env.FLOTILLA_DIR}/config.toml`, "sends_per_second = 1\n");
-    stops.push(await restart("gateway-1"));
-    const { sign } = await newUser(1);
-    const [first, early] = [await sign(0), await Promise.all(Array.from({ length: 20 }, (_, nth) => sign(2 + nth)))];
-    await eventually(() => ask(urlAt(1, 1), "eth_sendRawTransactionSync", first).then(({ result }) => result, () => {}));
-    const body = JSON.stringify(early.map((raw, id) => ({ id, method: "eth_sendRawTransactionSync", params: [raw, 500] })));
-    /** @param {number} gateway @returns {Promise<string>} */
-    const offer = async (gateway) => (await fetch(urlAt(gateway, 1), { method: "POST", body })).text();
-    await offer(0);
-    assert.doesNotMatch(await offer(1), /quota/, "U11: it was refused");
-  });
-}
+test("viem counts equal payments rightly though their caller sets the gas and the fees", { skip }, async () => {
+  const { client, address: to } = await newUser(1);
+  const prepare = () => client.prepareTransactionRequest({ to, gas: 21_000n, gasPrice: 10n ** 9n });
+  const requests = await Promise.all(Array.from({ length: AT_ONCE }, prepare));
+  const reported = await successes(() => client.sendTransactionSync(Object(requests.pop())));
+  assert.deepEqual([reported, Number(await rpc(1, "eth_getTransactionCount", to, "latest"))], [1, 1]);
+});

@@ -33,7 +33,7 @@ test("one client's batches are cut to its quota, and another is served", { skip 
     };
     const [greedy, modest] = [await newUser(1), await newUser(1)];
     const first = await modest.sign(0);
-    await eventually(() => ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", first).then(({ result }) => result, () => {}));
+    await eventually(() => ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", first, null, { resend: true }).then(({ result }) => result, () => {}));
 
     const raws = await Promise.all(Array.from({ length: 100 }, async (_, nonce) => [await greedy.sign(nonce)]));
     const [{ id }] = await overdraw("eth_sendRawTransaction", raws);

@@ -60,7 +60,7 @@ async function newTraffic() {
       await bob.sign(nonce, { to: far, data: calldata("add", 1n) }),
       await alice.sign(nonce++, { to: near, data: calldata("addBoth", BigInt(chainId(2)), far, 1n, 1n), accessList }),
     ];
-    await Promise.all(raws.map((raw) => eventually(async () => (await ask(urlAt(0, "any"), "eth_sendRawTransactionSync", raw)).result)));
+    await Promise.all(raws.map((raw) => eventually(async () => (await ask(urlAt(0, "any"), "eth_sendRawTransactionSync", raw, null, { resend: true })).result)));
   };
   return { filter: { address: [near, far], fromBlock: toHex(await head()) }, tick };
 }

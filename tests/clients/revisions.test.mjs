@@ -16,7 +16,7 @@ const FLAG = `0x${"f0".padStart(40, "0")}`;
 const BURNER = "0x60248060095f395ff360f031600757fe5b60015f5260026020525f196040525b5f5f60605f60075afa50601656";
 
 /** @param {import("viem").Hex} raw */
-const send = (raw) => eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result);
+const send = (raw) => eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
 /** @param {import("viem").Hex} raw */
 const status = (raw) => rpc(1, "flotilla_getTransactionStatus", keccak256(raw));
 

@@ -15,7 +15,7 @@ const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 /** @param {number} gateway @param {import("viem").Hex} raw */
 const status = async (gateway, raw) => (await ask(urlAt(gateway, 1), "flotilla_getTransactionStatus", keccak256(raw))).result;
 /** @param {number} gateway @param {import("viem").Hex} raw */
-const sendSync = (gateway, raw, ms = 30_000) => ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw, ms);
+const sendSync = (gateway, raw, ms = 30_000) => ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw, ms, { resend: true });
 
 /** @param {number} gateway @param {string} address */
 const nextNonce = (gateway, address) => ask(urlAt(gateway, 1), "eth_getTransactionCount", address, "pending");
@@ -51,6 +51,35 @@ test("a transaction that is already known can be looked up at once", { skip }, a
       assert.deepEqual([copy.error?.message, found.result?.from], ["already known", address.toLowerCase()]);
       await receiptOf(gateway, raw);
     }
+  }
+});
+
+test("of many copies of a sync send one succeeds, at once or later and on any gateway, but every resend does", { skip }, async () => {
+  const { sign } = await newUser(1);
+  for (let nonce = 0; nonce < 9; nonce++) {
+    const raw = await sign(nonce);
+    const copy = (/** @type {number} */ gateway) => ask(urlAt(gateway % 3, 1), "eth_sendRawTransactionSync", raw);
+    const copies = () => Promise.all([0, 0, 1, 1, 2, 2].map((nth) => copy(nth + nonce)));
+    const replies = [...(await copies()), ...(await copies())];
+    const known = replies.filter(({ error }) => error?.message === "already known" && error.data === keccak256(raw));
+    const receipts = replies.flatMap(({ result }) => result ?? []);
+    assert.deepEqual([receipts.length, known.length], [1, 11], JSON.stringify(replies));
+    for (const gateway of [0, 1, 2]) assert.deepEqual((await sendSync(gateway, raw)).result, receipts[0]);
+  }
+});
+
+test("the next copy of a sync send succeeds in place of one that timed out", { skip }, async () => {
+  for (const [gateway, hasExecuted] of /** @type {const} */ ([[0, false], [0, true], [2, false], [2, true]])) {
+    const { sign } = await newUser(1);
+    const [first, early] = [await sign(0), await sign(1)];
+    const copy = (ms = 30_000) => ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", early, ms);
+    assert.equal((await copy(50)).error?.code, 4);
+    const joined = hasExecuted ? undefined : copy();
+    await receiptOf(1, first);
+    await eventually(async () => (await status(gateway, early)).slot);
+    await receiptOf(gateway, await sign(2));
+    assert.equal((await (joined ?? copy())).result?.status, "0x1");
+    assert.equal((await copy()).error?.message, "already known");
   }
 });
 

@@ -125,7 +125,7 @@ export async function blockOfLargeTraces(count, calls) {
   const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data });
   const { sign } = await newUser(1);
   /** @param {Hex} raw */
-  const send = (raw) => eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw)).result);
+  const send = (raw) => eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
   let nonce = 0;
   return eventually(async () => {
     const signed = await Promise.all(Array.from({ length: count }, () => sign(nonce++, { to, gas: 500_000n })));

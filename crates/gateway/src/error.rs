@@ -26,8 +26,9 @@ pub enum RpcError {
     Refused(#[from] Refusal),
     #[error("invalid sender: invalid chain id for signer: have {signed} want {url}")]
     OtherChain { signed: u64, url: u64 },
+    /// The sync send names the transaction, because a caller whose library signed it has no hash to look up.
     #[error("already known")]
-    AlreadyKnown,
+    AlreadyKnown(Option<TxHash>),
     /// EIP-7966's code 4. It is never a refusal.
     #[error("the transaction was accepted but has no receipt, and may yet execute: {cause}")]
     OutcomeUnknown { hash: TxHash, cause: String },
@@ -187,7 +188,9 @@ impl RpcError {
         }
         let data = match &self {
             Self::Reverted(output) => Some(Data::Output(output)),
-            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
+            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) | Self::AlreadyKnown(Some(hash)) => {
+                Some(Data::Hash(hash))
+            }
             Self::RemovalsUnknown { from, cursor } | Self::AmbiguousCursor { from, cursor } => {
                 Some(Data::Resume { from_block: U64::from(*from), cursor })
             }

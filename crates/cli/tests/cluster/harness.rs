@@ -306,7 +306,18 @@ impl Gateway {
 
     /// Its receipt, if that comes within a second.
     pub fn offer(&self, signed: &Signed) -> Option<Value> {
-        self.0.call(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000])).ok()
+        self.send_within(signed, Some(1_000)).ok()
+    }
+
+    /// Sends it as any client does, and asks for the receipt if an earlier copy has executed.
+    fn send_within(&self, signed: &Signed, ms: Option<u32>) -> Result<Value, RpcFailure> {
+        let send = |params| self.0.call(Some(signed.home), "eth_sendRawTransactionSync", params);
+        match send(json!([signed.raw, ms])) {
+            Err(RpcFailure::Answered(error)) if error.message == "already known" => {
+                send(json!([signed.raw, ms, {"resend": true}]))
+            }
+            answer => answer,
+        }
     }
 
     pub fn answers(&self) -> bool {
@@ -340,7 +351,7 @@ impl Gateway {
     }
 
     pub fn try_send(&self, signed: &Signed) -> Result<Value, RpcFailure> {
-        self.0.call(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw]))
+        self.send_within(signed, None)
     }
 
     pub fn receipt(&self, chain: Chain, signed: &Signed) -> Value {

@@ -50,7 +50,8 @@ fn answer(cluster: &Cluster, gateway: u16, method: &str, signed: &Signed) -> Str
 /// The same, if it is sent again after at most so many `stalls`.
 fn answer_after(stalls: u32, cluster: &Cluster, gateway: u16, method: &str, signed: &Signed) -> String {
     let http = Http::new(&cluster.url(gateway), Duration::from_secs(60));
-    match despite_deadlines(&STALLS, stalls, || http.call(Some(SWAP_ON), method, json!([signed.raw]))).0 {
+    let params = if method == SYNC { json!([signed.raw, null, {"resend": true}]) } else { json!([signed.raw]) };
+    match despite_deadlines(&STALLS, stalls, || http.call(Some(SWAP_ON), method, params.clone())).0 {
         Ok(_) => "receipt".into(),
         Err(RpcFailure::Answered(error)) if error.code == 4 => "unknown".into(),
         Err(RpcFailure::Answered(error)) if error.code == 5 => "unready".into(),

@@ -1,6 +1,9 @@
 //! `eth_sendRawTransaction` and `eth_sendRawTransactionSync`.
 //!
 //! Neither succeeds before the log has committed the transaction, so a gateway's memory holds no promise to a client.
+//!
+//! A wallet with a stale nonce signs two equal payments as the same bytes, and takes each success for a payment. So at
+//! most one copy succeeds, unless it says that it is a resend.
 
 use super::{
     Api, Client, Reply,
@@ -27,6 +30,7 @@ use tokio::time::timeout;
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct SendOptions {
     expires_at_ms: Option<U64>,
+    resend: Option<bool>,
 }
 
 impl Client {
@@ -45,7 +49,7 @@ impl Api {
         self.sender.as_ref().expect("a follower refuses sends before they come here")
     }
 
-    /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
+    /// Answers with the receipt.
     ///
     /// The future does not hold the transaction, since thousands of them wait at once.
     pub(super) fn send_and_wait<'a>(
@@ -55,7 +59,7 @@ impl Api {
         params: Option<&str>,
         refusal: Option<Refusal>,
     ) -> Result<impl Future<Output = Reply> + use<'a>, RpcError> {
-        let (raw, wait, SendOptions { expires_at_ms }) = match only_bytes(params) {
+        let (raw, wait, SendOptions { expires_at_ms, resend }) = match only_bytes(params) {
             Some(raw) => (raw, limits::SEND_TIMEOUT, SendOptions::default()),
             None => {
                 let params = Params::parse(params)?;
@@ -65,13 +69,20 @@ impl Api {
         let transaction = self.decode(url, raw)?;
         let (home, hash) = (transaction.home, transaction.hash);
         let terms = Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) };
-        let fail = move |failure| self.fail(Method::Sync, hash, failure);
+        let method = if resend == Some(true) { Method::Resend } else { Method::Sync };
+        let fail = move |failure| self.fail(method, hash, failure);
         let entry = match self.sender().has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
             false => ready(self.send_for_entry(connection, transaction, terms)).try_flatten().right_future(),
         };
-        let entry = entry.or_else(move |failure| self.judge(connection, Method::Sync, home, hash, failure));
-        Ok(timeout(wait, entry).unwrap_or_else(move |_| Err(fail(timed_out(wait)))).and_then(move |entry| {
+        let entry = entry.or_else(move |failure| self.judge(connection, method, home, hash, failure));
+        let entry = timeout(wait, entry).unwrap_or_else(move |_| Err(fail(timed_out(wait))));
+        let entry = entry.map(move |found| match (method, found?) {
+            (Method::Resend, (entry, _)) | (_, (entry, Origin::Here)) => Ok(entry),
+            (_, (_, Origin::Elsewhere)) => Err(RpcError::AlreadyKnown(Some(hash))),
+            (_, (_, Origin::Unknown)) => Err(fail(Failure::OriginUnknown)),
+        });
+        Ok(entry.and_then(move |entry| {
             self.render_receipt(connection, entry).map_err(move |error| fail(not_found_out(error)))
         }))
     }
@@ -84,10 +95,11 @@ impl Api {
         home: Chain,
         hash: TxHash,
         failure: Failure,
-    ) -> impl Future<Output = Result<Placed, RpcError>> + use<'a> {
+    ) -> impl Future<Output = Result<(Placed, Origin), RpcError>> + use<'a> {
         let known = self.known(&hash);
         let needs_search = failure.needs_search(known, || self.sender().reaches_history());
-        let may_be_origin = method == Method::Plain && matches!(failure, Failure::RefusedAfterGap(_));
+        let origin =
+            if matches!(failure, Failure::RefusedAfterGap(_)) { Origin::Unknown } else { Origin::Elsewhere };
         let is_over_quota = match &failure {
             Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) if needs_search => {
                 refusal.is_over_quota()
@@ -97,8 +109,7 @@ impl Api {
         let search = async move {
             let search = self.sender().clone().find_refused(home, hash, is_over_quota);
             let failure = match look_up(connection, search, bytes_of).await {
-                Ok(Some(_)) if may_be_origin => Failure::OriginUnknown,
-                Ok(Some(entry)) => return Ok(entry),
+                Ok(Some(entry)) => return Ok((entry, origin)),
                 Ok(None) => failure.once_absent(),
                 Err(error) => Failure::Unknown(format!("the history is {error}")),
             };
@@ -129,9 +140,9 @@ impl Api {
         connection: &Connection,
         transaction: Transaction,
         terms: Terms,
-    ) -> Result<Placed, Failure> {
+    ) -> Result<(Placed, Origin), Failure> {
         match self.find(connection, &transaction).await? {
-            Some(entry) => Ok(entry),
+            Some(entry) => Ok((entry, self.sender().claim(&transaction.hash))),
             None => self.send_for_entry(connection, transaction, terms)?.await,
         }
     }
@@ -141,9 +152,9 @@ impl Api {
         connection: &'a Connection,
         transaction: Transaction,
         terms: Terms,
-    ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
+    ) -> Result<impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a>, Failure> {
         let sent = self.sender().send(transaction, terms).map_err(Failure::Refused)?;
-        Ok(self.await_entry(connection, sent).map_ok(|(entry, _)| entry))
+        Ok(self.await_entry(connection, sent))
     }
 
     fn await_entry<'a>(
@@ -173,33 +184,32 @@ impl Api {
         params.at_most(1)?;
         let transaction = self.decode(url, params.required(0)?)?;
         let (home, hash, wait) = (transaction.home, transaction.hash, limits::SEND_TIMEOUT);
-        let is_new = self
-            .commit_if_new(connection, transaction, refusal)
-            .or_else(|failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|_| false));
-        match timeout(wait, is_new).await.map_err(|_| self.fail(Method::Plain, hash, timed_out(wait)))?? {
-            true => Ok(Json::of(&hash)),
-            false => Err(RpcError::AlreadyKnown),
+        let judge = |failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|(_, origin)| origin);
+        let origin = self.commit_if_new(connection, transaction, refusal).or_else(judge);
+        let fail = |failure| self.fail(Method::Plain, hash, failure);
+        match timeout(wait, origin).await.map_err(|_| fail(timed_out(wait)))?? {
+            Origin::Here => Ok(Json::of(&hash)),
+            Origin::Elsewhere => Err(RpcError::AlreadyKnown(None)),
+            Origin::Unknown => Err(fail(Failure::OriginUnknown)),
         }
     }
 
-    /// False if the transaction was pending on any gateway, or had executed, when this copy came.
-    ///
-    /// A wallet with a stale nonce signs two equal payments as the same bytes, and takes each hash for a payment.
+    /// It does not wait for a transaction that is pending here already.
     async fn commit_if_new(
         &self,
         connection: &Connection,
         transaction: Transaction,
         refusal: Option<Refusal>,
-    ) -> Result<bool, Failure> {
+    ) -> Result<Origin, Failure> {
         let (home, hash) = (transaction.home, transaction.hash);
         if self.sender().home_of(&hash).is_some() {
-            return Ok(false);
+            return Ok(Origin::Elsewhere);
         }
         if self.sender().has_likely_executed(&hash) {
             let sender = self.sender().clone();
             let search = look_up(connection, async move { sender.has_executed(home, hash).await }, |_| 0);
             if search.await.map_err(not_found_out)? {
-                return Ok(false);
+                return Ok(Origin::Elsewhere);
             }
         }
         let sent = self
@@ -207,14 +217,9 @@ impl Api {
             .send(transaction, Terms { refusal, expires_at_ms: None })
             .map_err(Failure::Refused)?;
         if sent.is_repeat {
-            return Ok(false);
+            return Ok(Origin::Elsewhere);
         }
-        let was_known = sent.was_known;
-        match self.await_entry(connection, sent).await?.1 {
-            Origin::Here => Ok(!was_known),
-            Origin::Elsewhere => Ok(false),
-            Origin::Unknown => Err(Failure::OriginUnknown),
-        }
+        Ok(self.await_entry(connection, sent).await?.1)
     }
 
     fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {

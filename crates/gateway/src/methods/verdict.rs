@@ -12,6 +12,8 @@ pub enum Method {
     Plain,
     /// `eth_sendRawTransactionSync`.
     Sync,
+    /// The same with `resend`, which asks for the receipt whichever copy executed.
+    Resend,
 }
 
 /// What the gateway has in memory of a transaction, apart from this send of it.
@@ -121,8 +123,9 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
     assert!(!failure.needs_search(known, || false), "a refusal has skipped its search");
     let (has_not_executed, refusal) = match failure {
         Failure::OriginUnknown => return unknown("it has executed, perhaps through another gateway"),
-        _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown,
+        _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown(None),
         Failure::Unknown(cause) => return unknown(&cause),
+        _ if (method, known) == (Method::Sync, Known::Executed) => return RpcError::AlreadyKnown(Some(hash)),
         Failure::Absent(refusal) => (true, refusal),
         Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) => {
             (Search::before(&refusal) == Search::Needless, refusal)
@@ -171,14 +174,20 @@ mod tests {
             (&|| Failure::Unknown("no full gateway answers".into()), [4, 4, 4, KNOWN], [4; 4]),
         ];
         for (failure, plain, sync) in table {
-            for (method, expected) in [(Method::Plain, plain), (Method::Sync, sync)] {
+            for (method, expected) in [(Method::Plain, plain), (Method::Resend, sync)] {
                 let code = |known| match verdict(method, TxHash::ZERO, failure(), known) {
-                    RpcError::AlreadyKnown => KNOWN,
+                    RpcError::AlreadyKnown(_) => KNOWN,
                     error => error.code(),
                 };
                 assert_eq!(ALL_KNOWN.map(code), expected, "{method:?}, {:?}", failure());
             }
         }
+    }
+
+    #[test]
+    fn a_sync_send_is_already_known_only_if_its_own_copy_was_refused() {
+        let code = |failure| verdict(Method::Sync, TxHash::ZERO, failure, Known::Executed).code();
+        assert_eq!([Failure::Refused(LOAD.into()), Failure::Unknown("late".into())].map(code), [-32000, 4]);
     }
 
     #[test]

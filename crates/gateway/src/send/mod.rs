@@ -108,8 +108,6 @@ pub struct Sent {
     pub outcome: oneshot::Receiver<Outcome>,
     /// It was pending here already.
     pub is_repeat: bool,
-    /// It [may have executed](Sender::may_have_executed) already.
-    pub was_known: bool,
     /// Keep it until the answer is known. A gateway that is stopping waits for that.
     pub answering: Arc<()>,
 }
@@ -160,10 +158,9 @@ impl Sender {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let expires_at_ms = expiry::signed_expiries(&transaction).chain(terms.expires_at_ms).min();
         let (answering, mut pending) = (self.answering.clone(), self.pending());
-        let was_known = pending.may_have_executed(&hash);
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
         if let Some(outcome) = pending.watch(&hash) {
-            return Ok(Sent { outcome, is_repeat: true, was_known, answering });
+            return Ok(Sent { outcome, is_repeat: true, answering });
         }
         self.check_service(hash)?;
         if let Some(refusal) = terms.refusal {
@@ -174,7 +171,7 @@ impl Sender {
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
-        Ok(Sent { outcome, is_repeat: false, was_known, answering })
+        Ok(Sent { outcome, is_repeat: false, answering })
     }
 
     fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {
@@ -330,6 +327,11 @@ impl Sender {
     /// Whether this gateway lately saw the transaction in a frame, gave or showed a receipt for it, or gave up waiting for one.
     pub fn may_have_executed(&self, hash: &TxHash) -> bool {
         self.has_passed(hash) || self.pending().may_have_executed(hash)
+    }
+
+    /// See [`Pending::claim`].
+    pub fn claim(&self, hash: &TxHash) -> Origin {
+        self.pending().claim(hash)
     }
 
     /// Notes that a client was shown the transaction, so that no copy of it is refused unseen.

@@ -18,7 +18,8 @@ pub enum Outcome {
     Unknown(String),
 }
 
-/// Whose copy of a transaction executed, by its frame's [origins](flotilla_protocol::Origins).
+/// Whether a request's copy is the one that executed. A frame's [origins](flotilla_protocol::Origins) name one gateway,
+/// which picks one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Here,
@@ -50,8 +51,18 @@ impl Waiters {
         receiver
     }
 
+    pub fn are_gone(&self) -> bool {
+        self.waiting.iter().all(oneshot::Sender::is_closed)
+    }
+
+    /// Only the first that still waits is told that its copy executed.
     pub fn tell(self, outcome: Outcome) {
-        let outcomes = std::iter::repeat_n(outcome, self.waiting.len());
-        self.waiting.into_iter().zip(outcomes).for_each(|(waiter, outcome)| _ = waiter.send(outcome));
+        let (outcomes, mut is_told) = (std::iter::repeat_n(outcome, self.waiting.len()), false);
+        for (waiter, mut outcome) in self.waiting.into_iter().zip(outcomes) {
+            if is_told && let Outcome::Executed(_, origin) | Outcome::ExecutedEarlier(_, origin) = &mut outcome {
+                *origin = Origin::Elsewhere;
+            }
+            is_told |= waiter.send(outcome).is_ok();
+        }
     }
 }

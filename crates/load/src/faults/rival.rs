@@ -61,7 +61,7 @@ pub async fn send_poison(shared: &Arc<Shared>, turn: u64, to: Address) -> Result
             let answer = http.call::<WireReceipt>(
                 Some(signed.home),
                 "eth_sendRawTransactionSync",
-                json!([signed.raw]),
+                json!([signed.raw, null, {"resend": true}]),
             );
             let outcome = match answer {
                 Ok(receipt) => Outcome::Receipt(receipt.receipt()),

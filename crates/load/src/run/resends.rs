@@ -26,7 +26,7 @@ pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
         let (asked, answer) = observer.try_ask::<WireReceipt>(
             Some(signed.home),
             "eth_sendRawTransactionSync",
-            json!([signed.raw]),
+            json!([signed.raw, null, {"resend": true}]),
         );
         let outcome = match answer {
             Ok(receipt) => Outcome::Receipt(receipt.receipt()),

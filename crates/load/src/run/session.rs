@@ -46,7 +46,7 @@ const OWN: u64 = 3;
 const PING: u64 = OWN;
 const SUBSCRIBE: u64 = 1 << 2 | OWN;
 
-/// How a transaction is first sent. One in doubt is always sent again in sync.
+/// How a transaction is first sent. One in doubt is always sent again in sync, as a resend.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Method {
     Sync,
@@ -128,12 +128,15 @@ impl Session {
     fn attempt(&mut self, now: Micros, id: SendId) {
         let Some(send) = self.in_flight.get_mut(&id) else { return };
         let (raw, gateways) = (hex::encode_prefixed(&send.raw), &self.gateways);
-        let is_plain = send.method == Method::Plain && send.attempts.doubted.is_none();
-        let method = if is_plain { "eth_sendRawTransaction" } else { "eth_sendRawTransactionSync" };
+        let (method, options) = match (send.method, send.attempts.doubted) {
+            (Method::Plain, None) => ("eth_sendRawTransaction", ""),
+            (Method::Sync, None) => ("eth_sendRawTransactionSync", ""),
+            (_, Some(_)) => ("eth_sendRawTransactionSync", r#",null,{"resend":true}"#),
+        };
         // A gateway has one request at a time, so that its reply is known to be its last word.
         let ask = |gateway: &GatewayId| {
             send.attempts.owed_by(*gateway) == Some(Owes::Reply)
-                || gateways.ask(*gateway, id << 2 | SEND, method, format_args!(r#""{raw}""#))
+                || gateways.ask(*gateway, id << 2 | SEND, method, format_args!(r#""{raw}"{options}"#))
         };
         let holder = send.attempts.holders().find(|gateway| gateways.answers(*gateway));
         match holder.or_else(|| gateways.route(send.tracked.account.0)).filter(ask) {

@@ -135,7 +135,7 @@ fn pause_with_a_receipt_in_the_open_slot(cluster: &Cluster) -> (Signed, Value) {
     until("a receipt is in the open slot", || {
         let signed = payment(0, nonce, 1, 1);
         kill_process(builder, Signal::CONT).unwrap();
-        let params = json!([signed.raw, 1_000]);
+        let params = json!([signed.raw, 1_000, {"resend": true}]);
         let receipt: Value = gateway.call(Some(signed.home), "eth_sendRawTransactionSync", params).ok()?;
         kill_process(builder, Signal::STOP).unwrap();
         nonce += 1;

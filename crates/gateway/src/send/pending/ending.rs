@@ -18,19 +18,27 @@ impl Pending {
         let origin = self.origin(hash, named);
         let Some(waiting) = self.remove(hash, true) else { return (Waiters::default(), origin) };
         self.note_known(hash);
+        if origin == Origin::Here && waiting.waiters.are_gone() {
+            self.unclaimed.insert(*hash, ());
+        }
         self.longest_wait = self.longest_wait.max(now - waiting.since);
         (waiting.waiters, origin)
     }
 
     /// The frame that names this gateway ends the wait. So unless that was skipped, any other find is another's copy.
     pub fn origin(&self, hash: &TxHash, named: Option<Session>) -> Origin {
-        match named {
-            Some(session) if session == self.session => Origin::Here,
-            None if self.waiting.get(hash).is_some_and(|waiting| waiting.may_be_in_history) => {
-                Origin::Unknown
-            }
+        match (named, self.waiting.get(hash)) {
+            (Some(session), Some(waiting)) if session == self.session && !waiting.was_known => Origin::Here,
+            (None, Some(waiting)) if waiting.may_be_in_history => Origin::Unknown,
             _ => Origin::Elsewhere,
         }
+    }
+
+    /// For a request that comes after the transaction has executed. It takes the place of one that timed out, once.
+    pub fn claim(&mut self, hash: &TxHash) -> Origin {
+        let origin = self.unclaimed.get(hash).map_or(Origin::Elsewhere, |()| Origin::Here);
+        self.unclaimed.remove(hash);
+        origin
     }
 
     /// Has builders refuse it from this Unix time on.

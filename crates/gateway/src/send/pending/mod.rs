@@ -37,6 +37,7 @@ use tokio::sync::oneshot;
 
 /// How many transactions that it has finished with a gateway [knows](Pending::may_have_executed) at least: 18 MiB.
 const KNOWN_TRANSACTIONS: usize = 900_000;
+const UNCLAIMED_TRANSACTIONS: usize = 28_000;
 
 /// A place in one sender's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -77,6 +78,8 @@ pub struct Pending {
     admitted: VecDeque<TxHash>,
     /// By the start of its hash, each transaction that has executed or was left with a builder.
     known: Recent<B64, ()>,
+    /// Those that executed as this gateway's copy after all their requests had ended.
+    unclaimed: Recent<TxHash, ()>,
     epoch: Epoch,
     /// The longest that a receipt has taken since [`Self::take_longest_wait`].
     longest_wait: Duration,
@@ -99,6 +102,8 @@ struct Waiting {
     forwarded_in: Option<Epoch>,
     /// The follower has skipped frames since it was forwarded, so only the history can show that it has not executed.
     may_be_in_history: bool,
+    /// It [may have executed](Pending::may_have_executed) before it came, and then an earlier request has succeeded.
+    was_known: bool,
     waiters: Waiters,
 }
 
@@ -133,6 +138,7 @@ impl Pending {
             by_authorization: BTreeSet::new(),
             admitted: VecDeque::new(),
             known: Recent::new(KNOWN_TRANSACTIONS),
+            unclaimed: Recent::new(UNCLAIMED_TRANSACTIONS),
             epoch: 0,
             longest_wait: Duration::ZERO,
         }
@@ -171,6 +177,7 @@ impl Pending {
             expires_at_ms: None,
             forwarded_in: None,
             may_be_in_history: false,
+            was_known: self.may_have_executed(&transaction.hash),
             waiters,
         };
         self.bytes += waiting.raw.len();
