@@ -62,7 +62,9 @@ test("a gateway is not ready while it is cut off from only the builder, or only 
     });
     const raw = await sign(nonce);
     const send = () => ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw, 1_000, { resend: true });
-    assert.equal((await send()).error?.code, 5, role);
+    // With no log it cannot tell that these bytes have not executed before.
+    const { code, data } = (await send()).error ?? {};
+    assert.deepEqual([code, data?.reason], role === "log_leader" ? [4, "not_ready"] : [5, undefined], role);
     cut = "";
     await eventually(async () => (await send()).result);
   }

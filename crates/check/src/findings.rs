@@ -59,7 +59,7 @@ violations! {
     7 BranchWithoutReorg "branch-without-reorg": "A new branch began although nobody had caused a reorg.",
     7 RedoOvertaken "redo-overtaken": "A redo changed its order, or what a signer sent after a receipt ran before that revoked transaction's redo.",
     7 WrongDrop "wrong-drop": "A redo dropped a transaction whose nonce was free, or failed one that cannot have been too costly.",
-    8 KnownRefused "known-refused": "A gateway definitely refused a transaction that it held or knew.",
+    8 KnownRefused "known-refused": "A gateway definitely refused a transaction that it held or knew, or one that was final.",
     8 RefusedExecuted "refused-executed": "A transaction is final although every send of it was refused.",
     8 SilentlyDropped "silently-dropped": "A send was neither refused nor executed.",
     8 SlowOutcome "slow-outcome": "A send had no receipt or definite refusal within 1 s, or within 10 s near a fault.",

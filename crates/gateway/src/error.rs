@@ -32,6 +32,12 @@ pub enum RpcError {
     /// EIP-7966's code 4. It is never a refusal.
     #[error("the transaction was accepted but has no receipt, and may yet execute: {cause}")]
     OutcomeUnknown { hash: TxHash, cause: String },
+    /// Code 4 too, for a send that was turned away when the history was out of reach.
+    #[error(
+        "the outcome is unknown: this send was not accepted ({reason}), and the gateway cannot tell now whether an earlier \
+         one executed"
+    )]
+    Unscreened { hash: TxHash, retry_after_ms: u32, reason: &'static str },
     /// EIP-7966's code 5.
     #[error("the transaction was not accepted: this gateway is stopping, or is not in touch with a builder")]
     NotReady(TxHash),
@@ -140,7 +146,7 @@ impl RpcError {
     pub fn code(&self) -> i32 {
         match self {
             Self::Reverted(_) => 3,
-            Self::OutcomeUnknown { .. } => 4,
+            Self::OutcomeUnknown { .. } | Self::Unscreened { .. } => 4,
             Self::NotReady(_) => 5,
             Self::NonceGap { .. } => 6,
             Self::Simulation(code, _) | Self::Rendered(code, _) => *code,
@@ -196,7 +202,10 @@ impl RpcError {
             }
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),
             &Self::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
-                Some(Data::Retry { retry_after_ms, reason: reason.name() })
+                Some(Data::Retry { hash: None, retry_after_ms, reason: reason.name() })
+            }
+            &Self::Unscreened { hash, retry_after_ms, reason } => {
+                Some(Data::Retry { hash: Some(hash), retry_after_ms, reason })
             }
             Self::Refused(Refusal::Expired) => Some(Data::Reason { reason: "expired" }),
             _ => None,
@@ -219,9 +228,19 @@ enum Data<'a> {
     Output(&'a Bytes),
     Hash(&'a TxHash),
     Nonce(U64),
-    Resume { from_block: U64, cursor: &'a Bytes },
-    Reason { reason: &'static str },
-    Retry { retry_after_ms: u32, reason: &'static str },
+    Resume {
+        from_block: U64,
+        cursor: &'a Bytes,
+    },
+    Reason {
+        reason: &'static str,
+    },
+    Retry {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        hash: Option<TxHash>,
+        retry_after_ms: u32,
+        reason: &'static str,
+    },
 }
 
 impl From<DecodeError> for RpcError {

@@ -124,7 +124,7 @@ async fn serve(
     let (clients, mut router) = (rpc::clients(), Router::new());
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(
-            upstream::answer_senders(router, &mirror, node.ready.clone()),
+            upstream::answer_senders(router, &mirror, sender.clone(), node.ready.clone()),
             clients.clone(),
             api.clone(),
         );

@@ -58,6 +58,8 @@ pub const ORPHAN_LIFETIME: Duration = Duration::from_secs(9);
 pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
 /// They are also refused while the gateway is this far behind the log. Receipts then wait until it has caught up.
 pub const FOLLOWER_LAG: Duration = Duration::from_secs(1);
+/// How long a refusal for load waits to learn that the transaction has not executed before. Its outcome is late by then.
+pub const SCREEN_TIME: Duration = Duration::from_secs(1);
 /// Requests that may wait for one transaction.
 pub const WAITERS_PER_TRANSACTION: usize = 64;
 /// How long a send waits for its outcome, unless it names a timeout.

@@ -88,6 +88,8 @@ pub struct History {
     pub receipts: usize,
     /// How long each refusal for overload took, by the second in which it was sent.
     pub overload_refusals: BTreeMap<Micros, Vec<u32>>,
+    /// The attempts that were turned away with no word on earlier sends, and when.
+    pub unscreened: Vec<(usize, Micros)>,
     /// The most that a send left behind its schedule, by the second in which it left.
     pub lateness: BTreeMap<Micros, Micros>,
     /// The final transactions that no send shows to have the signer that their record names, in ascending order.
@@ -267,6 +269,10 @@ impl Loader<'_> {
             history.hashed.insert((index as u32, gateway));
         } else if matches!(outcome, Outcome::Unknown(_)) {
             history.unheard.insert((index as u32, gateway));
+        }
+        if matches!(&outcome, Outcome::Refused(cause) | Outcome::Unknown(cause) if cause.ends_with(history::UNSCREENED))
+        {
+            history.unscreened.push((attempt, at));
         }
         // A definite refusal of that kind is `refused-executed`.
         if matches!(outcome, Outcome::Unknown(_)) && outcome.says_nonce_is_used() && send.fate().is_some() {

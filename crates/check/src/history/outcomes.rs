@@ -22,6 +22,23 @@ pub fn check(case: Case<'_>) {
             "a definite outcome for {in_doubt} sends in doubt, of which a fault lost an attempt"
         ));
     }
+    history.unscreened.iter().for_each(|(place, at)| judge_unscreened(case, *place, *at));
+}
+
+/// Only a fault keeps a gateway from knowing whether a send that it turns away has executed before.
+fn judge_unscreened(Case { history, conditions, tally, .. }: Case<'_>, place: usize, at: Micros) {
+    let Attempt { send, wait, .. } = &history.attempts[place];
+    if !conditions.is_disturbed(&(wait.sent..at + 1)) {
+        let (hash, waited) = (history.sends[*send as usize].hash, at.saturating_sub(wait.sent));
+        report!(
+            tally,
+            SlowOutcome,
+            "{hash}, sent at {} ms, waited {} ms of {} allowed, and was left in doubt with no fault",
+            wait.sent / 1000,
+            waited / 1000,
+            LIMIT / 1000
+        );
+    }
 }
 
 /// Nobody can refuse an attempt that was lost in a fault. If it ran, though, its sender was due the receipt.

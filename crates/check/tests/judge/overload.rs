@@ -185,3 +185,17 @@ fn a_refusal_that_does_not_say_when_to_retry() {
     run.answer(id, Outcome::Refused("overloaded".into()));
     assert_finds(&run.judge(), &[NoRetryTime]);
 }
+
+#[test]
+fn a_refusal_leaves_earlier_sends_in_doubt_only_near_a_fault() {
+    for (is_near_a_fault, expected) in [(true, &[][..]), (false, &[SlowOutcome])] {
+        let mut run = run_of(&[&[(Other, 5, 0)]]);
+        if is_near_a_fault {
+            run.kill("log_follower", SECOND);
+        }
+        let (id, _) = run.send(1, Other);
+        let cause = format!("overloaded: retry in 200 ms (execution) {}", flotilla_load::history::UNSCREENED);
+        run.answer(id, Outcome::Refused(cause));
+        assert_finds(&run.judge(), expected);
+    }
+}

@@ -101,7 +101,11 @@ fn swap_settle_and_pay(gateway: &Http, ids: ChainIds) -> Result<Slot> {
 
     let sent = Instant::now();
     let receipt: Receipt = loop {
-        match gateway.call(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([signed.raw, null, {"resend": true}])) {
+        match gateway.call(
+            Some(SWAP_ON),
+            "eth_sendRawTransactionSync",
+            json!([signed.raw, null, {"resend": true}]),
+        ) {
             // A busy machine may not fetch its keys by the deadline.
             Err(RpcFailure::Answered(refusal))
                 if let Some(ms) = refusal.data["retryAfterMs"].as_u64()

@@ -229,7 +229,13 @@ fn a_walk_down_a_long_list_gets_through_the_trial_after_a_takeover() {
     // The builder is given it, and never answers.
     let builder = cluster.node(cluster.status()["active_builder"].as_str().unwrap());
     let client = Http::new(&cluster.url(0), Duration::from_secs(30));
-    let send = || client.call::<Value>(Some(HOME), "eth_sendRawTransactionSync", json!([walk.raw, null, {"resend": true}]));
+    let send = || {
+        client.call::<Value>(
+            Some(HOME),
+            "eth_sendRawTransactionSync",
+            json!([walk.raw, null, {"resend": true}]),
+        )
+    };
     kill_process(Pid::from_raw(builder.pid).unwrap(), Signal::STOP).unwrap();
     let mut outcome = send();
     builder.kill();

@@ -290,8 +290,14 @@ fn a_gateway_that_was_paused_through_a_reorg_gives_no_revoked_receipt() {
         let http = Http::new(&cluster.url(paused), Duration::from_secs(60));
         let through_a_reorg = |nonce| {
             let [first, second] = [nonce, nonce + 1].map(|nonce| payment(user, nonce, 2, 1));
-            let send =
-                || http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([second.raw, null, {"resend": true}])).ok();
+            let send = || {
+                http.call::<Value>(
+                    Some(SWAP_ON),
+                    "eth_sendRawTransactionSync",
+                    json!([second.raw, null, {"resend": true}]),
+                )
+                .ok()
+            };
             let (revoked, answer) = std::thread::scope(|threads| {
                 let waiting = threads.spawn(|| until("the waiting send has a receipt", send));
                 cluster.gateway(paused).reaches("pending", &second);

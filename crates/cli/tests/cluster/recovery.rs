@@ -102,7 +102,11 @@ fn a_node_with_other_parameters_stops_and_says_why() {
 
 fn send_briefly(cluster: &Cluster, gateway: u16, signed: &Signed) -> Result<Value, String> {
     let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
-    let outcome = gateway.call(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000, {"resend": true}]));
+    let outcome = gateway.call(
+        Some(signed.home),
+        "eth_sendRawTransactionSync",
+        json!([signed.raw, 1_000, {"resend": true}]),
+    );
     outcome.map_err(|error| format!("{error:?}"))
 }
 

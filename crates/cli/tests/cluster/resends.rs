@@ -42,7 +42,7 @@ fn each(cluster: &Cluster, role: &str, act: fn(&Node)) {
     cluster.nodes().iter().filter(|node| node.role == role).for_each(act);
 }
 
-/// "receipt", "unknown", "unready", the reason for overload, or else the message.
+/// "receipt", "unknown", "unscreened", "unready", the reason for overload, or else the message.
 fn answer(cluster: &Cluster, gateway: u16, method: &str, signed: &Signed) -> String {
     answer_after(1, cluster, gateway, method, signed)
 }
@@ -50,9 +50,11 @@ fn answer(cluster: &Cluster, gateway: u16, method: &str, signed: &Signed) -> Str
 /// The same, if it is sent again after at most so many `stalls`.
 fn answer_after(stalls: u32, cluster: &Cluster, gateway: u16, method: &str, signed: &Signed) -> String {
     let http = Http::new(&cluster.url(gateway), Duration::from_secs(60));
-    let params = if method == SYNC { json!([signed.raw, null, {"resend": true}]) } else { json!([signed.raw]) };
+    let params =
+        if method == SYNC { json!([signed.raw, null, {"resend": true}]) } else { json!([signed.raw]) };
     match despite_deadlines(&STALLS, stalls, || http.call(Some(SWAP_ON), method, params.clone())).0 {
         Ok(_) => "receipt".into(),
+        Err(RpcFailure::Answered(error)) if error.is_unscreened() => "unscreened".into(),
         Err(RpcFailure::Answered(error)) if error.code == 4 => "unknown".into(),
         Err(RpcFailure::Answered(error)) if error.code == 5 => "unready".into(),
         Err(RpcFailure::Answered(error)) => error.data["reason"].as_str().unwrap_or(&error.message).into(),
@@ -108,23 +110,28 @@ fn neither_a_higher_fee_nor_a_pause_refuses_a_payment_that_is_long_final() {
 #[test]
 fn an_old_payment_gets_its_receipt_though_its_resend_is_refused_for_load() {
     let cluster = cluster("200");
-    let mut payments = forgotten_payments(&cluster, 20);
+    let mut payments = forgotten_payments(&cluster, 40);
     let mut nonce = 0;
-    until("it is found while a new payment is refused for load", || {
-        let signed = [payments.pop().expect("none was found"), payment(1, nonce, 2, 1)];
-        each(&cluster, "builder", Node::suspend);
-        let [old, new] = std::thread::scope(|threads| {
-            let sends =
-                signed.each_ref().map(|signed| threads.spawn(|| answer_after(0, &cluster, 1, SYNC, signed)));
-            std::thread::sleep(Duration::from_millis(2_000));
-            each(&cluster, "builder", Node::resume);
-            sends.map(|send| send.join().unwrap())
+    // Gateway 0 remembers them, and the others have never seen them.
+    let _restarted = [1, 2].map(|gateway| restart(&cluster, gateway));
+    for gateway in [0, 1, 2] {
+        until("it is found while a new payment is refused for load", || {
+            cluster.gateway(gateway).offer(&payment(1, nonce, 2, 1))?;
+            nonce += 1;
+            let signed = [payments.pop().expect("none was found"), payment(1, nonce, 2, 1)];
+            each(&cluster, "builder", Node::suspend);
+            let [old, new] = std::thread::scope(|threads| {
+                let send = |signed| answer_after(0, &cluster, gateway, SYNC, signed);
+                let sends = signed.each_ref().map(|signed| threads.spawn(move || send(signed)));
+                std::thread::sleep(Duration::from_millis(2_000));
+                each(&cluster, "builder", Node::resume);
+                sends.map(|send| send.join().unwrap())
+            });
+            // A gateway that is behind, or has given the builders up, does not search.
+            assert!(["receipt", "unknown", "unscreened"].contains(&&*old), "{gateway}: {old}");
+            (new == "execution" && old == "receipt").then_some(())
         });
-        // A gateway that is behind, or has given the builders up, does not search.
-        assert!(old == "receipt" || old == "unknown", "{old}");
-        nonce += u64::from(new == "receipt");
-        (new == "execution" && old == "receipt").then_some(())
-    });
+    }
 }
 
 #[test]
@@ -151,18 +158,22 @@ fn a_gateway_with_no_builder_finds_a_payment_that_it_never_saw() {
 }
 
 #[test]
-#[should_panic(expected = "N542:")]
-fn known_n542_a_gateway_that_reaches_no_log_does_not_refuse_an_old_payment() {
-    let cluster = cluster("200");
-    let signed = payment(0, 0, 1, 1);
-    cluster.gateway(0).send(&signed);
-    each(&cluster, "log", Node::kill);
-    let node = cluster.node("gateway-1");
-    node.kill();
-    let _restarted = Restarted::once_stopped(&node);
-    let is_answer = |answer: &String| ["receipt", "unknown", "unready"].contains(&&**answer);
-    let answer = until("it answers", || Some(answer(&cluster, 1, SYNC, &signed)).filter(is_answer));
-    assert_ne!(answer, "unready", "N542: it was refused");
+fn a_gateway_that_reaches_no_history_does_not_refuse_an_old_payment() {
+    for role in ["log", "chain"] {
+        let cluster = cluster("200");
+        let payments = forgotten_payments(&cluster, 1);
+        [role, "builder"].into_iter().for_each(|role| each(&cluster, role, Node::kill));
+        for gateway in [1, 2] {
+            let node = cluster.node(&format!("gateway-{gateway}"));
+            node.kill();
+            let _restarted = Restarted::once_stopped(&node);
+            let is_answer =
+                |answer: &String| ["receipt", "unknown", "unscreened", "unready"].contains(&&**answer);
+            let answer =
+                until("it answers", || Some(answer(&cluster, gateway, SYNC, &payments[0])).filter(is_answer));
+            assert_eq!(answer, "unscreened", "gateway {gateway} with no {role}");
+        }
+    }
 }
 
 #[test]

@@ -137,7 +137,10 @@ fn it_finds_a_builder_and_a_full_gateway_that_were_added_while_it_ran() {
 
     reads_cold_state(&cluster);
     let (http, raw) = (Http::new(&cluster.url(2), Duration::from_secs(60)), payment(0, 0, 1, 1).raw);
-    until("it sends", || http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([raw, null, {"resend": true}])).ok());
+    until("it sends", || {
+        http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([raw, null, {"resend": true}]))
+            .ok()
+    });
 }
 
 #[test]

@@ -16,6 +16,7 @@ use crate::{
     error::RpcError,
     limits,
     message::{Call, Params, only_bytes},
+    mirror::Seen,
     render::Json,
     send::{Origin, Outcome, Sender, Sent, Terms},
 };
@@ -97,25 +98,38 @@ impl Api {
         failure: Failure,
     ) -> impl Future<Output = Result<(Placed, Origin), RpcError>> + use<'a> {
         let known = self.known(&hash);
+        let fail = move |failure| self.fail(method, hash, failure);
         let needs_search = failure.needs_search(known, || self.sender().reaches_history());
-        let origin =
-            if matches!(failure, Failure::RefusedAfterGap(_)) { Origin::Unknown } else { Origin::Elsewhere };
-        let is_over_quota = match &failure {
-            Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) if needs_search => {
-                refusal.is_over_quota()
+        if !needs_search && !failure.needs_screen(known) {
+            return ready(Err(verdict(method, hash, failure, known))).left_future();
+        }
+        let look = async move {
+            let seen = if needs_search { Seen::Perhaps } else { self.sender().screen(home, hash).await };
+            match (seen, failure) {
+                (Seen::No, Failure::Refused(refusal)) => Err(fail(Failure::Screened(refusal))),
+                (Seen::Unknown, Failure::Refused(refusal)) => Err(fail(Failure::Unscreened(refusal))),
+                (_, failure) => Box::pin(self.search(connection, home, hash, failure)).await.map_err(fail),
             }
-            _ => return ready(Err(verdict(method, hash, failure, known))).left_future(),
         };
-        let search = async move {
-            let search = self.sender().clone().find_refused(home, hash, is_over_quota);
-            let failure = match look_up(connection, search, bytes_of).await {
-                Ok(Some(entry)) => return Ok((entry, origin)),
-                Ok(None) => failure.once_absent(),
-                Err(error) => Failure::Unknown(format!("the history is {error}")),
-            };
-            Err(self.fail(method, hash, failure))
+        Box::pin(look).right_future()
+    }
+
+    async fn search(
+        &self,
+        connection: &Connection,
+        home: Chain,
+        hash: TxHash,
+        failure: Failure,
+    ) -> Result<(Placed, Origin), Failure> {
+        let (origin, is_over_quota) = match &failure {
+            Failure::RefusedAfterGap(refusal) => (Origin::Unknown, refusal.is_over_quota()),
+            Failure::Refused(refusal) => (Origin::Elsewhere, refusal.is_over_quota()),
+            _ => unreachable!("only a refusal needs a search"),
         };
-        Box::pin(search).right_future()
+        let search = self.sender().clone().find_refused(home, hash, is_over_quota);
+        let found = look_up(connection, search, bytes_of).await;
+        let found = found.map_err(|error| Failure::Unknown(format!("the history is {error}")))?;
+        found.map(|entry| (entry, origin)).ok_or_else(|| failure.once_absent())
     }
 
     async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {
@@ -184,7 +198,8 @@ impl Api {
         params.at_most(1)?;
         let transaction = self.decode(url, params.required(0)?)?;
         let (home, hash, wait) = (transaction.home, transaction.hash, limits::SEND_TIMEOUT);
-        let judge = |failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|(_, origin)| origin);
+        let judge =
+            |failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|(_, origin)| origin);
         let origin = self.commit_if_new(connection, transaction, refusal).or_else(judge);
         let fail = |failure| self.fail(Method::Plain, hash, failure);
         match timeout(wait, origin).await.map_err(|_| fail(timed_out(wait)))?? {

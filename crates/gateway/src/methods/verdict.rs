@@ -2,7 +2,7 @@
 //!
 //! Whoever refuses a send looks only at that copy, and an earlier one may have executed.
 
-use crate::{error::RpcError, send::Outcome};
+use crate::{error::RpcError, limits, send::Outcome};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Overload, Refusal};
 
@@ -35,12 +35,17 @@ pub enum Failure {
     RefusedAfterGap(RpcError),
     /// Refused, and then not found in the whole history.
     Absent(RpcError),
+    /// Turned away, and not found to have executed. A builder may still hold a copy that the gateway remembers.
+    Screened(RpcError),
+    /// Turned away, while nobody could say whether it had executed.
+    Unscreened(RpcError),
     Unknown(String),
     /// It has executed, but the hash might be a second one, and `already known` might make its only sender pay again.
     OriginUnknown,
 }
 
-/// When the history is searched for a transaction before a refusal of it stands.
+/// When the history is searched for a transaction before a refusal of it stands. The last two kinds are otherwise
+/// [screened](crate::send::Sender::screen).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Search {
     /// It has no signer, or the builder found its nonce unused.
@@ -94,8 +99,9 @@ impl Failure {
     /// What is left of it once a search has found nothing.
     pub fn once_absent(self) -> Self {
         match self {
-            // A builder may still hold the copy that is remembered, so it stays in doubt.
-            Self::Refused(ref refusal) if Search::before(refusal) == Search::IfRemembered => self,
+            Self::Refused(refusal) if Search::before(&refusal) == Search::IfRemembered => {
+                Self::Screened(refusal)
+            }
             Self::Refused(refusal) | Self::RefusedAfterGap(refusal) => Self::Absent(refusal),
             _ => self,
         }
@@ -113,20 +119,37 @@ impl Failure {
                 Search::IfRemembered => known == Known::Earlier && is_in_reach(),
                 Search::Needless => false,
             },
-            Self::Absent(_) | Self::Unknown(_) | Self::OriginUnknown => false,
+            _ => false,
         }
+    }
+
+    /// Whether it must at least be screened. What the gateway remembers is never refused without a search.
+    pub fn needs_screen(&self, known: Known) -> bool {
+        known == Known::Nothing
+            && matches!(self, Self::Refused(refusal) if Search::before(refusal) != Search::Needless)
     }
 }
 
 pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> RpcError {
     let unknown = |cause: &str| RpcError::OutcomeUnknown { hash, cause: cause.into() };
     assert!(!failure.needs_search(known, || false), "a refusal has skipped its search");
+    assert!(!failure.needs_screen(known), "a refusal was not screened");
     let (has_not_executed, refusal) = match failure {
         Failure::OriginUnknown => return unknown("it has executed, perhaps through another gateway"),
         _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown(None),
         Failure::Unknown(cause) => return unknown(&cause),
         _ if (method, known) == (Method::Sync, Known::Executed) => return RpcError::AlreadyKnown(Some(hash)),
         Failure::Absent(refusal) => (true, refusal),
+        Failure::Screened(refusal) => (false, refusal),
+        Failure::Unscreened(refusal) => {
+            let (retry_after_ms, reason) = match refusal {
+                RpcError::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
+                    (retry_after_ms, reason.name())
+                }
+                _ => (limits::RETRY_AFTER_MS, "not_ready"),
+            };
+            (false, RpcError::Unscreened { hash, retry_after_ms, reason })
+        }
         Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) => {
             (Search::before(&refusal) == Search::Needless, refusal)
         }
@@ -158,10 +181,12 @@ mod tests {
         const KNOWN: i32 = 0;
         let joined = |refusal| Failure::of(Outcome::Refused(refusal), true).unwrap();
         // For a gateway that knows nothing, an earlier send, a revoked receipt and a standing one.
-        let table: [(&dyn Fn() -> Failure, _, _); 9] = [
+        let table: [(&dyn Fn() -> Failure, _, _); 11] = [
             (&|| Failure::OriginUnknown, [4; 4], [4; 4]),
-            (&|| Failure::Refused(LOAD.into()), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
-            (&|| Failure::Refused(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
+            (&|| Failure::Unscreened(LOAD.into()), [4, 4, 4, KNOWN], [4; 4]),
+            (&|| Failure::Unscreened(RpcError::NotReady(TxHash::ZERO)), [4, 4, 4, KNOWN], [4; 4]),
+            (&|| Failure::Screened(LOAD.into()), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
+            (&|| Failure::Screened(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
             (&|| Failure::Refused(GAP.into()), [6, 6, 4, KNOWN], [6, 6, 4, 4]),
             (&|| Failure::Absent(LOAD.into()), [-32005, -32005, 4, KNOWN], [-32005, -32005, 4, 4]),
             (
@@ -218,7 +243,7 @@ mod tests {
     }
 
     #[test]
-    fn a_fault_is_told_without_the_history_if_that_is_down_and_overload_always() {
+    fn overload_is_only_screened_and_so_is_a_fault_if_a_search_would_wait() {
         let needs = |refusal: RpcError| {
             [true, false]
                 .map(|reach| Failure::Refused(refusal.clone()).needs_search(Known::Nothing, || reach))
@@ -226,5 +251,9 @@ mod tests {
         assert_eq!(needs(RpcError::NotReady(TxHash::ZERO)), [true, false]);
         assert_eq!(needs(RpcError::overloaded(Overload::Halted)), [true, false]);
         assert_eq!(needs(LOAD.into()), [false; 2]);
+        for refusal in [LOAD.into(), RpcError::NotReady(TxHash::ZERO)] {
+            let failure = Failure::Refused(refusal);
+            assert_eq!(ALL_KNOWN.map(|known| failure.needs_screen(known)), [true, false, false, false]);
+        }
     }
 }

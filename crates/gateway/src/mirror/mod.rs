@@ -15,7 +15,7 @@ mod transactions;
 
 pub use source::Source;
 pub use state::State;
-pub use transactions::Fate;
+pub use transactions::{Fate, Seen};
 
 use crate::{
     block::{Placed, PlacedPart, SlotHeader},

@@ -13,6 +13,7 @@ use flotilla_protocol::{
     rpc::shard::{Location, Sought, StoredPart},
 };
 use futures::future::{join, join_all, ready, try_join_all};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 /// A part, with its block and the number of its frame.
@@ -24,6 +25,16 @@ pub enum Fate {
     Executed { slot: Slot, is_final: bool, chains: ChainSet, revisions: u16 },
     Revoked { chains: ChainSet, revisions: u16 },
     Dropped { home: Chain, revisions: u16 },
+}
+
+/// Whether a transaction has executed, or a redo may execute it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seen {
+    No,
+    /// It is worth a search.
+    Perhaps,
+    /// Something that knows did not answer.
+    Unknown,
 }
 
 /// A transaction in a slot of the current branch.
@@ -46,6 +57,21 @@ impl Mirror {
     pub fn is_known_executed(&self, hash: &TxHash) -> bool {
         self.ledger().is_ok_and(|ledger| ledger.executed(hash).is_some())
             || self.shown_final.contains_key(hash)
+    }
+
+    /// As far as this gateway has followed the log.
+    pub async fn seen(&self, home: Chain, hash: TxHash) -> Seen {
+        let through = match self.ledger() {
+            Ok(ledger) if ledger.executed(&hash).is_some() || ledger.may_redo(&hash) => return Seen::Perhaps,
+            Ok(ledger) => ledger.search_through(&hash),
+            Err(_) => return Seen::Unknown,
+        };
+        let Some(through) = through else { return Seen::No };
+        match self.source.locate(Sought::new(home, hash, through)).await {
+            Ok(sighting) if sighting.location.is_none() => Seen::No,
+            Ok(_) => Seen::Perhaps,
+            Err(_) => Seen::Unknown,
+        }
     }
 
     /// Waits a while for a revoked transaction's new entry at home. `None` if it awaits no redo, or gets no entry in

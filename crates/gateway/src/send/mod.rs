@@ -20,10 +20,12 @@ mod lag;
 mod outcome;
 mod pending;
 mod recover;
+mod screen;
 mod steady;
 
 pub use outcome::{Origin, Outcome};
 pub use pending::Nonce;
+pub use screen::Shed;
 
 use crate::{
     block::{Placed, PlacedPart},
@@ -69,6 +71,7 @@ pub struct Sender {
     /// The network's last transactions. It reaches back further than a ledger's index.
     passed: Mutex<Recent<[u8; 8], ()>>,
     searches: history::Searches,
+    screen: screen::Screen,
     /// The client that its events come from.
     pub followed: LogClient,
     unconfirmed: Unconfirmed,
@@ -119,6 +122,7 @@ impl Sender {
             upstream: node.spec.sends_only.then(|| Upstream::new(&node).into()),
             passed: Recent::new(history::PASSED_TRANSACTIONS).into(),
             searches: Default::default(),
+            screen: Default::default(),
             followed: LogClient::of(&node),
             unconfirmed: Unconfirmed::default(),
             conditions: node.ready.require(["log", "lag", "builder"]),
@@ -144,6 +148,8 @@ impl Sender {
         tasks.spawn(self.clone().forward());
         tasks.spawn(self.clone().watch_lag());
         tasks.spawn(self.clone().confirm());
+        let this = self.clone();
+        tasks.spawn(async move { this.screen.run(|batch| this.clone().screen_batch(batch)).await });
         if let Some(upstream) = self.upstream.clone() {
             tasks.spawn(async move { upstream.run().await });
         }

@@ -59,7 +59,9 @@ impl Waiters {
     pub fn tell(self, outcome: Outcome) {
         let (outcomes, mut is_told) = (std::iter::repeat_n(outcome, self.waiting.len()), false);
         for (waiter, mut outcome) in self.waiting.into_iter().zip(outcomes) {
-            if is_told && let Outcome::Executed(_, origin) | Outcome::ExecutedEarlier(_, origin) = &mut outcome {
+            if is_told
+                && let Outcome::Executed(_, origin) | Outcome::ExecutedEarlier(_, origin) = &mut outcome
+            {
                 *origin = Origin::Elsewhere;
             }
             is_told |= waiter.send(outcome).is_ok();

@@ -1,6 +1,11 @@
 //! What a gateway that only sends asks of a full one for itself, and the answers.
 
-use crate::{block::Placed, error::RpcError, mirror::Mirror};
+use crate::{
+    block::Placed,
+    error::RpcError,
+    mirror::{Mirror, Seen},
+    send::{Sender, Shed},
+};
 use alloy_primitives::TxHash;
 use flotilla_net::{Ready, Router};
 use flotilla_protocol::{Chain, cluster::Role, request};
@@ -38,9 +43,15 @@ pub(super) enum Found {
     TooLarge(usize),
 }
 
-pub fn answer_senders(router: Router, mirror: &Arc<Mirror>, ready: Ready) -> Router {
+/// See [`Sender::screen_batch`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Screen(pub Vec<Shed>);
+request!(Screen, "gateway.screen", Vec<Seen>);
+
+pub fn answer_senders(router: Router, mirror: &Arc<Mirror>, sender: Arc<Sender>, ready: Ready) -> Router {
     let [probed, searched] = [(); 2].map(|()| mirror.clone());
     router
+        .route_role(Role::Gateway, move |_, Screen(batch)| sender.clone().screen_batch(batch))
         .route_role(Role::Gateway, move |_, Probe| {
             let (mirror, is_stopping) = (probed.clone(), ready.is_stopping());
             async move {

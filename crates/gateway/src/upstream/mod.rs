@@ -11,7 +11,7 @@ pub mod tunnels;
 pub use link::{Call, Links, SETTLE_POLL};
 pub use messages::answer_senders;
 
-use crate::{block::Placed, error::RpcError, limits};
+use crate::{block::Placed, error::RpcError, limits, mirror::Seen, send::Shed};
 use alloy_primitives::TxHash;
 use flotilla_net::{Network, Node, Peer};
 use flotilla_protocol::{
@@ -20,12 +20,9 @@ use flotilla_protocol::{
     rpc::Request,
 };
 use futures::future::{OptionFuture, join_all};
-use messages::{Find, Found, Health, Probe};
-use std::{
-    convert::Infallible,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use messages::{Find, Found, Health, Probe, Screen};
+use parking_lot::Mutex;
+use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{Semaphore, watch},
     time::{Instant, sleep, timeout},
@@ -47,7 +44,8 @@ pub struct Upstream {
     place: usize,
     /// `None` once none has answered for a while.
     chosen: watch::Sender<Option<Peer>>,
-    is_well: AtomicBool,
+    /// What the chosen one last said.
+    health: Mutex<Health>,
     tunnels: tunnels::Tunnels,
     lookups: Semaphore,
     large_entries: Semaphore,
@@ -63,7 +61,7 @@ impl Upstream {
             net: node.net.clone(),
             place,
             chosen,
-            is_well: false.into(),
+            health: Health::Behind.into(),
             tunnels: Default::default(),
             lookups,
             large_entries,
@@ -94,7 +92,7 @@ impl Upstream {
         loop {
             let chosen = self.chosen.borrow().clone();
             let health = OptionFuture::from(chosen.as_ref().map(health)).await;
-            self.is_well.store(health == Some(Health::Well), Relaxed);
+            *self.health.lock() = health.unwrap_or(Health::Behind);
             // A shard that is down is so for every gateway, and each finds out in its own time.
             let is_outdone = health == Some(Health::LacksShards)
                 && self.survey().await.iter().any(|(_, health)| *health == Health::Well);
@@ -114,7 +112,17 @@ impl Upstream {
 
     /// Whether the chosen gateway reached the log and every shard when it was last asked.
     pub fn is_well(&self) -> bool {
-        self.is_well.load(Relaxed)
+        *self.health.lock() == Health::Well
+    }
+
+    /// Gives nothing if no full gateway answers in time.
+    pub async fn screen(&self, batch: Vec<Shed>) -> Vec<Seen> {
+        if *self.health.lock() == Health::Behind {
+            return Vec::new();
+        }
+        let wait = limits::SCREEN_TIME + PROBE_INTERVAL;
+        let call = |peer: Peer| async move { peer.call(&Screen(batch), wait).await.ok() };
+        self.with_chosen(call).await.unwrap_or_default()
     }
 
     pub fn understands(&self, version: Rules) -> bool {

@@ -171,7 +171,7 @@ pub struct InDoubt {
     pub last: Asked,
 }
 
-/// A send's bytes went again to a gateway that had just given their status.
+/// A send's bytes went again to a gateway that had just given their status, or to any if that was final.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resend {
     pub asked: Asked,
@@ -180,6 +180,9 @@ pub struct Resend {
     /// Of this request alone.
     pub outcome: Outcome,
 }
+
+/// How a cause ends if the gateway turned this send away, but could not tell whether an earlier one had executed.
+pub const UNSCREENED: &str = "with earlier sends left in doubt";
 
 /// The cause in an [`Outcome::Unknown`] for a transaction that the generator held back, and so cannot execute.
 pub const NOT_SENT: &str = "not sent: too many sends have no answer";

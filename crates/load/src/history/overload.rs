@@ -19,7 +19,7 @@ impl Overload {
         let advice = cause.strip_prefix(CAUSE)?;
         let retry =
             advice.strip_prefix(": retry in ").and_then(|rest| rest.split_once(" ms")?.0.parse().ok());
-        let reason = advice.split_once(" (").and_then(|(_, rest)| rest.strip_suffix(')'));
+        let reason = advice.split_once(" (").and_then(|(_, rest)| Some(rest.split_once(')')?.0));
         Some(Self { retry_after_ms: retry, reason: reason.map(Into::into) })
     }
 }

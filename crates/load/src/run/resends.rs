@@ -1,4 +1,5 @@
-//! Sends transactions again to a gateway that has just said that it knows them. It must not refuse them.
+//! Sends transactions again to a gateway that has just said that it knows them. It must not refuse them,
+//! and no other gateway may refuse a final one.
 
 use super::{
     Shared,
@@ -17,20 +18,24 @@ const INTERVAL: Duration = Duration::from_millis(100);
 pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(!shared.header.origin_unix_us ^ u64::from(gateway));
     let mut observer = Observer::new(shared, gateway);
+    let next = Observer::new(shared, (gateway + 1) % shared.header.gateways.len() as GatewayId);
     while shared.pause(INTERVAL) && shared.now() < shared.header.duration_us {
         let Some((id, signed)) = shared.samples.pick(random.random()) else { continue };
         let Some(status) = observer.status(id, &signed) else { continue };
         if !matches!(status.state, TxState::Pending | TxState::Executed | TxState::Revoked | TxState::Final) {
             continue;
         }
-        let (asked, answer) = observer.try_ask::<WireReceipt>(
+        let asker = if status.state == TxState::Final && random.random() { &next } else { &observer };
+        let (asked, answer) = asker.try_ask::<WireReceipt>(
             Some(signed.home),
             "eth_sendRawTransactionSync",
             json!([signed.raw, null, {"resend": true}]),
         );
         let outcome = match answer {
             Ok(receipt) => Outcome::Receipt(receipt.receipt()),
-            Err(RpcFailure::Answered(error)) if refusal_or_doubt(&error) != Answered::Doubt => {
+            Err(RpcFailure::Answered(error))
+                if refusal_or_doubt(&error) != Answered::Doubt && !error.is_unscreened() =>
+            {
                 Outcome::Refused(error.cause())
             }
             Err(failure) => Outcome::Unknown(failure.to_string()),

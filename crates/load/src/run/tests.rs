@@ -160,6 +160,20 @@ fn a_refusal_is_definite_and_frees_the_nonce() {
 }
 
 #[test]
+fn doubt_about_earlier_sends_refuses_a_first_one_and_is_recorded() {
+    let mut script = Script::new();
+    let (_, request) = script.send();
+    let error = json!({"code": 4, "message": "", "data": {"retryAfterMs": 50, "reason": "halted"}});
+    script.deliver(request.gateway, json!({"id": request.body["id"], "error": error}));
+    let Some(Item::Answer(Answer { outcome: Outcome::Refused(cause), .. })) = script.session.items.last()
+    else {
+        panic!("it was not refused")
+    };
+    assert!(cause.ends_with(crate::history::UNSCREENED));
+    assert_eq!(Overload::parse(cause).unwrap().reason.unwrap(), "halted");
+}
+
+#[test]
 fn a_refusal_for_load_is_recorded_with_the_advice_in_its_data() {
     let mut script = Script::new();
     for (data, retry_after_ms, reason) in [

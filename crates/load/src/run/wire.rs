@@ -1,10 +1,12 @@
 //! The JSON that gateways answer with.
 
-use crate::history::{LogsDigest, Overload, Receipt, TxState};
+use crate::history::{LogsDigest, Overload, Receipt, TxState, UNSCREENED};
 use alloy_primitives::{Address, B256, Bytes, U8, U32, U64};
 use flotilla_protocol::{Branch, RecordHash, Slot};
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
+
+const NOT_READY: &str = "not_ready";
 
 /// The usual reply, which is worth parsing in one pass.
 #[derive(Deserialize)]
@@ -35,10 +37,20 @@ pub struct ReplyError {
 impl ReplyError {
     /// As a history has it. What a refusal for load advises is taken from its data, which is what clients read.
     pub fn cause(self) -> String {
+        let overload = || Overload::deserialize(&self.data).unwrap_or_default();
         match Overload::parse(&self.message) {
-            Some(_) => Overload::deserialize(self.data).unwrap_or_default().to_string(),
+            Some(_) => overload().to_string(),
+            None if self.is_unscreened() && self.data["reason"] == NOT_READY => {
+                format!("not ready: {UNSCREENED}")
+            }
+            None if self.is_unscreened() => format!("{} {UNSCREENED}", overload()),
             None => self.message,
         }
+    }
+
+    /// This send was not accepted, but the gateway could not tell whether an earlier one executed.
+    pub fn is_unscreened(&self) -> bool {
+        self.code == 4 && self.data["retryAfterMs"].is_u64()
     }
 }
 
@@ -149,6 +161,9 @@ pub fn refusal_or_doubt(error: &ReplyError) -> Answered {
         || error.message.strip_prefix("nonce too low: next nonce ")?.split(',').next()?.parse().ok();
     match error.code {
         5 => Answered::NotReady,
+        // The generator knows its own earlier sends.
+        4 if error.is_unscreened() && error.data["reason"] == NOT_READY => Answered::NotReady,
+        4 if error.is_unscreened() => Answered::Refused,
         -32000 if error.message == "already known" => Answered::Doubt,
         6 | -32000 | -32005 | -32602 => {
             next_nonce().map_or(Answered::Refused, |next| Answered::NonceUsed { next })

@@ -10,7 +10,13 @@ fn with_a_snapshot() -> Network {
     // Slots this short can outrun the verifiers on a busy machine.
     let gateway = Http::new(&network.cluster.url(0), Duration::from_secs(10));
     until("the index has a row to come", || {
-        gateway.call::<Value>(Some(payment.home), "eth_sendRawTransactionSync", json!([payment.raw, null, {"resend": true}])).ok()
+        gateway
+            .call::<Value>(
+                Some(payment.home),
+                "eth_sendRawTransactionSync",
+                json!([payment.raw, null, {"resend": true}]),
+            )
+            .ok()
     });
     let taken = network.first_snapshot();
     until("its slot is archived", || {

@@ -1,0 +1,106 @@
+//! Tells the sends that are turned away for load or for a fault from those that executed long ago.
+//!
+//! A surge turns away far more than it serves, so this is cheaper than a search: hashes go in batches, nothing waits
+//! for the log, and no entry is fetched.
+
+use super::Sender;
+use crate::{limits, mirror::Seen};
+use alloy_primitives::TxHash;
+use flotilla_protocol::Chain;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::sleep,
+};
+
+/// A lone hash goes at once. Those that follow within this time go together.
+const GATHER: Duration = Duration::from_millis(2);
+const BATCH: usize = 1_024;
+
+/// A transaction and its home.
+pub type Shed = (Chain, TxHash);
+
+#[derive(Default)]
+pub(super) struct Screen {
+    /// Each belongs to an unanswered call, which counts as its client's memory.
+    waiting: Mutex<Vec<(Shed, oneshot::Sender<Seen>)>>,
+    added: Notify,
+}
+
+impl Screen {
+    pub async fn ask(&self, shed: Shed) -> Seen {
+        let (reply, seen) = oneshot::channel();
+        self.waiting.lock().push((shed, reply));
+        self.added.notify_one();
+        seen.await.unwrap_or(Seen::Unknown)
+    }
+
+    /// What `look_up` leaves out of its answer is unknown.
+    pub async fn run<Answer>(&self, look_up: impl Fn(Vec<Shed>) -> Answer) -> Infallible
+    where
+        Answer: Future<Output = Vec<Seen>> + Send + 'static,
+    {
+        loop {
+            self.added.notified().await;
+            let mut waiting = std::mem::take(&mut *self.waiting.lock()).into_iter();
+            while waiting.len() > 0 {
+                let (batch, replies): (Vec<_>, Vec<_>) = waiting.by_ref().take(BATCH).unzip();
+                let answer = look_up(batch);
+                tokio::spawn(async move {
+                    replies.into_iter().zip(answer.await).for_each(|(reply, seen)| _ = reply.send(seen));
+                });
+            }
+            sleep(GATHER).await;
+        }
+    }
+}
+
+impl Sender {
+    /// It can miss only what executed through another gateway within the last [`limits::FOLLOWER_LAG`].
+    pub async fn screen(&self, home: Chain, hash: TxHash) -> Seen {
+        self.screen.ask((home, hash)).await
+    }
+
+    /// Answers within [`limits::SCREEN_TIME`] on a full gateway.
+    pub async fn screen_batch(self: Arc<Self>, batch: Vec<Shed>) -> Vec<Seen> {
+        if let Some(upstream) = &self.upstream {
+            return upstream.screen(batch).await;
+        }
+        let mut all = vec![Seen::Unknown; batch.len()];
+        if self.is_current() {
+            let mirror = &self.mirror;
+            let look_up = |(nth, (home, hash))| async move { (nth, mirror.seen(home, hash).await) };
+            let lookups = FuturesUnordered::from_iter(batch.into_iter().enumerate().map(look_up));
+            let answers: Vec<_> = lookups.take_until(sleep(limits::SCREEN_TIME)).collect().await;
+            answers.into_iter().for_each(|(nth, seen)| all[nth] = seen);
+        }
+        all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::{join_all, ready};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_surge_goes_in_batches_and_what_gets_no_answer_is_unknown() {
+        let (screen, sizes) = (Screen::default(), Mutex::new(Vec::new()));
+        let truth = |hash: &TxHash| if hash[0].is_multiple_of(3) { Seen::Perhaps } else { Seen::No };
+        let look_up = |batch: Vec<Shed>| {
+            sizes.lock().push(batch.len());
+            ready(Vec::from_iter(batch.iter().filter(|_| batch.len() == BATCH).map(|(_, hash)| truth(hash))))
+        };
+        let hashes = Vec::from_iter((0..BATCH + 5).map(|nth| TxHash::repeat_byte(nth as u8)));
+        let asked = join_all(hashes.iter().map(|hash| screen.ask((Chain::new(1).unwrap(), *hash))));
+        let answers = tokio::select! {
+            biased;
+            answers = tokio::task::unconstrained(asked) => answers,
+            never = screen.run(look_up) => match never {},
+        };
+        assert_eq!(*sizes.lock(), [BATCH, 5]);
+        assert!(answers.into_iter().eq(hashes[..BATCH].iter().map(truth).chain([Seen::Unknown; 5])));
+    }
+}
