@@ -11,8 +11,8 @@ import { tmpdir } from "node:os";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { blake3 } from "@noble/hashes/blake3";
-import { concat, hexToBytes, stringToBytes, toHex } from "viem";
+import { concat, toHex } from "viem";
+import { asFromRelease040 } from "./cursors.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 /** @import { Hex } from "viem" */
@@ -63,15 +63,6 @@ async function joined(url, method, ...params) {
   for (let number = 1; number < pieces; number++) whole += (await result(url, method, ...params, toHex(number))).bytes.slice(2);
   assert.equal((await ask(url, method, ...params, pieces)).error?.code, -32602);
   return whole;
-}
-
-/** A cursor for WATCHED at `/any`, without the five bytes that name its entry and how it began. @param {Hex} cursor */
-function asFromRelease040(cursor) {
-  /** @param {string} domain @param {(number[] | Uint8Array)[]} fields */
-  const digest = (domain, ...fields) => blake3(concat([[1, domain.length], stringToBytes(domain), ...fields].map((it) => Uint8Array.from(it))));
-  const body = hexToBytes(cursor).slice(0, -13);
-  const scope = digest("log cursor 1", [0b11, 1, 20], hexToBytes(WATCHED), [0, 0, 0, 0]);
-  return toHex(concat([body, digest("log cursor", [32], scope, [32], blake3(body)).slice(0, 8)]));
 }
 
 test("large slots", { skip }, async (t) => {
@@ -135,7 +126,7 @@ test("large slots", { skip }, async (t) => {
   await t.test("one that 0.4.0 made there is refused, with a cursor for the start of its block", async () => {
     let page = await result(nodes[0], AFTER, filter);
     while (page.logs.length === 0) page = await result(nodes[0], AFTER, filter, page.cursor);
-    const { error } = await ask(nodes[0], AFTER, filter, asFromRelease040(page.cursor));
+    const { error } = await ask(nodes[0], AFTER, filter, asFromRelease040(page.cursor, [0b11], WATCHED, 5));
     assert.equal(error?.data?.fromBlock, page.logs[0].blockNumber, error?.message);
     await readsAll(nodes[0], follower, error?.data.cursor);
   });

@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { http, toHex } from "viem";
+import { asFromRelease040 } from "./cursors.mjs";
 import { openSocket } from "./socket.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
@@ -82,6 +83,43 @@ test("a cursor from `latest` follows a reorg that goes below its start, and one 
     assert.deepEqual(apply(logs, (await drain(url, filter, cursor)).logs).map(standard), after);
     for (const begun of numbered) assert.deepEqual((await drain(url, filter, begun.cursor)).logs, []);
     return true;
+  });
+});
+
+test("a cursor from `latest` gives no older block that a reorg left alone, though its gateway missed that reorg", { skip }, async () => {
+  const { address, emit } = await newLogger();
+  const [url, filter] = [urlAt(1, 1), { address }];
+  await paused("verifier", async () => {
+    await reached("latest", toHex(parseInt((await emit(1))[0]) + 1));
+    const begun = await drain(url, filter);
+    const [later] = await emit(1);
+    await reached("latest", toHex(parseInt(later)));
+    const { logs, cursor } = await drain(url, filter, begun.cursor);
+    // A seal that is on its way can make one try fall short.
+    const isRevoked = async () => (await rpc(1, "eth_getLogs", { address, fromBlock: "0x0" }))[1]?.blockHash !== logs[0].blockHash;
+    while (!(await isRevoked())) await reorg((await head()) - parseInt(later) + 1);
+    await restartGateway();
+    await reached("latest", toHex(parseInt(later)));
+    assert.deepEqual(apply(logs, (await drain(url, filter, cursor)).logs).map(place), [later]);
+  });
+});
+
+test("an old cursor that does not say how it began is refused only if a reorg has gone below its start", { skip }, async () => {
+  const { address, emit } = await newLogger();
+  const url = urlAt(0, 1);
+  await paused("verifier", async () => {
+    const first = parseInt((await emit(1))[0]) + 1;
+    await reached("latest", toHex(first));
+    const [later] = await emit(1);
+    await reached("latest", toHex(parseInt(later)));
+    const old = asFromRelease040((await drain(url, { address, fromBlock: toHex(first) })).cursor, [1], address, 3);
+    assert.deepEqual((await drain(url, { address }, old)).logs, []);
+
+    await reorgAll();
+    const { error } = await ask(url, AFTER, { address }, old);
+    assert.deepEqual([error?.code, error?.data.fromBlock], [-32000, toHex(first)]);
+    await reached("latest", toHex(parseInt(later)));
+    assert.deepEqual((await drain(url, { address }, error?.data.cursor)).logs.map(place), [later]);
   });
 });
 

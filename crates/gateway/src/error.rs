@@ -72,6 +72,11 @@ pub enum RpcError {
          {from} on, and go on with this error's cursor"
     )]
     AmbiguousCursor { from: Slot, cursor: Bytes },
+    #[error(
+        "a reorg has replaced blocks below this old cursor's start, and it does not say whether it should give those: \
+         discard all logs from block {from} on, and go on with this error's cursor, which gives nothing earlier"
+    )]
+    UnknownStart { from: Slot, cursor: Bytes },
     #[error("the cursor is from another network, or from final blocks that a restore gave up")]
     OtherHistory,
     #[error("unknown account: this node holds no keys, so sign locally and use eth_sendRawTransaction")]
@@ -197,7 +202,9 @@ impl RpcError {
             Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) | Self::AlreadyKnown(Some(hash)) => {
                 Some(Data::Hash(hash))
             }
-            Self::RemovalsUnknown { from, cursor } | Self::AmbiguousCursor { from, cursor } => {
+            Self::RemovalsUnknown { from, cursor }
+            | Self::AmbiguousCursor { from, cursor }
+            | Self::UnknownStart { from, cursor } => {
                 Some(Data::Resume { from_block: U64::from(*from), cursor })
             }
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),

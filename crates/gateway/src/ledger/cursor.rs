@@ -17,7 +17,7 @@ pub struct Cursor {
     pub slot: Slot,
     parent: RecordHash,
     /// A slot opens at most once on each branch. At its start the branch does not matter.
-    branch: Branch,
+    pub branch: Branch,
     pub offset: Offset,
 }
 

@@ -48,8 +48,6 @@ pub struct Changes {
     pub is_complete: bool,
     /// The cursor was on the current branch at some time during the poll.
     pub is_on_branch: bool,
-    /// The oldest abandoned slot that it stepped back through.
-    pub oldest_left: Option<Slot>,
     size: ReplySize,
 }
 
@@ -268,8 +266,6 @@ impl Feed {
         }
         changes.size = changes.size.with_step(bytes);
         (self.cursor, changes.is_on_branch) = (taken, !step.removed);
-        changes.oldest_left =
-            step.removed.then_some(step.from.slot).into_iter().chain(changes.oldest_left).min();
         if !items.is_empty() {
             changes.slots.push(SlotChanges { from: step.from, removed: step.removed, items });
         }

@@ -16,7 +16,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterSet};
-use flotilla_protocol::{Chain, Log, codec::DecodeError};
+use flotilla_protocol::{Branch, Chain, Log, codec::DecodeError};
 use flotilla_view::{SizedCache, sized_cache};
 use std::{hash::Hash, sync::Arc};
 
@@ -78,15 +78,21 @@ pub struct LogQuery {
     pub filter: Filter,
     /// Each log also names its chain and its place in the one order.
     is_extended: bool,
+    /// Blocks of later branches than this count even below the filter's start.
+    since: Option<Branch>,
 }
 
 impl LogQuery {
     pub fn standard(filter: Filter) -> Result<Arc<Self>, RpcError> {
-        Self { filter, is_extended: false }.bounded()
+        Self { filter, is_extended: false, since: None }.bounded()
     }
 
     pub fn extended(filter: Filter) -> Result<Arc<Self>, RpcError> {
-        Self { filter, is_extended: true }.bounded()
+        Self::extended_since(filter, None)
+    }
+
+    pub fn extended_since(filter: Filter, since: Option<Branch>) -> Result<Arc<Self>, RpcError> {
+        Self { filter, is_extended: true, since }.bounded()
     }
 
     fn bounded(self) -> Result<Arc<Self>, RpcError> {
@@ -102,7 +108,8 @@ impl LogQuery {
     }
 
     pub fn covers(&self, block: &BlockRef) -> bool {
-        self.filter.get_from_block().is_none_or(|from| from <= block.slot)
+        let is_later = self.since.is_some_and(|since| block.branch > since);
+        (is_later || self.filter.get_from_block().is_none_or(|from| from <= block.slot))
             && self.filter.get_to_block().is_none_or(|to| block.slot <= to)
             && self.filter.get_block_hash().is_none_or(|hash| hash == block.hash)
     }

@@ -19,8 +19,8 @@ use crate::{
 };
 use alloy_primitives::Bytes;
 use alloy_rpc_types_eth::Filter;
-use flotilla_protocol::{Chain, Rules};
-use token::{Scope, Token};
+use flotilla_protocol::Chain;
+use token::{Scope, Start, Token};
 
 impl Api {
     pub(super) async fn logs_after(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
@@ -35,22 +35,21 @@ impl Api {
         let scope = Scope::new(chains, &filter);
         let given = params.optional::<Bytes>(1)?.map(|bytes| Token::decode(scope, &bytes)).transpose()?;
         self.mirror.catch_up().await?;
-        let (heights, source) = (self.mirror.ledger()?.heights(), &self.mirror.source);
+        let (heights, branch) = self.mirror.ledger().map(|it| (it.heights(), it.open_env().branch))?;
+        let source = &self.mirror.source;
         // A stale follower cannot tell whether there is more beyond its newest block.
         if heights.slot_of(source.meant_by(to)?) > heights.finalized {
             source.check_current()?;
         }
         let final_before = |cursor: Cursor| self.cursor_before(cursor.slot.min(heights.finalized + 1));
+        let begin = async |first, start| {
+            let cursor = self.cursor_before(first).await?;
+            Ok::<_, RpcError>(Token::new(first, start, cursor, final_before(cursor).await?))
+        };
+        let start = if from.is_latest() { Start::Latest(branch) } else { Start::Number };
         let mut token = match given {
             Some(token) => token,
-            None => {
-                let first = heights.slot_of(source.meant_by(from)?);
-                let cursor = self.cursor_before(first).await?;
-                let mut token = Token::new(first, cursor, final_before(cursor).await?);
-                let rules = self.mirror.ledger()?.open_env().rules;
-                token.is_from_now = (rules >= Rules::V5).then_some(from.is_latest());
-                token
-            }
+            None => begin(heights.slot_of(source.meant_by(from)?), start).await?,
         };
         let Cursor { slot, offset, .. } = token.cursor;
         if offset.is_ambiguous(chains) {
@@ -65,28 +64,23 @@ impl Api {
             )));
         }
 
-        // "From now on" includes all of a new branch, though not the removals of what the client never had. So after a
-        // reorg below the start, it only goes back, and the next call starts lower.
-        let is_from_now = token.is_from_now.unwrap_or(from.is_latest() && token.first <= slot);
-        let lower_start = |token: &mut Token| {
-            if is_from_now {
-                token.first = token.first.min(token.cursor.slot);
+        if token.start == Start::Unknown {
+            let before = token.first.saturating_sub(1).min(heights.sealed + 1);
+            if token.first <= slot
+                && before > 0
+                && self.mirror.env(before).await?.branch > token.cursor.branch
+            {
+                let cursor = begin(token.first, Start::Number).await?.encode(scope);
+                return Err(RpcError::UnknownStart { from: token.first, cursor });
             }
-        };
-        let mut only_goes_back = false;
+            token.start = Start::Number;
+        }
+
+        let query = LogQuery::extended_since(filter.select(token.first..), token.start.since())?;
         let (logs, has_more) = loop {
-            lower_start(&mut token);
-            let watch = Watch::Logs(LogQuery::extended(filter.clone().select(token.first..))?, Reach::Sealed);
-            let mut feed = Feed { watch, chains, cursor: token.cursor };
-            let last = if only_goes_back { 0 } else { heights.slot_of(to) };
-            match feed.poll(self, last, ReplySize::carrying(token.carried_bytes())).await {
-                Ok(changes)
-                    if is_from_now
-                        && !only_goes_back
-                        && changes.oldest_left.is_some_and(|slot| slot < token.first) =>
-                {
-                    only_goes_back = true
-                }
+            let mut feed =
+                Feed { watch: Watch::Logs(query.clone(), Reach::Sealed), chains, cursor: token.cursor };
+            match feed.poll(self, heights.slot_of(to), ReplySize::carrying(token.carried_bytes())).await {
                 Err(RpcError::BranchLost) => match self.leave_branch(&mut token).await? {
                     Some(removals) if removals.is_empty() && token.cursor != feed.cursor => {}
                     removals => break (removals, true),
@@ -95,7 +89,7 @@ impl Api {
                     let changes = changes?;
                     let anchor =
                         if changes.is_on_branch { final_before(feed.cursor).await? } else { token.anchor };
-                    let has_more = only_goes_back || !changes.is_complete;
+                    let has_more = !changes.is_complete;
                     let follow = move || {
                         token.follow(&changes.slots, feed.cursor, anchor);
                         Ok((token, changes.into_items().collect()))
@@ -106,7 +100,6 @@ impl Api {
                 }
             }
         };
-        lower_start(&mut token);
         let (from, cursor) = (token.cursor.slot, token.encode(scope));
         let Some(logs) = logs else { return Err(RpcError::RemovalsUnknown { from, cursor }) };
         let end = format!(r#","cursor":"{cursor}","hasMore":{has_more}}}"#);

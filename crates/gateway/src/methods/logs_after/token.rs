@@ -12,7 +12,7 @@ use crate::{
 };
 use alloy_primitives::{B256, Bytes};
 use alloy_rpc_types_eth::Filter;
-use flotilla_protocol::{ChainSet, Slot, codec};
+use flotilla_protocol::{Branch, ChainSet, Slot, codec};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::collections::BTreeSet;
@@ -27,16 +27,32 @@ pub struct Scope(B256);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
-    /// What `fromBlock` was at the first call. A reorg can lower that of a tag.
+    /// What `fromBlock` was at the first call.
     pub first: Slot,
     pub cursor: Cursor,
     /// The start of a slot, at or before the cursor, that no reorg can undo.
     pub anchor: Cursor,
     /// Each slot since the anchor from which the client holds logs, oldest first.
     unfinal: Vec<Given>,
-    /// Whether `fromBlock` was `latest` at the first call. 0.4.0 cannot read this, so tokens begun before rules 5 lack it.
     #[serde(skip)]
-    pub is_from_now: Option<bool>,
+    pub start: Start,
+}
+
+/// How a token began, which says what a reorg below its first block means for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Start {
+    /// Tokens begun before rules 5 do not say.
+    #[default]
+    Unknown,
+    Number,
+    /// At `latest`, on this branch. "From now on" includes all of every later one.
+    Latest(Branch),
+}
+
+impl Start {
+    pub fn since(self) -> Option<Branch> {
+        if let Self::Latest(branch) = self { Some(branch) } else { None }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,8 +108,8 @@ impl Scope {
 }
 
 impl Token {
-    pub fn new(first: Slot, cursor: Cursor, anchor: Cursor) -> Self {
-        Self { first, cursor, anchor, unfinal: Vec::new(), is_from_now: None }
+    pub fn new(first: Slot, start: Start, cursor: Cursor, anchor: Cursor) -> Self {
+        Self { first, cursor, anchor, unfinal: Vec::new(), start }
     }
 
     /// Notes what its client is about to be given.
@@ -147,13 +163,13 @@ impl Token {
         self.unfinal.retain(|given| given.slot.slot < self.cursor.slot);
     }
 
-    /// 0.4.0 would misread a cursor that has an entry, and refuses it for the bytes at the end.
+    /// Each release has added to the end. No form can be read as another, since that leaves bytes over or lacks some.
     pub fn encode(&self, scope: Scope) -> Bytes {
-        let mut bytes = match (self.cursor.offset.entry, self.is_from_now) {
-            (None, None) => codec::encode(self),
-            (Some(entry), None) => codec::encode(&(self, entry)),
-            // Read as an entry, these leave bytes over.
-            both => codec::encode(&(self, both)),
+        let mut bytes = match (self.cursor.offset.entry, self.start) {
+            (None, Start::Unknown) => codec::encode(self),
+            (Some(entry), Start::Unknown) => codec::encode(&(self, entry)),
+            (entry, Start::Number) => codec::encode(&(self, (entry, Some(false)))),
+            (entry, Start::Latest(branch)) => codec::encode(&(self, (entry, Some(true)), branch)),
         };
         bytes.extend(scope.check(&bytes));
         bytes.into()
@@ -162,12 +178,19 @@ impl Token {
     pub fn decode(scope: Scope, bytes: &[u8]) -> Result<Self, RpcError> {
         let checked = bytes.split_last_chunk().filter(|(body, check)| scope.check(body) == **check);
         let (body, _) = checked.ok_or_else(invalid)?;
-        let (mut token, added): (Self, _) = codec::decode(body)
-            .map(|token| (token, (None, None)))
-            .or_else(|_| codec::decode(body).map(|(token, entry)| (token, (Some(entry), None))))
-            .or_else(|_| codec::decode(body))
+        let (mut token, (entry, is_latest), since): (Self, _, _) = codec::decode(body)
+            .map(|token| (token, (None, None), None))
+            .or_else(|_| codec::decode(body).map(|(token, entry)| (token, (Some(entry), None), None)))
+            .or_else(|_| codec::decode(body).map(|(token, added)| (token, added, None)))
+            .or_else(|_| codec::decode(body).map(|(token, added, since)| (token, added, Some(since))))
             .map_err(|_| invalid())?;
-        (token.cursor.offset.entry, token.is_from_now) = added;
+        token.cursor.offset.entry = entry;
+        token.start = match is_latest {
+            None => Start::Unknown,
+            Some(false) => Start::Number,
+            // 0.5.0 lowered `first` at each reorg instead, so only branches after the cursor's remain.
+            Some(true) => Start::Latest(since.unwrap_or(token.cursor.branch)),
+        };
         let is_ordered = token.unfinal.is_sorted_by(|a, b| a.slot.slot < b.slot.slot);
         (is_ordered && token.carried_bytes() <= CARRIED_BYTES).then_some(token).ok_or_else(invalid)
     }
@@ -193,8 +216,8 @@ mod tests {
         let chains = flotilla_protocol::Params::default().all_chains();
         let entries = chains.iter().flat_map(|chain| [0, 1, 128, u32::MAX].map(|rank| Some((rank, chain))));
         for entry in entries.chain([None]) {
-            for is_from_now in [None, Some(false), Some(true)] {
-                let mut token = Token { is_from_now, ..Token::new(1, cursor, cursor) };
+            for start in [0, 1, 128].map(Start::Latest).into_iter().chain([Start::Unknown, Start::Number]) {
+                let mut token = Token::new(1, start, cursor, cursor);
                 token.cursor.offset.entry = entry;
                 assert_eq!(Token::decode(scope, &token.encode(scope)).unwrap(), token);
             }
@@ -211,7 +234,7 @@ mod tests {
             items: logs.iter().map(|nth| log(*nth, removed).into()).collect(),
         };
         let (mut token, scope) =
-            (Token::new(1, slots[0], slots[0]), Scope::new(ChainSet::EMPTY, &Filter::new()));
+            (Token::new(1, Start::Number, slots[0], slots[0]), Scope::new(ChainSet::EMPTY, &Filter::new()));
         token.follow(&[step(0, &[0], false), step(1, &[1], false), step(2, &[2], false)], slots[2], slots[0]);
         token.follow(&[step(2, &[3, 4], false), step(2, &[4], true)], slots[2], slots[1]);
 
