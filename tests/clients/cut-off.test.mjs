@@ -9,26 +9,29 @@ import { createConnection, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2");
-const { ask, eventually, newUser } = await import("./support.mjs");
-const { skip, urlAt } = await import("./tools/operator.mjs");
+const { ask, eventually, newUser, rpc } = await import("./support.mjs");
+const { reorg, skip, urlAt } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
 /**
  * Starts gateway 1 again, with a proxy before each builder and log node. Gives its `/ready`.
  * @param {import("node:test").TestContext} t @param {(name: string) => boolean} isCut
+ * @param {(name: string) => number} lagMs how late that node's bytes reach the gateway
  */
-async function behindProxies(t, isCut) {
+async function behindProxies(t, isCut, lagMs = () => 0) {
   let config = readFileSync(join(dir, "config.toml"), "utf8");
   for (const [whole, start, name, port] of config.matchAll(/(name = "((?:builder|log)-\d)"\n.*\n.*\nport = )(\d+)/g)) {
     const proxy = createServer((near) => {
       const far = createConnection(Number(port), "127.0.0.1");
       for (const [from, to] of [[near, far], [far, near]]) {
         from.setNoDelay().on("error", () => {}).on("close", () => to.destroy());
-        from.on("data", (bytes) => (isCut(name) ? from.destroy() : to.write(bytes)));
+        const lag = from === far ? lagMs(name) : 0;
+        from.on("data", (bytes) => (isCut(name) ? from.destroy() : lag ? setTimeout(() => to.write(bytes), lag) : to.write(bytes)));
       }
     });
     await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
@@ -39,11 +42,12 @@ async function behindProxies(t, isCut) {
   for (const name of readdirSync(dir)) if (name !== "config.toml") symlinkSync(join(dir, name), join(own, name));
 
   const { pid, metrics } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes.find((/** @type {any} */ node) => node.name === "gateway-1");
-  process.kill(pid, "SIGKILL");
+  if (existsSync(`/proc/${pid}`)) process.kill(pid, "SIGKILL");
   await eventually(() => !existsSync(`/proc/${pid}`));
   const gateway = spawn(binary, ["node", "--dir", own, "--name", "gateway-1"], { stdio: "ignore" });
-  t.after(() => {
+  t.after(async () => {
     gateway.kill("SIGKILL");
+    await once(gateway, "exit");
     rmSync(own, { recursive: true });
   });
   return () => fetch(metrics.replace("/metrics", "/ready")).then(({ status }) => status, () => undefined);
@@ -68,4 +72,25 @@ test("a gateway is not ready while it is cut off from only the builder, or only 
     cut = "";
     await eventually(async () => (await send()).result);
   }
+});
+
+test("no revoked receipt comes after its reorg was acknowledged, though the gateway hears the log late", { skip }, async (t) => {
+  const ready = await behindProxies(t, () => false, (name) => (name.startsWith("log") ? 300 : 0));
+  await eventually(async () => (await ready()) === 200);
+  // Each try sends until the reorg is acknowledged, and needs a receipt that the reorg overtook.
+  await eventually(async () => {
+    const [{ sign }, sends] = [await newUser(1), /** @type {Promise<any>[]} */ ([])];
+    let acknowledged = Infinity;
+    const reorged = sleep(1_500).then(() => reorg(0)).then(() => (acknowledged = performance.now()));
+    for (let nonce = 0; acknowledged === Infinity; nonce++) {
+      sends.push(ask(urlAt(1, 1), "eth_sendRawTransactionSync", await sign(nonce)).then(({ result }) => ({ result, at: performance.now() })));
+      await Promise.race([sleep(50), reorged]);
+    }
+    // A receipt that left just before may be read just after.
+    const late = (await Promise.all(sends)).filter(({ result, at }) => result && at > acknowledged + 100).map(({ result }) => result);
+    const standing = await Promise.all(late.map(({ transactionHash }) => rpc(1, "eth_getTransactionReceipt", transactionHash)));
+    assert.deepEqual(late, standing);
+    const statuses = await Promise.all(late.map(({ transactionHash }) => rpc(1, "flotilla_getTransactionStatus", transactionHash)));
+    return statuses.some(({ revisions }) => revisions > 0);
+  });
 });

@@ -32,6 +32,7 @@ pub use follow::Events;
 pub use history::{FinalHeader, History, HistoryError, Listing, serve_history};
 pub use methods::GenesisFiles;
 pub use rpc::serve_bounded;
+pub use send::fence_gateways;
 
 use flotilla_lanes::Tuning;
 use flotilla_log::{LogClient, Select};
@@ -121,7 +122,7 @@ async fn serve(
     let followed = sender.followed.clone();
     let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
     let events = events.unwrap_or_else(|| follow_log(&followed, select));
-    let (clients, mut router) = (rpc::clients(), Router::new());
+    let (clients, mut router) = (rpc::clients(), mirror.fence.route(Router::new()));
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(
             upstream::answer_senders(router, &mirror, sender.clone(), node.ready.clone()),

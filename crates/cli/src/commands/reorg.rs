@@ -3,7 +3,8 @@
 use crate::{cluster_dir::ClusterDir, operator::Operator};
 use alloy_primitives::Bytes;
 use anyhow::{Context, Result};
-use flotilla_protocol::Transaction;
+use flotilla_gateway::fence_gateways;
+use flotilla_protocol::{Transaction, cluster::Role};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,6 +25,13 @@ pub async fn run(Args { dir, depth, first }: Args) -> Result<()> {
             .context("invalid value for --first")?;
     }
     let reorg = operator.log().reorg(depth, first).await.context("the reorg failed")?;
+    let gateways = operator.cluster.nodes.iter().filter(|node| node.role == Role::Gateway);
+    for silent in fence_gateways(&operator.net, gateways, reorg.open.branch).await {
+        eprintln!(
+            "{} did not answer, so it may yet deliver a revoked receipt that it had prepared",
+            silent.name
+        );
+    }
     println!(
         "dropped {} records and the open slot; branch {} starts at slot {} with {} transactions to execute",
         reorg.dropped.len(),

@@ -11,7 +11,7 @@ use super::{
     verdict::{Failure, Known, Method, verdict},
 };
 use crate::{
-    block::Placed,
+    block::{BlockRef, Placed},
     clients::Connection,
     error::RpcError,
     limits,
@@ -21,7 +21,7 @@ use crate::{
     send::{Origin, Outcome, Sender, Sent, Terms},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
-use flotilla_protocol::{Chain, Refusal, Transaction};
+use flotilla_protocol::{Branch, Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
@@ -71,7 +71,7 @@ impl Api {
         let (home, hash) = (transaction.home, transaction.hash);
         let terms = Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) };
         let method = if resend == Some(true) { Method::Resend } else { Method::Sync };
-        let fail = move |failure| self.fail(method, hash, failure);
+        let (fail, fence) = (move |failure| self.fail(method, hash, failure), self.mirror.fence.level());
         let entry = match self.sender().has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
             false => ready(self.send_for_entry(connection, transaction, terms)).try_flatten().right_future(),
@@ -83,9 +83,28 @@ impl Api {
             (_, (_, Origin::Elsewhere)) => Err(RpcError::AlreadyKnown(Some(hash))),
             (_, (_, Origin::Unknown)) => Err(fail(Failure::OriginUnknown)),
         });
-        Ok(entry.and_then(move |entry| {
-            self.render_receipt(connection, entry).map_err(move |error| fail(not_found_out(error)))
-        }))
+        Ok(entry.and_then(move |entry| self.standing_receipt(connection, entry, fence).map_err(fail)))
+    }
+
+    /// The receipt, unless a reorg that revoked it has been announced since the [fence](crate::send::Fence) was at `level`.
+    async fn standing_receipt(
+        &self,
+        connection: &Connection,
+        mut entry: Placed,
+        mut level: Branch,
+    ) -> Result<Json, Failure> {
+        loop {
+            let (BlockRef { chain, branch, .. }, hash) = (*entry.block(), entry.hash());
+            let receipt = self.render_receipt(connection, entry).await.map_err(not_found_out)?;
+            if !self.mirror.fence.stops(branch, level) {
+                return Ok(receipt);
+            }
+            drop(receipt);
+            level = self.mirror.fence.level();
+            let sender = self.sender().clone();
+            let search = look_up(connection, async move { sender.find_redone(chain, hash).await }, bytes_of);
+            entry = Box::pin(search).await.map_err(not_found_out)?.ok_or_else(revoked)?;
+        }
     }
 
     /// Every refusal passes here. Gives the entry if the refused bytes turn out to have executed.
@@ -135,7 +154,7 @@ impl Api {
     async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {
         let sender = self.sender().clone();
         let entry = look_up(connection, async move { sender.bring_up_to_date(entry).await }, bytes_of).await;
-        entry.map_err(not_found_out)?.ok_or_else(|| Failure::Unknown("a reorg revoked its receipt".into()))
+        entry.map_err(not_found_out)?.ok_or_else(revoked)
     }
 
     async fn find(
@@ -267,6 +286,10 @@ impl Api {
 
 fn bytes_of(entry: &Option<Placed>) -> usize {
     entry.as_ref().map_or(0, Placed::bytes)
+}
+
+fn revoked() -> Failure {
+    Failure::Unknown("a reorg revoked its receipt".into())
 }
 
 fn timed_out(wait: Duration) -> Failure {

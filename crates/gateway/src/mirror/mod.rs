@@ -22,6 +22,7 @@ use crate::{
     error::RpcError,
     history::History,
     ledger::{Inherited, Ledger},
+    send::Fence,
 };
 use alloy_primitives::TxHash;
 use flotilla_log::{LogClient, ledger::restored_through};
@@ -48,6 +49,7 @@ const UNREAD_REORGS: usize = 64;
 pub struct Mirror {
     pub params: Params,
     pub source: Source,
+    pub fence: Fence,
     /// The view changes slot only while this is locked for writing, so the two agree on which is open.
     /// Whoever needs both locks takes the view's first, so that receipts never wait for that one.
     head: RwLock<Head>,
@@ -110,6 +112,7 @@ impl Mirror {
             params,
             position,
             source,
+            fence: Fence::default(),
             head: RwLock::new(Head {
                 ledger,
                 lease: Lease::default(),
@@ -210,6 +213,7 @@ impl Mirror {
             Event::Verified { slot, roots } => head.ledger.verify(*slot, roots.clone()),
             Event::Final { slot } => evicted = head.ledger.finalize(*slot),
             Event::Reorg(reorg) => {
+                self.fence.raise(reorg.open.branch);
                 let revoked = head.ledger.reorg(reorg);
                 let (fork, records) = (reorg.fork.slot(), reorg.dropped.len());
                 head.progress.add_reorg(SeenReorg { at: now, fork, records, revoked });

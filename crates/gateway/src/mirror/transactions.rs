@@ -99,6 +99,21 @@ impl Mirror {
         }
     }
 
+    /// Its entry at home, as of the log's committed position. It fails for one that is still to be redone.
+    pub async fn settled_entry(&self, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        self.catch_up().await?;
+        if let Some(entry) = self.revised_entry(hash).await {
+            return Ok(Some(entry));
+        }
+        // Asked on both sides of the search, so that neither the redo nor another reorg can pass unseen.
+        let awaits_redo = || self.ledger().map(|ledger| ledger.may_redo(&hash));
+        let (awaited, found) = (awaits_redo()?, self.transaction(home, hash).await?);
+        if found.is_none() && (awaited || awaits_redo()?) {
+            return Err(RpcError::unavailable("a reorg's redo has yet to reach it"));
+        }
+        Ok(found)
+    }
+
     fn still_holds(&self, at_home: &Placed) -> bool {
         self.ledger().is_ok_and(|ledger| ledger.holds(at_home.block()))
     }

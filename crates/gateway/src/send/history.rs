@@ -56,7 +56,15 @@ impl Sender {
         Ok(self.find(home, hash).await?.inspect(|_| self.note_shown(&hash)))
     }
 
-    /// The same, in its turn among refusals.
+    /// The same, after a short wait for its redo.
+    pub async fn find_redone(&self, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        match &self.upstream {
+            Some(upstream) => upstream.find(home, hash).await,
+            None => self.mirror.settled_entry(home, hash).await,
+        }
+    }
+
+    /// [`Self::find_current`], in its turn among refusals.
     pub async fn find_refused(
         self: Arc<Self>,
         home: Chain,

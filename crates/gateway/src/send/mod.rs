@@ -11,6 +11,7 @@ mod builder_clock;
 mod confirm;
 mod drain;
 mod expiry;
+mod fence;
 mod forward;
 mod history;
 mod label;
@@ -23,6 +24,7 @@ mod recover;
 mod screen;
 mod steady;
 
+pub use fence::{Fence, fence_gateways};
 pub use outcome::{Origin, Outcome};
 pub use pending::Nonce;
 pub use screen::Shed;

@@ -69,22 +69,8 @@ pub fn answer_senders(router: Router, mirror: &Arc<Mirror>, sender: Arc<Sender>,
                 bytes if bytes > room => Found::TooLarge(bytes),
                 _ => Found::Entry(entry),
             };
-            async move { Ok(find(&mirror, home, hash).await.map_err(cause)?.map(fit)) }
+            async move { Ok(mirror.settled_entry(home, hash).await.map_err(cause)?.map(fit)) }
         })
-}
-
-async fn find(mirror: &Mirror, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
-    mirror.catch_up().await?;
-    if let Some(entry) = mirror.revised_entry(hash).await {
-        return Ok(Some(entry));
-    }
-    // Asked on both sides of the search, so that neither the redo nor another reorg can pass unseen.
-    let awaits_redo = || mirror.ledger().map(|ledger| ledger.may_redo(&hash));
-    let (awaited, found) = (awaits_redo()?, mirror.transaction(home, hash).await?);
-    if found.is_none() && (awaited || awaits_redo()?) {
-        return Err(RpcError::unavailable("a reorg's redo has yet to reach it"));
-    }
-    Ok(found)
 }
 
 fn cause(error: RpcError) -> String {
