@@ -12,13 +12,14 @@ const { skip, urlAt, within } = await import("./tools/operator.mjs");
 
 const overrides = Object.fromEntries(Array.from({ length: 100_000 }, (_, nth) => [toHex(1_000 + nth, { size: 20 }), {}]));
 const call = JSON.stringify({ id: 1, method: "eth_call", params: [{}, "latest", overrides] });
+// How much one wave leaves with the allocator depends on which threads take it.
 const floods = [
-  { name: "calls with many overrides", clients: 300, body: Buffer.from(call), missing: 0 },
-  { name: "unfinished bodies", clients: 500, body: Buffer.alloc((5 << 20) - 1, " "), missing: 1 },
+  { name: "calls with many overrides", clients: 300, body: Buffer.from(call), missing: 0, waves: 1, mib: 2_048 },
+  { name: "unfinished bodies", clients: 500, body: Buffer.alloc((5 << 20) - 1, " "), missing: 1, waves: 40, mib: 1_024 },
 ];
 
-for (const [gateway, { name, clients, body, missing }] of floods.entries()) {
-  test(`${name} take a gateway less than 2 GiB`, { skip }, async (t) => {
+for (const [gateway, { name, clients, body, missing, waves, mib }] of floods.entries()) {
+  test(`${name} take a gateway less than ${mib} MiB`, { skip }, async (t) => {
     const post = async () => {
       const socket = createConnection(Number(new URL(urlAt(gateway, 1)).port), "127.0.0.1").on("error", () => {});
       t.after(() => socket.destroy());
@@ -28,6 +29,9 @@ for (const [gateway, { name, clients, body, missing }] of floods.entries()) {
         socket.write(body, () => missing && resolve(undefined));
       });
     };
-    await within(2_048, async () => void (await Promise.all(Array.from({ length: clients }, post))), gateway);
+    const flood = async (/** @type {() => boolean} */ isWithin) => {
+      for (let wave = 0; wave < waves && isWithin(); wave++) await Promise.all(Array.from({ length: clients }, post));
+    };
+    await within(mib, flood, gateway);
   });
 }

@@ -51,7 +51,7 @@ test("foundry 10860: no sync send misses its receipt", async () => {
   const signed = await Promise.all(Array.from({ length: 200 }, (_, nonce) => sign(nonce)));
   // Each goes twice, so that repeats race their own receipts too.
   const sent = signed.flatMap((raw) => [raw, raw]);
-  const receipts = await Promise.all(sent.map((raw) => rpc(1, "eth_sendRawTransactionSync", raw)));
+  const receipts = await Promise.all(sent.map((raw) => rpc(1, "eth_sendRawTransactionSync", raw, null, { resend: true })));
   assert.deepEqual(receipts.map((receipt) => receipt.transactionHash), sent.map((raw) => keccak256(raw)));
 });
 

@@ -3,14 +3,13 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { createConnection } from "node:net";
 import { promisify } from "node:util";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
-const { GATEWAY, ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
-const { paused, reorg, skip, urlAt, within } = await import("./tools/operator.mjs");
+const { ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
 /** The command's error, if it fails. @param {string[]} args @returns {Promise<string>} */
@@ -55,21 +54,6 @@ if (!skip) {
     await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, null, { resend: true })).result);
     assert.equal(await nonce(), "0x2");
     assert.equal(waiting, "0x2", "N176: it gives the nonce that the contract uses");
-  });
-
-  known("K19", "what clients make a gateway take, with what its allocator keeps, stays within 1 GiB", async (t) => {
-    const body = Buffer.alloc((5 << 20) - 1, " ");
-    const postUnfinished = async () => {
-      const socket = createConnection(Number(new URL(GATEWAY).port), "127.0.0.1").on("error", () => {});
-      t.after(() => socket.destroy());
-      socket.write(`POST /chain/1 HTTP/1.1\r\nhost: x\r\ncontent-length: ${body.length + 1}\r\n\r\n`);
-      await new Promise((resolve) => socket.write(body, resolve));
-    };
-    // How much one wave leaves with the allocator depends on which threads take it.
-    const flood = async (/** @type {() => boolean} */ isWithin) => {
-      for (let wave = 0; wave < 40 && isWithin(); wave++) await Promise.all(Array.from({ length: 500 }, postUnfinished));
-    };
-    await within(1_024, flood).catch((error) => assert.fail(`K19: ${error.message}`));
   });
 
   known("N160", "a block can be traced whole, however large its traces", async () => {

@@ -122,7 +122,7 @@ async fn serve(
     let followed = sender.followed.clone();
     let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
     let events = events.unwrap_or_else(|| follow_log(&followed, select));
-    let (clients, mut router) = (rpc::clients(), mirror.fence.route(Router::new()));
+    let (clients, mut router) = (rpc::clients_beside(node.spec.cache_mib), mirror.fence.route(Router::new()));
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(
             upstream::answer_senders(router, &mirror, sender.clone(), node.ready.clone()),

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-/// Open HTTP and WebSocket connections together, if the process may open enough files.
-pub const CONNECTIONS: usize = 1 << 16;
-/// All that connections may have the gateway hold: their requests, work in progress and unwritten replies.
-/// What an idle connection or subscription takes is bounded by their number instead.
+/// All that connections may have the gateway hold, unless its cache is larger: their buffers, requests, work in progress
+/// and unwritten replies. What an idle subscription takes is bounded by their number instead.
 pub const CLIENTS_BYTES: usize = 1 << 30;
+/// What an idle HTTP or WebSocket connection takes. They may fill three quarters of the clients' memory.
+pub const CONNECTION_BYTES: usize = 48 << 10;
 /// What a call's bookkeeping counts as at least.
 pub const CALL_BYTES: usize = 2 << 10;
 /// A new connection that says nothing for this long is closed. So is one between requests, or in the middle of a body.

@@ -41,6 +41,8 @@ tokio::task_local! {
 pub struct Capacity {
     pub connections: usize,
     pub bytes: usize,
+    /// What each connection counts as before it holds anything.
+    pub idle_bytes: usize,
     pub subscriptions: usize,
 }
 
@@ -112,7 +114,7 @@ impl Clients {
         Arc::new(Self { capacity, open, crowds, serials, bytes, subscriptions })
     }
 
-    /// `None` if the gateway is full and no other address has more connections.
+    /// `None` if the gateway is full and no other address has more connections, or nobody holds more memory.
     pub fn admit(self: &Arc<Self>, address: IpAddr) -> Option<Connection> {
         let id = ClientId { address, connection: self.serials.fetch_add(1, Relaxed) };
         let is_full = self.open.lock().len() >= self.capacity.connections;
@@ -122,8 +124,15 @@ impl Clients {
         {
             return None;
         }
+        let Capacity { bytes: most, idle_bytes, .. } = self.capacity;
+        if self.bytes.load(Relaxed) + idle_bytes > most
+            && !self.make_room("memory", most, |of| of.bytes.load(Relaxed), id, idle_bytes)
+        {
+            return None;
+        }
         self.crowds.lock().change(address, 1);
-        let holdings = Arc::<Holdings>::default();
+        self.bytes.fetch_add(idle_bytes, Relaxed);
+        let holdings = Arc::new(Holdings { bytes: idle_bytes.into(), ..Holdings::default() });
         self.open.lock().insert(id, holdings.clone());
         let jobs = Semaphore::new(crate::limits::CLIENT_JOBS);
         Some(Connection(Arc::new(Open {
@@ -224,6 +233,7 @@ impl Connection {
 impl Drop for Open {
     fn drop(&mut self) {
         self.clients.open.lock().remove(&self.id);
+        self.clients.bytes.fetch_sub(self.clients.capacity.idle_bytes, Relaxed);
         self.clients.crowds.lock().change(self.id.address, -1);
     }
 }

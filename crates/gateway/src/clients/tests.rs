@@ -6,7 +6,7 @@ use crate::{
 use futures::FutureExt;
 use std::pin::pin;
 
-const SMALL: Capacity = Capacity { connections: 8, bytes: 1_000, subscriptions: 6 };
+const SMALL: Capacity = Capacity { connections: 8, bytes: 1_000, idle_bytes: 0, subscriptions: 6 };
 
 fn connect(clients: &Arc<Clients>, host: u8) -> Connection {
     clients.admit([10, 0, 0, host].into()).unwrap()
@@ -26,6 +26,19 @@ fn when_memory_runs_out_only_the_heaviest_connection_is_closed() {
     let _more = [light.charge(10), light.charge(10)];
 
     assert_eq!(evicted([&heavy, &middling, &light]), [true, false, false]);
+}
+
+#[test]
+fn idle_connections_count_as_memory() {
+    let clients = Clients::new(Capacity { idle_bytes: 200, ..SMALL });
+    let crowd = Vec::from_iter((0..8).map_while(|_| clients.admit([10, 0, 0, 1].into())));
+    assert_eq!(crowd.len(), 5);
+
+    let other = connect(&clients, 2);
+
+    assert_eq!(crowd.iter().filter(|connection| connection.is_evicted()).count(), 1);
+    drop((crowd, other));
+    assert_eq!(clients.bytes.load(Relaxed), 0);
 }
 
 #[test]

@@ -63,7 +63,12 @@ pub async fn serve_bounded(listener: TcpListener, connections: usize, router: Ro
         request.extensions_mut().insert(connection.id().address);
         request
     };
-    let clients = Clients::new(Capacity { connections, bytes: limits::CLIENTS_BYTES, subscriptions: 0 });
+    let clients = Clients::new(Capacity {
+        connections,
+        bytes: limits::CLIENTS_BYTES,
+        idle_bytes: limits::CONNECTION_BYTES,
+        subscriptions: 0,
+    });
     serve(listener, clients, router.layer(map_request(name_client))).await
 }
 

@@ -40,7 +40,7 @@ use tokio_tungstenite::{
 const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nhost: gateway\r\nconnection: close\r\n\r\n";
 
 fn two_places() -> Arc<Clients> {
-    Clients::new(Capacity { connections: 2, bytes: 1 << 20, subscriptions: 0 })
+    Clients::new(Capacity { connections: 2, bytes: 1 << 20, idle_bytes: 0, subscriptions: 0 })
 }
 
 fn serve() -> SocketAddr {
@@ -48,7 +48,7 @@ fn serve() -> SocketAddr {
 }
 
 fn serve_within(bytes: usize) -> SocketAddr {
-    let clients = Clients::new(Capacity { connections: 2, bytes, subscriptions: 0 });
+    let clients = Clients::new(Capacity { connections: 2, bytes, idle_bytes: 0, subscriptions: 0 });
     let listener = listener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap();
     let address = listener.local_addr().unwrap();
     let slowly = async || {
@@ -163,7 +163,7 @@ async fn a_request_keeps_none_of_the_buffer_that_it_was_read_into() {
 
 #[tokio::test]
 async fn an_idle_socket_holds_nothing_for_its_long_messages_and_loses_none() {
-    let clients = Clients::new(Capacity { connections: 2, bytes: 4 << 20, subscriptions: 0 });
+    let clients = Clients::new(Capacity { connections: 2, bytes: 4 << 20, idle_bytes: 0, subscriptions: 0 });
     let [connection, other] = [(); 2].map(|()| clients.admit(Ipv4Addr::LOCALHOST.into()).unwrap());
     let (ours, theirs) = tokio::io::duplex(1_001);
     let mut wire = Wire::open(ours, &connection, false);

@@ -54,11 +54,17 @@ type ChainPath = Option<Path<String>>;
 
 /// The gateway's connections, of which there are none yet.
 pub fn clients() -> Arc<Clients> {
-    let files = flotilla_net::most_files();
+    clients_beside(0)
+}
+
+/// The same for a gateway with so large a cache, whose clients may take as much.
+pub fn clients_beside(cache_mib: u64) -> Arc<Clients> {
+    let (files, bytes) = (flotilla_net::most_files(), limits::CLIENTS_BYTES.max((cache_mib as usize) << 20));
     Clients::new(Capacity {
-        // The rest are for other nodes, and for connections that are being refused.
-        connections: limits::CONNECTIONS.min(files - files / 8),
-        bytes: limits::CLIENTS_BYTES,
+        // The other files are for other nodes, and for connections that are being refused.
+        connections: (bytes / 4 * 3 / limits::CONNECTION_BYTES).min(files - files / 8),
+        bytes,
+        idle_bytes: limits::CONNECTION_BYTES,
         subscriptions: limits::SUBSCRIPTIONS,
     })
 }
@@ -184,7 +190,8 @@ async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, StatusC
         if body.len() > limits::REQUEST_BYTES {
             return Err(StatusCode::PAYLOAD_TOO_LARGE);
         }
-        charge.resize(body.capacity());
+        // The allocator keeps the smaller buffers that it has outgrown, which add up to as much again.
+        charge.resize(2 * body.capacity());
     }
     Ok(body)
 }

@@ -26,7 +26,7 @@ const TUNNELS: usize = 4;
 /// The most that a stream holds unread.
 pub const WINDOW_BYTES: usize = yamux::DEFAULT_CREDIT as usize;
 /// The library ends a tunnel that has more, and counts those that it is still closing.
-const MOST_STREAMS: usize = 4 * limits::CONNECTIONS;
+const MOST_STREAMS: usize = 1 << 18;
 /// In place of an address, it asks for a byte at every [`limits::TUNNEL_BEAT`].
 const BEATS: u128 = u128::MAX;
 
