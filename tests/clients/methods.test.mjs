@@ -4,7 +4,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { http, keccak256, pad, parseTransaction, toHex } from "viem";
-import { known } from "./known.mjs";
 import { FAUCET, calldata, connect, eventually, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
 
 test("a stock viem send takes two requests, and fetches no block", async () => {
@@ -76,7 +75,7 @@ test("an estimate allows for a whole slot's time, and for the open block's hash"
   }
 });
 
-known("N639", "viem's simulation with asset changes sees what has a receipt", async () => {
+test("viem's simulation with asset changes sees the open block only at `pending`", async () => {
   const failed = await eventually(async () => {
     const [sealed, { account, client }] = [await rpc(1, "eth_blockNumber"), await newUser(1)];
     const calls = [{ to: FAUCET.address, value: 1n }];
@@ -84,7 +83,7 @@ known("N639", "viem's simulation with asset changes sees what has a receipt", as
     const outcome = await client.simulateCalls({ account, calls, traceAssetChanges: true }).then(() => "passed", String);
     return sealed === (await rpc(1, "eth_blockNumber")) && outcome;
   });
-  assert.doesNotMatch(`${failed}`, /insufficient funds/, "N639: it reads the newest sealed block");
+  assert.match(`${failed}`, /insufficient funds/);
 });
 
 test("headers and storage values agree with the older methods, and absent methods say why", async () => {

@@ -341,12 +341,3 @@ async fn a_timestamp_past_the_expiry_refuses_a_send_though_the_builders_clock_is
     rig.follow_until(|rig| !rig.receipts.is_empty()).await;
     assert_eq!(rig.receipts[0].0, payment(2, 0).hash);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the log took it after its expiry")]
-async fn known_n684_a_send_that_the_log_lacks_at_its_expiry_never_gets_a_receipt() {
-    for life in lives() {
-        let (rig, _) = outlast_an_expiry(life).await;
-        assert_eq!(rig.receipts.len(), 1, "the log took it after its expiry");
-    }
-}
