@@ -51,7 +51,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [One loop for flow](flow-control.md). Partly superseded: the verifiers' pace now [follows the verdicts' delay](refusing-below-capacity.md).
 - [Overload and storms](overload.md). Superseded: its meters and allowances are replaced by [windows](flow-control.md).
 - [Receipts and refusals](receipts-and-refusals.md). Partly superseded: its queues' limits, by [windows](flow-control.md).
-- [Which refusals are definite](definite-refusals.md)
+- [Which refusals are definite](definite-refusals.md). Partly superseded by the next entry.
+- [What "refused" and "succeeded" mean](final-refusals.md)
 - [Early nonces](early-nonces.md). Partly superseded by the next entry.
 - [No hash before the commit](hash-after-commit.md)
 - [One hash for copies on several gateways](one-hash-for-copies.md)

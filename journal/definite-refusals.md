@@ -17,7 +17,7 @@ Two kinds go without, and rest on memory. Full gateways now remember the network
 | Shedding load | Three quarters of such refusals are promised within 100 ms, and a lookup for each would add to the load |
 | A fault that has also taken the log or a shard away | The gateway cannot know. Code 4 for every send would break promise 8, and code 5 is what sends a client to another gateway |
 
-Both ask for the same bytes again, which is always safe. So the rule and promise 8 cannot both hold everywhere, and `known_n542_…` shows the gap.
+Both ask for the same bytes again, which is always safe. So the rule and promise 8 cannot both hold everywhere, as it seemed. [Screening](final-refusals.md#screening-what-is-turned-away) has since closed the gap.
 
 | Not chosen | Why |
 |---|---|

@@ -43,4 +43,4 @@ The bound of 2^-128 for a false signature described batch checks, which recovery
 | The upgrade test stopped nodes with SIGTERM under a light load, and waited for `status` to be right. | The old test is back beside it, in `held_rules.rs`: kills, every kind of transaction, and a `status` that is right at once. |
 | The test of alerts' series dropped their labels. | It demands each reason. That showed that a new gateway lacked them, and it now has them. |
 | The election test left out syncs of 2 s. | Not restored: about 1 seed in 200 takes over 30 s. [N157](bugs/N157-slow-disks-elect-nobody.md) has the cause, and an expected failure at 2 s. |
-| Idle connections were no longer counted in a gateway's 1 GiB. | Not restored, since that would allow only a third of the promised 65,536. A test bounds each one's memory, and the manual counts them. |
+| Idle connections were no longer counted in a gateway's 1 GiB. | Not restored, since that would allow only a third of the promised 65,536. A test bounds each one's memory, and the manual counts them. It was [restored later](bugs/K19-gateway-memory.md). |

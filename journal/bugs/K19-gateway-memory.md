@@ -1,4 +1,4 @@
-# K19: clients can take a gateway past its 1 GiB (partly fixed)
+# K19: clients can take a gateway past its 1 GiB (now a stated size)
 
 **Found by** a model's audit, and then by a model that flooded each limit in the manual and read the gateway's peak resident memory.
 
@@ -21,6 +21,8 @@ Each is one run of a development build on a busy machine, from about 65 MiB.
 For the logs, sockets and bodies, purging after 100 ms left peaks of 1,517 to 1,695 MiB, reclaiming pages as they are freed 1,549 to 1,717, and no huge pages 1,371 to 1,542.
 So none was kept. Nodes keep freed memory on purpose, since faulting it in again delays receipts. A lower count would refuse the sixteen large queries that are served today.
 
-**Tests.** `memory.test.mjs`: "arguments count as…" and "batches that there is no memory for…". `unfinished_headers_count_as_memory`. `floods.test.mjs` holds the overrides and the bodies to 2 GiB: they take about 1,400 MiB, and on 0.2.0 the overrides take 2,730. "Known issue K19" shows what is left.
+**Later.** Idle connections were outside the count, and 65,536 of them took 3.2 GB more. Each now counts as 48 KiB, and they may fill three quarters of the clients' memory, which grows with `cache_mib` past 1 GiB. A body that is still coming counts twice, for the buffers that it has outgrown. Large replies can still take the gateway to 1.8 times its count, and the manual sizes it at twice.
+
+**Tests.** `memory.test.mjs`: "arguments count as…" and "batches that there is no memory for…". `unfinished_headers_count_as_memory` and `idle_connections_count_as_memory`. `floods.test.mjs` holds the overrides to 2 GiB, and 40 waves of unfinished bodies to 1 GiB.
 
 **Cost.** A sum under the connection's lock at each read, and two scans of each read's arguments.

@@ -15,6 +15,6 @@ waiting send, but then anyone could delay them all. It would not close the gap e
 Past those 2,048 a second, a send's later authorizations are not seen. Waiting for every send with unread ones would let anyone delay all new accounts.
 
 **Tests.** `nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg`, and `sends.test.mjs`: "a pending nonce counts a waiting send's authorization…" and
-"…waits for a sponsor's send…". "…counts all of a waiting send's authorizations" gave 9 for 301 with only the eight. "Known issue N176" shows what is left.
+"…waits for a sponsor's send…". "…counts all of a waiting send's authorizations" gave 9 for 301 with only the eight. "a pending nonce cannot count a contract…" shows the limit that is left.
 
 **Cost.** One more recovery for each authorization in a send, up to sixteen, and about a tenth of a core at most for the rest.

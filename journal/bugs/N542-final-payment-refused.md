@@ -1,4 +1,4 @@
-# N542: a resend of a final payment was refused (fixed in part)
+# N542: a resend of a final payment was refused
 
 **Found by** model testers of the clients and of their records. After a rise in the base fee, both sends answered a final payment's bytes with `max fee per gas less than block base fee`. A pause or a quota did the like.
 
@@ -6,6 +6,6 @@
 
 **Fix.** [Every refusal is judged in one place](../definite-refusals.md), which also has the attempt that failed.
 
-**Left.** Overload, and a gateway that reaches no history, still refuse an old payment that the gateway does not remember. No small fix is left. To such a gateway an old payment and a new one look alike, so both get the same answer. Code 4 for both would end the prompt refusals of promise 8, and a search for both would add a lookup to each send that overload sheds. Bytes that it does remember are [looked up](N429-found-by-the-last-checks.md).
+**What that left.** Overload, and a gateway that reached no history, still refused an old payment that the gateway did not remember. [Those sends are now screened](../final-refusals.md#screening-what-is-turned-away).
 
-**Test.** `neither_a_higher_fee_nor_a_pause_refuses_a_payment_that_is_long_final`, `a_pause_leaves_a_payment_in_doubt_while_the_history_is_down` and `a_gateway_with_no_builder_finds_a_payment_that_it_never_saw`.
+**Test.** `neither_a_higher_fee_nor_a_pause_refuses_a_payment_that_is_long_final`, `a_pause_leaves_a_payment_in_doubt_while_the_history_is_down` `a_gateway_with_no_builder_finds_a_payment_that_it_never_saw`, `an_old_payment_gets_its_receipt_though_its_resend_is_refused_for_load` and `a_gateway_that_reaches_no_history_does_not_refuse_an_old_payment`.

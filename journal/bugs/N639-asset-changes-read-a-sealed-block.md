@@ -1,10 +1,10 @@
-# N639: viem's simulation with asset changes misses the open block (open)
+# N639: viem's simulation with asset changes misses the open block (a limit)
 
 - **Found by:** a model tester of calls and estimates.
 - **Showed:** just after a mint's receipt, `simulateCalls` with `traceAssetChanges` said that a transfer of those tokens would fail.
 - **Cause:** viem pins `latest` with `eth_blockNumber`, which is the newest sealed block.
 - **Fix:** none. A gateway cannot tell that request from a simulation of the past, so only the number or viem's default tag can change. Both were tried, below, and do more harm.
-- **Test:** `known("N639")`.
+- **Test:** "viem's simulation with asset changes sees the open block only at `pending`".
 - **Cost:** none.
 
 Each row is four simulations and ten payments, with viem 2.58 and slots of 2.5 s. The last was tried by raising the number in the client's transport.

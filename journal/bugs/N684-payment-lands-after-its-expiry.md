@@ -21,6 +21,6 @@ We asked whether "a final block's timestamp has reached the expiry, and there is
 
 Either would make late receipts rarer, but a client would still need the rule.
 
-**Tests.** `a_timestamp_past_the_expiry_refuses_a_send_though_the_builders_clock_is_behind` was seen to fail without the fix. `no_receipt_follows_a_timestamp_past_the_expiry_after_an_outage_or_in_a_redo` covers the parts that already held. `known_n684_a_send_that_the_log_lacks_at_its_expiry_never_gets_a_receipt` still shows the late receipt.
+**Tests.** `a_timestamp_past_the_expiry_refuses_a_send_though_the_builders_clock_is_behind` was seen to fail without the fix. `no_receipt_follows_a_timestamp_past_the_expiry_after_an_outage_or_in_a_redo` covers the parts that already held. The late receipt is a limit that the manual states.
 
 Cost: a definite answer waits for finality. While timestamps are ahead of the true time, sends expire that much early, as contracts' deadlines do.

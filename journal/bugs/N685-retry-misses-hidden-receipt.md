@@ -7,3 +7,4 @@
 - **Test:** "a retry gives the hidden copy's receipt though that copy makes its estimate fail", which failed without it.
 - **With a follower at the same URL,** a model tester of that fix still got refusals until the copy was final, since a follower calls its nonce free. A retry now looks up the call's first refused send whatever the nonce says. "…though a follower tells it the nonce" failed without that. To look up every one would cost a long run of retries thousands of reads each, so a later retry's copy is still missed until it is final: "known issue N685".
 - **Cost:** one more read in the retry of a refused call, and another if its estimate fails.
+- **In the end** that search and its tests were deleted. [A refusal is now final](../final-refusals.md), so a retry has no hidden copy to find.

@@ -18,7 +18,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K15 and K16: a transaction that crashed the builder crashed its successors](K15-crash-passes-on.md)
 - [K17 and K27: a redo has no bound in time (open)](K17-redo-has-no-bound.md)
 - [K18: a valid slot could need more memory than a verifier has](K18-verifier-memory.md)
-- [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
+- [K19: clients can take a gateway past its 1 GiB (now a stated size)](K19-gateway-memory.md)
 - [K20: the archive grows for ever (open)](K20-growth.md)
 - [K21: a failing disk killed a chain node with SIGBUS](K21-sigbus.md)
 - [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
@@ -365,9 +365,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N536: a paid claim was reported unpaid](N536-claim-on-a-lagging-node.md)
 - [N540: the log cursor skipped and repeated final logs](N540-log-cursor-skips.md)
 - [N541: the package called an aborted send refused](N541-aborted-send-called-refused.md)
-- [N542: a resend of a final payment was refused (fixed in part)](N542-final-payment-refused.md)
+- [N542: a resend of a final payment was refused](N542-final-payment-refused.md)
 - [N543: a gateway refused what a redo ran](N543-redone-payment-refused.md)
-- [N544: viem reported two successes for one payment (fixed in part)](N544-equal-payments-in-viem.md)
+- [N544: viem reported two successes for one payment](N544-equal-payments-in-viem.md)
 - [N545: ethers reported -32005 for payments that executed](N545-ethers-told-overloaded.md)
 - [N546: one send over `fallback` asked two wallets](N546-wallet-asked-twice.md)
 - [N547: `UnknownOutcomeError` could lack `raw`](N547-unknown-outcome-without-raw.md)
@@ -443,7 +443,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N636: the archive falls behind a slow store](N636-archive-falls-behind.md)
 - [N637: three moves still need the new config on other machines (open)](N637-moves-that-need-the-config.md)
 - [N638: a stale follower said that there were no more logs](N638-stale-follower-has-no-more-logs.md)
-- [N639: viem's simulation with asset changes misses the open block (open)](N639-asset-changes-read-a-sealed-block.md)
+- [N639: viem's simulation with asset changes misses the open block (a limit)](N639-asset-changes-read-a-sealed-block.md)
 - [N640: an estimate did not cover the next block](N640-estimate-short-in-the-next-block.md)
 - [N641: the package estimated at a gas price of zero](N641-package-estimates-at-price-zero.md)
 - [N642: a wallet could not send `declare` through the package](N642-wallet-cannot-declare.md)
@@ -504,6 +504,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N697: `up` vouched for a clock that was a day behind](N697-up-vouches-for-a-slow-clock.md)
 - [N698: `withdraw --force` succeeded for an exit that was no longer owed](N698-passed-over-exit-called-posted.md)
 - [N699: a cursor from a future block gave earlier logs](N699-future-cursor-falls.md)
+- [N700: the package took a proxy's own error for a refusal](N700-proxy-error-taken-for-refusal.md)
+- [N701: a cursor from `latest` gave older logs that no reorg had touched](N701-latest-cursor-gives-older-logs.md)
+- [N705: the package misread numbers that were given as text](N705-package-misreads-numbers.md)
+- [N713: a revoked receipt could arrive after its reorg was acknowledged](N713-revoked-receipt-after-its-reorg.md)
+- [N714: the package ignored `Retry-After`](N714-package-ignores-retry-after.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)
@@ -513,7 +518,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U8: copies of one directory passed as shared](U8-copies-pass-as-shared.md)
 - [U9: a new filter gives no removals for the old one's logs (fixed in part)](U9-filters-end.md)
 - [U10: the package's equal payments could be the same bytes](U10-equal-payments-in-the-package.md)
-- [U11: one gateway refuses what waits on another (fixed in part)](U11-refused-here-waiting-there.md)
+- [U11: one gateway refuses what waits on another](U11-refused-here-waiting-there.md)
 - [U13: the deposit watcher missed coin that a contract sent within one chain](U13-watcher-misses-contracts-coin.md)
 - [U15: a competing transaction can read a timestamp over 15 s old (open)](U15-competitor-reads-an-old-time.md)
 - [U16: `stateRootBlock` can be older than the newest verified slot (open)](U16-state-root-block-is-not-the-newest.md)

@@ -8,6 +8,6 @@
 
 **What is left.** A filter also ends with its gateway, after five idle minutes, and by push-out. `eth_newFilter` does not say which filter it replaces. A newcomer and a client that holds revoked logs send the same request, so any answer is wrong for one of them. Nor can an ended filter's id bring it back, as a cursor can: the id never changes, so it cannot say how far its client has read. No fix is possible within the standard methods.
 
-**Tests.** `streams.test.mjs`: "a filter gives its changes again…" failed before the fix. "Known issue U9" shows what is left.
+**Tests.** `streams.test.mjs`: "a filter gives its changes again…" failed before the fix. "a new filter does not remove…" shows the limit that is left.
 
 **Cost.** One more cursor for each filter.

@@ -115,7 +115,7 @@ test("it is refused only once a final block has reached its expiry", async () =>
 test("no error is a refusal while another copy can execute", async () => {
   for (const refusal of [overloaded(1), error(5, "", hash), expired, tooLow, error(-32000, "internal error"), error(-32601, "")]) {
     const [signal, abortAt] = abortable();
-    const stopped = gateway({ [SEND]: [refusal, abortAt(refusal)] });
+    const stopped = gateway({ [SEND]: [() => (setTimeout(abortAt(refusal), 10), refusal())] });
     await assert.rejects(send(stopped.client, { ...payment, signal }), { name: "UnknownOutcomeError" });
     // A proxy's first try has executed, and the gateway of its second never finds that out.
     const hidden = gateway({ ...longAfter, [SEND]: [refusal], eth_getTransactionReceipt: [found] });

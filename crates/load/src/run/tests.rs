@@ -206,7 +206,7 @@ fn after_a_lost_connection_the_same_bytes_go_elsewhere_and_no_refusal_is_definit
     script.session.handle(script.now, first.gateway, LinkEvent::Down);
     let second = script.only(SEND);
     assert_ne!(second.gateway, first.gateway);
-    assert_eq!(second.body["params"], first.body["params"]);
+    assert_eq!(second.body["params"], json!([first.body["params"][0], null, {"resend": true}]));
 
     script.fail(&second, -32005, "overloaded: retry in 200 ms");
     assert_eq!(script.send().0, 1, "the nonce is still taken");
