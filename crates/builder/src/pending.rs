@@ -3,7 +3,9 @@
 use crate::lobby::Claim;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane};
+use flotilla_protocol::{
+    Chain, EXPIRY_ADDRESS, Key, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane,
+};
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{
@@ -129,9 +131,7 @@ impl Pending {
 
     /// It reads the clock only if it can expire.
     pub fn time_left(&self) -> Option<Duration> {
-        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        (self.expires_at_ms != NO_EXPIRY)
-            .then(|| Duration::from_millis(self.expires_at_ms).saturating_sub(now()))
+        (self.expires_at_ms != NO_EXPIRY).then(|| time_until(self.expires_at_ms))
     }
 
     pub fn has_expired(&self) -> bool {
@@ -144,14 +144,20 @@ impl Pending {
     }
 }
 
+/// By this machine's clock.
+pub fn time_until(unix_ms: u64) -> Duration {
+    Duration::from_millis(unix_ms).saturating_sub(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
+}
+
 /// The keys that a transaction is known to need before it runs: the sender, the target and the access list.
 pub fn declared_keys(transaction: &Transaction) -> impl Iterator<Item = ChainKey> + '_ {
     let listed = transaction.envelope.access_list().into_iter().flat_map(|list| list.iter());
-    // The system contract's entries name chains, not storage.
-    let listed = listed.filter(|item| item.address != SYSTEM_ADDRESS).flat_map(|item| {
-        let storage = item.storage_keys.iter().map(|slot| Key::Storage(item.address, (*slot).into()));
-        storage.chain([Key::Account(item.address)])
-    });
+    // The system contract's entries name chains, and an expiry's a time, not storage.
+    let listed =
+        listed.filter(|item| ![SYSTEM_ADDRESS, EXPIRY_ADDRESS].contains(&item.address)).flat_map(|item| {
+            let storage = item.storage_keys.iter().map(|slot| Key::Storage(item.address, (*slot).into()));
+            storage.chain([Key::Account(item.address)])
+        });
     let accounts = [transaction.signer].into_iter().chain(transaction.envelope.to()).map(Key::Account);
     accounts.chain(listed).take(MAX_HINTS).map(|key| (transaction.home, key))
 }

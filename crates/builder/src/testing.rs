@@ -2,10 +2,10 @@
 
 use crate::pending::{Pending, Session};
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEip7702, TxEnvelope};
-use alloy_eips::{Encodable2718, eip7702::Authorization};
+use alloy_eips::{Encodable2718, eip2930::AccessListItem, eip7702::Authorization};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, bytes};
 use flotilla_machine::exit;
-use flotilla_protocol::{Chain, ChainIds, Params, Transaction, rpc::builder::Submission};
+use flotilla_protocol::{Chain, ChainIds, EXPIRY_ADDRESS, Params, Transaction, rpc::builder::Submission};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{sync::Arc, time::Instant};
 
@@ -43,6 +43,13 @@ pub fn sign_creation(user: u8, nonce: u64) -> Arc<Transaction> {
 pub fn sign_call(user: u8, nonce: u64, to: Address, input: Bytes) -> Arc<Transaction> {
     let usual = sign(user, nonce, to, 0).envelope.as_eip1559().unwrap().tx().clone();
     seal(user, TxEip1559 { input, ..usual })
+}
+
+/// A payment that signs this expiry.
+pub fn sign_expiring(user: u8, nonce: u64, at_ms: u64) -> Arc<Transaction> {
+    let usual = sign(user, nonce, Address::ZERO, 0).envelope.as_eip1559().unwrap().tx().clone();
+    let expiry = AccessListItem { address: EXPIRY_ADDRESS, storage_keys: vec![U256::from(at_ms).into()] };
+    seal(user, TxEip1559 { access_list: vec![expiry].into(), ..usual })
 }
 
 /// A bridge's exit of so much coin.

@@ -74,6 +74,11 @@ impl Env {
         constants(self) == constants(other) && self.overridden_code == other.overridden_code
     }
 
+    /// Whether a transaction that signs this expiry is invalid here. Before version 6 only builders looked at it.
+    pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
+        self.rules >= Rules::V6 && expires_at_ms.is_some_and(|at| self.timestamp.saturating_mul(1000) >= at)
+    }
+
     /// The chain of this network that has this id.
     pub fn chain(&self, chain_id: U256) -> Option<Chain> {
         Chain::from_word(chain_id, self.chain_ids).filter(|chain| self.chains.contains(*chain))

@@ -116,7 +116,7 @@ impl Machine {
     }
 
     /// Whether the last transaction read its slot's number, time or randomness, or a block's hash. If not, it has the
-    /// same result in any slot that has the same rules.
+    /// same result in any slot that has the same rules, until it expires.
     pub fn has_read_slot(&self) -> bool {
         self.state.has_read_slot.get()
     }

@@ -9,8 +9,8 @@ use crate::{
 use alloy_eips::eip7702::{SignedAuthorization, constants::EIP7702_DELEGATION_DESIGNATOR};
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
 use flotilla_protocol::{
-    Executed, Key, Refusal, SYSTEM_ADDRESS, TxContext, is_long_revert, keep_long_revert, kept_output,
-    recover_signer,
+    EXPIRY_ADDRESS, Executed, Key, Refusal, SYSTEM_ADDRESS, TxContext, is_long_revert, keep_long_revert,
+    kept_output, recover_signer,
 };
 use revm::interpreter::{CallInput, CreateInputs, CreateScheme};
 use std::mem::take;
@@ -19,7 +19,7 @@ impl Run<'_> {
     pub fn transact(&mut self, tx: &Tx) -> Result<Outcome, Error> {
         let outcome = self.transact_with_placeholders(tx);
         if self.world.source.is_guessing() {
-            let is_hint = |key: &Key| !matches!(key, Key::Storage(SYSTEM_ADDRESS, _));
+            let is_hint = |key: &Key| !matches!(key, Key::Storage(SYSTEM_ADDRESS | EXPIRY_ADDRESS, _));
             tx.listed_keys().filter(is_hint).for_each(|key| drop(self.world.source.get(tx.home, key)));
             return Err(Error::Missing(self.world.source.take_missing()));
         }

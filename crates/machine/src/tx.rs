@@ -4,7 +4,9 @@ use crate::{Env, abi::Function, machine::Fork};
 use alloy_consensus::Transaction as _;
 use alloy_eips::{eip2930::AccessListItem, eip7702::SignedAuthorization};
 use alloy_primitives::{Address, Bytes, TxHash, TxKind, U256};
-use flotilla_protocol::{Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, TxContext};
+use flotilla_protocol::{
+    Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, TxContext, signed_expiry,
+};
 use revm::primitives::{eip3860::MAX_INITCODE_SIZE, hardfork::SpecId};
 
 #[derive(Clone, Copy)]
@@ -108,6 +110,9 @@ impl<'a> Tx<'a> {
         }
         if self.max_fee < self.base_fee.into() {
             return Err(Refusal::FeeCapTooLow);
+        }
+        if self.nonce.is_some() && env.is_past(signed_expiry(self.access_list)) {
+            return Err(Refusal::Expired);
         }
         if self.nonce == Some(u64::MAX) {
             return invalid("nonce has max value");

@@ -2,10 +2,13 @@
 
 use crate::{Chain, ChainIds, MAX_TX_BYTES, Overload, TX_GAS_CAP};
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
-use alloy_eips::Decodable2718;
-use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, keccak256};
+use alloy_eips::{Decodable2718, eip2930::AccessListItem};
+use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, address, keccak256};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use serde::{Deserialize, Serialize};
+
+/// In an access list, its storage keys are expiries: Unix times in milliseconds.
+pub const EXPIRY_ADDRESS: Address = address!("0x000000000000000000000000000000000000f109");
 
 /// A decoded transaction and its signer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +71,18 @@ impl Transaction {
     pub fn nonce(&self) -> u64 {
         self.envelope.nonce()
     }
+
+    /// The expiry that it signs, which holds whoever sends it.
+    pub fn expires_at_ms(&self) -> Option<u64> {
+        signed_expiry(self.envelope.access_list()?)
+    }
+}
+
+/// The earliest expiry in an access list.
+pub fn signed_expiry(access_list: &[AccessListItem]) -> Option<u64> {
+    let times =
+        access_list.iter().filter(|item| item.address == EXPIRY_ADDRESS).flat_map(|item| &item.storage_keys);
+    times.map(|time| U256::from_be_bytes(time.0).saturating_to()).min()
 }
 
 /// A point's two coordinates, big-endian.

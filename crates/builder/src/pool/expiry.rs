@@ -1,11 +1,8 @@
 //! Transactions leave when they expire, whatever they wait for, so that their nonces are free.
 
 use super::{Pool, Ticket, Wait};
-use crate::pending::{NO_EXPIRY, Pending, Sender};
-use std::{
-    collections::BTreeSet,
-    time::{Instant, SystemTime},
-};
+use crate::pending::{NO_EXPIRY, Pending, Sender, time_until};
+use std::{collections::BTreeSet, time::Instant};
 
 /// The expiry, sender and nonce of each transaction in the pool that has an expiry.
 #[derive(Default)]
@@ -31,10 +28,7 @@ impl Pool {
     ///
     /// A sender that is on offer keeps its own until it is back.
     pub fn evict_expired(&mut self, timestamp: u64, now: Instant) -> Vec<Pending> {
-        let is_due = |at: u64| {
-            timestamp.saturating_mul(1000) >= at
-                || SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_millis() >= at.into())
-        };
+        let is_due = |at: u64| timestamp.saturating_mul(1000) >= at || time_until(at).is_zero();
         let due = Vec::from_iter(self.expiries.0.iter().copied().take_while(|(at, ..)| is_due(*at)));
         due.into_iter().filter_map(|(_, sender, nonce)| self.remove(sender, nonce, now)).collect()
     }

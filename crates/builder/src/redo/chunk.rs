@@ -1,9 +1,10 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
 use super::cost::Cost;
-use crate::digest;
+use crate::{digest, pending::time_until};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Bytes, TxHash, keccak256};
+use flotilla_machine::exit::is_plain_withdrawal;
 use flotilla_protocol::{
     Chain, ChainIds, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction,
 };
@@ -49,7 +50,7 @@ pub(super) struct Item {
     pub revisions: u16,
     /// Its signer had a receipt for its nonce, which must then not become free.
     pub keeps_nonce: bool,
-    /// It must not run: it stops a builder, is too costly, or had a failed entry already.
+    /// It must not run: it stops a builder, is too costly, had a failed entry already, or competes too late.
     pub is_barred: bool,
     /// It may fail, so an offer either starts with it or ends before it.
     pub needs_review: bool,
@@ -82,15 +83,24 @@ impl Item {
         Self { place, transaction: transaction.map(Arc::new), ..Self::default() }
     }
 
+    /// It is new but gets an old timestamp, so the clock judges its expiry too, as it does any send's.
+    fn competing(place: u64, raw: &Bytes, ids: ChainIds) -> Self {
+        let transaction = Transaction::recover(raw.clone(), ids).ok();
+        let expiry = transaction.as_ref().and_then(Transaction::expires_at_ms);
+        Self { is_barred: expiry.is_some_and(|at| time_until(at).is_zero()), ..Self::new(place, transaction) }
+    }
+
     fn revoked(place: u64, (home, entry): &(Chain, SignedEntry), ids: ChainIds) -> Self {
         let SignedEntry { raw, signer, gas_used, revisions, took, .. } = entry;
         let transaction = Transaction::with_signer(raw.clone(), *signer, ids).ok();
         let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
+        // Attesters judge an exit by the final branch alone, so each branch must.
+        let is_exit = || transaction.as_ref().is_some_and(|it| is_plain_withdrawal(it, ids));
         Self {
             revoked: Some((*home, hash)),
             revisions: revisions.saturating_add(1),
             keeps_nonce: true,
-            is_barred: *gas_used == 0,
+            is_barred: *gas_used == 0 && !is_exit(),
             cost: Cost::after_using(*gas_used, *took),
             ..Self::new(place, transaction)
         }
@@ -111,9 +121,7 @@ impl Chunk {
         let mut chunk = Self::default();
         for Source { start, content } in sources {
             match content {
-                Content::Competing(raw) => {
-                    chunk.items.push(Item::new(*start, Transaction::recover(raw.clone(), ids).ok()))
-                }
+                Content::Competing(raw) => chunk.items.push(Item::competing(*start, raw, ids)),
                 Content::Abandoned(frame, ranks) => chunk.add_abandoned(frame, *start, ranks.clone(), ids),
             }
         }

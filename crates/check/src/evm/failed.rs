@@ -12,6 +12,7 @@ impl Network {
         if self.rules < Rules::V4 {
             return Err("it used no gas".into());
         }
+        self.require_unexpired(transaction)?;
         let Transaction { hash, signer, home, .. } = *transaction;
         self.context(home).tx = tx_env(self.rules, transaction);
         let (revm, evm) =

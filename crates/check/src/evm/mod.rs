@@ -115,7 +115,17 @@ impl Network {
 
     /// Applies a transaction whose home is in this network. One that is invalid changes nothing.
     pub fn execute(&mut self, transaction: &Transaction) -> Result<Outcome, String> {
+        self.require_unexpired(transaction)?;
         self.run(transaction, true)
+    }
+
+    /// As "Expiry" in `docs/build/sending.md` has it.
+    fn require_unexpired(&mut self, transaction: &Transaction) -> Result<(), String> {
+        let now_ms = self.context(transaction.home).block.timestamp * U256::from(1_000);
+        match transaction.expires_at_ms() {
+            Some(at) if self.rules >= Rules::V6 && now_ms >= at => Err(format!("it expired at {at} ms")),
+            _ => Ok(()),
+        }
     }
 
     fn run(&mut self, transaction: &Transaction, keeps_changes: bool) -> Result<Outcome, String> {

@@ -5,9 +5,13 @@ use crate::{
     network::{Network, Signer, chain, funded},
     run::{COUNTER, count_on, with_counter},
 };
+use alloy_consensus::TxEip1559;
+use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, B256, U256};
 use flotilla_check::{Evidence, Findings, Violation::*};
-use flotilla_protocol::{ChainSet, Entry, EntryKind, Key, Part, Value, genesis::GenesisAccount};
+use flotilla_protocol::{
+    ChainSet, EXPIRY_ADDRESS, Entry, EntryKind, Key, Part, Rules, Value, genesis::GenesisAccount,
+};
 use std::sync::Arc;
 
 /// One frame, in which two transactions from chain 1 count on chains 1, 2 and 3. Part `n` is chain `n + 1`'s.
@@ -181,6 +185,28 @@ fn a_transaction_under_another_signer_or_with_a_used_nonce() {
         parts[0].entries.push(again);
     });
     assert_finds(&repeated, &[InvalidTransaction]);
+}
+
+#[test]
+fn from_rules_6_a_transaction_whose_signed_expiry_the_timestamp_has_reached() {
+    let findings = |rules, ms_left, is_failed_entry: bool| {
+        let mut network = Network::under(rules, funded());
+        let storage_keys = vec![U256::from(network.header().env.timestamp * 1000 + ms_left).into()];
+        let access_list = vec![AccessListItem { address: EXPIRY_ADDRESS, storage_keys }].into();
+        let transaction = Signer(0).sign(TxEip1559 { access_list, ..network.blank(Signer(0), chain(1)) });
+        (network.makes_failed_entries, network.revisions) = (is_failed_entry, is_failed_entry.into());
+        // The builder's clock is behind the record's.
+        network.header().env.timestamp -= 1;
+        assert_eq!(network.frame(vec![transaction]).len(), 1);
+        network.header().env.timestamp += 1;
+        network.seal();
+        network.check(None)
+    };
+    for is_failed_entry in [false, true] {
+        assert!(findings(Rules::V6, 0, is_failed_entry).found.contains_key(&InvalidTransaction));
+        assert_finds(&findings(Rules::V6, 1, is_failed_entry), &[]);
+        assert_finds(&findings(Rules::V5, 0, is_failed_entry), &[]);
+    }
 }
 
 #[test]

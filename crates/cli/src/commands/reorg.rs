@@ -2,9 +2,10 @@
 
 use crate::{cluster_dir::ClusterDir, operator::Operator};
 use alloy_primitives::Bytes;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use flotilla_gateway::fence_gateways;
 use flotilla_protocol::{Transaction, cluster::Role};
+use std::time::UNIX_EPOCH;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,8 +22,14 @@ pub struct Args {
 pub async fn run(Args { dir, depth, first }: Args) -> Result<()> {
     let operator = Operator::open(&dir)?;
     for raw in &first {
-        Transaction::recover(raw.clone(), operator.cluster.params.chain_ids)
+        let transaction = Transaction::recover(raw.clone(), operator.cluster.params.chain_ids)
             .context("invalid value for --first")?;
+        let now_ms = UNIX_EPOCH.elapsed()?.as_millis();
+        ensure!(
+            transaction.expires_at_ms().is_none_or(|at| now_ms < at.into()),
+            "invalid value for --first: {} has expired, so it would not run",
+            transaction.hash
+        );
     }
     let reorg = operator.log().reorg(depth, first).await.context("the reorg failed")?;
     let gateways = operator.cluster.nodes.iter().filter(|node| node.role == Role::Gateway);

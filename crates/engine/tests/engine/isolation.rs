@@ -7,10 +7,13 @@ use crate::{
     duel::{CHAINS, Duel, call, user},
 };
 use alloy_consensus::TxEip1559;
+use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256, keccak256};
 use flotilla_engine::{Clock, Engine, LeftOut, Limits, Options, Order, Pulse, Scheduling};
 use flotilla_machine::MemoryState;
-use flotilla_protocol::{Chain, Key, Params, Refusal, StateReader, TX_GAS_CAP, Transaction, Value};
+use flotilla_protocol::{
+    Chain, EXPIRY_ADDRESS, Key, Params, Refusal, StateReader, TX_GAS_CAP, Transaction, Value,
+};
 use std::{collections::HashSet, num::NonZeroUsize, sync::Arc, time::Duration};
 
 const HOME: Chain = CHAINS[0];
@@ -325,6 +328,23 @@ fn a_transaction_that_takes_longer_than_a_slot_executes_unless_it_read_the_slot(
 #[test]
 fn one_that_read_the_slot_executes_if_a_seal_waits_for_it() {
     assert_eq!(end_across_slots(&mut duel(), GRINDER, true), None);
+}
+
+#[test]
+fn a_result_from_aside_is_refused_once_its_transaction_has_expired() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &until_spent(asm(), asm()).0, 0);
+    let storage_keys = vec![U256::from(duel.slot.timestamp * 1000 + 1).into()];
+    let access_list = vec![AccessListItem { address: EXPIRY_ADDRESS, storage_keys }].into();
+    let offer =
+        [duel.sign(
+            user(0),
+            TxEip1559 { gas_limit: TX_GAS_CAP, access_list, ..call(HOME, OTHER, Vec::new()) },
+        )];
+    assert!(frame(duel, &offer, FREE)[0].1.will_return());
+    duel.next_slot();
+    let end = (0..100).map(|_| frame(duel, &offer, FREE).remove(0).1).find(|why| !why.will_return());
+    assert_eq!(end, Some(LeftOut::Refused(Refusal::Expired)));
 }
 
 #[test]

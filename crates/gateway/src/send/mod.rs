@@ -10,7 +10,6 @@
 mod builder_clock;
 mod confirm;
 mod drain;
-mod expiry;
 mod fence;
 mod forward;
 mod history;
@@ -164,7 +163,7 @@ impl Sender {
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     pub fn send(self: &Arc<Self>, transaction: Transaction, terms: Terms) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
-        let expires_at_ms = expiry::signed_expiries(&transaction).chain(terms.expires_at_ms).min();
+        let expires_at_ms = transaction.expires_at_ms().into_iter().chain(terms.expires_at_ms).min();
         let (answering, mut pending) = (self.answering.clone(), self.pending());
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
         if let Some(outcome) = pending.watch(&hash) {

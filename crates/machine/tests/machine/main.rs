@@ -9,6 +9,7 @@ mod admission;
 mod coins;
 mod crossing;
 mod declaration;
+mod expiry;
 mod failed;
 mod gas;
 mod history;

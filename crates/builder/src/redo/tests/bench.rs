@@ -31,6 +31,7 @@ pub struct Bench {
     pub uncommitted: Vec<(StepId, Batch, u64)>,
     /// Those of the next branch.
     pub settings: Option<flotilla_protocol::Settings>,
+    pub timestamp: u64,
     pub cursor: u64,
     pub seals: u64,
     /// What the shards hold.
@@ -80,6 +81,7 @@ impl Bench {
             commits: false,
             uncommitted: Vec::new(),
             settings: None,
+            timestamp: 0,
             cursor: 0,
             seals: 0,
             state: only_coin,
@@ -165,7 +167,10 @@ impl Bench {
         let redo = Redo { sources, after_invalid_record: self.after_invalid_record }.into();
         self.follow(Event::Reorg(
             Reorg {
-                open: flotilla_protocol::SlotEnv { settings: self.settings, ..fork.child(self.branch, 0) },
+                open: flotilla_protocol::SlotEnv {
+                    settings: self.settings,
+                    ..fork.child(self.branch, self.timestamp)
+                },
                 fork,
                 dropped: Vec::new(),
                 redo,

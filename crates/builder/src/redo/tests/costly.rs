@@ -1,6 +1,7 @@
 //! A redo whose transactions have turned costly, with a real sequencer and engine.
 
 mod exits;
+mod expiry;
 mod known;
 mod long_calls;
 mod passing;

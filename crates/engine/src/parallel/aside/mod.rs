@@ -195,8 +195,9 @@ impl Aside {
             && let Stage::Finished(finished) = std::mem::replace(&mut entry.stage, Stage::Running)
         {
             let Finished { env, has_read_slot, copies, result, took, .. } = *finished;
-            let suits_slot =
-                env.has_constants_of(plain.env) && (!has_read_slot || slot_of(&env) == slot_of(plain.env));
+            let suits_slot = env.has_constants_of(plain.env)
+                && (!has_read_slot || slot_of(&env) == slot_of(plain.env))
+                && !plain.env.is_past(transaction.expires_at_ms());
             let mut keys = Vec::from_iter(copies.keys().copied());
             let result = match result {
                 Ok(outcome) => match changed(&copies, &outcome, state) {

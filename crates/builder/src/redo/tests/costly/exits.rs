@@ -32,3 +32,12 @@ fn a_redo_never_fails_an_exit_for_its_cost() {
     let owed = [call(2, 0, WALKER), sign_exit(0, 0, U256::ONE)].map(|it| (it, 21_000));
     assert_eq!(redo_on(with_budget_spent(), &owed).finish(&owed), [1]);
 }
+
+#[test]
+fn each_redo_judges_a_failed_exit_afresh_but_no_other_failed_entry() {
+    let unfunded = sign_exit(PAYEE, 0, U256::ONE);
+    let failed = [sign(2, 0, address(0), 1), sign_exit(0, 0, U256::ONE), unfunded].map(|it| (it, 0));
+    for bench in [Bench::new(), with_budget_spent()] {
+        assert_eq!(redo_on(bench, &failed).finish(&failed), [1]);
+    }
+}
