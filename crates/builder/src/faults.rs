@@ -1,8 +1,10 @@
 //! Misbehaviour that an operator can ask for, to test the rest of the cluster.
 
-use alloy_consensus::Transaction as _;
+use alloy_consensus::{Transaction as _, TxEnvelope};
+use alloy_eips::Decodable2718;
+use flotilla_machine::failed_output;
 use alloy_primitives::{Address, U256};
-use flotilla_protocol::{EntryKind, Part, Transaction, Value, rpc::builder::Misbehave};
+use flotilla_protocol::{Entry, EntryKind, Key, Part, Transaction, Value, rpc::builder::Misbehave};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ struct Armed {
     wrong_write: bool,
     half_call: bool,
     wrong_receipt: bool,
+    failed_entry: bool,
     crash_on: Option<Address>,
 }
 
@@ -25,6 +28,7 @@ impl Faults {
             Misbehave::WrongWrite => armed.wrong_write = true,
             Misbehave::HalfCall => armed.half_call = true,
             Misbehave::WrongReceipt => armed.wrong_receipt = true,
+            Misbehave::FailedEntry => armed.failed_entry = true,
             Misbehave::CrashOn(address) => armed.crash_on = Some(address),
         }
     }
@@ -35,7 +39,7 @@ impl Faults {
 
     pub fn would_corrupt(&self) -> bool {
         let armed = self.0.lock();
-        armed.wrong_write || armed.half_call || armed.wrong_receipt
+        armed.wrong_write || armed.half_call || armed.wrong_receipt || armed.failed_entry
     }
 
     /// Plants each armed fault in the first frame that has a place for it.
@@ -44,6 +48,7 @@ impl Faults {
         armed.wrong_write = armed.wrong_write && mint_one_wei(parts).is_none();
         armed.half_call = armed.half_call && drop_callee(parts).is_none();
         armed.wrong_receipt = armed.wrong_receipt && overstate_gas(parts).is_none();
+        armed.failed_entry = armed.failed_entry && fail_payment(parts).is_none();
     }
 }
 
@@ -69,6 +74,19 @@ fn overstate_gas(parts: &mut [Part]) -> Option<()> {
         *gas_used += 1;
         Some(())
     })
+}
+
+/// Takes a frame of one payment. It still replays, so only the log can show the fault.
+fn fail_payment(parts: &mut [Part]) -> Option<()> {
+    let [Part { entries, changes, .. }] = parts else { return None };
+    let [Entry { context, kind: EntryKind::Home { raw, gas_used: gas @ 21_000, output, revisions }, .. }] = &mut entries[..] else { return None };
+    let value = TxEnvelope::decode_2718_exact(raw).ok()?.value();
+    changes.writes.retain(|(key, _)| *key == Key::Account(context.signer));
+    if let [(_, Value::Account(sender))] = &mut changes.writes[..] {
+        sender.balance += value + U256::from(*gas) * U256::from(context.gas_price);
+    }
+    (context.success, *gas, *output, *revisions) = (false, 0, failed_output(), 1);
+    Some(())
 }
 
 /// Picks a chain whose part holds nothing but far ends of calls, and empties it. That part still replays

@@ -4,12 +4,14 @@
 //! becomes the one after its own.
 
 use crate::{Access, CallFrame, Env, Error, Machine, Outcome, Scheme, Status, Touch, tx::Tx};
-use alloy_primitives::TxKind;
+use alloy_primitives::{Bytes, TxKind};
 use alloy_sol_types::{Revert, SolError};
 use flotilla_protocol::{Account, Executed, Key, Refusal, Rules, StateReader, Transaction, Value};
 
-/// The output of every failed entry, as an `Error(string)`.
-const REASON: &str = "revoked by a reorg, and could not run again";
+/// The output of every failed entry.
+pub fn failed_output() -> Bytes {
+    Revert::from("revoked by a reorg, and could not run again").abi_encode().into()
+}
 
 impl Machine {
     /// The outcome of a failed entry. The transaction must be valid, but for its sender's funds and a gap in its nonces.
@@ -34,7 +36,7 @@ impl Machine {
             executed: Executed {
                 context: Tx::signed(env, transaction).context(env),
                 gas_used: 0,
-                output: Revert::from(REASON).abi_encode().into(),
+                output: failed_output(),
                 logs: Vec::new(),
                 journal: Vec::new(),
             },

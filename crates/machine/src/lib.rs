@@ -39,6 +39,7 @@ pub use abi::IChains;
 pub use access::{Access, Tip, Touch};
 pub use budget::Budget;
 pub use crossing::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC};
+pub use failed::failed_output;
 pub use env::Env;
 pub use frame::{Scheme, Status};
 pub use hashes::{Hashed, Hashes, MappingEntry};

@@ -64,7 +64,7 @@ struct Absence {
 
 impl Machine {
     /// Checks everything that `chain`'s entry claims, apart from its rank and revisions, which execution does
-    /// not decide. `state` is read on that chain only. A home entry needs its `transaction`, with the signer
+    /// not decide. So the caller must see that a redo was owed any failed entry. `state` is read on that chain only. A home entry needs its `transaction`, with the signer
     /// recovered; a guest ignores it.
     pub fn replay(
         &mut self,

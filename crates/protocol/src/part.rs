@@ -50,6 +50,14 @@ pub enum EntryKind {
     Guest,
 }
 
+/// What a [failed entry](Entry::is_failed_entry) claims: that reorgs have revoked so many of a transaction's receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FailedEntry {
+    pub home: Chain,
+    pub hash: TxHash,
+    pub revisions: u16,
+}
+
 /// What every chain that a transaction touched must agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxContext {
@@ -103,7 +111,12 @@ impl Entry {
 
     /// Whether it claims to be a failed entry: a revoked transaction that a redo did not run, and that only used its nonce.
     pub fn is_failed_entry(&self) -> bool {
-        matches!(self.kind, EntryKind::Home { gas_used: 0, revisions: 1.., .. })
+        self.as_failed().is_some()
+    }
+
+    pub fn as_failed(&self) -> Option<FailedEntry> {
+        let EntryKind::Home { gas_used: 0, revisions: revisions @ 1.., .. } = self.kind else { return None };
+        Some(FailedEntry { home: self.context.home, hash: self.context.hash, revisions })
     }
 
     pub fn totals(&self) -> Totals {

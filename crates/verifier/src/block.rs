@@ -9,10 +9,11 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    Chain, Changes, EncodedPart, EntryKind, Links, Part, Record, Rules, Totals, codec::DecodeError,
+    Chain, Changes, EncodedPart, Entry, EntryKind, FailedEntry, Links, Part, Record, Rules, Totals, codec::DecodeError,
 };
 use flotilla_trie::Accesses;
 use rayon::prelude::*;
+use std::sync::OnceLock;
 
 pub struct Block {
     pub chain: Chain,
@@ -22,6 +23,8 @@ pub struct Block {
     /// What the header says.
     pub totals: Totals,
     rules: Rules,
+    /// Set with its links, since both take every part's entries.
+    failed: OnceLock<Vec<FailedEntry>>,
 }
 
 /// A part whose entries are still packed, and not checked.
@@ -38,6 +41,7 @@ pub(crate) struct Summary {
     totals: Totals,
     /// Each part's own [`Links`].
     links: Vec<(Chain, B256)>,
+    failed: Vec<FailedEntry>,
 }
 
 impl Packed {
@@ -62,6 +66,7 @@ impl Packed {
         rules.into_iter().try_for_each(require)?;
         summary.totals += part.totals();
         summary.links.extend(Links::of([&part]).0);
+        summary.failed.extend(part.entries.iter().filter_map(Entry::as_failed));
         Ok(part)
     }
 }
@@ -103,6 +108,7 @@ impl Block {
             parts,
             totals: record.header.blocks[chain.index()].totals,
             rules: record.header.env.rules,
+            failed: OnceLock::new(),
         })
     }
 
@@ -115,12 +121,18 @@ impl Block {
         self.conclude(in_order(self.parts.par_iter().map(summarize)).map_err(|fault| fault.on(self.chain))?)
     }
 
+    /// Only the log can tell whether a redo was owed these. Its links must have been worked out.
+    pub(crate) fn failed_entries(&self) -> &[FailedEntry] {
+        self.failed.get().expect("every part has been unpacked")
+    }
+
     /// Its links, given the summaries of all its parts in order.
     pub(crate) fn conclude(&self, summaries: Vec<Summary>) -> Result<Links, Invalid> {
         let mut totals = Totals::default();
         summaries.iter().for_each(|summary| totals += summary.totals);
         require((totals == self.totals, "its totals differ from the header's"))
             .map_err(|fault| fault.on(self.chain))?;
+        self.failed.get_or_init(|| summaries.iter().flat_map(|summary| &summary.failed).copied().collect());
         if self.rules < Rules::V4 {
             return Ok(crate::legacy::links(&self.parts));
         }

@@ -24,6 +24,8 @@ pub enum Fault {
     Refused(TxHash, Refusal),
     #[error("transaction {0} does not replay as published: {1}")]
     Diverged(TxHash, String),
+    #[error("transaction {0} has a failed entry, but no reorg revoked it")]
+    NotOwed(TxHash),
     #[error("frame {frame} leaves {key:?} at {published:?}, but replay gives {replayed:?}")]
     WrongWrite { frame: u32, key: Box<Key>, published: Box<Value>, replayed: Box<Value> },
     #[error("it disagrees with chain {0} about the calls between them")]

@@ -3,7 +3,7 @@
 //! No step has a time limit but single requests, so a slow replay ends in the same finding as a quick one.
 
 use crate::{
-    Block, FetchError, Invalid, Recovery, Segment, Sources, Witnessed, replay_chain, replay_record,
+    Block, Fault, FetchError, Invalid, Recovery, Segment, Sources, Witnessed, replay_chain, replay_record,
     report::Obstacles,
     room::{Held, Needs, Room},
     segment::segments,
@@ -12,7 +12,7 @@ use crate::{
 use flotilla_log::{LogError, RecordReader, Unverified};
 use flotilla_machine::Env;
 use flotilla_net::Peer;
-use flotilla_protocol::{Chain, ChainSet, Links, Record, Verdict};
+use flotilla_protocol::{Chain, ChainSet, FailedEntry, Links, Record, Rules, Verdict};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join, stream};
 use std::{
     cmp::Reverse,
@@ -175,10 +175,23 @@ impl Case<'_> {
                 self.sources.compute(move || replay_chain(&params, &header, &shared, Recovery::Lanes)).await
             }
         };
-        let verdict = links.map(|links| verdict(self.unverified, &witnessed, links));
+        let found = links.map(|links| (verdict(self.unverified, &witnessed, links), witnessed.block.failed_entries().to_vec()));
         // Freeing a large block takes a while, and its verdict need not wait.
         self.sources.workers.pool().spawn_fifo(move || drop((witnessed, room)));
-        Ok(verdict)
+        self.if_owed(found).await
+    }
+
+    /// A verdict stands only if a redo was owed these failed entries of its blocks. A replay cannot show that.
+    async fn if_owed<T>(&self, found: Finding<(T, Vec<FailedEntry>)>) -> Result<Finding<T>, FetchError> {
+        let header = &self.unverified.header;
+        Ok(match found {
+            Ok((verdict, failed)) if header.env.rules >= Rules::V6 => {
+                let unowed = self.sources.log.unowed(header.slot(), failed).await?;
+                let first = unowed.into_iter().min_by_key(|entry| entry.hash);
+                first.map_or(Ok(verdict), |entry| Err(Fault::NotOwed(entry.hash).on(entry.home)))
+            }
+            found => found.map(|(verdict, _)| verdict),
+        })
     }
 
     /// Checks the signatures and replays the block, with help.
@@ -224,9 +237,11 @@ impl Case<'_> {
         let replay = move || {
             let chains: Vec<_> = prepared.into_iter().collect::<Finding<_>>()?;
             let links = replay_record(&params, &unverified.header, &chains)?;
-            Ok(chains.iter().zip(links).map(|(chain, links)| verdict(&unverified, chain, links)).collect())
+            let verdicts = chains.iter().zip(links).map(|(chain, links)| verdict(&unverified, chain, links));
+            let failed = chains.iter().flat_map(|chain| chain.block.failed_entries()).copied();
+            Ok((verdicts.collect(), failed.collect()))
         };
-        Ok(match self.sources.compute(replay).await {
+        Ok(match self.if_owed(self.sources.compute(replay).await).await? {
             Ok(verdicts) => Ok(self.sources.log.post_verdicts(verdicts).await?),
             Err(invalid) => Err(invalid),
         })

@@ -6,11 +6,11 @@ use alloy_consensus::Transaction as _;
 use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_machine::exit::is_plain_withdrawal;
 use flotilla_protocol::{
-    Chain, ChainIds, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction,
+    Chain, ChainIds, FailedEntry, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Slot, Transaction,
 };
 use flotilla_signatures::recover_signers;
 use flotilla_view::ChainKey;
-use std::{ops::Range, sync::Arc};
+use std::{collections::{BTreeMap, HashSet}, ops::Range, sync::Arc};
 
 /// One of a redo's sources, at hand.
 pub struct Source {
@@ -79,6 +79,12 @@ impl Item {
             hashes.iter().any(|hash| self.transaction.as_ref().is_some_and(|it| it.hash == *hash));
     }
 
+    /// For one that has had no turn yet.
+    fn old_failed_entry(&self) -> Option<FailedEntry> {
+        let (home, hash) = self.revoked.filter(|_| self.is_barred)?;
+        Some(FailedEntry { home, hash, revisions: self.revisions - 1 })
+    }
+
     fn new(place: u64, transaction: Option<Transaction>) -> Self {
         Self { place, transaction: transaction.map(Arc::new), ..Self::default() }
     }
@@ -114,6 +120,8 @@ pub struct Chunk {
     /// What they touched last time.
     pub keys: Vec<ChainKey>,
     pub(super) highest_gas_limit: u64,
+    /// By their old slots, the items that are barred for a failed entry.
+    pub(super) failed: BTreeMap<Slot, Vec<FailedEntry>>,
 }
 
 impl Chunk {
@@ -141,6 +149,9 @@ impl Chunk {
         for (place, rank) in (start..).zip(ranks) {
             let entry = homes.get(rank as usize);
             let mut item = entry.map_or(Item::new(place, None), |entry| Item::revoked(place, entry, ids));
+            if let Some(failed) = item.old_failed_entry() {
+                self.failed.entry(frame.header.position.slot).or_default().push(failed);
+            }
             if rank == 0 {
                 item.listed = std::mem::take(&mut listed);
             }
@@ -151,6 +162,18 @@ impl Chunk {
     /// The place after its last.
     pub(super) fn end(&self) -> u64 {
         self.items.last().map_or(0, |last| last.place + 1)
+    }
+
+    /// Gives a first turn to transactions that a faulty builder failed, though no redo was owed them. Having had no true
+    /// receipt, they use no nonce unless they run, and no old cost limits them.
+    pub(super) fn pardon(&mut self, unowed: &HashSet<FailedEntry>) {
+        for item in &mut self.items {
+            if item.old_failed_entry().is_some_and(|failed| unowed.contains(&failed)) {
+                (item.is_barred, item.keeps_nonce, item.cost) = (false, false, Cost::default());
+                let asked = item.runnable().map_or(0, |it| it.envelope.gas_limit());
+                self.highest_gas_limit = self.highest_gas_limit.max(asked);
+            }
+        }
     }
 
     /// Readies it for a trial, which may need `more` keys than its frames list.

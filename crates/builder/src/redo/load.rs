@@ -4,10 +4,10 @@ use super::{Chunk, OwedKeys, RedoStart, Source, Survey, Surveys, chunk::Content,
 use crate::{digest::Digest, offload::offload, trial::Court};
 use alloy_primitives::map::{B256Map, B256Set};
 use flotilla_log::LogClient;
-use flotilla_protocol::{ChainIds, Frame, FrameHash, RedoSource};
+use flotilla_protocol::{ChainIds, FailedEntry, Frame, FrameHash, RedoSource, Slot};
 use flotilla_view::{Census, ChainKey};
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::sleep};
 
 /// Frames are decoded and handed over in groups of about this many transactions, however small each is.
@@ -30,13 +30,13 @@ pub struct Loader {
 impl Loader {
     /// Sends the transactions from the cursor on.
     pub async fn load(self, start: RedoStart, chunks: mpsc::Sender<Chunk>) {
-        let (census, recover_signers) = (self.census.clone(), start.redo.after_invalid_record);
+        let (census, is_distrusted) = (self.census.clone(), start.redo.after_invalid_record);
         let (first, ids) = (start.cursor, self.chain_ids);
         let suspects = if self.court.is_some() { start.suspects } else { 0 };
         let earlier = Arc::new(if suspects > 0 { self.earlier_reads(&start).await } else { Vec::new() });
         let mut loaded = pin!(self.read(groups(start.sources()), move |sources| {
             let mut chunk = Chunk::of(&sources, ids);
-            if recover_signers {
+            if is_distrusted {
                 chunk.correct_signers();
             }
             if sources[0].start < first + suspects {
@@ -45,7 +45,12 @@ impl Loader {
             chunk.keys = census.missing(&chunk.keys);
             chunk
         }));
-        while let Some(chunk) = loaded.next().await {
+        while let Some(mut chunk) = loaded.next().await {
+            if is_distrusted {
+                for (slot, failed) in std::mem::take(&mut chunk.failed) {
+                    chunk.pardon(&self.unowed(slot, failed).await);
+                }
+            }
             _ = chunks.send(chunk).await;
         }
     }
@@ -110,6 +115,16 @@ impl Loader {
         let frames = join_all(hashes.into_iter().map(async |hash| (hash, self.frame(hash).await))).await;
         let frames = B256Map::from_iter(frames);
         group.into_iter().map(|owed| Source::new(owed, |hash| frames[hash].clone())).collect()
+    }
+
+    async fn unowed(&self, slot: Slot, failed: Vec<FailedEntry>) -> HashSet<FailedEntry> {
+        loop {
+            match self.log.unowed(slot, failed.clone()).await {
+                Ok(unowed) => return unowed,
+                Err(error) => tracing::warn!(%error, slot, "cannot check the failed entries of an invalid record"),
+            }
+            sleep(RELOAD_PAUSE).await;
+        }
     }
 
     async fn frame(&self, hash: FrameHash) -> Arc<Frame> {

@@ -10,6 +10,7 @@ mod dashboard;
 mod directory;
 mod examples;
 mod extracts;
+mod failed_entries;
 mod gateways;
 mod harness;
 mod health;

@@ -1,5 +1,6 @@
 //! The log on real sockets and disks.
 
+mod abandoned;
 mod ancestry;
 mod archive;
 mod backlog;

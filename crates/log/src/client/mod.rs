@@ -1,5 +1,6 @@
 //! How every other role uses the log.
 
+mod abandoned;
 mod appender;
 mod choice;
 mod confirmed;

@@ -26,6 +26,7 @@ pub use members::join;
 pub use members::{Change, Members, MembersCommand};
 pub use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
+pub use reorg::Abandoned;
 pub use review::Unverified;
 pub use time::{MAX_TIME_GAP, TimeJump};
 

@@ -74,6 +74,14 @@ impl Recovery {
     }
 }
 
+/// The frames that reorgs have abandoned, and whose redo is not final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandoned {
+    pub frames: Vec<FrameRef>,
+    /// They hold every transaction that a later slot redoes. A restore keeps none for the slots that it brings back.
+    pub complete_after: Slot,
+}
+
 pub(super) enum Cause {
     Operator {
         first: Vec<Bytes>,
@@ -89,6 +97,11 @@ impl Ledger {
     pub fn rules(&self) -> Rules {
         let upgrades = self.recovery.reorg.iter().flat_map(|(reorg, _)| reorg.redo.upgrades());
         upgrades.map(|(_, rules)| rules).fold(self.tip.env().rules, Rules::max)
+    }
+
+    pub fn abandoned(&self) -> Abandoned {
+        let complete_after = self.finalized.max(restored_through(&self.lease));
+        Abandoned { frames: self.recovery.abandoned.clone(), complete_after }
     }
 
     /// The open slot's, or a later one that the branch's redo must return to. The log has accepted each before.

@@ -1,7 +1,7 @@
 //! Asking voters which frames a slot has.
 
 use super::NotLeader;
-use crate::ledger::{FrameRef, Listing};
+use crate::ledger::{Abandoned, FrameRef, Listing};
 use flotilla_protocol::{ChainSet, FrameHash, Slot, codec, request};
 use serde::{Deserialize, Serialize};
 
@@ -46,3 +46,7 @@ pub enum Found {
     /// The slot is final, but this voter cannot read it.
     Missing,
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct ListAbandoned;
+request!(ListAbandoned, "log.abandoned", Result<Abandoned, NotLeader>);

@@ -178,5 +178,7 @@ pub enum Misbehave {
     CrashOn(Address),
     /// Give a receipt with more gas than its transaction used.
     WrongReceipt,
+    /// Give a failed entry to a plain payment that no reorg revoked.
+    FailedEntry,
 }
 request!(Misbehave, "builder.misbehave", bool);

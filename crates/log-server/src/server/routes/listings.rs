@@ -30,6 +30,10 @@ pub(super) fn add(
                     .collect()
             }))
         })
+        .add(None, |voter, _, ListAbandoned| async move {
+            voter.confirm_lead().await?;
+            Ok(voter.feed.read(|ledger| ledger.abandoned()))
+        })
         .add(None, |voter, _, ListFrames { slot, from, chains, is_sealed }| async move {
             if is_sealed {
                 voter.feed.wait_for_seal(slot, SEAL_DELAY).await;
