@@ -8,7 +8,7 @@ use crate::{
     pending::{Pending, Session},
 };
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo, Tip,
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo, ReceiptDigest, Tip,
     Transaction,
 };
 use foldhash::{HashMap, HashSet};
@@ -52,6 +52,13 @@ pub struct Work {
 
 /// Parts, in any order.
 pub type Body = Vec<(PartInfo, EncodedPart)>;
+
+/// Some of a frame's parts, with the digests of their receipts.
+#[derive(Default)]
+pub struct Encoded {
+    pub body: Body,
+    pub digests: Vec<ReceiptDigest>,
+}
 
 /// Chains frames and seals to the tip.
 pub struct Linker {
@@ -127,14 +134,18 @@ impl Draft {
 
 impl Share {
     /// Takes parts until none is left. Whichever share is dropped last frees the batch.
-    pub fn encode(&self) -> Body {
+    pub fn encode(&self) -> Encoded {
+        let mut encoded = Encoded::default();
         match self {
             Self::Of(work) => {
-                let chains = from_fn(|| work.chains.get(work.next.fetch_add(1, Relaxed)));
-                chains.map(|chain| work.grouped.encode(*chain)).collect()
+                for &chain in from_fn(|| work.chains.get(work.next.fetch_add(1, Relaxed))) {
+                    encoded.body.push(work.grouped.encode(chain));
+                    encoded.digests.extend(work.grouped.digests(chain));
+                }
             }
-            Self::Corrupt(parts) => parts.iter().map(Part::encode).collect(),
+            Self::Corrupt(parts) => encoded.body.extend(parts.iter().map(Part::encode)),
         }
+        encoded
     }
 }
 

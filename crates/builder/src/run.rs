@@ -134,7 +134,7 @@ impl Runner {
             Job::Frame { id, batch, submitters, redo_cursor } => {
                 let origins = submitters.into_origins(&batch);
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                encode(shares).map(move |body| (id, Step::Frame { body, origins, redo_cursor })).left_future()
+                encode(shares, origins).map(move |(body, origins)| (id, Step::Frame { body, origins, redo_cursor })).left_future()
             }
             Job::Seal { id, next_timestamp, verified, settings, rules } => {
                 lister.next_slot();
@@ -196,7 +196,7 @@ impl Runner {
 }
 
 /// Starts at once. The frame does not wait for its batch to be freed.
-fn encode(shares: Vec<Share>) -> impl Future<Output = Body> {
+fn encode(shares: Vec<Share>, mut origins: Origins) -> impl Future<Output = (Body, Origins)> {
     let started = Instant::now();
     let start = |share: Share| {
         let (done, parts) = oneshot::channel();
@@ -205,6 +205,12 @@ fn encode(shares: Vec<Share>) -> impl Future<Output = Body> {
     };
     join_all(shares.into_iter().map(start)).map(move |shares| {
         Stage::Encoding.record(started.elapsed());
-        shares.into_iter().flat_map(|parts| parts.expect("an encoder has panicked")).collect()
+        let mut body = Body::new();
+        for share in shares {
+            let share = share.expect("an encoder has panicked");
+            origins.add_digests(&share.digests);
+            body.extend(share.body);
+        }
+        (body, origins)
     })
 }

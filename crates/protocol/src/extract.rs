@@ -1,7 +1,7 @@
 //! What a gateway that only sends needs of a frame: its header, and the receipts of the transactions that it submitted.
 //!
-//! An extract is only ever cut from a body that matches its header, and never by the builder. So a false receipt must be
-//! in the frame itself, where verifiers find it.
+//! An extract is only ever cut from a body that matches its header, and never by the builder, whose digest it must
+//! [agree with](Origins::agree_with). So one node's false receipt must be in the frame itself, where verifiers find it.
 
 use crate::{
     Chain, EncodedPart, Entry, Frame, FrameHeader, Origins, Session, Totals,
@@ -54,14 +54,6 @@ impl Extract {
         }
         extracts.iter_mut().for_each(|extract| extract.executed.clone_from(&executed));
         extracts
-    }
-
-    /// Whether it has just the transactions that these origins give the session, and every hash. A node of 0.4.0
-    /// pushes a redo's extracts with no hashes.
-    pub fn is_whole(&self, origins: &Origins, session: Session) -> bool {
-        let mut ranks = Vec::from_iter(self.entries.iter().map(|home| home.entry.rank));
-        ranks.sort_unstable();
-        origins.ranks_of(session).eq(ranks) && self.executed.len() as u64 == self.header.transactions()
     }
 
     pub fn encode(&self) -> bytes::Bytes {

@@ -1,8 +1,8 @@
 //! Encodes a batch's parts without first copying its results into them.
 
 use crate::{
-    Batch, Chain, ChainSet, Changes, EncodedPart, Included, MAX_CHAINS, PartInfo,
-    packing::{PartSource, Seen},
+    Batch, Chain, ChainSet, Changes, EncodedPart, Included, MAX_CHAINS, PartInfo, ReceiptDigest, Totals,
+    packing::{EntrySource, PartSource, Seen},
 };
 use std::hint::black_box;
 
@@ -35,15 +35,28 @@ impl Grouped {
         self.ranks[chain.index()].len()
     }
 
-    pub fn encode(&self, chain: Chain) -> (PartInfo, EncodedPart) {
-        let Batch { transactions, changes, dropped, long_runs } = &self.batch;
-        let seen = |&rank: &u32| Seen {
-            included: &transactions[rank as usize],
+    fn seen(&self, chain: Chain) -> impl Iterator<Item = Seen<'_>> {
+        self.ranks[chain.index()].iter().map(move |&rank| Seen {
+            included: &self.batch.transactions[rank as usize],
             rank,
             chain,
-            took: long_runs.get(&rank).copied(),
-        };
-        let entries = &Vec::from_iter(self.ranks[chain.index()].iter().map(seen));
+            took: self.batch.long_runs.get(&rank).copied(),
+        })
+    }
+
+    /// Of the transactions whose home this chain is.
+    pub fn digests(&self, chain: Chain) -> impl Iterator<Item = ReceiptDigest> {
+        let (mut totals, mut scratch) = (Totals::default(), Vec::new());
+        self.seen(chain).filter_map(move |entry| {
+            let before = totals;
+            totals += entry.totals();
+            ReceiptDigest::of(chain, before, &entry, &mut scratch)
+        })
+    }
+
+    pub fn encode(&self, chain: Chain) -> (PartInfo, EncodedPart) {
+        let Batch { changes, dropped, .. } = &self.batch;
+        let entries = &Vec::from_iter(self.seen(chain));
         entries.chunks(16).for_each(|few| load(few.iter().map(|seen| seen.included), chain));
         let dropped =
             &Vec::from_iter(dropped.iter().filter(|(home, _)| *home == chain).map(|(_, hash)| *hash));

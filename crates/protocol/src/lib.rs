@@ -51,7 +51,7 @@ pub use frame::*;
 pub use grouped::*;
 pub use journal::*;
 pub use keccak::*;
-pub use origins::{Origins, Session};
+pub use origins::{Origins, OriginsV5, ReceiptDigest, Session};
 pub use outline::*;
 pub use output::*;
 pub use overload::*;

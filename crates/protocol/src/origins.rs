@@ -3,8 +3,13 @@
 //! Clients take each hash for a payment, so of several gateways that hold the same bytes, only one may give it. The log
 //! commits the builder's choice with the frame, so all gateways agree on it whatever becomes of the builder.
 //! It is in no hash, and the log keeps it only among its recent events.
+//!
+//! It also has the builder's digest of each gateway's receipts, by which one that only sends checks its extract.
 
+use crate::{Chain, Extract, HomeEntry, Totals, codec, packing::EntrySource};
+use alloy_primitives::B128;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Names one run of one gateway.
 pub type Session = u64;
@@ -16,9 +21,75 @@ pub struct Origins {
     places: Vec<u16>,
     /// The later copies, by ascending rank.
     copies: Vec<(u32, Session)>,
+    /// The XOR of each session's [`ReceiptDigest`]s, so that parts can be digested in any order.
+    digests: BTreeMap<Session, B128>,
+    /// The XOR of the start of every hash in the frame.
+    hashes: u64,
+}
+
+/// As releases before 0.6.0 stored it, with no digests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginsV5 {
+    sessions: Vec<Session>,
+    places: Vec<u16>,
+    copies: Vec<(u32, Session)>,
+}
+
+impl From<OriginsV5> for Origins {
+    fn from(OriginsV5 { sessions, places, copies }: OriginsV5) -> Self {
+        Self { sessions, places, copies, ..Self::default() }
+    }
+}
+
+/// Stands for all that an extract says of one transaction.
+#[derive(Clone, Copy, Debug)]
+pub struct ReceiptDigest {
+    rank: u32,
+    hash_start: [u8; 8],
+    digest: B128,
+}
+
+impl ReceiptDigest {
+    /// `None` for a guest. `before` is the totals of the earlier entries in its part.
+    pub(crate) fn of(chain: Chain, before: Totals, entry: &impl EntrySource, scratch: &mut Vec<u8>) -> Option<Self> {
+        let (home, rank, context) = (entry.home()?, entry.rank(), entry.context());
+        scratch.clear();
+        codec::encode_into(&(chain, before, rank, context, home.gas_used, home.revisions, home.output.len()), scratch);
+        scratch.extend_from_slice(home.output);
+        entry.logs().for_each(|log| codec::encode_into(log, scratch));
+        let digest = B128::from_slice(&codec::hash_bytes(scratch)[..16]);
+        Some(Self { rank, hash_start: *context.hash.first_chunk()?, digest })
+    }
 }
 
 impl Origins {
+    /// Adds some of the frame's receipts, once it has all ranks.
+    pub fn add_digests(&mut self, receipts: &[ReceiptDigest]) {
+        let mut digests = std::mem::take(&mut self.digests);
+        for receipt in receipts {
+            self.hashes ^= u64::from_le_bytes(receipt.hash_start);
+            self.all_of(receipt.rank).for_each(|session| *digests.entry(session).or_default() ^= receipt.digest);
+        }
+        self.digests = digests;
+    }
+
+    /// Whether the extract has just what the builder published for this session. A frame that comes without origins
+    /// has no receipts for anyone, and no digest of its hashes.
+    pub fn agree_with(&self, Extract { header, entries, executed }: &Extract, session: Session) -> bool {
+        let (mut ranks, mut digest, mut scratch) = (Vec::new(), B128::ZERO, Vec::new());
+        for HomeEntry { chain, before, entry } in entries {
+            let Some(receipt) = ReceiptDigest::of(*chain, *before, entry, &mut scratch) else { return false };
+            ranks.push(receipt.rank);
+            digest ^= receipt.digest;
+        }
+        ranks.sort_unstable();
+        let hashes = executed.iter().fold(0, |all, start| all ^ u64::from_le_bytes(*start));
+        self.ranks_of(session).eq(ranks)
+            && digest == self.digests.get(&session).copied().unwrap_or_default()
+            && executed.len() as u64 == header.transactions()
+            && (self.is_empty() || hashes == self.hashes)
+    }
+
     /// Adds the next rank, given who submitted it first and who after that.
     pub fn push(&mut self, first: Session, later: &[Session]) {
         let place = self.sessions.iter().position(|known| *known == first).unwrap_or_else(|| {
@@ -48,6 +119,6 @@ impl Origins {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.places.is_empty()
+        self.places.is_empty() && self.hashes == 0
     }
 }

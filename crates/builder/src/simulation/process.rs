@@ -219,7 +219,7 @@ impl Run {
         let item = match job {
             Job::Frame { id, batch, redo_cursor, .. } => {
                 let frame = self.linker.frame(
-                    self.lister.draft(batch).share_out(&Faults::default(), 1)[0].encode(),
+                    self.lister.draft(batch).share_out(&Faults::default(), 1)[0].encode().body,
                     redo_cursor,
                 );
                 let header = Arc::new(frame.header.clone());

@@ -8,7 +8,7 @@ use flotilla_load::{
 };
 use flotilla_log_server::testing::S3Server;
 use flotilla_net::{Identity, Network, Peer, control::Isolate};
-use flotilla_protocol::{Chain, rpc::builder::Misbehave};
+use flotilla_protocol::{Chain, rpc::Request};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{
@@ -150,8 +150,8 @@ impl Cluster {
     }
 
     #[tokio::main]
-    pub async fn arm(&self, builder: &str, fault: Misbehave) {
-        assert!(self.peer("operator", builder).call(&fault, PATIENCE).await.unwrap());
+    pub async fn arm(&self, node: &str, fault: impl Request<Response = bool>) {
+        assert!(self.peer("operator", node).call(&fault, PATIENCE).await.unwrap());
     }
 
     pub fn url(&self, gateway: u16) -> String {

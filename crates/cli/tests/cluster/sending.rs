@@ -10,6 +10,7 @@ use flotilla_load::{
     dev_accounts,
     run::{Http, RpcFailure},
 };
+use flotilla_log::messages::AlterExtracts;
 use flotilla_protocol::{
     cluster::{self, Role},
     rpc::builder::Misbehave,
@@ -65,6 +66,23 @@ fn a_false_receipt_from_the_builder_is_revoked() {
     assert_eq!(sending.receipt(SWAP_ON, &signed)["gasUsed"], "0x5208");
     assert!(given["gasUsed"] == "0x5208" || status["revisions"] != 0, "it stands: {given}");
     assert_ne!(status["revisions"], 0, "the builder has not lied");
+}
+
+#[test]
+fn an_extract_that_a_log_node_has_altered_is_read_again() {
+    let cluster = cluster(&["--fault-injection", "--chains=7", "--chain-nodes=2"]);
+    let (full, sending) = (cluster.gateway(0), cluster.gateway(2));
+    let whole_frames = || {
+        let log = fs::read_to_string(cluster.dir.path().join("logs/gateway-2.log")).unwrap();
+        log.matches("differs from the builder's digest").count()
+    };
+    sending.send(&trade(0, 0, 1));
+    assert_eq!(whole_frames(), 0);
+    cluster.nodes().iter().filter(|node| node.role == "log").for_each(|node| cluster.arm(&node.name, AlterExtracts));
+    for signed in [trade(0, 1, 1), payment(0, 2, 1, 1)] {
+        assert_eq!(sending.send(&signed), full.receipt(SWAP_ON, &signed));
+    }
+    assert!(whole_frames() >= 2, "no extract was altered");
 }
 
 #[test]

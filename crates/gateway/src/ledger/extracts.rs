@@ -29,25 +29,59 @@ mod tests {
         fixtures::{Story, crossing, transaction},
         render,
     };
-    use flotilla_protocol::{Batch, FrameHeader, Origins, Part};
+    use flotilla_protocol::{Batch, Chain, EntryKind, FrameHeader, Grouped, Origins, Position};
+
+    fn five_from(first: u64, position: Position) -> (Batch, Frame, Origins) {
+        let transactions = Vec::from_iter((first..first + 5).map(|nonce| crossing(nonce, nonce % 3 > 0)));
+        let (batch, mut origins) = (Batch { transactions, ..Batch::default() }, Origins::default());
+        [&[7][..], &[1], &[8, 7], &[1, 8], &[7]].iter().for_each(|all| origins.push(all[0], &all[1..]));
+        let grouped = Grouped::new(batch.clone(), position.index);
+        origins.add_digests(&Vec::from_iter(grouped.chains().iter().flat_map(|chain| grouped.digests(chain))));
+        let (parts, body) = grouped.chains().iter().map(|chain| grouped.encode(chain)).unzip();
+        (batch, Frame { header: FrameHeader { epoch: 1, position, redo_cursor: 0, parts }, body }, origins)
+    }
+
+    #[test]
+    fn origins_show_any_change_to_an_extract() {
+        let (_, frame, origins) = five_from(0, Story::new(0).ledger.tip.position());
+        let extract = Extract::cut(&frame, &origins, &[7]).remove(0);
+        fn home(extract: &mut Extract) -> (&mut u64, &mut alloy_primitives::Bytes, &mut u16) {
+            let EntryKind::Home { gas_used, output, revisions, .. } = &mut extract.entries[1].entry.kind else { panic!() };
+            (gas_used, output, revisions)
+        }
+        let changes: [fn(&mut Extract); 11] = [
+            |it| it.entries[1].chain = Chain::new(9).unwrap(),
+            |it| it.entries[1].before.logs += 1,
+            |it| it.entries[1].entry.context.success ^= true,
+            |it| it.entries[1].entry.context.hash[31] ^= 1,
+            |it| it.entries[1].entry.logs[0].data = [9].into(),
+            |it| it.entries[1].entry.kind = EntryKind::Guest,
+            |it| *home(it).0 += 1,
+            |it| *home(it).1 = [9].into(),
+            |it| *home(it).2 += 1,
+            |it| it.entries.extend([it.entries[0].clone(), it.entries[0].clone()]),
+            |it| it.executed[3][0] ^= 1,
+        ];
+        assert!(origins.agree_with(&extract, 7));
+        for (nth, change) in changes.iter().enumerate() {
+            let mut altered = extract.clone();
+            change(&mut altered);
+            assert!(!origins.agree_with(&altered, 7), "change {nth}");
+        }
+    }
 
     #[test]
     fn an_extract_gives_the_receipts_that_its_whole_frame_does() {
         let (mut full, mut senders) =
             (Story::new(0), [7, 8, 9].map(|session| (session, Story::new(0).ledger)));
-        let mut origins = Origins::default();
-        [&[7][..], &[1], &[8, 7], &[1, 8], &[7]].iter().for_each(|all| origins.push(all[0], &all[1..]));
         for first in [0, 5] {
-            let transactions = Vec::from_iter((first..first + 5).map(|nonce| crossing(nonce, nonce % 3 > 0)));
-            let (batch, position) = (Batch { transactions, ..Batch::default() }, full.ledger.tip.position());
-            let (parts, body) = batch.clone().into_parts(position.index).iter().map(Part::encode).unzip();
-            let frame = Frame { header: FrameHeader { epoch: 1, position, redo_cursor: 0, parts }, body };
+            let (batch, frame, origins) = five_from(first, full.ledger.tip.position());
             let expected = PlacedPart::receipts(&full.publish(batch), |_| true);
             let extracts =
                 Extract::cut(&frame, &origins, &[7, 8, 9]).into_iter().zip([&[0, 2, 4][..], &[2, 3], &[]]);
             for ((session, ledger), (extract, ranks)) in senders.iter_mut().zip(extracts) {
-                assert!(extract.is_whole(&origins, *session) && !extract.is_whole(&origins, 1));
-                assert!(!Extract::empty(&frame.header).is_whole(&origins, *session));
+                assert!(origins.agree_with(&extract, *session) && !origins.agree_with(&extract, 1));
+                assert!(!origins.agree_with(&Extract::empty(&frame.header), *session));
                 assert!(
                     extract
                         .executed

@@ -6,8 +6,8 @@ use flotilla_log::{
     body::Body,
     messages::{GetExtract, StoreError},
 };
-use flotilla_protocol::{Extract, Frame, Origins, Session};
-use std::sync::Arc;
+use flotilla_protocol::{EntryKind, Extract, Frame, Origins, Session};
+use std::sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 /// Past this, gateways miss some extracts, and ask for those once they are committed.
@@ -15,6 +15,8 @@ const CUTS_AT_ONCE: usize = 8;
 
 pub(super) struct Extracts {
     pub followers: Followers<Session>,
+    /// See [`flotilla_log::messages::AlterExtracts`].
+    pub alters: AtomicBool,
     pushed: Arc<Semaphore>,
     asked: Arc<Semaphore>,
 }
@@ -22,7 +24,7 @@ pub(super) struct Extracts {
 impl Default for Extracts {
     fn default() -> Self {
         let [pushed, asked] = [CUTS_AT_ONCE, CUTS_AT_ONCE / 2].map(Semaphore::new).map(Arc::new);
-        Self { followers: Followers::default(), pushed, asked }
+        Self { followers: Followers::default(), alters: false.into(), pushed, asked }
     }
 }
 
@@ -32,10 +34,10 @@ impl Extracts {
         if !sessions.is_empty()
             && let Ok(turn) = self.pushed.clone().try_acquire_owned()
         {
-            let (frame, origins) = (frame.clone(), origins.clone());
+            let (frame, origins, alters) = (frame.clone(), origins.clone(), self.alters.load(Relaxed));
             spawn_blocking(move || {
-                for (extract, follower) in Extract::cut(&frame, &origins, &sessions).iter().zip(followers) {
-                    _ = follower.try_send(extract.encode());
+                for (extract, follower) in Extract::cut(&frame, &origins, &sessions).into_iter().zip(followers) {
+                    _ = follower.try_send(encode(extract, alters));
                 }
                 drop(turn);
             });
@@ -45,11 +47,21 @@ impl Extracts {
     pub async fn read(&self, store: &Store, request: GetExtract) -> Result<Option<Bytes>, StoreError> {
         let turn = self.asked.clone().acquire_owned().await;
         let Some(packed) = store.body(request.frame).await? else { return Ok(None) };
+        let alters = self.alters.load(Relaxed);
         let cut = move || {
             let (_turn, body) = (turn, Body::unpack(packed).ok()?);
-            Some(Extract::cut(&body.frame, &request.origins, &[request.session])[0].encode())
+            Some(encode(Extract::cut(&body.frame, &request.origins, &[request.session]).remove(0), alters))
         };
         let extract = spawn_blocking(cut).await.ok().flatten();
         extract.map(Some).ok_or_else(|| StoreError::Failed("its copy of the body is damaged".into()))
     }
+}
+
+fn encode(mut extract: Extract, alters: bool) -> Bytes {
+    for home in extract.entries.iter_mut().filter(|_| alters) {
+        if let EntryKind::Home { gas_used, .. } = &mut home.entry.kind {
+            *gas_used += 1;
+        }
+    }
+    extract.encode()
 }

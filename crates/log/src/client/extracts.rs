@@ -1,6 +1,7 @@
 //! Gets one gateway's [extracts](Extract): pushed ahead of their commit, or else fetched after it.
 //!
-//! One is used only if its header has the committed hash. One that was pushed must also fit the committed origins.
+//! One is used only if its header has the committed hash, and it agrees with the committed origins. Failing that, the
+//! gateway cuts its own from the whole frame.
 
 use super::{
     LogClient, LogError,
@@ -51,6 +52,14 @@ impl LogClient {
             let answer = peer.call(request, CALL_TIMEOUT).await?;
             Ok(answer.and_then(|encoded| Ok(vec![encoded.map(check).transpose()?])))
         };
-        Ok(self.gather(std::slice::from_ref(frame), 1, || patience, ask).await?.remove(0))
+        let extract = self.gather(std::slice::from_ref(frame), 1, || patience, ask).await?.remove(0);
+        if request.origins.agree_with(&extract, session) {
+            return Ok(extract);
+        }
+        // Either its cutter or the builder is at fault, and only the frame's hashes can settle which.
+        tracing::warn!(frame = %frame.hash, "an extract differs from the builder's digest, so the whole frame is read");
+        let (whole, origins) = (self.fetch_body(frame).await?.frame, request.origins.clone());
+        let cut = move || Extract::cut(&whole, &origins, &[session]).remove(0);
+        tokio::task::spawn_blocking(cut).await.map_err(|_| LogError::Unavailable)
     }
 }

@@ -338,7 +338,7 @@ impl Feed {
     ) -> Option<Extract> {
         let (session, early) = self.extracts.as_ref()?;
         let pushed =
-            early.claim(frame.hash).map(|extract| extract.is_whole(&origins, *session).then_some(extract));
+            early.claim(frame.hash).map(|extract| origins.agree_with(&extract, *session).then_some(extract));
         let fetch = async {
             early.overdue(&self.log, CUTTER_SALT, frame, heard).await;
             self.fetch(frame, || self.log.fetch_extract(frame, origins.clone(), *session, heard.is_none()))

@@ -67,6 +67,9 @@ impl Ledger {
             Item::SentFrame { header, holders, origins } => {
                 self.add_frame(&header, holders, Vec::new(), Some(origins), out)
             }
+            Item::SentFrameV5 { header, holders, origins } => {
+                self.add_frame(&header, holders, Vec::new(), Some(Arc::new(origins.into())), out)
+            }
             Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, holders, ahead, None, out),
             Item::Seal(seal) => self.seal(seal, out),
             Item::SealV1 { next_timestamp, .. } => self.seal(self.tip.plain_seal(next_timestamp), out),
@@ -102,7 +105,7 @@ impl Ledger {
         let Position { slot, index, previous, .. } = item.position();
         let sealed = self.held(slot);
         match item {
-            Item::Frame { header, .. } | Item::FrameAhead { header, .. } | Item::SentFrame { header, .. } => {
+            Item::Frame { header, .. } | Item::FrameAhead { header, .. } | Item::SentFrameV5 { header, .. } | Item::SentFrame { header, .. } => {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }

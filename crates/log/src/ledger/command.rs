@@ -3,7 +3,7 @@
 use super::{Clearings, FrameRef, StoreAddress, StoreId};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHeader, Lease, Origins, Placement, Places, Position, RecordHash, Reorg,
+    Branch, Epoch, ExtendError, FrameHeader, Lease, Origins, OriginsV5, Placement, Places, Position, RecordHash, Reorg,
     Rules, Seal, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,12 @@ pub enum Item {
         salt: B256,
     },
     Seal(Seal),
+    /// How releases before 0.6.0 appended a frame with origins.
+    SentFrameV5 {
+        header: Arc<FrameHeader>,
+        holders: Vec<StoreId>,
+        origins: OriginsV5,
+    },
     /// A frame of transactions that gateways submitted.
     SentFrame {
         header: Arc<FrameHeader>,
@@ -128,7 +134,7 @@ pub enum Item {
 impl Item {
     pub fn position(&self) -> Position {
         match self {
-            Self::Frame { header, .. } | Self::FrameAhead { header, .. } | Self::SentFrame { header, .. } => {
+            Self::Frame { header, .. } | Self::FrameAhead { header, .. } | Self::SentFrameV5 { header, .. } | Self::SentFrame { header, .. } => {
                 header.position
             }
             Self::Seal(Seal { position, .. })

@@ -23,3 +23,9 @@ pub struct GetExtract {
     pub session: Session,
 }
 request!(GetExtract, "log.extract", Result<Option<Bytes>, StoreError>);
+
+/// Makes a log node overstate the gas of every receipt in its extracts from now on. Honoured only in a cluster with
+/// `fault_injection`.
+#[derive(Serialize, Deserialize)]
+pub struct AlterExtracts;
+request!(AlterExtracts, "log.alter_extracts", bool);

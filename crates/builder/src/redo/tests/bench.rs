@@ -240,7 +240,7 @@ impl Bench {
     pub fn commit(&mut self) {
         let Some((lister, linker)) = &mut self.assembler else { return };
         for (id, batch, redo_cursor) in self.uncommitted.drain(..) {
-            let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode();
+            let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode().body;
             let frame = Arc::new(linker.frame(body, redo_cursor));
             id.set(frame.header.hash()).unwrap();
             self.frames.push(frame.clone());
