@@ -10,4 +10,4 @@
 
 **Cost.** No send passes the redo of a slot that was over half full of keys or bytes. Code that the builder lacks counts as 24 KiB.
 
-**Limit.** Frames do not give their weight, so the redo is sure of only half of that budget.
+**Weight** was left out, since frames did not give it. [They do from rules 6](N626-takeovers-overfill-a-redone-slot.md).

@@ -1,4 +1,4 @@
-# N626: takeovers in a redo let a slot exceed its budget for code (fixed, but for weight)
+# N626: takeovers in a redo let a slot exceed its budget for code
 
 **Found by** a model tester of the core. After three takeovers in one redo, a slot read 586 MiB of code, against 512. It became final.
 
@@ -12,4 +12,12 @@ Counting the frames by their gas instead would stop every send after a takeover.
 
 **Cost.** Code that both builders read counts twice in that slot.
 
-**Left.** Weight starts from zero at each takeover (`known_n626_…`). Only unpacking every entry gives it. A builder's new transactions would have to weigh about 2 GiB in one slot, and stay within its stored bytes.
+**Weight** started from zero at each takeover. From rules 6 a frame states the weight and the listings that its builder charged, in a spare flag of its first entry, for about six bytes.
+A new run adds the open slot's to its budget, and new transactions leave what the owed frames state. The tests are in `redo::tests::costly::weight`.
+
+| Option, not built | Why not |
+|---|---|
+| Work the weight out while skimming a part | A slot lists each read once, but the budget charges it in every frame. A slot of repeated reads would seem nearly weightless. |
+| A field in the frame's header | That is hashed and positional, and every gateway and voter would carry it. |
+
+**Left.** The redo's own frames do not wait until the open slot's are read, so for that moment they do not count the inherited weight.

@@ -39,6 +39,16 @@ pub struct Batch {
     pub dropped: Vec<(Chain, TxHash)>,
     /// The CPU time of its long transactions, by rank. Only a redo's allowances depend on it, and nobody verifies it.
     pub long_runs: BTreeMap<u32, Duration>,
+    pub charge: Option<Charge>,
+}
+
+/// What a frame took of its slot's budgets, as its builder counted. Its parts cannot show that, since a slot lists each read
+/// only once. Only the room that a redo keeps depends on it, and nobody verifies it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Charge {
+    pub weight: u32,
+    /// How many keys it read or wrote.
+    pub listings: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,7 +71,7 @@ impl Batch {
         }
     }
 
-    /// Groups the batch by chain, in ascending order, as frame number `frame` of its slot. A [`Part`] has no times.
+    /// Groups the batch by chain, in ascending order, as frame number `frame` of its slot. A [`Part`] has no times and no charge.
     pub fn into_parts(self, frame: u32) -> Vec<Part> {
         let mut parts = BTreeMap::new();
         let mut counts = [0; MAX_CHAINS as usize];

@@ -6,7 +6,7 @@ use crate::{
 };
 use std::hint::black_box;
 
-/// A batch, and which of its transactions each chain saw. But for its times, it encodes as [`Batch::into_parts`] does.
+/// A batch, and which of its transactions each chain saw. But for its times and charge, it encodes as [`Batch::into_parts`] does.
 pub struct Grouped {
     batch: Batch,
     frame: u32,
@@ -41,6 +41,7 @@ impl Grouped {
             rank,
             chain,
             took: self.batch.long_runs.get(&rank).copied(),
+            charge: self.batch.charge.filter(|_| rank == 0),
         })
     }
 

@@ -3,7 +3,7 @@
 //! Most of a full decode goes on hashes that the part leaves out, and on results that a reorg has made void.
 
 use crate::{
-    Chain, Changes, EncodedPart,
+    Chain, Changes, Charge, EncodedPart,
     codec::DecodeError,
     packing::{Table, decompress},
     recover_signer,
@@ -46,6 +46,8 @@ pub struct ListedPart {
     pub senders: Vec<SenderEntry>,
     /// Those of them that carry EIP-7702 authorizations.
     pub sponsored: Vec<Bytes>,
+    /// The whole frame's, in the part where its first transaction is at home.
+    pub charge: Option<Charge>,
 }
 
 impl EncodedPart {
@@ -64,7 +66,7 @@ impl EncodedPart {
         let mut reader = table.reader(rest);
         let (changes, mut sponsored) = (reader.changes()?, Vec::new());
         let senders = reader.senders(&mut sponsored)?;
-        Ok(ListedPart { chain: table.chain, changes, senders, sponsored })
+        Ok(ListedPart { chain: table.chain, changes, senders, sponsored, charge: reader.charge })
     }
 
     /// The signer and nonce of each transaction whose home this chain is, and of each EIP-7702 authorization in those.

@@ -7,7 +7,7 @@ mod seen;
 
 use flotilla_engine::{Limits, Load, Order};
 use flotilla_protocol::{
-    Batch, Chain, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, LEAST_GAS_PER_KEY, MAX_BLOCK_BYTES,
+    Batch, Chain, Charge, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, LEAST_GAS_PER_KEY, MAX_BLOCK_BYTES,
     MAX_CODE_BYTES_PER_GAS, MAX_FRAME_GAS, MAX_FRAME_OVERHEAD, MAX_SLOT_BYTES, MAX_SLOT_CODE_BYTES,
     MAX_SLOT_FOOTPRINT, MAX_SLOT_WEIGHT, MAX_TX_CHAIN_WEIGHT, MAX_TX_CODE_BYTES, MAX_TX_KEYS, MAX_TX_WEIGHT,
     MAX_WEIGHT_PER_GAS, Params, RecordHeader, Settings, Slot, StateReader, weight,
@@ -40,13 +40,19 @@ pub struct Budget {
     /// The slot's weight before each frame.
     weights: Vec<u64>,
     codes: HashSet<(Chain, Key)>,
+    /// That of the frames from before this run, in a redo.
+    inherited_weight: u64,
+    last_charge: Charge,
 }
 
 /// What a redo's abandoned frames used, so the rest of it will need as much again.
 #[derive(Clone, Copy, Default)]
 pub struct Reserve {
     pub gas: u64,
+    pub weight: u64,
     pub listings: u64,
+    /// At least as many as the distinct ones.
+    pub keys: u64,
     pub code_bytes: u64,
     /// No chain's block gets more.
     pub block_bytes: u64,
@@ -59,7 +65,9 @@ impl Add for Reserve {
     fn add(self, other: Self) -> Self {
         Self {
             gas: self.gas.saturating_add(other.gas),
+            weight: self.weight + other.weight,
             listings: self.listings + other.listings,
+            keys: self.keys + other.keys,
             code_bytes: self.code_bytes + other.code_bytes,
             block_bytes: self.block_bytes + other.block_bytes,
             slot_bytes: self.slot_bytes + other.slot_bytes,
@@ -80,7 +88,8 @@ impl Budget {
 
     /// The rest of a redone slot has fitted beside its first frames before, and must not be crowded out by a guess at
     /// those. So they count only for their number, gas and stored bytes, which are the limits that readers apply.
-    /// Their keys and code count against new transactions, as part of the [`Reserve`].
+    /// Once they are read, their weight counts too, and their keys and code count against new transactions, as part of
+    /// the [`Reserve`].
     pub fn in_redo(committed: &RecordHeader) -> Self {
         let load = Load { weight: u64::from(committed.frames) * weight::FRAME, code_bytes: 0 };
         let weights = vec![0; committed.frames as usize];
@@ -91,6 +100,13 @@ impl Budget {
             load,
             weights,
             ..Self::default()
+        }
+    }
+
+    /// Counts the weight that a slot's frames from before this run state, if it is still open.
+    pub fn inherit(&mut self, (slot, weight): (Slot, u64)) {
+        if slot == self.slot {
+            self.inherited_weight = weight;
         }
     }
 
@@ -155,14 +171,14 @@ impl Budget {
         let memory = open(
             MAX_SLOT_FOOTPRINT,
             last_footprint,
-            self.footprint() + weight::footprint(0, owes.listings, owes.listings, owes.code_bytes),
+            self.footprint() + weight::footprint(0, owes.listings, owes.keys, owes.code_bytes),
         );
         let (in_block, in_slot) = self.stored(committed);
         let last_in_block = weight::most_bytes(MAX_TX_CHAIN_WEIGHT + MAX_FRAME_OVERHEAD);
         let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, in_block + owes.block_bytes));
         let slot =
             weight::within(open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot + owes.slot_bytes));
-        let slot = slot.min(open(MAX_SLOT_WEIGHT, last_weight, self.load.weight));
+        let slot = slot.min(open(MAX_SLOT_WEIGHT, last_weight, self.load.weight + self.inherited_weight + owes.weight));
 
         let fits_any = memory >= weight::footprint(0, MAX_TX_KEYS, MAX_TX_KEYS, 0)
             && slot >= MAX_TX_WEIGHT
@@ -211,6 +227,7 @@ impl Budget {
         self.weights.push(self.load.weight);
         self.load.weight += load.weight + weight::frame(batch.dropped.len());
 
+        let listings = self.listings;
         let mut new = NewCode { keys: Vec::new(), most_bytes: load.code_bytes };
         for (chain, changes) in &batch.changes {
             let listed = (changes.reads.len() + changes.writes.len()) as u64;
@@ -227,7 +244,14 @@ impl Budget {
             // Nearly every frame runs the same few contracts, and a witness holds each once.
             new.keys.extend(codes.map(|key| (*chain, *key)).filter(|key| self.codes.insert(*key)));
         }
+        let stated = |amount: u64| amount.try_into().unwrap_or(u32::MAX);
+        self.last_charge = Charge { weight: stated(load.weight), listings: stated(self.listings - listings) };
         new
+    }
+
+    /// For the last frame to state.
+    pub fn last_charge(&self) -> Charge {
+        self.last_charge
     }
 
     pub fn gas(&self) -> u64 {

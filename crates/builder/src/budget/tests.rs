@@ -193,11 +193,11 @@ fn known_n625_sends_pass_the_redo_of_a_slot_that_used_over_half_of_its_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "N626:")]
-fn known_n626_takeovers_in_a_redo_keep_a_slot_within_its_weight() {
+fn takeovers_in_a_redo_keep_a_slot_within_its_weight() {
     let ((params, _, mut committed), mut weight) = (empty_slot(), 0);
     for _ in 0..4 {
         let mut budget = Budget::in_redo(&committed);
+        budget.inherit((committed.slot(), weight));
         while let Some(Limits { load, .. }) =
             budget.limits_beside_redo(&params, &committed, Reserve::default(), 0)
         {
@@ -206,5 +206,5 @@ fn known_n626_takeovers_in_a_redo_keep_a_slot_within_its_weight() {
             weight += load.weight;
         }
     }
-    assert!(weight <= MAX_SLOT_WEIGHT, "N626: it weighs {} MiB", weight >> 20);
+    assert!(weight <= MAX_SLOT_WEIGHT, "it weighs {} MiB", weight >> 20);
 }

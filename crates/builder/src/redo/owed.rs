@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{budget::Reserve, pending::Pending};
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, ChainIds, FrameHash, MAX_CODE_BYTES, RedoSource, StateReader, Transaction};
+use flotilla_protocol::{Chain, ChainIds, FrameHash, MAX_CODE_BYTES, RedoSource, Slot, StateReader, Transaction};
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ pub struct OwedKeys {
     frames: Vec<(u64, Usage)>,
     /// By the open slot's frames from before this run.
     inherited: Usage,
+    /// That slot, and their weight.
+    pub inherited_weight: (Slot, u64),
     /// Who is owed fees, and until when.
     fees: Option<(FeeRecipient, u64)>,
 }
@@ -157,6 +159,7 @@ impl Gathering {
             stripes: stripes.into(),
             frames: take(&mut self.frames.lock()),
             inherited: Usage::default(),
+            inherited_weight: (0, 0),
             fees: self.fees,
         }
     }
@@ -219,8 +222,9 @@ impl OwedKeys {
     pub fn inherit(&mut self, frames: &[Arc<Survey>]) {
         let codes = HashSet::from_iter(frames.iter().flat_map(|frame| frame.codes.iter().copied()));
         let used = frames.iter().fold(Reserve::default(), |sum, frame| sum + frame.used);
+        self.inherited_weight = (frames.first().map_or(0, |frame| frame.slot), used.weight);
         // The log gives a budget their gas and bytes.
-        let used = Reserve { listings: used.listings, ..Reserve::default() };
+        let used = Reserve { listings: used.listings, keys: used.keys, ..Reserve::default() };
         self.inherited = Usage { used, codes: codes.into_iter().collect() };
     }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::{hash::BuildHasher, sync::Arc};
 
 pub struct Survey {
-    slot: Slot,
+    pub(super) slot: Slot,
     /// Apart from its code, which it lists only by hash.
     pub(super) used: Reserve,
     pub(super) codes: Vec<ChainKey>,
@@ -42,7 +42,7 @@ impl Survey {
         for &ListedPart { chain, ref changes, ref senders, .. } in listed {
             let (is_code, print) =
                 (|key: &&Key| matches!(key, Key::Code(_)), |key: &Key| fingerprint(&(chain, *key)));
-            used.listings += (changes.reads.len() + changes.writes.len()) as u64;
+            used.keys += (changes.reads.len() + changes.writes.len()) as u64;
             codes.extend(changes.keys().filter(is_code).map(|key| (chain, *key)));
             let written = changes.writes.iter().map(|(key, _)| key);
             parts.push(Part {
@@ -53,6 +53,8 @@ impl Survey {
                 senders: senders.clone(),
             });
         }
+        let charge = listed.iter().find_map(|part| part.charge).unwrap_or_default();
+        (used.weight, used.listings) = (charge.weight.into(), used.keys.max(charge.listings.into()));
         Self { slot: header.position.slot, used, codes, parts }
     }
 }

@@ -72,9 +72,13 @@ fn batch_of(owed: &[(Arc<Transaction>, u64)]) -> Batch {
 }
 
 fn encode(batch: Batch) -> Arc<Frame> {
+    linked(batch.into_parts(0).iter().map(Part::encode).collect())
+}
+
+fn linked(body: crate::assembler::Body) -> Arc<Frame> {
     let params = Params::default();
     let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
-    Linker { epoch: 1, tip }.frame(batch.into_parts(0).iter().map(Part::encode).collect(), 0).into()
+    Linker { epoch: 1, tip }.frame(body, 0).into()
 }
 
 #[test]

@@ -288,11 +288,12 @@ impl Term {
     /// The view and the budget must have the batch.
     pub(super) fn issue(
         &mut self,
-        batch: Batch,
+        mut batch: Batch,
         (included, submitters): (Vec<Pending>, Submitters),
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
+        batch.charge = Some(self.run.budget.last_charge());
         self.pool.note_nonces(&included, &batch, now);
         self.run.frame_began = now;
         let id = self.outbox.issue(included, now);

@@ -122,6 +122,7 @@ impl Term {
     pub fn owed_keys_loaded(&mut self, head: &Head, mut owed: OwedKeys) {
         if let Some(redo) = &self.run.redo {
             owed.measure_code(&head.view);
+            self.run.budget.inherit(owed.inherited_weight);
             self.pool.owe(owed, redo.queue.cursor());
         }
     }

@@ -58,6 +58,8 @@ mod flag {
     pub const HASHES: u8 = 32;
     /// It was a long run, whose milliseconds of CPU time follow its revisions.
     pub const TIMED: u8 = 64;
+    /// From rules 6: it is its frame's first, and the frame's weight and listings follow.
+    pub const CHARGED: u8 = 128;
 }
 
 /// Reserved first bytes in RLP that is stored item by item. Any other starts the word of an integer.

@@ -93,7 +93,7 @@ impl Writer {
         let (flags_at, mut flags) = (self.out.len(), if context.success { flag::SUCCESS } else { 0 });
         self.byte(0);
         self.integer(entry.rank());
-        if let Some(Home { raw, gas_used, output, revisions, took }) = entry.home() {
+        if let Some(Home { raw, gas_used, output, revisions, took, charge }) = entry.home() {
             flags |= flag::HOME;
             if !self.rlp(raw) {
                 self.bytes(raw);
@@ -108,6 +108,11 @@ impl Writer {
             if let Some(took) = took {
                 flags |= flag::TIMED;
                 self.integer(u16::try_from(took.as_millis()).unwrap_or(u16::MAX));
+            }
+            if let Some(charge) = charge {
+                flags |= flag::CHARGED;
+                self.integer(charge.weight);
+                self.integer(charge.listings);
             }
         }
         if flags & flag::HASHES == 0 {

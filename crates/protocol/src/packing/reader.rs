@@ -1,7 +1,7 @@
 //! Reads what [`super::writer`] writes.
 
 use super::*;
-use crate::{Chain, KeccakBatch, MAX_PART_BYTES, codec::DecodeError};
+use crate::{Chain, Charge, KeccakBatch, MAX_PART_BYTES, codec::DecodeError};
 use alloy_primitives::{Address, Bytes};
 use alloy_rlp::{Encodable, Header};
 
@@ -58,7 +58,7 @@ impl Table {
     }
 
     pub fn reader<'a, 'b>(&'a self, rest: &'b [u8]) -> Reader<'a, 'b> {
-        Reader { rest, table: self, allowance: MAX_PART_BYTES, keep: true, took_millis: 0 }
+        Reader { rest, table: self, allowance: MAX_PART_BYTES, keep: true, took_millis: 0, charge: None }
     }
 }
 
@@ -94,6 +94,8 @@ pub(crate) struct Reader<'a, 'b> {
     pub(super) keep: bool,
     /// What the last entry at home gave as its CPU time.
     pub(super) took_millis: u16,
+    /// The frame's, once an entry has given it.
+    pub charge: Option<Charge>,
 }
 
 impl<'a, 'b> Reader<'a, 'b> {

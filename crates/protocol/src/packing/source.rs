@@ -1,6 +1,6 @@
 //! What is packed, borrowed from a [`Part`](crate::Part) or straight from the [`Included`] that it would be copied from.
 
-use crate::{Call, CallEffects, Chain, Changes, Entry, EntryKind, Included, Log, Totals, TxContext};
+use crate::{Call, CallEffects, Chain, Changes, Charge, Entry, EntryKind, Included, Log, Totals, TxContext};
 use alloy_primitives::{TxHash, keccak256};
 use std::time::Duration;
 
@@ -12,13 +12,14 @@ pub(crate) struct PartSource<'a, E> {
     pub dropped: &'a [TxHash],
 }
 
-/// The fields of [`EntryKind::Home`], and the CPU time of a long run.
+/// The fields of [`EntryKind::Home`], the CPU time of a long run, and the frame's charge if it is the first.
 pub(crate) struct Home<'a> {
     pub raw: &'a [u8],
     pub gas_used: u64,
     pub output: &'a [u8],
     pub revisions: u16,
     pub took: Option<Duration>,
+    pub charge: Option<Charge>,
 }
 
 /// The fields of an [`Entry`].
@@ -54,7 +55,7 @@ impl EntrySource for Entry {
 
     fn home(&self) -> Option<Home<'_>> {
         let EntryKind::Home { raw, gas_used, output, revisions } = &self.kind else { return None };
-        Some(Home { raw, gas_used: *gas_used, output, revisions: *revisions, took: None })
+        Some(Home { raw, gas_used: *gas_used, output, revisions: *revisions, took: None, charge: None })
     }
 
     fn logs(&self) -> impl Iterator<Item = &Log> + Clone {
@@ -77,6 +78,7 @@ pub(crate) struct Seen<'a> {
     pub rank: u32,
     pub chain: Chain,
     pub took: Option<Duration>,
+    pub charge: Option<Charge>,
 }
 
 impl EntrySource for Seen<'_> {
@@ -96,6 +98,7 @@ impl EntrySource for Seen<'_> {
             output: &executed.output,
             revisions: *revisions,
             took: self.took,
+            charge: self.charge,
         })
     }
 

@@ -5,7 +5,7 @@ use super::{
     reader::{OUT_OF_RANGE, Read, Reader},
 };
 use crate::{
-    Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
+    Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Charge, Entry,
     EntryKind, HomeEntry, KeccakBatch, Key, Log, SignedEntry, StorageAccess, Totals, TxContext, Value,
     signed::{SenderEntry, has_authorizations, nonce_of},
 };
@@ -175,6 +175,9 @@ impl Reader<'_, '_> {
                 revisions: self.integer()?,
             };
             self.took_millis = if has(flag::TIMED) { self.integer()? } else { 0 };
+            if has(flag::CHARGED) {
+                self.charge = Some(Charge { weight: self.integer()?, listings: self.integer()? });
+            }
         }
         let hash = hash.map_or_else(|| self.take(32).map(TxHash::from_slice), Ok)?;
         let signer = self.address()?;

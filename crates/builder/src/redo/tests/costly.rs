@@ -11,6 +11,7 @@ mod slow_gas;
 mod trials;
 mod twice;
 mod waiting;
+mod weight;
 
 use super::*;
 use crate::{
