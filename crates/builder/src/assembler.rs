@@ -8,8 +8,8 @@ use crate::{
     pending::{Pending, Session},
 };
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo, ReceiptDigest, Tip,
-    Transaction,
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo,
+    ReceiptDigest, Tip, Transaction,
 };
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;

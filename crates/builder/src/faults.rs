@@ -2,8 +2,8 @@
 
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
-use flotilla_machine::failed_output;
 use alloy_primitives::{Address, U256};
+use flotilla_machine::failed_output;
 use flotilla_protocol::{Entry, EntryKind, Key, Part, Transaction, Value, rpc::builder::Misbehave};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -79,7 +79,11 @@ fn overstate_gas(parts: &mut [Part]) -> Option<()> {
 /// Takes a frame of one payment. It still replays, so only the log can show the fault.
 fn fail_payment(parts: &mut [Part]) -> Option<()> {
     let [Part { entries, changes, .. }] = parts else { return None };
-    let [Entry { context, kind: EntryKind::Home { raw, gas_used: gas @ 21_000, output, revisions }, .. }] = &mut entries[..] else { return None };
+    let [Entry { context, kind: EntryKind::Home { raw, gas_used: gas @ 21_000, output, revisions }, .. }] =
+        &mut entries[..]
+    else {
+        return None;
+    };
     let value = TxEnvelope::decode_2718_exact(raw).ok()?.value();
     changes.writes.retain(|(key, _)| *key == Key::Account(context.signer));
     if let [(_, Value::Account(sender))] = &mut changes.writes[..] {

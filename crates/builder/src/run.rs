@@ -134,7 +134,9 @@ impl Runner {
             Job::Frame { id, batch, submitters, redo_cursor } => {
                 let origins = submitters.into_origins(&batch);
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                encode(shares, origins).map(move |(body, origins)| (id, Step::Frame { body, origins, redo_cursor })).left_future()
+                encode(shares, origins)
+                    .map(move |(body, origins)| (id, Step::Frame { body, origins, redo_cursor }))
+                    .left_future()
             }
             Job::Seal { id, next_timestamp, verified, settings, rules } => {
                 lister.next_slot();

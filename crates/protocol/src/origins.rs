@@ -51,10 +51,18 @@ pub struct ReceiptDigest {
 
 impl ReceiptDigest {
     /// `None` for a guest. `before` is the totals of the earlier entries in its part.
-    pub(crate) fn of(chain: Chain, before: Totals, entry: &impl EntrySource, scratch: &mut Vec<u8>) -> Option<Self> {
+    pub(crate) fn of(
+        chain: Chain,
+        before: Totals,
+        entry: &impl EntrySource,
+        scratch: &mut Vec<u8>,
+    ) -> Option<Self> {
         let (home, rank, context) = (entry.home()?, entry.rank(), entry.context());
         scratch.clear();
-        codec::encode_into(&(chain, before, rank, context, home.gas_used, home.revisions, home.output.len()), scratch);
+        codec::encode_into(
+            &(chain, before, rank, context, home.gas_used, home.revisions, home.output.len()),
+            scratch,
+        );
         scratch.extend_from_slice(home.output);
         entry.logs().for_each(|log| codec::encode_into(log, scratch));
         let digest = B128::from_slice(&codec::hash_bytes(scratch)[..16]);
@@ -68,7 +76,8 @@ impl Origins {
         let mut digests = std::mem::take(&mut self.digests);
         for receipt in receipts {
             self.hashes ^= u64::from_le_bytes(receipt.hash_start);
-            self.all_of(receipt.rank).for_each(|session| *digests.entry(session).or_default() ^= receipt.digest);
+            self.all_of(receipt.rank)
+                .for_each(|session| *digests.entry(session).or_default() ^= receipt.digest);
         }
         self.digests = digests;
     }

@@ -9,7 +9,8 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    Chain, Changes, EncodedPart, Entry, EntryKind, FailedEntry, Links, Part, Record, Rules, Totals, codec::DecodeError,
+    Chain, Changes, EncodedPart, Entry, EntryKind, FailedEntry, Links, Part, Record, Rules, Totals,
+    codec::DecodeError,
 };
 use flotilla_trie::Accesses;
 use rayon::prelude::*;

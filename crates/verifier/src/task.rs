@@ -175,7 +175,9 @@ impl Case<'_> {
                 self.sources.compute(move || replay_chain(&params, &header, &shared, Recovery::Lanes)).await
             }
         };
-        let found = links.map(|links| (verdict(self.unverified, &witnessed, links), witnessed.block.failed_entries().to_vec()));
+        let found = links.map(|links| {
+            (verdict(self.unverified, &witnessed, links), witnessed.block.failed_entries().to_vec())
+        });
         // Freeing a large block takes a while, and its verdict need not wait.
         self.sources.workers.pool().spawn_fifo(move || drop((witnessed, room)));
         self.if_owed(found).await

@@ -178,7 +178,11 @@ impl Budget {
         let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, in_block + owes.block_bytes));
         let slot =
             weight::within(open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot + owes.slot_bytes));
-        let slot = slot.min(open(MAX_SLOT_WEIGHT, last_weight, self.load.weight + self.inherited_weight + owes.weight));
+        let slot = slot.min(open(
+            MAX_SLOT_WEIGHT,
+            last_weight,
+            self.load.weight + self.inherited_weight + owes.weight,
+        ));
 
         let fits_any = memory >= weight::footprint(0, MAX_TX_KEYS, MAX_TX_KEYS, 0)
             && slot >= MAX_TX_WEIGHT

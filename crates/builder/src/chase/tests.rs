@@ -84,8 +84,8 @@ fn start_cold(speed: Speed, calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refus
                     assert!(batch.transactions.iter().all(|it| it.executed.context.success));
                     outcomes.extend(batch.transactions.iter().map(|it| (it.transaction.hash, Ok(ms))));
                     let (lister, linker) = assembler.as_mut().unwrap();
-                    let frame =
-                        linker.frame(lister.draft(batch).share_out(&Faults::default(), 1)[0].encode().body, 0);
+                    let frame = linker
+                        .frame(lister.draft(batch).share_out(&Faults::default(), 1)[0].encode().body, 0);
                     id.set(frame.header.hash()).unwrap();
                     inputs.push((ms + 10, logged(Event::Frame(frame.into()))));
                 }

@@ -10,7 +10,11 @@ use flotilla_protocol::{
 };
 use flotilla_signatures::recover_signers;
 use flotilla_view::ChainKey;
-use std::{collections::{BTreeMap, HashSet}, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+    sync::Arc,
+};
 
 /// One of a redo's sources, at hand.
 pub struct Source {

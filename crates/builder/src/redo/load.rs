@@ -121,7 +121,9 @@ impl Loader {
         loop {
             match self.log.unowed(slot, failed.clone()).await {
                 Ok(unowed) => return unowed,
-                Err(error) => tracing::warn!(%error, slot, "cannot check the failed entries of an invalid record"),
+                Err(error) => {
+                    tracing::warn!(%error, slot, "cannot check the failed entries of an invalid record")
+                }
             }
             sleep(RELOAD_PAUSE).await;
         }

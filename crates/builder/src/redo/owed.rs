@@ -9,7 +9,9 @@ use super::{
 };
 use crate::{budget::Reserve, pending::Pending};
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, ChainIds, FrameHash, MAX_CODE_BYTES, RedoSource, Slot, StateReader, Transaction};
+use flotilla_protocol::{
+    Chain, ChainIds, FrameHash, MAX_CODE_BYTES, RedoSource, Slot, StateReader, Transaction,
+};
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;

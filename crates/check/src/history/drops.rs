@@ -3,11 +3,17 @@
 //! A generator's accounts can always pay. So a drop needs a lost nonce, and a failed entry needs a changed cost beyond
 //! its allowance. Before rules 4 such a cost dropped a transaction, with its sender's later ones.
 
-use super::{Case, History, SECOND, index::Attempt};
-use crate::{evm::Cost, findings::report};
+use super::{
+    Case, History, SECOND,
+    index::Attempt,
+    redone::{causes_of_change, were_reorgs_faithful},
+    reorgs::Forks,
+};
+use crate::{evm::Cost, findings::report, ledger::FateId};
 use alloy_primitives::map::{HashMap, HashSet};
-use flotilla_load::history::{FaultNote, Micros, NEVER};
-use flotilla_protocol::{Rules, Slot};
+use flotilla_load::history::{FaultNote, Micros, NEVER, Receipt};
+use flotilla_protocol::{Branch, Rules, Slot};
+use std::{cell::LazyCell, collections::BTreeMap, ops::RangeInclusive};
 
 const BUDGET_NANOS: u64 = 2_000_000_000;
 /// Twice what the slowest instruction takes, and three times what the slowest precompile does.
@@ -19,14 +25,15 @@ const GRACE: Micros = 15 * SECOND;
 /// What used only this much ran no code, so it cannot have become costly.
 const PAYMENT_GAS: u64 = 21_000;
 
-pub fn check(case: Case<'_>) {
+pub fn check(case: Case<'_>, forks: &Forks) {
     check_drops(case);
     let Case { history, ledger, tally, .. } = case;
     let mut poisons = history.faults.iter().filter(|fault| fault.kind == "poison");
     let (mut unsure, mut costly) = (0, Vec::new());
     // Each branch's redo has a budget of its own.
     let branch_of = |slot: Slot| ledger.slots[slot as usize].branch;
-    let mut excesses = HashMap::<_, u64>::default();
+    let mut excesses = BTreeMap::<Branch, u64>::new();
+    let causes = LazyCell::new(|| causes_of_change(case));
     for (index, send) in history.sends.iter().enumerate() {
         let Some(fate) = case.fate(send).filter(|fate| fate.revisions > 0) else { continue };
         // With no earlier receipt, it gets the least that any transaction is allowed.
@@ -42,10 +49,9 @@ pub fn check(case: Case<'_>) {
         let reorg = history.faults.iter().filter(may_have_revoked).map(|fault| fault.start).min();
         let earliest = reorg.map_or(NEVER, |reorg| send.sent.max(reorg) + BUDGET_NANOS / 1_000);
         let is_early = send.receipted().unwrap_or(NEVER) <= earliest;
-        // A failed entry outlasts further reorgs, so its cause may lie on a branch that was abandoned.
-        let failed_here = fate.revisions == 1;
-        let is_unchanged =
-            failed_here && fate.cost.zip(known_gas).is_some_and(|(cost, gas)| is_as_before(cost, gas));
+        let failed_on = failing_branches(case, forks, &causes, index);
+        let is_unchanged = failed_on.is_some()
+            && fate.cost.zip(known_gas).is_some_and(|(cost, gas)| is_as_before(cost, gas));
         if is_early
             || was_payment(history, index)
             || ((excess == Some(0) || is_unchanged) && poisons.next().is_none())
@@ -58,15 +64,17 @@ pub fn check(case: Case<'_>) {
             );
         } else {
             unsure += 1;
-            costly.extend((failed_here && excess > Some(0)).then_some((hash, branch_of(fate.slot))));
+            costly.extend(failed_on.filter(|_| excess > Some(0)).map(|branches| (hash, branches)));
         }
     }
     // What spent the budget may be unseen: in another share or generator's history.
     let is_replayed = ledger.fates.all.iter().all(|fate| fate.cost.is_some() || fate.is_failed_entry());
     let unseen = ledger.fates.all.iter().filter(|it| !is_replayed && it.revisions > 0 && it.cost.is_none());
     excesses.extend(unseen.map(|fate| (branch_of(fate.slot), BUDGET_NANOS)));
+    let spent =
+        |branches: &RangeInclusive<_>| excesses.range(branches.clone()).map(|(_, it)| it).sum::<u64>();
     for (hash, _) in
-        costly.into_iter().filter(|(_, branch)| history.complete && excesses[branch] < BUDGET_NANOS)
+        costly.into_iter().filter(|(_, branches)| history.complete && spent(branches) < BUDGET_NANOS)
     {
         report!(tally, WrongDrop, "{hash} has a failed entry, though the redo cannot have spent its budget");
     }
@@ -75,6 +83,37 @@ pub fn check(case: Case<'_>) {
             "the cause of {unsure} failed entries that were invalid, or may have been too costly"
         ));
     }
+}
+
+/// The final branches that hold all that the redo which failed a send had run by then.
+///
+/// A failed entry outlasts further reorgs. So this is `None` if the redo that made it was abandoned, and may have had
+/// other state than the final records show.
+fn failing_branches(
+    case: Case<'_>,
+    forks: &Forks,
+    causes: &[FateId],
+    index: usize,
+) -> Option<RangeInclusive<Branch>> {
+    let (Case { history, ledger, .. }, send) = (case, &case.history.sends[index]);
+    let (id, fate) = send.fate().zip(case.fate(send))?;
+    let branch_of = |slot: Slot| ledger.slots[slot as usize].branch;
+    let ran_in = HashSet::<_>::from_iter(
+        old_receipts(history, index).filter(|it| it.gas_used > 0).map(|it| it.block_hash),
+    );
+    if usize::from(fate.revisions) <= ran_in.len().max(1) {
+        return Some(branch_of(fate.slot)..=branch_of(fate.slot));
+    }
+    let mut forks = forks.still_to_come(send.sent).filter(|fork| fork.slot < fate.slot);
+    let first = forks.next()?;
+    // What competed in its first redo has been in every later one, and so has one revision fewer.
+    let came_later = |cause: &FateId| {
+        let cause = &ledger.fates[*cause];
+        cause.slot > first.slot && (cause.slot_reads.randomness || cause.revisions < fate.revisions - 1)
+    };
+    let is_as_it_was = !causes.iter().take_while(|cause| **cause <= id).any(came_later)
+        && were_reorgs_faithful(history, forks.last().unwrap_or(first).known_by);
+    is_as_it_was.then(|| branch_of(first.slot + 1)..=branch_of(fate.slot))
 }
 
 /// The most nanoseconds that it can have taken from the budget, by "After a reorg" in `docs/design/promises.md`.
@@ -103,10 +142,14 @@ fn first_reorg(history: &History) -> Option<Micros> {
     history.faults.iter().filter(|fault| fault.reorgs).map(|fault| fault.start).min()
 }
 
-/// The gas in each of a send's revoked receipts, oldest first.
-fn old_gas(history: &History, send: usize) -> impl Iterator<Item = u64> {
+/// A send's revoked receipts, oldest first.
+fn old_receipts(history: &History, send: usize) -> impl Iterator<Item = &Receipt> {
     let from = &history.changed[history.changed.partition_point(|received| received.send < send)..];
-    from.iter().take_while(move |received| received.send == send).map(|received| received.receipt.gas_used)
+    from.iter().take_while(move |received| received.send == send).map(|received| &received.receipt)
+}
+
+fn old_gas(history: &History, send: usize) -> impl Iterator<Item = u64> {
+    old_receipts(history, send).map(|receipt| receipt.gas_used)
 }
 
 fn was_payment(history: &History, send: usize) -> bool {

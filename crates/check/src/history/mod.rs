@@ -64,7 +64,7 @@ pub fn judge(history: &History, ledger: &Ledger, evidence: &Evidence<'_>, tally:
         scope.spawn(|_| timestamps::check(case, &clock, evidence.params.slot_ms));
         scope.spawn(|_| redo::check(case));
         scope.spawn(|_| redone::check(case, &forks));
-        scope.spawn(|_| drops::check(case));
+        scope.spawn(|_| drops::check(case, &forks));
         scope.spawn(|_| resends::check(case, &forks));
         scope.spawn(|_| outcomes::check(case));
         scope.spawn(|_| service::check(case));

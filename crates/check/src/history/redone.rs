@@ -1,6 +1,6 @@
 //! Whether a redo kept each revoked transaction's order, slot and result, as it must from rules 4 on. Promise 7.
 
-use super::{Case, SECOND, index::Received, reorgs::Forks, timestamps::MAX_AHEAD};
+use super::{Case, History, SECOND, index::Received, reorgs::Forks, timestamps::MAX_AHEAD};
 use crate::{findings::report, ledger::FateId};
 use flotilla_load::history::{Micros, Receipt};
 use flotilla_protocol::{Rules, Slot};
@@ -27,9 +27,8 @@ pub fn check(case: Case<'_>, forks: &Forks) {
     for Redone { old: Received { send, at, receipt }, fate: id, fork, known_by } in &redone {
         let (hash, fate) = (history.sends[*send].hash, &ledger.fates[*id]);
         let latest_cause = causes[..causes.partition_point(|cause| cause <= id)].last();
-        let faults = history.faults.iter().filter(|fault| fault.reorgs && fault.start <= *known_by);
         let may_change = latest_cause.is_some_and(|cause| ledger.fates[*cause].slot > *fork)
-            || faults.into_iter().any(|fault| !FAITHFUL_REORGS.contains(&fault.kind.as_str()));
+            || !were_reorgs_faithful(history, *known_by);
         undisturbed += usize::from(!may_change);
 
         let new = Receipt { slot: receipt.slot, index: receipt.index, ..fate.receipt(receipt.block_hash) };
@@ -52,6 +51,11 @@ pub fn check(case: Case<'_>, forks: &Forks) {
     }
     tally.compared("places of redone transactions", redone.len());
     tally.compared("results redone with no competitor", undisturbed);
+}
+
+pub fn were_reorgs_faithful(history: &History, until: Micros) -> bool {
+    let mut reorgs = history.faults.iter().filter(|fault| fault.reorgs && fault.start <= until);
+    reorgs.all(|fault| FAITHFUL_REORGS.contains(&fault.kind.as_str()))
 }
 
 /// A revoked receipt, and where a redo put its transaction.
@@ -77,7 +81,7 @@ impl<'a> Redone<'a> {
 
 /// The final transactions from which on a redo may give other results, in order: competing ones, and redone ones that
 /// read fresh randomness. One that the history lacks may have competed.
-fn causes_of_change(Case { history, ledger, .. }: Case<'_>) -> Vec<FateId> {
+pub fn causes_of_change(Case { history, ledger, .. }: Case<'_>) -> Vec<FateId> {
     let competing = (0..history.sends.len()).filter(|send| history.may_compete(*send));
     let random =
         (0..).zip(&ledger.fates.all).filter(|(_, fate)| fate.revisions > 0 && fate.slot_reads.randomness);

@@ -57,7 +57,7 @@ fn judge<const N: usize>(
 
 fn redo(run: &mut Run, (id, transaction): &Revoked) {
     run.answer(*id, Outcome::Revoked);
-    run.network.revisions = 1;
+    run.network.revisions = run.network.revisions.max(1);
     let receipt = run.execute(transaction);
     run.answer(*id, receipt);
     run.network.revisions = 0;
@@ -160,6 +160,42 @@ fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
     assert_finds(&failed(COUNT, true), &[WrongDrop]);
     assert_finds(&failed(DRAW, false), &[WrongDrop]);
     assert_finds(&failed(PAY, true), &[WrongDrop]);
+}
+
+/// The second reorg abandons the first one's redo, in which the send `ran_once` more or else failed.
+#[test]
+fn a_twice_redone_failed_entry_needs_a_cause_too_unless_a_later_competitor_hides_it() {
+    let failed = |fields, ran_once: bool, has_later_competitor: bool| {
+        judge(Rules::NEWEST, [fields], |run, [revoked]| {
+            let (fork, (_, competing)) = (run.network.clone(), run.send(4, Probe));
+            run.execute(&competing);
+            run.now += 3 * SECOND;
+            if ran_once {
+                redo(run, revoked)
+            } else {
+                fail(run, revoked)
+            }
+            run.reorg(fork);
+            run.network.header().env.branch += 1;
+            if has_later_competitor {
+                let (_, later) = run.send(5, Probe);
+                run.execute(&later);
+            }
+            run.network.revisions = 1;
+            run.execute(&competing);
+            run.network.revisions = 2;
+            fail(run, revoked);
+            run.transact(0, Other);
+        })
+    };
+    const LIGHT: Fields = |blank| TxEip1559 { gas_limit: 1_000_000, ..TURN(blank) };
+    for (ran_once, has_later_competitor) in [(false, false), (true, false), (true, true), (false, true)] {
+        let expected = if has_later_competitor && !ran_once { &[][..] } else { &[WrongDrop] };
+        // One costs what it did before, and the other too little to have spent the budget.
+        assert_finds(&failed(SPIN, ran_once, has_later_competitor), expected);
+        assert_finds(&failed(LIGHT, ran_once, has_later_competitor), expected);
+        assert_finds(&failed(TURN, ran_once, has_later_competitor), &[]);
+    }
 }
 
 #[test]

@@ -31,7 +31,10 @@ fn fail_by_reorg(cluster: &Cluster, gateway: &Gateway) -> Signed {
     let slot = slot_of(&gateway.send(&outbid));
     gateway.send(&spending);
     let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 2 - slot;
-    exits(0, &mut cluster.command(&["reorg", "--depth", &depth.to_string(), "--first", &rival.raw.to_string()]));
+    exits(
+        0,
+        &mut cluster.command(&["reorg", "--depth", &depth.to_string(), "--first", &rival.raw.to_string()]),
+    );
     until("it has failed", || (gateway.receipt(SWAP_ON, &spending)["gasUsed"] == "0x0").then_some(()));
     spending
 }
@@ -40,7 +43,9 @@ fn fail_by_reorg(cluster: &Cluster, gateway: &Gateway) -> Signed {
 fn a_planted_one_is_rejected_and_its_transaction_runs_while_a_true_one_becomes_final() {
     let cluster = cluster();
     let gateway = cluster.gateway(0);
-    until("there is a record to drop", || (cluster.status()["sealed_slot"].as_u64() >= Some(2)).then_some(()));
+    until("there is a record to drop", || {
+        (cluster.status()["sealed_slot"].as_u64() >= Some(2)).then_some(())
+    });
     let failed = fail_by_reorg(&cluster, &gateway);
     assert_eq!(gateway.reaches("final", &failed)["revisions"], 1, "verifiers rejected a true failed entry");
     plant(&cluster, &gateway);

@@ -78,7 +78,11 @@ fn an_extract_that_a_log_node_has_altered_is_read_again() {
     };
     sending.send(&trade(0, 0, 1));
     assert_eq!(whole_frames(), 0);
-    cluster.nodes().iter().filter(|node| node.role == "log").for_each(|node| cluster.arm(&node.name, AlterExtracts));
+    cluster
+        .nodes()
+        .iter()
+        .filter(|node| node.role == "log")
+        .for_each(|node| cluster.arm(&node.name, AlterExtracts));
     for signed in [trade(0, 1, 1), payment(0, 2, 1, 1)] {
         assert_eq!(sending.send(&signed), full.receipt(SWAP_ON, &signed));
     }

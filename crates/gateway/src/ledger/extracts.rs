@@ -36,7 +36,8 @@ mod tests {
         let (batch, mut origins) = (Batch { transactions, ..Batch::default() }, Origins::default());
         [&[7][..], &[1], &[8, 7], &[1, 8], &[7]].iter().for_each(|all| origins.push(all[0], &all[1..]));
         let grouped = Grouped::new(batch.clone(), position.index);
-        origins.add_digests(&Vec::from_iter(grouped.chains().iter().flat_map(|chain| grouped.digests(chain))));
+        origins
+            .add_digests(&Vec::from_iter(grouped.chains().iter().flat_map(|chain| grouped.digests(chain))));
         let (parts, body) = grouped.chains().iter().map(|chain| grouped.encode(chain)).unzip();
         (batch, Frame { header: FrameHeader { epoch: 1, position, redo_cursor: 0, parts }, body }, origins)
     }
@@ -46,7 +47,10 @@ mod tests {
         let (_, frame, origins) = five_from(0, Story::new(0).ledger.tip.position());
         let extract = Extract::cut(&frame, &origins, &[7]).remove(0);
         fn home(extract: &mut Extract) -> (&mut u64, &mut alloy_primitives::Bytes, &mut u16) {
-            let EntryKind::Home { gas_used, output, revisions, .. } = &mut extract.entries[1].entry.kind else { panic!() };
+            let EntryKind::Home { gas_used, output, revisions, .. } = &mut extract.entries[1].entry.kind
+            else {
+                panic!()
+            };
             (gas_used, output, revisions)
         }
         let changes: [fn(&mut Extract); 11] = [

@@ -7,7 +7,10 @@ use flotilla_log::{
     messages::{GetExtract, StoreError},
 };
 use flotilla_protocol::{EntryKind, Extract, Frame, Origins, Session};
-use std::sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 /// Past this, gateways miss some extracts, and ask for those once they are committed.
@@ -36,7 +39,9 @@ impl Extracts {
         {
             let (frame, origins, alters) = (frame.clone(), origins.clone(), self.alters.load(Relaxed));
             spawn_blocking(move || {
-                for (extract, follower) in Extract::cut(&frame, &origins, &sessions).into_iter().zip(followers) {
+                for (extract, follower) in
+                    Extract::cut(&frame, &origins, &sessions).into_iter().zip(followers)
+                {
                     _ = follower.try_send(encode(extract, alters));
                 }
                 drop(turn);

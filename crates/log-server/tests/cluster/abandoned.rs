@@ -15,8 +15,10 @@ fn claim(transaction: u8, revisions: u16) -> FailedEntry {
 /// Seals a slot with one entry, in a frame that says that the redo has reached `cursor`.
 async fn seal_with(builder: &mut Builder, transaction: u8, revisions: u16, cursor: u64) {
     let (hash, declared) = (keccak256([transaction]), ChainSet::only(HOME));
-    let context = TxContext { hash, signer: Default::default(), home: HOME, declared, gas_price: 1, success: true };
-    let kind = EntryKind::Home { raw: [transaction].into(), gas_used: 21_000, output: Bytes::new(), revisions };
+    let context =
+        TxContext { hash, signer: Default::default(), home: HOME, declared, gas_price: 1, success: true };
+    let kind =
+        EntryKind::Home { raw: [transaction].into(), gas_used: 21_000, output: Bytes::new(), revisions };
     let entries = vec![Entry { rank: 0, context, kind, logs: Vec::new(), calls: Vec::new() }];
     let (_, part) = Part { entries, ..Part::new(HOME, 0) }.encode();
     let frame = made_up_frame(&mut builder.tip, builder.epoch, cursor, [(HOME, part.0)]);

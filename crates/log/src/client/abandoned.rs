@@ -1,7 +1,10 @@
 //! Finds the revoked receipts that failed entries claim, in the frames that reorgs abandoned.
 
 use super::{LogClient, LogError};
-use crate::{ledger::{Abandoned, FrameRef}, messages::ListAbandoned};
+use crate::{
+    ledger::{Abandoned, FrameRef},
+    messages::ListAbandoned,
+};
 use alloy_primitives::keccak256;
 use flotilla_protocol::{ChainSet, EncodedPart, FailedEntry, Slot};
 use std::{collections::HashSet, time::Duration};
@@ -13,12 +16,17 @@ const READ_BYTES: u64 = 16 << 20;
 impl LogClient {
     /// Those of a slot's failed entries that no redo was owed: their transactions have no abandoned entry with one
     /// revision fewer. It gives none for a slot that is final or was restored, since the log no longer knows.
-    pub async fn unowed(&self, slot: Slot, entries: Vec<FailedEntry>) -> Result<HashSet<FailedEntry>, LogError> {
+    pub async fn unowed(
+        &self,
+        slot: Slot,
+        entries: Vec<FailedEntry>,
+    ) -> Result<HashSet<FailedEntry>, LogError> {
         let mut sought = HashSet::from_iter(entries);
         if sought.is_empty() {
             return Ok(sought);
         }
-        let Abandoned { mut frames, complete_after } = self.0.leader.call(&ListAbandoned, Duration::ZERO).await?;
+        let Abandoned { mut frames, complete_after } =
+            self.0.leader.call(&ListAbandoned, Duration::ZERO).await?;
         if slot <= complete_after {
             return Ok(HashSet::new());
         }

@@ -105,7 +105,10 @@ impl Ledger {
         let Position { slot, index, previous, .. } = item.position();
         let sealed = self.held(slot);
         match item {
-            Item::Frame { header, .. } | Item::FrameAhead { header, .. } | Item::SentFrameV5 { header, .. } | Item::SentFrame { header, .. } => {
+            Item::Frame { header, .. }
+            | Item::FrameAhead { header, .. }
+            | Item::SentFrameV5 { header, .. }
+            | Item::SentFrame { header, .. } => {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }

@@ -3,8 +3,8 @@
 use super::{Clearings, FrameRef, StoreAddress, StoreId};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHeader, Lease, Origins, OriginsV5, Placement, Places, Position, RecordHash, Reorg,
-    Rules, Seal, Slot, Verdict,
+    Branch, Epoch, ExtendError, FrameHeader, Lease, Origins, OriginsV5, Placement, Places, Position,
+    RecordHash, Reorg, Rules, Seal, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
@@ -134,9 +134,10 @@ pub enum Item {
 impl Item {
     pub fn position(&self) -> Position {
         match self {
-            Self::Frame { header, .. } | Self::FrameAhead { header, .. } | Self::SentFrameV5 { header, .. } | Self::SentFrame { header, .. } => {
-                header.position
-            }
+            Self::Frame { header, .. }
+            | Self::FrameAhead { header, .. }
+            | Self::SentFrameV5 { header, .. }
+            | Self::SentFrame { header, .. } => header.position,
             Self::Seal(Seal { position, .. })
             | Self::SealV1 { position, .. }
             | Self::SealV2 { position, .. }

@@ -24,9 +24,9 @@ pub use flotilla_protocol::SlotInfo;
 pub use history::{Clearings, DoubtId, History, HistoryId};
 pub use members::join;
 pub use members::{Change, Members, MembersCommand};
+pub use reorg::Abandoned;
 pub use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
-pub use reorg::Abandoned;
 pub use review::Unverified;
 pub use time::{MAX_TIME_GAP, TimeJump};
 

@@ -5,8 +5,8 @@ use super::{
     reader::{OUT_OF_RANGE, Read, Reader},
 };
 use crate::{
-    Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Charge, Entry,
-    EntryKind, HomeEntry, KeccakBatch, Key, Log, SignedEntry, StorageAccess, Totals, TxContext, Value,
+    Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Charge,
+    Entry, EntryKind, HomeEntry, KeccakBatch, Key, Log, SignedEntry, StorageAccess, Totals, TxContext, Value,
     signed::{SenderEntry, has_authorizations, nonce_of},
 };
 use alloy_primitives::{Bytes, TxHash};

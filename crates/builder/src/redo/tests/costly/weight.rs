@@ -30,13 +30,18 @@ fn a_frame_states_the_reads_that_its_slot_has_listed_before() {
     let charge = second.charge.unwrap();
     assert!(second.changes.keys().count() < charge.listings as usize);
     assert_eq!(first.changes.keys().count(), charge.listings as usize);
-    assert!(u64::from(charge.weight) >= flotilla_protocol::weight::part(&bench.frames[0].body[0].decode().unwrap()));
+    assert!(
+        u64::from(charge.weight)
+            >= flotilla_protocol::weight::part(&bench.frames[0].body[0].decode().unwrap())
+    );
 }
 
 #[test]
 fn a_stranger_waits_for_a_redo_that_needs_the_slots_weight_or_its_room_for_keys() {
     let rereading = Charge { weight: 0, listings: 1 << 20 };
-    for (count, charge, expected) in [(4, HEAVY, true), (12, HEAVY, false), (4, rereading, true), (16, rereading, false)] {
+    for (count, charge, expected) in
+        [(4, HEAVY, true), (12, HEAVY, false), (4, rereading, true), (16, rereading, false)]
+    {
         let mut bench = idle();
         bench.abandon(&frames(count, charge));
         assert_eq!(stranger_passes(&mut bench), expected, "{count} of {charge:?}");
