@@ -10,8 +10,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { keccak256, maxUint256, parseEther } from "viem";
 import { call, declaring } from "../contracts.mjs";
-import { known } from "../known.mjs";
-import { FAUCET, chainId, connect, eventually, reached, rpc } from "../support.mjs";
+import { FAUCET, chainId, connect, eventually, httpUrl, reached, rpc } from "../support.mjs";
 import { reorg } from "../tools/operator.mjs";
 import { BINARY, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, newKey, portal, without } from "./network.mjs";
 import { checkpoint, wait } from "./waits.mjs";
@@ -39,12 +38,14 @@ async function failedExit(reorgs) {
   if ((await land(exit)) !== slot) return undefined;
   const status = () => rpc(1, "flotilla_getTransactionStatus", keccak256(exit));
   const receipt = () => rpc(1, "eth_getTransactionReceipt", keccak256(exit)).catch(() => undefined);
+  let hasFailed = false;
   for (const rival of rivals) {
     await reorg(Math.min(3, (await sealed()) - slot + 1), await sign(rival, { to: flag, value: 1n }));
-    await eventually(receipt);
+    const { gasUsed } = await eventually(receipt);
+    hasFailed ||= gasUsed === "0x0";
   }
   await reached("finalized", BigInt(slot));
-  return (await status()).revisions === reorgs && (await receipt()).gasUsed === "0x0" ? exit : undefined;
+  return (await status()).revisions === reorgs && hasFailed ? exit : undefined;
 }
 
 /** @param {Hex} raw */
@@ -65,15 +66,20 @@ test("an exit that a reorg left without funds is not owed", async () => {
   assert.ok(await isServed(await eventually(() => failedExit(1))));
 });
 
-/** An exit that has a failed entry though it could pay. @type {Hex} */
-let wronged;
-
-known("U30", "an exit stays owed if a second reorg gives back the funds that the first took", async () => {
-  wronged = await eventually(() => failedExit(2));
-  assert.ok(await isServed(wronged), "U30: it is owed");
+test("an exit runs if a second reorg gives back the funds that the first took", async () => {
+  const exit = await eventually(() => failedExit(2));
+  assert.equal((await rpc(1, "eth_getTransactionReceipt", keccak256(exit))).status, "0x1");
+  assert.ok(await isServed(exit));
 });
 
-test("an exit that failed though it could pay is owed until it is excused, and no copy undoes that", async () => {
+test("an exit that could pay and has not run is owed until it is excused, and no copy undoes that", async (t) => {
+  const { account: user } = await newKey();
+  await connect(1, FAUCET).sendTransactionSync({ to: user.address, value: parseEther("1") });
+  const wronged = await sign(user, { ...call(bridge, "withdraw", COIN, 1n, user.address), value: 1n, accessList: declaring(1) });
+  const censor = await faultyNode(t, (_, params) => assert.notEqual(params?.[0], wronged), (path) => new URL(path, httpUrl(1)).href);
+  await without(["relayer"], async () => {}, ["--gateway", censor]);
+  t.after(() => without(["relayer"], async () => {}));
+  assert.ok(!(await isServed(wronged)));
   const [, delivered, served] = await checkpoint();
   assert.equal(served, delivered - 1n);
   await without([0, 1, 2, 3, 4].map((number) => `attester-${number}`), async () => {}, ["--excuse", `${served}`]);

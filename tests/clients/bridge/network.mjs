@@ -38,13 +38,14 @@ export async function anvil(method, ...params) {
  * The URL of a node in front of the anvil, for one test. `rule` gives a result of its own, or nothing for the anvil's. If it
  * throws, the node answers with HTTP 503.
  * @param {import("node:test").TestContext} t @param {(method: string, params: any[]) => unknown} rule
+ * @param {(path: string) => string} behind the URL of another node to stand in front of
  */
-export async function faultyNode(t, rule) {
+export async function faultyNode(t, rule, behind = () => config.ethereum) {
   const server = createServer(async (request, response) => {
     try {
       const { method, params } = JSON.parse(await text(request));
       const result = await rule(method, params);
-      response.end(JSON.stringify(result === undefined ? await ask(config.ethereum, method, ...params) : { result }));
+      response.end(JSON.stringify(result === undefined ? await ask(behind(request.url ?? "/"), method, ...(params ?? [])) : { result }));
     } catch {
       response.writeHead(503).end();
     }
