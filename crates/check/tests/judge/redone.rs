@@ -176,7 +176,6 @@ fn a_twice_redone_failed_entry_needs_a_cause_too_unless_a_later_competitor_hides
                 fail(run, revoked)
             }
             run.reorg(fork);
-            run.network.header().env.branch += 1;
             if has_later_competitor {
                 let (_, later) = run.send(5, Probe);
                 run.execute(&later);

@@ -18,7 +18,7 @@ fn plant(cluster: &Cluster, gateway: &Gateway) {
     let (planted, payee) = (payment(5, 0, 6, 7), dev_accounts()[6].address);
     let before = gateway.balance(SWAP_ON, payee, "latest");
     cluster.arm(cluster.status()["active_builder"].as_str().unwrap(), Misbehave::FailedEntry);
-    assert_eq!(gateway.send(&planted)["gasUsed"], "0x0", "the builder has not lied");
+    assert_eq!(gateway.outcome(&planted)["gasUsed"], "0x0", "the builder has not lied");
     gateway.reaches("final", &planted);
     assert_eq!(gateway.receipt(SWAP_ON, &planted)["status"], "0x1", "the false failure is final");
     assert_eq!(gateway.balance(SWAP_ON, payee, "finalized"), before + U256::from(7));

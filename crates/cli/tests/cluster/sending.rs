@@ -70,7 +70,7 @@ fn a_false_receipt_from_the_builder_is_revoked() {
 
 #[test]
 fn an_extract_that_a_log_node_has_altered_is_read_again() {
-    let cluster = cluster(&["--fault-injection", "--chains=7", "--chain-nodes=2"]);
+    let cluster = cluster(&["--fault-injection"]);
     let (full, sending) = (cluster.gateway(0), cluster.gateway(2));
     let whole_frames = || {
         let log = fs::read_to_string(cluster.dir.path().join("logs/gateway-2.log")).unwrap();
