@@ -1,10 +1,12 @@
-# N681: `restore` took what a moved node had left behind for its disk (fixed in part)
+# N681: `restore` took what a moved node had left behind for its disk
 
 - **Found by:** a model tester of the operator's tools.
 - **Showed:** no round of gathering and restoring finished, and the errors named other nodes. With a moved voter, most machines wrote a log that lacked its unfinal transaction.
 - **Cause:** any data directory counted, and a node has one inventory. So two machines kept replacing each other's.
 - **Fix:** a machine refuses, and names the directory, if it has neither that node's key nor the key of any other on its host.
-- **Not chosen:** weighing both disks needs another format of inventories. Ignoring the directory would lose a disk that was brought from a dead machine.
-- **Left:** if the node's key stays behind too, the old data still counts (`known_n681_…`, which gathers it by `--data-dir`). The manual now says to remove both.
+- **Second fix,** for a key that stayed behind too: an inventory is named for its place, which is the data's path and the inode and birth time of the cluster's directory. All of a node's disks are witnesses, and the decision relies only on what each of them has.
+- **Not chosen:** naming a disk by its own inode, since data that is moved aside must stop counting. A host name changes with each container. Naming it by its contents lets the later of two disks void the earlier.
+- **Left:** two machines whose disks were cloned block by block have the same place, and still replace each other's inventory.
 - **Test:** `what_a_moved_node_left_behind_is_not_taken_for_its_disk`. Without the fix it failed, because the old data counted. So did the tester's case.
+- **Tests of the second:** `what_a_moved_node_left_behind_with_its_key_takes_the_place_of_no_gathering`, `what_only_one_of_a_nodes_disks_has_is_not_counted_on`.
 - **Cost:** a disk that is brought to another machine needs its key, or `--name`.

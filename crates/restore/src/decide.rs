@@ -2,6 +2,7 @@
 //! is no I/O here. Neither length, nor branch, nor time ever chooses between histories.
 
 use crate::{
+    disk::node_of,
     holdings::{Holdings, Mark, VoterLog},
     tree::{Gap, Path, Point, Tree, only},
 };
@@ -48,6 +49,8 @@ pub struct Evidence {
     /// It has each disk's newest final record and each mark's base, and spans end just before each mark's `from`
     /// and at the slots of [`Consent::to`] and [`Consent::bridged`].
     pub tree: Tree,
+    /// By the node's name, or by each disk's if it has several. Nothing shows which of those it will run on, so each is
+    /// a witness, but what only one has is not counted on to stay.
     pub disks: BTreeMap<String, Holdings>,
     /// Of the history that the last restore kept. Merged archives can have several.
     pub restores: Vec<Mark>,
@@ -71,7 +74,7 @@ pub struct Choice {
     /// A voter whose log goes on as it is. With none, every voter gets a new log.
     pub intact: Option<String>,
     pub bases: Bases,
-    /// The nodes whose data must be set aside.
+    /// The disks whose data must be set aside.
     pub misfits: BTreeSet<String>,
     pub losses: Vec<String>,
 }
@@ -225,6 +228,13 @@ impl Evidence {
         self.disks.iter().filter(|(_, disk)| is_chosen(disk)).map(|(name, _)| name.clone()).collect()
     }
 
+    /// Whether this holds of some node, whichever of its disks it runs on.
+    fn some_node(&self, holds: impl Fn(&Holdings) -> bool) -> bool {
+        let mut nodes = BTreeMap::new();
+        self.disks.iter().for_each(|(name, disk)| *nodes.entry(node_of(name)).or_insert(true) &= holds(disk));
+        nodes.into_values().any(|holds| holds)
+    }
+
     /// Goes on with a log that has all that any disk of this history has seen, and whose frames are all left.
     fn resume(&self, path: &Path) -> Option<Choice> {
         let is_on_path = |disk: &Holdings| {
@@ -242,8 +252,7 @@ impl Evidence {
             .max_by_key(|(_, log)| log.sealed)?;
         let can_join = |other: &VoterLog| other.id == log.id || other.id == 0 && !other.has_served;
         let fits = |disk: &Holdings| is_on_path(disk) && disk.log.as_ref().is_none_or(can_join);
-        let is_left =
-            |frame| self.disks.values().any(|it| it.frames.contains(frame) && !it.is_damaged && fits(it));
+        let is_left = |frame| self.some_node(|it| it.frames.contains(frame) && !it.is_damaged && fits(it));
         let is_intact =
             log.sealed >= seen && path.tip.slot >= self.newest_of(path) && log.needs.iter().all(is_left);
         is_intact.then(|| Choice {
@@ -292,14 +301,13 @@ impl Evidence {
     /// `None` if some shard has no way to its state within these slots.
     fn bases(&self, path: &Path, first: Slot, last: Slot) -> Option<Bases> {
         let is_within = |point: &Point| (first..=last).contains(&point.slot) && path.contains(*point);
-        let (mut stored, mut bases) =
-            (Vec::new(), Bases { needed_from: last, snapshots: Vec::new(), is_complete: true });
-        for disk in self.disks.values() {
-            if let Some(head) = disk.newest_final.filter(is_within) {
-                stored.extend(&disk.shards);
-                bases.needed_from = bases.needed_from.min(head.slot);
-            }
-        }
+        let heads = self.disks.values().filter_map(|disk| Some(disk.newest_final.filter(is_within)?.slot));
+        let mut bases =
+            Bases { needed_from: heads.fold(last, Ord::min), snapshots: Vec::new(), is_complete: true };
+        let is_kept = |disk: &Holdings| disk.newest_final.as_ref().is_some_and(is_within);
+        let mut stored = BTreeSet::from_iter(self.disks.values().flat_map(|disk| &disk.shards).copied());
+        stored.retain(|shard| self.some_node(|disk| is_kept(disk) && disk.shards.contains(shard)));
+        let stored = Vec::from_iter(stored);
         let is_usable = |it: &Snapshot| {
             is_within(&it.record) && it.from >= first && it.soundness != Some(Soundness::Useless)
         };

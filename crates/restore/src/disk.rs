@@ -6,12 +6,14 @@ use crate::{
     remains::Remains,
     tree::Point,
 };
+use alloy_primitives::hex;
 use flotilla_chain::{ChainDisk, Settings, check_network};
 use flotilla_log::ledger::Ledger;
 use flotilla_log_server::server::offline::{self, LogDisk};
 use flotilla_protocol::{
     Slot, SlotEnv,
     cluster::{Cluster, NodeSpec, Role},
+    codec,
 };
 use std::{
     collections::BTreeSet,
@@ -23,6 +25,8 @@ use std::{
 
 pub struct Disk<'a> {
     pub(crate) node: &'a NodeSpec,
+    /// `<node>@<place>`. A node that has moved may have left another disk behind.
+    pub(crate) name: String,
     pub(crate) data_dir: PathBuf,
     pub(crate) holdings: Holdings,
     contents: Contents,
@@ -40,6 +44,11 @@ fn folder(node: &NodeSpec, data_dir: &Path) -> PathBuf {
     if node.role == Role::Log { offline::folder(data_dir) } else { flotilla_chain::store_folder(data_dir) }
 }
 
+/// Of a disk, by its full or its short name.
+pub fn node_of(disk: &str) -> &str {
+    disk.split_once('@').map_or(disk, |(node, _)| node)
+}
+
 /// `None` at genesis.
 pub fn newest_final(ledger: &Ledger) -> Option<Point> {
     let newest = ledger.listing(ledger.status(String::new()).finalized)?;
@@ -48,9 +57,17 @@ pub fn newest_final(ledger: &Ledger) -> Option<Point> {
 
 impl<'a> Disk<'a> {
     /// Reads past damage. Any other failure, such as a running node's lock, says nothing of what the disk holds.
-    pub async fn read(cluster: &Cluster, node: &'a NodeSpec, data_dir: PathBuf) -> Result<Self> {
-        let mut disk =
-            Self { node, data_dir, holdings: Holdings::default(), contents: Contents::Nothing, damage: None };
+    /// `machine` tells this path from the same one elsewhere.
+    pub async fn read(
+        cluster: &Cluster,
+        node: &'a NodeSpec,
+        machine: u64,
+        data_dir: PathBuf,
+    ) -> Result<Self> {
+        let place = codec::digest("place", &(machine, data_dir.to_string_lossy()));
+        let name = format!("{}@{}", node.name, hex::encode(&place[..4]));
+        let (holdings, contents) = (Holdings::default(), Contents::Nothing);
+        let mut disk = Self { node, name, data_dir, holdings, contents, damage: None };
         let read = match folder(node, &disk.data_dir).try_exists() {
             Ok(true) if node.role == Role::Log => disk.read_log(cluster).await,
             Ok(true) => disk.read_store(cluster),
@@ -168,6 +185,7 @@ impl fmt::Display for Disk<'_> {
             (_, Some(newest), _) => write!(f, "{name}: slot {} is final in {data_dir}", newest.slot),
             (.., Contents::Nothing) => write!(f, "{name}: no data in {data_dir}"),
             _ => write!(f, "{name}: no final slot in {data_dir}"),
-        }
+        }?;
+        write!(f, " (disk {})", self.name)
     }
 }

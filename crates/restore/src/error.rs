@@ -14,11 +14,16 @@ pub enum Error {
     #[error("cannot read {}. Stop {node} if it is running, or move that aside if it is of no use: {cause}", .data_dir.display())]
     Read { node: String, data_dir: PathBuf, cause: Cause },
     #[error(
-        "the data of {} is not gathered yet. Run `flotilla restore gather` on every machine that has log or chain \
-         nodes, and then this again. If a node's machine is gone for good, add --without NODE",
+        "the data of {} is not gathered yet. Run `flotilla restore gather` on each of their \
+         machines, and then this again. If a node's machine is gone for good, add --without NODE",
         .0.join(", ")
     )]
     NotGathered(Vec<String>),
+    #[error(
+        "{node} remembers that a key of {key} was revoked, and neither the archive nor any log or chain node does. If \
+         that is true, copy the revoked.json in its data directory to beside config.toml here. If not, add --without {node}"
+    )]
+    Unconfirmed { node: String, key: String },
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(

@@ -14,6 +14,7 @@ mod holdings;
 mod owed;
 mod plan;
 mod remains;
+mod revocations;
 mod round;
 mod sequel;
 mod survey;
@@ -24,22 +25,31 @@ mod tree;
 pub use decide::Consent;
 pub use disk::Disk;
 pub use error::Error;
+pub use plan::Report;
+pub use revocations::Remembered;
 pub use tree::Point;
 
+use disk::node_of;
 use error::Result;
 use flotilla_archive::Archive;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 use plan::Plan;
 use round::Round;
 
+fn stores_history(node: &NodeSpec) -> bool {
+    matches!(node.role, Role::Log | Role::Chain)
+}
+
 /// The nodes whose disks can have part of the history.
 pub fn storing_nodes(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
-    cluster.nodes.iter().filter(|node| matches!(node.role, Role::Log | Role::Chain))
+    cluster.nodes.iter().filter(|node| stores_history(node))
 }
 
 /// The first step alone.
-pub async fn gather(archive: &Archive, disks: &[Disk<'_>]) -> Result<()> {
-    Round::open(archive).await?.gather(disks, true).await
+pub async fn gather(archive: &Archive, disks: &[Disk<'_>], remembered: &Remembered<'_>) -> Result<()> {
+    let mut round = Round::open(archive).await?;
+    revocations::gather(&round, remembered).await?;
+    round.gather(disks, true).await
 }
 
 /// Takes `disks` through the steps that they have not had, and gives a report. The nodes in `without` count as lost.
@@ -47,9 +57,10 @@ pub async fn restore(
     cluster: &Cluster,
     archive: &Archive,
     disks: Vec<Disk<'_>>,
+    remembered: &Remembered<'_>,
     without: &[String],
     consent: Consent,
-) -> Result<String> {
+) -> Result<Report> {
     let mut round = Round::open(archive).await?;
     let has_every_disk = storing_nodes(cluster).count() == disks.len();
     let is_due = |plan: &&Plan| !has_every_disk && plan.is_for(&disks, consent);
@@ -62,9 +73,22 @@ pub async fn restore(
             return plan.apply(archive, disks).await;
         }
     }
+    for disk in round.incomplete(|end, named| [None, Some(end), named].contains(&consent.to)) {
+        round.inventories.remove(&disk);
+    }
+    revocations::gather(&round, remembered).await?;
     round.gather(&disks, has_every_disk).await?;
-    round.inventories.retain(|node, _| !without.contains(node));
-    let is_awaited = |name: &String| !without.contains(name) && !round.inventories.contains_key(name);
+    // A cluster on one machine has no other disks, though its directory may have been gathered under another path.
+    let counts = |name: &String| !has_every_disk || disks.iter().any(|disk| disk.name == *name);
+    let is_listed = |node: &str| cluster.node(node).is_some();
+    round.inventories.retain(|disk, _| {
+        (counts(disk) || !is_listed(node_of(disk)))
+            && !without.iter().any(|it| it == disk || it == node_of(disk))
+    });
+    round.shorten_names();
+    let is_awaited = |name: &String| {
+        !without.contains(name) && !round.inventories.keys().any(|disk| node_of(disk) == name)
+    };
     // The config may be from before a voter was added.
     let logs = round
         .inventories
@@ -77,5 +101,5 @@ pub async fn restore(
     if !awaited.is_empty() {
         return Err(Error::NotGathered(awaited));
     }
-    Plan::make(cluster, &round, consent).await?.apply(archive, disks).await
+    Plan::make(cluster, &round, without, consent).await?.apply(archive, disks).await
 }

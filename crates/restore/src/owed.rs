@@ -1,7 +1,7 @@
 //! The transactions that had receipts, or were being redone, and are in no slot that a restore brings back.
 //!
 //! They are redone, as after a reorg. Sealing what is left of their slot would give it the hashes of a lost block,
-//! which may have had more in it.
+//! which may have had more in it. The redo ends at the first frame that is lost.
 
 use crate::remains::Remains;
 use alloy_primitives::Bytes;
@@ -10,10 +10,8 @@ use flotilla_log_server::server::offline::holders;
 use flotilla_protocol::{
     Branch, EncodedPart, Frame, RecordHeader, RedoSource, Reorg, SignedEntry, Slot, cluster::Cluster,
 };
+use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
-
-/// Competing transactions are part of the ledger, and so of each of its snapshots until the next reorg.
-const COMPETING_BYTES: usize = 8 << 20;
 
 /// A voter's ledger as it stopped.
 pub struct LastLedger {
@@ -69,29 +67,23 @@ impl Owed {
         })
     }
 
-    /// A revoked transaction that cannot run uses up its nonce and all before it. After a gap, the reason may be a lost
-    /// one that is yet to be sent again. So those that follow only compete: they run if they can, and else use nothing.
-    fn close_gaps(&mut self, remains: &Remains) {
-        let (sources, mut bytes) = (&mut Arc::make_mut(&mut self.reorg.redo).sources, 0);
+    /// What follows a lost transaction may revert without it, or make it revert once it is sent again. Either would be
+    /// final, and nothing shows which keys it used. So none of that is redone.
+    fn end_at_gap(&mut self, remains: &Remains) {
+        let sources = &mut Arc::make_mut(&mut self.reorg.redo).sources;
         for source in std::mem::take(sources) {
             match (&source, &mut self.gap) {
                 (RedoSource::Abandoned { frame, count, .. }, gap) if !remains.frames.contains_key(frame) => {
                     if *count > 0 {
-                        gap.get_or_insert_default().lost += count;
+                        gap.get_or_insert_default().0.push(Void::Lost(*count));
                     }
                 }
-                (RedoSource::Abandoned { .. }, Some(gap)) => {
-                    for SignedEntry { raw, gas_used, .. } in abandoned(&source, remains) {
-                        bytes += raw.len();
-                        // A failed entry must never run.
-                        if gas_used == 0 || bytes > COMPETING_BYTES {
-                            gap.lost += 1;
-                        } else {
-                            gap.competing += 1;
-                            sources.push(RedoSource::Competing(raw));
-                        }
-                    }
+                (RedoSource::Abandoned { .. }, Some(Gap(void))) => {
+                    // A failed entry must never run.
+                    let ran = abandoned(&source, remains).into_iter().filter(|entry| entry.gas_used > 0);
+                    void.extend(ran.map(|entry| Void::Signed(entry.raw)));
                 }
+                (RedoSource::Competing(raw), Some(Gap(void))) => void.push(Void::Signed(raw.clone())),
                 _ => sources.push(source),
             }
         }
@@ -99,7 +91,7 @@ impl Owed {
 
     /// Drops what `remains` has no frame for, and gives the frames of the rest.
     pub fn limit_to(&mut self, cluster: &Cluster, mut remains: Remains) -> Remains {
-        self.close_gaps(&remains);
+        self.end_at_gap(&remains);
         self.frames.retain(|frame| remains.frames.contains_key(&frame.hash));
         for (index, FrameRef { holders: ids, .. }) in self.frames.iter_mut().enumerate() {
             *ids = holders(cluster, index);
@@ -110,20 +102,36 @@ impl Owed {
     }
 }
 
-/// What the loss of some frames does to a redo, in transactions.
-#[derive(Default)]
-pub struct Gap {
-    lost: u64,
-    competing: u64,
+/// The transactions from the first lost one on, in their old order. It is stored.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Gap(Vec<Void>);
+
+#[derive(Serialize, Deserialize)]
+enum Void {
+    /// So many, whose bytes no disk has.
+    Lost(u64),
+    Signed(Bytes),
+}
+
+impl Gap {
+    /// A line for each: its signed bytes in hex, or `lost`.
+    pub fn lines(&self) -> String {
+        let lines = self.0.iter().map(|void| match void {
+            Void::Lost(count) => "lost\n".repeat(*count as usize),
+            Void::Signed(raw) => format!("{raw}\n"),
+        });
+        lines.collect()
+    }
 }
 
 impl fmt::Display for Gap {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { lost, competing } = self;
+        let lost: u64 = self.0.iter().map(|void| if let Void::Lost(count) = void { *count } else { 0 }).sum();
+        let signed = self.0.iter().filter(|void| matches!(void, Void::Signed(_))).count();
         write!(
             f,
-            "{lost} unfinal transactions cannot be redone. Of the {competing} that followed the first, those that \
-             cannot run without them are void too"
+            "{lost} unfinal transactions cannot be redone. The {signed} others that followed the first are void too, \
+             since they may have needed it. None has used its nonce"
         )
     }
 }

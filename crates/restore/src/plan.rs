@@ -2,10 +2,12 @@
 
 use crate::{
     decide::{Choice, Consent, missing_before},
-    disk::Disk,
+    disk::{Disk, node_of},
     error::{Cause, Error, Result},
     holdings::{Holdings, Mark},
+    owed::Gap,
     remains::{Framed, Remains},
+    revocations,
     round::{Inventory, PIECES, Round},
     sequel::{Fork, Sequel, ledgers_of},
     survey::Survey,
@@ -14,7 +16,7 @@ use crate::{
 use alloy_primitives::B256;
 use flotilla_archive::Archive;
 use flotilla_log::ledger::{FinalBranches, History, HistoryId, Ledger};
-use flotilla_log_server::server::offline::{ARCHIVED_REVOCATIONS, NewVoter, restored_ledger};
+use flotilla_log_server::server::offline::{NewVoter, restored_ledger};
 use flotilla_protocol::{Settings, Slot, SlotInfo, Split, cluster::Cluster, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +26,7 @@ pub struct Plan {
     /// Of the history that goes on. Its base is the newest final record.
     pub mark: Mark,
     pub newest_archived: Slot,
-    /// By node, a digest of the holdings that the decision rests on.
+    /// By disk, a digest of the holdings that the decision rests on.
     gathered: BTreeMap<String, B256>,
     /// What the operator named the history by.
     named: Option<Point>,
@@ -42,21 +44,43 @@ struct NewLog {
     pieces: Vec<(Slot, String)>,
 }
 
+/// What a restore tells its operator.
+pub struct Report {
+    /// Its last line is the same on every machine.
+    pub text: String,
+    /// The history's id, and the [lines](Gap::lines) of the transactions that it does not redo.
+    pub void: Option<(HistoryId, String)>,
+}
+
+fn void_folder(history: HistoryId) -> String {
+    format!("void-{history}")
+}
+
 fn digest(holdings: &Holdings) -> B256 {
     codec::digest("holdings", holdings)
 }
 
 impl Plan {
     /// Decides, makes the archive hold that history alone, and leaves the plan there.
-    pub async fn make(cluster: &Cluster, round: &Round<'_>, consent: Consent) -> Result<Self> {
+    pub async fn make(
+        cluster: &Cluster,
+        round: &Round<'_>,
+        without: &[String],
+        consent: Consent,
+    ) -> Result<Self> {
         let mut survey = Survey::of(cluster, round, consent).await?;
         let choice = survey.decide(consent).await?;
         let (path, end) = (survey.evidence.tree.path(choice.end), choice.end.slot);
         let mut report = String::from_iter(choice.losses.iter().map(|loss| format!("LOST: {loss}\n")));
-        // Inventories leave out what was archived, so they are incomplete once another history has been set aside.
-        if survey.evidence.tree.tips().count() == 1 {
-            round.begin_filling(end).await?;
+        let incomplete = round.incomplete(|chosen, _| path.contains(chosen));
+        if !incomplete.is_empty() {
+            return Err(Error::NotGathered(incomplete.iter().map(|disk| node_of(disk).into()).collect()));
         }
+        let revoked = revocations::believed(round).await?;
+        if choice.intact.is_none() {
+            revocations::check_others(cluster, round, without, &revoked).await?;
+        }
+        round.note_choice(choice.end, consent.to, survey.evidence.tree.tips().count() > 1).await?;
         if let count @ 1.. = survey.keep_only(&path).await? {
             report +=
                 &format!("{count} archived records are damaged or not of this history, and are set aside\n");
@@ -74,11 +98,16 @@ impl Plan {
                 let newest = round.archive.info(end).await?;
                 assert_eq!(newest.header.hash(), choice.end.hash, "the archive has the kept history alone");
                 let fork = Fork { cluster, survey: &survey, choice: &choice, newest: &newest.header };
-                let sequel = fork.sequel(consent).await?;
+                let mut sequel = fork.sequel(consent).await?;
                 report.extend(sequel.loss.iter().map(|loss| format!("LOST: {loss}\n")));
-                report
-                    .extend(sequel.owed.iter().filter_map(|owed| Some(format!("{}\n", owed.gap.as_ref()?))));
-                let (ledger, pieces, redone) = new_log(cluster, &survey, &choice, newest, sequel).await?;
+                let gap = sequel.owed.as_mut().and_then(|owed| owed.gap.take());
+                let (mut ledger, pieces, redone) = new_log(cluster, &survey, &choice, newest, sequel).await?;
+                // A key stays revoked whichever history is kept. A list that the log would have refused is left out.
+                revoked.iter().for_each(|list| _ = ledger.revoke(list));
+                if let Some(gap) = gap {
+                    round.archive.leave(&void_folder(ledger.history().id), 0, &gap).await?;
+                    report += &format!("{gap}\n");
+                }
                 report += &format!(
                     "it starts with these settings:\n{}\n",
                     cluster.params.settings(ledger.settings())
@@ -111,13 +140,28 @@ impl Plan {
             && disks.iter().all(is_weighed)
     }
 
-    fn weighed(&self, node: &str, holdings: &Holdings) -> bool {
-        self.gathered.get(node) == Some(&digest(holdings)) || holdings.is_blank()
+    /// The names that it has for a node's disks which hold just this.
+    fn names_of(&self, node: &str, holdings: &Holdings) -> Vec<&String> {
+        let digest = digest(holdings);
+        let same = self.gathered.iter().filter(|(disk, held)| node_of(disk) == node && **held == digest);
+        same.map(|(disk, _)| disk).collect()
     }
 
-    /// Whether the node has something that the decision neither weighed nor wrote.
-    pub fn missed(&self, node: &str, inventory: &Inventory) -> bool {
-        !self.weighed(node, &inventory.holdings) && inventory.ledger.as_ref() != self.ledger()
+    fn weighed(&self, node: &str, holdings: &Holdings) -> bool {
+        !self.names_of(node, holdings).is_empty() || holdings.is_blank()
+    }
+
+    fn is_misfit(&self, Disk { node, holdings, .. }: &Disk) -> bool {
+        self.names_of(&node.name, holdings)
+            .into_iter()
+            .chain([&node.name])
+            .any(|it| self.misfits.contains(it))
+    }
+
+    /// Whether the disk has something that the decision neither weighed nor wrote.
+    pub fn missed(&self, inventory: &Inventory) -> bool {
+        !self.weighed(node_of(&inventory.disk), &inventory.holdings)
+            && inventory.ledger.as_ref() != self.ledger()
     }
 
     /// The one that it writes, encoded.
@@ -146,16 +190,20 @@ impl Plan {
         self.log.as_ref().zip(disk.ledger()).is_some_and(|(log, ledger)| log.ledger == ledger.encode())
     }
 
-    /// It may be repeated. Gives a report whose last line is the same on every machine.
-    pub async fn apply(&self, archive: &Archive, disks: Vec<Disk<'_>>) -> Result<String> {
-        let mut report = String::new();
+    /// It may be repeated.
+    pub async fn apply(&self, archive: &Archive, disks: Vec<Disk<'_>>) -> Result<Report> {
+        let (mut report, mut void) = (String::new(), None);
+        if let Some(History { id, .. }) = self.mark.history.filter(|_| self.log.is_some())
+            && let Some((_, name)) = archive.left(&void_folder(id)).await?.pop()
+        {
+            void = Some((id, archive.take::<Gap>(&void_folder(id), &name).await?.lines()));
+        }
         for disk in disks.into_iter().filter(|disk| !self.is_applied(disk)) {
             let (node, data_dir) = (disk.node, disk.data_dir.clone());
             let log = self.log.as_ref().filter(|_| node.voter);
             let change = async {
                 // A node that used to vote may not keep the old log either.
-                if (self.log.is_some() && (node.voter || disk.ledger().is_some())
-                    || self.misfits.contains(&node.name))
+                if (self.log.is_some() && (node.voter || disk.ledger().is_some()) || self.is_misfit(&disk))
                     && let Some(kept) = disk.set_aside()?
                 {
                     report += &format!("{}: its earlier data is kept in {}\n", node.name, kept.display());
@@ -171,7 +219,7 @@ impl Plan {
             };
             change.await.map_err(|cause| Error::Write { node: node.name.clone(), cause })?;
         }
-        Ok(report + &self.report)
+        Ok(Report { text: report + &self.report, void })
     }
 }
 
@@ -203,7 +251,6 @@ async fn new_log(
     let history = History { id: HistoryId::of(&(&drawn, fork)), parent: parent.id, fork, branch };
     let times = Vec::from_iter(listings.iter().map(|listing| listing.info.header.env.timestamp));
     let mut ledger = restored_ledger(cluster, history, newest, listings, owed, splits(cluster, &path));
-    keep_revocations(round, &mut ledger).await?;
     ledger.set_final_branches(branches_of(&path));
     let pauses = path.pauses(cluster.params.slot_ms, times.into_iter().chain([ledger.latest_timestamp()]));
     ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger), pauses.into_iter());
@@ -225,18 +272,6 @@ async fn newest_settings(survey: &Survey<'_>, tip: Point) -> Result<Option<Setti
         parents = sealed.iter().map(|info| info.header.hash()).collect();
     }
     Ok(known.into_iter().flatten().max())
-}
-
-/// A key stays revoked whichever history is kept. A list that the log would have refused is left out.
-async fn keep_revocations(round: &Round<'_>, ledger: &mut Ledger) -> Result<()> {
-    for (_, name) in round.archive.left(ARCHIVED_REVOCATIONS).await? {
-        _ = ledger.revoke(&round.archive.take(ARCHIVED_REVOCATIONS, &name).await?);
-    }
-    let planned = round.last_plans.iter().filter_map(Plan::ledger);
-    for earlier in round.inventories.values().filter_map(|it| it.ledger.as_ref()).chain(planned) {
-        _ = ledger.revoke(Ledger::decode(earlier)?.revocations());
-    }
-    Ok(())
 }
 
 fn branches_of(path: &Path) -> FinalBranches {

@@ -2,12 +2,21 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `disks-<plans so far>-<newest archived slot>` | An [`Inventory`] for each node. A new plan or record ends that round. |
-//! | `filling-<plans so far>` | The slots that a deciding run began to archive. Those records end no round. |
+//! | `disks-<plans so far>-<newest archived slot>` | An [`Inventory`] for each disk. A new plan or record ends that round. |
+//! | `choices-<plans so far>` | Each [`Intent`] of a deciding run. What that does to the records ends no round. |
+//! | `remembered-<plans so far>` | The [revocations](crate::revocations) of nodes that store nothing else. |
 //! | `pieces` | The [`Remains`] that inventories name. |
 //! | `plans` | Each restore's [`Plan`]. |
+//! | `void-<history>` | The [`Gap`](crate::owed::Gap) of the restore that began it. |
 
-use crate::{disk::Disk, error::Result, holdings::Holdings, plan::Plan, remains::Remains};
+use crate::{
+    disk::{Disk, node_of},
+    error::Result,
+    holdings::Holdings,
+    plan::Plan,
+    remains::Remains,
+    tree::Point,
+};
 use flotilla_archive::Archive;
 use flotilla_log::ledger::Ledger;
 use flotilla_log_server::server::offline::unused_branch;
@@ -24,7 +33,8 @@ pub const RECORDS_AT_ONCE: usize = 8;
 /// All that one disk has and the archive's records do not.
 #[derive(Serialize, Deserialize)]
 pub struct Inventory {
-    pub node: String,
+    /// The disk's [name](Disk::name). Before release 0.6.0, it was its node's.
+    pub disk: String,
     pub holdings: Holdings,
     /// A voter's, encoded.
     pub ledger: Option<Vec<u8>>,
@@ -34,19 +44,30 @@ pub struct Inventory {
     pub unused_branch: Branch,
 }
 
+/// What a run is about to make of the archive's records.
+#[derive(Serialize, Deserialize)]
+struct Intent {
+    end: Point,
+    /// What the operator named the history by.
+    named: Option<Point>,
+    /// The gatherings up to this one left out records that the run sets aside, so they serve only its history.
+    narrows: u64,
+}
+
 pub struct Round<'a> {
     pub archive: &'a Archive,
-    /// The newest of each node.
+    /// The newest of each disk.
     pub inventories: BTreeMap<String, Inventory>,
     /// The plans with the highest number.
     pub last_plans: Vec<Plan>,
     pub newest_archived: Slot,
-    /// The same, before any run that failed added records.
+    /// The same, before any run that failed changed the records.
     began_at: Slot,
     plans: u64,
     gatherings: u64,
-    /// By node, the numbers of its gatherings.
+    /// By disk, the numbers of its gatherings.
     numbers: BTreeMap<String, Vec<u64>>,
+    intents: Vec<Intent>,
 }
 
 async fn newest_archived(archive: &Archive) -> Result<Slot> {
@@ -66,15 +87,22 @@ impl<'a> Round<'a> {
             plans,
             gatherings: 0,
             numbers: BTreeMap::new(),
+            intents: Vec::new(),
         };
         for (_, name) in all.iter().filter(|(number, _)| *number == plans) {
             round.last_plans.push(archive.take(PLANS, name).await?);
         }
-        for (from, name) in archive.left(&round.fillings()).await? {
-            if (from..=archive.take(&round.fillings(), &name).await?).contains(&newest_archived) {
-                round.began_at = from;
-            }
+        let mut intents = Vec::<(Slot, Intent)>::new();
+        for (from, name) in archive.left(&round.choices()).await? {
+            intents.push((from, archive.take(&round.choices(), &name).await?));
         }
+        if let Some((from, _)) = intents.iter().rfind(|(from, it)| newest_archived <= it.end.slot.max(*from))
+        {
+            round.began_at = *from;
+        }
+        round
+            .intents
+            .extend(intents.into_iter().filter(|(from, _)| *from == round.began_at).map(|(_, it)| it));
         for (number, name) in archive.left(&round.folder()).await? {
             round.gatherings = number;
             round.add(archive.take(&round.folder(), &name).await?);
@@ -85,28 +113,57 @@ impl<'a> Round<'a> {
     /// If a disk has changed since it was gathered, the nodes may have run. Then only those gathered again since count.
     fn add(&mut self, inventory: Inventory) {
         let Self { inventories, numbers, gatherings, .. } = self;
-        if inventories.get(&inventory.node).is_some_and(|old| old.holdings != inventory.holdings) {
-            let outdated = numbers[&inventory.node].last();
-            inventories.retain(|node, _| numbers[node][1..].last() > outdated);
+        if inventories.get(&inventory.disk).is_some_and(|old| old.holdings != inventory.holdings) {
+            let outdated = numbers[&inventory.disk].last();
+            inventories.retain(|disk, _| numbers[disk][1..].last() > outdated);
         }
-        numbers.entry(inventory.node.clone()).or_default().push(*gatherings);
-        inventories.insert(inventory.node.clone(), inventory);
+        numbers.entry(inventory.disk.clone()).or_default().push(*gatherings);
+        inventories.insert(inventory.disk.clone(), inventory);
     }
 
     fn folder(&self) -> String {
         format!("disks-{}-{}", self.plans, self.began_at)
     }
 
-    fn fillings(&self) -> String {
-        format!("filling-{}", self.plans)
+    fn choices(&self) -> String {
+        format!("choices-{}", self.plans)
     }
 
-    /// Lets the round outlast a run that fails while it archives records up to `end`. A machine may be lost by then.
-    pub async fn begin_filling(&self, end: Slot) -> Result<()> {
-        if end > self.newest_archived {
-            self.archive.leave(&self.fillings(), self.began_at, &end).await?;
-        }
+    pub fn remembered(&self) -> String {
+        format!("remembered-{}", self.plans)
+    }
+
+    /// Whether the archive had no record when the round began.
+    pub fn began_empty(&self) -> bool {
+        self.began_at == 0
+    }
+
+    /// Lets the round outlast a run that fails while it changes the records. A machine may be lost by then.
+    pub async fn note_choice(&self, end: Point, named: Option<Point>, has_rivals: bool) -> Result<()> {
+        let intent = Intent { end, named, narrows: if has_rivals { self.gatherings } else { 0 } };
+        self.archive.leave(&self.choices(), self.began_at, &intent).await?;
         Ok(())
+    }
+
+    /// The disks whose inventories lack what a failed run has set aside, unless the history that it chose `is_kept`.
+    pub fn incomplete(&self, is_kept: impl Fn(Point, Option<Point>) -> bool) -> Vec<String> {
+        let given_up = self.intents.iter().filter(|it| !is_kept(it.end, it.named));
+        let narrowed = given_up.map(|it| it.narrows).max();
+        let is_narrowed =
+            |disk: &String| self.numbers.get(disk).and_then(|all| all.last().copied()) <= narrowed;
+        let disks = self.inventories.values().map(|inventory| inventory.disk.clone());
+        disks.filter(|disk| narrowed.is_some() && is_narrowed(disk)).collect()
+    }
+
+    /// A node's only disk goes by the node's name from here on.
+    pub fn shorten_names(&mut self) {
+        for disk in Vec::from_iter(self.inventories.keys().cloned()) {
+            if self.inventories.keys().filter(|other| node_of(other) == node_of(&disk)).count() == 1
+                && let Some(inventory) = self.inventories.remove(&disk)
+            {
+                self.inventories.insert(node_of(&disk).into(), inventory);
+            }
+        }
     }
 
     /// The last plan, if nothing has been archived or gathered since.
@@ -116,7 +173,7 @@ impl<'a> Round<'a> {
     }
 
     fn has(&self, disk: &Disk) -> bool {
-        self.inventories.get(&disk.node.name).is_some_and(|inventory| inventory.holdings == disk.holdings)
+        self.inventories.get(&disk.name).is_some_and(|inventory| inventory.holdings == disk.holdings)
     }
 
     /// Leaves the round with each of these disks as it is. With `afresh`, it gathers those that it has too.
@@ -147,7 +204,7 @@ impl<'a> Round<'a> {
         let pieces: Vec<_> =
             stream::iter(disk.slots()).map(leave).buffered(RECORDS_AT_ONCE).try_collect().await?;
         let inventory = Inventory {
-            node: disk.node.name.clone(),
+            disk: disk.name.clone(),
             holdings: disk.holdings.clone(),
             ledger: disk.ledger().map(Ledger::encode),
             pieces: pieces.into_iter().flatten().collect(),

@@ -52,10 +52,8 @@ impl Fork<'_> {
     /// A restore stands once its log has served. Until then, a disk that it lacked may bring back more.
     pub async fn sequel(&self, consent: Consent) -> Result<Sequel> {
         let (standing, round) = (self.up_to(Branch::MAX).await?, self.survey.round);
-        let found = round
-            .inventories
-            .iter()
-            .filter(|(node, it)| round.last_plans.iter().any(|plan| plan.missed(node, it)));
+        let found =
+            round.inventories.iter().filter(|(_, it)| round.last_plans.iter().any(|plan| plan.missed(it)));
         let (found, served) = (Vec::from_iter(found.map(|(node, _)| node.clone())), self.served_branch());
         if found.is_empty() || standing.parent.branch <= served {
             return Ok(standing);
@@ -210,10 +208,10 @@ mod tests {
                 let piece = Remains { headers: vec![seal.clone()], ..Remains::default() };
                 let pieces = [(2, archive.leave(PIECES, 2, &piece).await.unwrap())].into();
                 let holdings = Holdings::default();
-                let inventory = Inventory { node: node.into(), holdings, ledger, pieces, unused_branch: 1 };
+                let inventory = Inventory { disk: node.into(), holdings, ledger, pieces, unused_branch: 1 };
                 round.inventories.insert(node.into(), inventory);
             }
-            let plan = Plan::make(&cluster, &round, Consent::default()).await.unwrap();
+            let plan = Plan::make(&cluster, &round, &[], Consent::default()).await.unwrap();
             let ledger = Ledger::decode(plan.ledger().unwrap()).unwrap();
             assert_eq!(ledger.listing(2).unwrap().info.header, announced.header);
         }

@@ -409,3 +409,21 @@ fn no_consent_gives_up_what_attesters_may_have_signed() {
         Err(Refusal::UnknownSignatures)
     ));
 }
+
+#[test]
+fn what_only_one_of_a_nodes_disks_has_is_not_counted_on() {
+    let (line, mut mix) = (Line::of_network(1), Mix::default());
+    mix.archive(0, &line, 300..=400).chain_disk("chain-0@a", &line, 400..=400);
+    mix.voter("log-0@a", 0, &line, 400).log.as_mut().unwrap().voters = vec!["log-0".into()];
+    mix.disks.insert("log-0@b".into(), Holdings::default());
+    mix.chain_disk("chain-0@b", &line, 350..=350);
+    let choice = mix.decide(FORCE).unwrap();
+    assert_eq!((choice.end, choice.bases.needed_from), (line.at(400), 300));
+    assert!(matches!(mix.decide(PLAIN), Err(Refusal::Loss(_))), "the voter may start on its empty disk");
+
+    mix.disks.insert("chain-0@b".into(), Holdings::default());
+    assert!(
+        matches!(mix.decide(FORCE), Err(Refusal::Nothing(_))),
+        "its state may be on the disk that it left"
+    );
+}

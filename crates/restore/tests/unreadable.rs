@@ -69,8 +69,8 @@ impl Gapped {
     async fn restore(&self, to: Option<usize>, force: bool) -> Result<String, String> {
         let consent =
             Consent { to: to.map(|slot| Point::of(&self.headers[slot])), force, ..Consent::default() };
-        let report = restore(&self.cluster, &self.archive, Vec::new(), &["log-0".into()], consent).await;
-        report.map_err(|refusal| refusal.to_string())
+        let report = restore(&self.cluster, &self.archive, Vec::new(), &[], &["log-0".into()], consent).await;
+        report.map(|report| report.text).map_err(|refusal| refusal.to_string())
     }
 }
 

@@ -1,9 +1,17 @@
 //! `flotilla restore`: finds this machine's disks, and hands them to [`flotilla_restore`].
 
-use crate::{archives, bridged, cluster_dir::ClusterDir, local, node_lock};
+use crate::{
+    archives, bridged,
+    cluster_dir::{ClusterDir, REVOCATIONS_FILE},
+    files, local, node_lock,
+    revocations_file::read_revocations,
+};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_archive::Archive;
-use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use flotilla_protocol::{
+    cluster::{Cluster, NodeSpec},
+    codec,
+};
 use flotilla_restore::{Consent, Disk, Error, Point, storing_nodes};
 use std::{fs, net::IpAddr, os::unix::fs::MetadataExt, path::PathBuf};
 
@@ -25,7 +33,7 @@ pub struct Args {
     /// Where that node stores its data [default: DIR/data/NAME]
     #[arg(long, requires = "name")]
     data_dir: Option<PathBuf>,
-    /// Do not wait for these nodes, whose machines are gone for good
+    /// Do not wait for these nodes, whose machines are gone for good. NODE@PLACE leaves out one of its disks
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     without: Vec<String>,
     /// Keep the history that has this final record, and give up the others. A refusal lists the choices
@@ -46,15 +54,17 @@ pub async fn run(
     Args { step, dir, name, data_dir, without, to, replace_log, force, longest_stop_days }: Args,
 ) -> Result<()> {
     let cluster = dir.cluster()?;
-    let named = |name: &String| {
-        let node = storing_nodes(&cluster).find(|node| node.name == *name);
-        node.with_context(|| format!("the config has no log or chain node named {name:?}"))
-    };
-    let nodes = match &name {
-        Some(name) => vec![named(name)?],
+    let named = name
+        .as_ref()
+        .map(|name| cluster.node(name).with_context(|| format!("the config has no node named {name:?}")));
+    let named = named.transpose()?;
+    let nodes = match named {
+        Some(named) => storing_nodes(&cluster).filter(|node| *node == named).collect(),
         None => nodes_here(&dir, &cluster)?,
     };
-    let data_of = |node: &NodeSpec| data_dir.clone().unwrap_or_else(|| dir.data(&node.name));
+    let data_of = |node: &NodeSpec| {
+        data_dir.clone().filter(|_| named == Some(node)).unwrap_or_else(|| dir.data(&node.name))
+    };
     for name in &without {
         ensure!(
             nodes.iter().all(|node| node.name != *name),
@@ -69,26 +79,31 @@ pub async fn run(
     let _locks =
         nodes.iter().map(|node| node_lock::acquire(&dir.lock(&node.name))).collect::<Result<Vec<_>>>()?;
     let has_every_disk = nodes.len() == storing_nodes(&cluster).count();
-    let mut disks = Vec::new();
+    let (machine, mut disks) = (machine_of(&dir)?, Vec::new());
     for node in nodes {
-        let disk = Disk::read(&cluster, node, data_of(node)).await.map_err(explain)?;
+        let disk = Disk::read(&cluster, node, machine, data_of(node)).await.map_err(explain)?;
         println!("{disk}");
         disks.push(disk);
+    }
+    let mut remembered = vec![(None, read_revocations(&dir.revocations_file())?)];
+    for node in on_this_machine(&dir, &cluster).into_iter().chain(named) {
+        remembered.push((Some(node), read_revocations(&data_of(node).join(REVOCATIONS_FILE))?));
     }
 
     let cluster = archives::upgraded_config(&dir).await?;
     let archiving = with_an_archive(&dir, &cluster, has_every_disk)?;
     let archive = Archive::of(&archiving)?.expect("it has one");
     if let Some(Step::Gather) = step {
-        flotilla_restore::gather(&archive, &disks).await.map_err(explain)?;
+        flotilla_restore::gather(&archive, &disks, &remembered).await.map_err(explain)?;
         println!("gathered; once every machine is, run `flotilla restore` on each in turn");
         return Ok(());
     }
     let consent =
         bridged::limit(&dir, Consent { to, force, replace_log, longest_stop_days, ..Consent::default() })
             .context("no node's data was changed: cannot read the bridge's last checkpoint")?;
-    let report =
-        flotilla_restore::restore(&cluster, &archive, disks, &without, consent).await.map_err(explain)?;
+    let report = flotilla_restore::restore(&cluster, &archive, disks, &remembered, &without, consent)
+        .await
+        .map_err(explain)?;
     if archiving != cluster {
         dir.save_config(&archiving)?;
         println!(
@@ -96,7 +111,12 @@ pub async fn run(
             dir.own_archive().display()
         );
     }
-    println!("{report}");
+    if let Some((history, lines)) = report.void {
+        let path = dir.path().join(format!("void-{history}.txt"));
+        files::write(&path, lines)?;
+        println!("{} lists the transactions that are void, in the order to send them again", path.display());
+    }
+    println!("{}", report.text);
     match has_every_disk {
         true => println!("the nodes can be started as usual"),
         false => println!(
@@ -129,15 +149,33 @@ fn explain(error: Error) -> anyhow::Error {
 }
 
 /// A node that is here and has no data has lost its disk. Keys show that it is here only if they are all of one machine.
-fn nodes_here<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Result<Vec<&'a NodeSpec>> {
-    let has_keys = cluster.nodes.iter().any(|node| dir.holds_key_of(&node.name));
-    let keyed = Vec::from_iter(cluster.nodes.iter().filter(|node| !has_keys || dir.holds_key_of(&node.name)));
+fn on_this_machine<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Vec<&'a NodeSpec> {
+    let keyed = keyed(dir, cluster);
     let is_loopback = |node: &&NodeSpec| node.host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
     let has_one_machine =
         keyed.iter().all(is_loopback) || keyed.iter().all(|node| node.host == keyed[0].host);
     let is_here = |node: &&NodeSpec| has_one_machine && keyed.contains(node) || dir.data(&node.name).exists();
-    let here = Vec::from_iter(storing_nodes(cluster).filter(is_here));
-    // A node has one inventory, so what it left behind would take the place of its disk.
+    cluster.nodes.iter().filter(is_here).collect()
+}
+
+/// The nodes whose keys are here, or all if none is.
+fn keyed<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Vec<&'a NodeSpec> {
+    let has_keys = cluster.nodes.iter().any(|node| dir.holds_key_of(&node.name));
+    cluster.nodes.iter().filter(|node| !has_keys || dir.holds_key_of(&node.name)).collect()
+}
+
+/// Differs between copies of the directory, and outlasts a change of host name or container.
+fn machine_of(dir: &ClusterDir) -> Result<u64> {
+    let metadata = dir.path().metadata()?;
+    let digest = codec::digest("machine", &(metadata.ino(), metadata.created().ok()));
+    Ok(u64::from_le_bytes(*digest.first_chunk().expect("32 bytes")))
+}
+
+/// Those on this machine that store history.
+fn nodes_here<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Result<Vec<&'a NodeSpec>> {
+    let (keyed, all) = (keyed(dir, cluster), on_this_machine(dir, cluster));
+    let here = Vec::from_iter(storing_nodes(cluster).filter(|node| all.contains(node)));
+    // What a node left behind must not pass for its gathering, and so end the wait for its disk.
     let has_left = |node: &&&NodeSpec| !keyed.is_empty() && keyed.iter().all(|own| own.host != node.host);
     if let Some(NodeSpec { name, host, .. }) = here.iter().find(has_left) {
         bail!(

@@ -110,3 +110,36 @@ fn a_restore_keeps_revocations_when_only_the_archive_is_left() {
     cluster.resume(&[]);
     crate::operations::await_refusal(&stolen);
 }
+
+#[test]
+fn a_restore_with_no_archive_heeds_a_revocation_that_only_a_stopped_gateway_remembers() {
+    let mut cluster = Cluster::up(&["--slot-ms=200", "--chain-nodes=2"]);
+    let dir = cluster.dir.path().to_owned();
+    let stolen = cluster.peer("verifier-0", "log-0");
+    let (own, remembered) = (dir.join("revoked.json"), dir.join("data/gateway-1/revoked.json"));
+    crate::directory::trade_and_archive(&cluster, 0);
+    exits(0, &mut cluster.command(&["revoke", "verifier-0", "--reissue"]));
+    until("the gateway remembers it", || remembered.exists().then_some(()));
+    assert!(cluster.stop());
+    // The gateway's machine is out of reach, and no other has heard of the revocation.
+    let away = ["data/gateway-1", "keys/gateway-1.pem"]
+        .map(|path| (dir.join(path), dir.join(path.replace('/', "-"))));
+    away.iter().for_each(|(here, away)| fs::rename(here, away).unwrap());
+    for data in fs::read_dir(dir.join("data")).unwrap().map(|entry| entry.unwrap().path()) {
+        _ = (fs::remove_file(data.join("revoked.json")), fs::remove_dir_all(data.join("log")));
+    }
+    let config = fs::read_to_string(dir.join("config.toml")).unwrap();
+    fs::write(dir.join("config.toml"), config.replace("archive = ", "# ")).unwrap();
+    fs::remove_dir_all(dir.join("archive")).and_then(|()| fs::remove_file(&own)).unwrap();
+
+    let refusal = exits(1, &mut cluster.command(&["restore"]));
+    assert!(refusal.contains("the data of gateway-1 is not gathered yet"), "{refusal}");
+    away.iter().for_each(|(here, away)| fs::rename(away, here).unwrap());
+    let refusal = exits(1, &mut cluster.command(&["restore"]));
+    assert!(refusal.contains("gateway-1 remembers that a key of verifier-0"), "{refusal}");
+    fs::rename(&remembered, &own).unwrap();
+    exits(0, &mut cluster.command(&["restore"]));
+    fs::remove_file(&own).unwrap();
+    cluster.resume(&[]);
+    crate::operations::await_refusal(&stolen);
+}

@@ -123,8 +123,7 @@ fn what_was_gathered_before_the_nodes_ran_again_does_not_count() {
 }
 
 #[test]
-#[should_panic(expected = "N681:")]
-fn known_n681_what_a_moved_node_left_behind_with_its_key_does_not_void_every_gathering() {
+fn what_a_moved_node_left_behind_with_its_key_takes_the_place_of_no_gathering() {
     let (mut network, nodes) = (Network::up(&[]), [&VOTERS[..], &CHAIN_NODES].concat());
     network.go_on();
     network.stop_once_archived();
@@ -133,11 +132,16 @@ fn known_n681_what_a_moved_node_left_behind_with_its_key_does_not_void_every_gat
     network.go_on();
     network.stop_once_archived();
     network.lose_voters();
-    let left = network.path("old/data/chain-0");
-    for _ in 0..3 {
-        network.gather(&nodes);
+    // Only the chain nodes' own disks have the last trade.
+    network.unarchive_from(slot_of(&network.told[1].0));
+    for node in CHAIN_NODES {
+        network.gather(&[node]);
         // As its old machine does, if that still has its key.
-        network.restore(0, &["gather", "--name", "chain-0", "--data-dir", left.to_str().unwrap()]);
+        let left = network.path("old/data").join(node);
+        network.restore(0, &["gather", "--name", node, "--data-dir", left.to_str().unwrap()]);
     }
-    assert!(!network.awaits_gathering(&[]), "N681: no round of gathering ends");
+    network.gather(&VOTERS);
+    network.restore_each(&nodes, &[]);
+    network.cluster.resume(&[]);
+    network.go_on();
 }

@@ -252,7 +252,7 @@ fn stop_once_finality_has(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_lost_frame_costs_no_nonce_and_later_transactions_that_can_run_are_redone() {
+fn a_lost_frame_costs_no_nonce_and_later_transactions_are_listed_to_be_sent_again() {
     let mut network =
         Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };
     network.await_final(1);
@@ -265,29 +265,36 @@ fn a_lost_frame_costs_no_nonce_and_later_transactions_that_can_run_are_redone() 
     network.lose(&CHAIN_NODES);
     network.save("saved");
     // Each frame is on three voters of five, so most of them have some frames and lack others.
-    let (voters, mut redone) = (["log-0", "log-1", "log-2", "log-3", "log-4"], 0);
+    let (voters, mut listed) = (["log-0", "log-1", "log-2", "log-3", "log-4"], 0);
     for kept in voters {
         network.load("saved");
         network.lose(&Vec::from_iter(voters.into_iter().filter(|voter| *voter != kept)));
-        if redone > 0 || !network.restore(0, &["--replace-log"]).contains("cannot be redone") {
+        let printed = network.restore(0, &["--replace-log"]);
+        let Some((file, _)) = printed.lines().find_map(|line| line.split_once(" lists the transactions"))
+        else {
             continue;
+        };
+        let lines = fs::read_to_string(file).unwrap();
+        let sent = Vec::from_iter(payments.iter().chain(&unrelated));
+        let (redone, void) = sent.split_at(sent.len() - lines.lines().count());
+        for (line, signed) in lines.lines().zip(void) {
+            assert!(line == "lost" || line == signed.raw.to_string(), "{lines}");
         }
-        network.cluster.resume(&[]);
-        network.await_final(network.cluster.status()["sealed_slot"].as_u64().unwrap() + 1);
-        let gateway = network.cluster.gateway(0);
-        redone =
-            unrelated.iter().filter(|signed| gateway.receipt(signed.home, signed)["status"] == "0x1").count();
-        for signed in payments.iter().chain(&unrelated) {
-            assert_eq!(gateway.send(signed)["status"], "0x1");
+        listed = lines.matches("0x").count();
+        if listed > 0 {
+            network.cluster.resume(&[]);
+            network.await_final(network.cluster.status()["sealed_slot"].as_u64().unwrap() + 1);
+            let gateway = network.cluster.gateway(0);
+            assert!(redone.iter().all(|signed| gateway.receipt(signed.home, signed)["status"] == "0x1"));
+            assert!(void.iter().all(|signed| gateway.send(signed)["status"] == "0x1"));
+            break;
         }
-        assert!(network.cluster.stop());
     }
-    assert!(redone > 0, "nothing after a gap was redone");
+    assert!(listed > 0, "nothing after a gap was listed");
 }
 
 #[test]
-#[should_panic(expected = "N511:")]
-fn known_n511_a_call_that_needed_a_lost_one_can_be_sent_again() {
+fn a_call_that_needed_a_lost_one_can_be_sent_again() {
     let mut network =
         Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };
     let sign = |unsigned: Unsigned, from: usize| {
@@ -305,21 +312,24 @@ fn known_n511_a_call_that_needed_a_lost_one_can_be_sent_again() {
     stop_once_finality_has(&mut network.cluster);
     network.lose(&CHAIN_NODES);
     network.save("saved");
-    let voters = ["log-0", "log-1", "log-2", "log-3", "log-4"];
+    let (voters, mut gaps) = (["log-0", "log-1", "log-2", "log-3", "log-4"], 0);
     for kept in voters {
         network.load("saved");
         network.lose(&Vec::from_iter(voters.into_iter().filter(|voter| *voter != kept)));
-        if !network.restore(0, &["--replace-log"]).contains("cannot be redone") {
+        let printed = network.restore(0, &["--replace-log"]);
+        if gaps == 2 || !printed.contains("cannot be redone") || printed.contains("The 0 others") {
             continue;
         }
+        gaps += 1;
         network.cluster.resume(&[]);
         network.await_final(network.cluster.status()["sealed_slot"].as_u64().unwrap() + 1);
         for signed in &calls {
             let receipt = network.cluster.gateway(0).outcome(signed);
-            assert_eq!(receipt["status"], "0x1", "N511: it reverted in the redo, and used its nonce");
+            assert_eq!(receipt["status"], "0x1", "it reverted in the redo, and used its nonce");
         }
         assert!(network.cluster.stop());
     }
+    assert!(gaps > 0, "no call followed a lost one");
 }
 
 #[test]
