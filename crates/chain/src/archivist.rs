@@ -59,9 +59,15 @@ impl<'a> Archivist<'a> {
         let wholes = stored.shards.iter().filter(|shard| !is_part(shard));
         let shards = Vec::from_iter(wholes.flat_map(|&shard| history.archived_parts(shard)));
         drop(stored);
-        let log = &self.keeper.log;
-        let sparing =
-            |damaged| Archiver { log, history: &history, dir: &dir, chunk_rows: CHUNK_ROWS, damaged };
+        let (log, has_filters) = (&self.keeper.log, self.keeper.node.cluster.archives.len() < 2);
+        let sparing = |damaged| Archiver {
+            log,
+            history: &history,
+            dir: &dir,
+            chunk_rows: CHUNK_ROWS,
+            has_filters,
+            damaged,
+        };
         // What is rebuilt must be whole.
         let archiver = sparing(BTreeSet::new());
         let began = Instant::now();
@@ -132,6 +138,8 @@ impl<'a> Archivist<'a> {
         }
         if std::mem::take(&mut self.is_cache_due) {
             keeper.unless_moved(placement, archiver.tend_cache(shards, keeper.settings.block_bytes)).await?;
+            self.is_cache_due =
+                keeper.unless_moved(placement, archiver.tend_filters(shards)).await? == Some(true);
         }
         let is_due = |shard: &Shard| {
             self.may_snapshot(*shard)

@@ -6,6 +6,7 @@
 //! store/journal-cut  there once the database has lost part of an older journal
 //! store/tables/      one table for each tablet
 //! store/index/       some chunks of the archived index
+//! store/filters/     a filter of each chunk, if there is only one archive
 //! store/blocks/      one file for each recent slot
 //! store/records/     one file for each recent slot
 //! store/witnesses/   one file for each recent slot
@@ -56,7 +57,7 @@ impl StoreDir {
 
     /// Makes any missing folder whose files the node can do without. Stores of earlier releases have no `records`.
     pub fn mend(&self) -> Result<()> {
-        for path in [self.chunks(), self.blocks(), self.records(), self.witnesses()] {
+        for path in [self.chunks(), self.filters(), self.blocks(), self.records(), self.witnesses()] {
             fs::create_dir_all(&path).at(&path)?;
         }
         sync(&self.0)
@@ -128,6 +129,14 @@ impl StoreDir {
 
     pub fn chunk(&self, id: B256) -> PathBuf {
         self.chunks().join(format!("{id:x}"))
+    }
+
+    pub fn filters(&self) -> PathBuf {
+        self.0.join("filters")
+    }
+
+    pub fn filter(&self, chunk: B256) -> PathBuf {
+        self.filters().join(format!("{chunk:x}"))
     }
 
     /// Version 4 named a table without its tablet's bits. This can be repeated after a crash.

@@ -1,7 +1,9 @@
 //! Looks for transactions in the database, then in the runs on this disk, and then in the archive.
 
 use super::{
-    Prefix, Series, prefix_of,
+    Prefix, Series,
+    filter::Filter,
+    prefix_of,
     recent::Found,
     run::{Chunk, Page},
 };
@@ -74,6 +76,7 @@ impl Finder {
                 }
                 match self.find_on_disk(dir, chunk, &key) {
                     Some(locations) => found.extend(locations),
+                    None if is_ruled_out(dir, chunk, &key) => {}
                     None => elsewhere.push((series, *chunk)),
                 }
             }
@@ -85,10 +88,7 @@ impl Finder {
     /// `None` if the disk lacks the chunk, or has a damaged one.
     fn find_on_disk(&self, dir: &StoreDir, chunk: &Chunk, key: &Prefix) -> Option<Vec<Location>> {
         let file = File::open(dir.chunk(chunk.id)).ok()?;
-        let read = |range: Range<u64>| {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            file.read_exact_at(&mut bytes, range.start).ok().map(|()| Bytes::from(bytes))
-        };
+        let read = |range| read_at(&file, range);
         let load = || read(chunk.directory()).filter(|bytes| chunk.has_directory(bytes)).map(weighed);
         // This thread must not wait for a read of the archive, as it would by sharing a load.
         let (directory, _) = self
@@ -150,6 +150,18 @@ impl Finder {
         };
         Ok(self.cached.get_or_insert_async(&place, fetch).await?.0)
     }
+}
+
+/// By the chunk's filter, if this disk has one and its page is whole.
+fn is_ruled_out(dir: &StoreDir, chunk: &Chunk, key: &Prefix) -> bool {
+    let filter = Filter::of(chunk);
+    let page = File::open(dir.filter(chunk.id)).ok().and_then(|file| read_at(&file, filter.page_for(key)));
+    page.and_then(|page| filter.matches(&page, key)) == Some(false)
+}
+
+fn read_at(file: &File, range: Range<u64>) -> Option<Bytes> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start).ok().map(|()| bytes.into())
 }
 
 fn weighed(bytes: Bytes) -> (Bytes, usize) {

@@ -2,13 +2,14 @@
 //!
 //! A node's database has a shard's rows after the last slot of its [`Manifest`], and the manifest's runs, which are in
 //! the archive, have the rest. Runs are merged as they pile up, so their number grows with the logarithm of the
-//! network's age. The node's disk caches the smallest.
+//! network's age. The node's disk caches the smallest. With a lone archive, it also has a [filter] of each chunk.
 //!
 //! A transaction is called unknown only if both parts are proved whole. Each read of the database must match its
 //! [tallies](tally). A run is written only from rows that do, and each read of it is checked against its hash. Whatever
 //! is not proved is made again from the records, unless those were [moved off](moved_off).
 
 mod cells;
+mod filter;
 mod lookup;
 mod moved_off;
 mod rebuild;

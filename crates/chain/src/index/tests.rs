@@ -46,7 +46,14 @@ async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
     let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
     let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), CHAIN);
-    let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300, damaged: [].into() };
+    let archiver = Archiver {
+        log: &log,
+        history: &history,
+        dir: &dir,
+        chunk_rows: 300,
+        has_filters: true,
+        damaged: [].into(),
+    };
 
     let (mut model, mut hashes) = (BTreeMap::<B256, Sighting>::new(), Vec::new());
     for slot in 1..=20 {
@@ -98,7 +105,7 @@ async fn whichever_row_is_lost_no_answer_is_wrong_and_no_run_lacks_it() {
     let (open, finder) =
         (|| History::open(&dir, Budget::new(1, 1)).unwrap(), Finder::new(log.clone(), 1 << 20));
     let extend = async |history: &History, through| {
-        Archiver { log: &log, history, dir: &dir, chunk_rows: 300, damaged: [].into() }
+        Archiver { log: &log, history, dir: &dir, chunk_rows: 300, has_filters: true, damaged: [].into() }
             .extend(WHOLE, through)
             .await
             .unwrap()
@@ -245,7 +252,14 @@ async fn a_rebuild_passes_a_damaged_record_only_by_rows_that_are_proved() {
     let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
     let history = History::open(&dir, Budget::new(1, 1)).unwrap();
-    let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300, damaged: [].into() };
+    let archiver = Archiver {
+        log: &log,
+        history: &history,
+        dir: &dir,
+        chunk_rows: 300,
+        has_filters: true,
+        damaged: [].into(),
+    };
     (1..=2).for_each(|slot| store(&history, slot, &[B256::repeat_byte(slot as u8)], &[]));
     let old = archiver.extend(WHOLE, 2).await.unwrap().unwrap();
     let genesis = flotilla_protocol::RecordHeader::genesis(&cluster.nodes.cluster.params).hash();
@@ -259,6 +273,44 @@ async fn a_rebuild_passes_a_damaged_record_only_by_rows_that_are_proved() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn once_the_archive_is_lost_only_the_hashes_that_it_had_are_in_doubt() {
+    // Without filters, the runs are as if a copy or an earlier release had made them.
+    for has_filters in [true, false] {
+        let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let cluster = log_with_archive(&archive).await;
+        let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
+        let history = History::open(&dir, Budget::new(1, 1)).unwrap();
+        let archiver = Archiver {
+            log: &log,
+            history: &history,
+            dir: &dir,
+            chunk_rows: 10,
+            has_filters,
+            damaged: [].into(),
+        };
+        let hashes = Vec::from_iter((0..250u8).map(|number| alloy_primitives::keccak256([number])));
+        let (lost, unknown) = hashes.split_at(150);
+        for (slot, hashes) in (1..).zip(lost.chunks(30)) {
+            store(&history, slot, &hashes[1..], &hashes[..1]);
+            history.set_manifest(WHOLE, archiver.extend(WHOLE, slot).await.unwrap().unwrap()).unwrap();
+        }
+        let archiver = Archiver { has_filters: true, ..archiver };
+        archiver.tend_cache(&[WHOLE], 0).await.unwrap();
+        while archiver.tend_filters(&[WHOLE]).await.unwrap() {}
+        assert_eq!(fs::read_dir(dir.filters()).unwrap().count(), history.manifest(WHOLE).chunks().count());
+        let genesis = flotilla_protocol::RecordHeader::genesis(&cluster.nodes.cluster.params).hash();
+        fs::remove_dir_all(archive.path().join(format!("{genesis:x}/shards"))).unwrap();
+
+        let finder = Finder::new(log.clone(), 1 << 20);
+        for hash in &hashes {
+            let found =
+                finder.finish(finder.begin(&history, &dir, Sought::new(CHAIN, *hash, 5)).unwrap()).await;
+            assert_eq!(found.ok(), unknown.contains(hash).then(Sighting::default));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "K20:")]
 async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
     let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -266,7 +318,14 @@ async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
     let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), CHAIN);
     let (archiver, shard) = (
-        Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300, damaged: [].into() },
+        Archiver {
+            log: &log,
+            history: &history,
+            dir: &dir,
+            chunk_rows: 300,
+            has_filters: true,
+            damaged: [].into(),
+        },
         Shard::of_block(chain, 0, 0),
     );
     for slot in 1..=4 {

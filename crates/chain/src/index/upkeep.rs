@@ -3,7 +3,9 @@
 //! The copies of a shard usually make the same chunks, and the archive then keeps each once.
 
 use super::{
-    Digest, Manifest, Row, Series, prefixes_in,
+    Digest, Manifest, Row, Series,
+    filter::Filter,
+    prefixes_in,
     run::{Chunk, ROW_BYTES, Run},
 };
 use crate::{
@@ -24,6 +26,8 @@ use std::{
 const MERGE_RATIO: u64 = 3;
 /// A run's first chunks go straight to the disk as well. It may be over its budget by these for a while.
 const CHUNKS_KEPT_AS_WRITTEN: usize = 32;
+/// How many missing filters are made between two turns of other work.
+const FILTERS_AT_ONCE: usize = 8;
 
 pub struct Archiver<'a> {
     pub log: &'a LogClient,
@@ -31,6 +35,8 @@ pub struct Archiver<'a> {
     pub dir: &'a StoreDir,
     /// Tests lower it from [`CHUNK_ROWS`](super::CHUNK_ROWS).
     pub chunk_rows: usize,
+    /// Whether it keeps a [`Filter`] of each chunk.
+    pub has_filters: bool,
     /// The shards that are known to have lost a chunk. Their newer runs are merged without the run that has it.
     pub damaged: BTreeSet<Shard>,
 }
@@ -181,10 +187,13 @@ impl Archiver<'_> {
     async fn write(&self, draft: &mut Draft) -> Result<(), Failure> {
         let rows = Vec::from_iter(draft.rows.drain(..draft.rows.len().min(self.chunk_rows)));
         let series = draft.series;
-        let ((chunk, bytes), digest) =
-            in_thread(move || Ok((Chunk::encode(&rows), Digest::of_rows(series, &rows)))).await?;
+        let ((chunk, bytes), digest, rows) =
+            in_thread(move || Ok((Chunk::encode(&rows), Digest::of_rows(series, &rows), rows))).await?;
         draft.written += digest;
         self.log.put_object(&chunk.object(), bytes.clone()).await?;
+        if self.has_filters {
+            self.keep_filter(chunk, rows).await?;
+        }
         draft.run.0.push(chunk);
         if draft.run.0.len() <= CHUNKS_KEPT_AS_WRITTEN {
             self.keep(chunk, bytes).await?;
@@ -219,6 +228,50 @@ impl Archiver<'_> {
             .await?)
     }
 
+    /// It is synced, since it cannot be made again once its chunk is lost.
+    async fn keep_filter(&self, chunk: Chunk, rows: Vec<Row>) -> Result<(), Failure> {
+        let path = self.dir.filter(chunk.id);
+        let keep = move || {
+            let draft = path.with_extension("draft");
+            fs::write(&draft, Filter::of(&chunk).encode(rows.iter().map(|row| &row.key))).at(&draft)?;
+            files::sync(&draft).and_then(|()| files::replace(&draft, &path))
+        };
+        Ok(in_thread(keep).await?)
+    }
+
+    /// Removes the filters that no manifest or rebuild needs, and makes some that are missing, as after an upgrade or
+    /// a copy. Says whether more are.
+    pub async fn tend_filters(&self, shards: &[Shard]) -> Result<bool, Failure> {
+        let (history, dir, shards) = (self.history.clone(), self.dir.clone(), shards.to_vec());
+        let absent = in_thread(move || {
+            let mut wanted = Vec::new();
+            for shard in shards {
+                wanted.extend(history.manifest(shard).within(shard).chunks());
+                wanted.extend(history.draft(shard)?.chunks());
+            }
+            let paths: HashSet<_> = wanted.iter().map(|chunk: &Chunk| dir.filter(chunk.id)).collect();
+            files::retain(&dir.filters(), |path| paths.contains(path))?;
+            wanted.retain(|chunk| !dir.filter(chunk.id).exists());
+            Ok(wanted)
+        });
+        let (absent, mut made) = (absent.await?, 0);
+        for chunk in absent.into_iter().filter(|_| self.has_filters) {
+            match self.read(chunk).await {
+                Err(Failure::LostChunk(_)) if self.is_of_damaged(&chunk) => continue,
+                read => self.keep_filter(chunk, read?.1).await?,
+            }
+            made += 1;
+            if made == FILTERS_AT_ONCE {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn is_of_damaged(&self, chunk: &Chunk) -> bool {
+        self.damaged.iter().any(|&shard| self.may_be_lost(shard, chunk))
+    }
+
     /// Leaves on this disk the chunks of the smallest runs that fit in `bytes`. Each saves a miss the same reads.
     pub async fn tend_cache(&self, shards: &[Shard], bytes: u64) -> Result<(), Failure> {
         let manifests =
@@ -241,7 +294,7 @@ impl Archiver<'_> {
             Ok(Vec::from_iter(wanted.into_iter().filter(|chunk| !dir.chunk(chunk.id).exists())))
         });
         for chunk in absent.await? {
-            if !self.damaged.iter().any(|&shard| self.may_be_lost(shard, &chunk)) {
+            if !self.is_of_damaged(&chunk) {
                 self.keep(chunk, self.read(chunk).await?.0).await?;
             }
         }
