@@ -23,8 +23,8 @@ use crate::{
 use alloy_primitives::B256;
 use bytes::Bytes;
 use fjall::{
-    CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, OwnedWriteBatch,
-    PersistMode,
+    AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions,
+    OwnedWriteBatch, PersistMode,
     config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
 };
 use flotilla_protocol::{ChainSet, MAX_CHAINS, RecordHash, Shard, Slot, codec};
@@ -110,9 +110,8 @@ fn read_head(keyspace: &Keyspace) -> Result<Head> {
 
 /// Rows are mostly hashes, which do not compress. Filters and indexes are paged through the cache, so that memory does
 /// not grow with history.
-pub fn keyspace_options(budget: Budget) -> KeyspaceCreateOptions {
+pub fn keyspace_options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
-        .max_memtable_size(budget.history_buffer())
         .data_block_compression_policy(CompressionPolicy::disabled())
         .filter_block_pinning_policy(PinningPolicy::new([true, false]))
         .index_block_pinning_policy(PinningPolicy::new([true, false]))
@@ -127,6 +126,7 @@ pub struct History {
     writes: Keyspace,
     pub index: Arc<Recent>,
     manifests: Arc<Mutex<BTreeMap<Shard, Arc<Manifest>>>>,
+    buffer_bytes: u64,
 }
 
 impl History {
@@ -141,7 +141,7 @@ impl History {
                 .open()
         };
         let database = crate::database::recover(dir, open)?;
-        let rows = || keyspace_options(budget);
+        let rows = keyspace_options;
         let apart = KvSeparationOptions::default().compression(CompressionType::None);
         let (head, mut manifests) = (database.keyspace("head", rows)?, BTreeMap::new());
         for row in head.prefix(MANIFEST_KEY) {
@@ -159,7 +159,18 @@ impl History {
             writes: database.keyspace("writes", || rows().with_kv_separation(Some(apart)))?,
             index: Recent::open(table, dir.tallies(), slot).into(),
             database,
+            buffer_bytes: budget.history_buffer(),
         })
+    }
+
+    /// The database keeps the limit that each keyspace was created with, so today's is applied here.
+    fn flush_full_buffers(&self) -> Result<()> {
+        for keyspace in [&self.head, &self.writes, &self.index.table.keyspace] {
+            if keyspace.tree.active_memtable().size() > self.buffer_bytes {
+                keyspace.rotate_memtable()?;
+            }
+        }
+        Ok(())
     }
 
     pub fn batch(&self) -> Batch<'_> {
@@ -169,7 +180,7 @@ impl History {
 
     /// Stores one slot's rows of the index again. They are synced with the next head.
     pub fn store_again(&self, blocks: &[Rows]) -> Result<()> {
-        self.index.commit(self.database.batch(), blocks, None)
+        self.index.commit(self.database.batch(), blocks, None).and_then(|()| self.flush_full_buffers())
     }
 
     /// Writes the first head of a new store, and closes it.
@@ -327,6 +338,7 @@ impl Batch<'_> {
     }
 
     pub fn commit(self) -> Result<()> {
-        self.history.index.commit(self.rows, &self.blocks, self.head)
+        self.history.index.commit(self.rows, &self.blocks, self.head)?;
+        self.history.flush_full_buffers()
     }
 }

@@ -194,7 +194,7 @@ async fn a_table_that_is_swapped_cut_or_deleted_after_the_first_lookup_makes_no_
 fn no_damage_to_a_table_hides_a_row_from_a_node_that_is_running() {
     let data = tempfile::tempdir().unwrap();
     let database = fjall::Database::builder(data.path()).cache_size(0).open().unwrap();
-    let keyspace = database.keyspace("index", || keyspace_options(Budget::new(1, 1))).unwrap();
+    let keyspace = database.keyspace("index", keyspace_options).unwrap();
     let (table, here) = (Table { database, keyspace }, Location { slot: 1, frame: 3 });
     let keys = Vec::from_iter((0..400).map(|_| rand::random::<Prefix>()));
     let (entries, mut batch) = (keys.iter().map(|key| (*key, 3)).collect(), table.database.batch());
@@ -224,6 +224,21 @@ fn no_damage_to_a_table_hides_a_row_from_a_node_that_is_running() {
     assert_eq!(refusals(1), 0);
     file.set_len(whole.len() as u64 / 2).unwrap();
     assert!(table.keyspace.major_compact().is_err() && refusals(1) > 0);
+}
+
+#[test]
+fn write_buffers_follow_the_budget_that_the_store_is_opened_with() {
+    for (created, opened) in [(4096, 1), (1, 4096)] {
+        let data = tempfile::tempdir().unwrap();
+        let dir = StoreDir::incoming(data.path()).unwrap();
+        drop(History::open(&dir, Budget::new(created, 1)).unwrap());
+        let history = History::open(&dir, Budget::new(opened, 1)).unwrap();
+        for slot in 1..=10 {
+            store(&history, slot, &Vec::from_iter((0..10_000).map(|_| B256::new(rand::random()))), &[]);
+        }
+        let buffered = fjall::AbstractTree::active_memtable(&history.index.table.keyspace.tree).size();
+        assert_eq!(buffered > 3 << 20, opened > 1, "{buffered} bytes with {opened} MiB");
+    }
 }
 
 #[test]
