@@ -39,6 +39,8 @@ pub enum ArchiveError {
     Damaged { slot: Slot, cause: DecodeError },
     #[error("the archive's disk cannot read {0}")]
     BadSector(String),
+    #[error("{0} is in cold storage, and cannot be read until it is restored")]
+    Cold(String),
     #[error(
         "{0} cannot be read, and its ETag does not show that it held the same bytes as its copy; if it stays \
          unreadable, remove it"
@@ -98,6 +100,10 @@ impl ArchiveError {
 
     pub fn is_not_found(&self) -> bool {
         self.finding() == Finding::Absent
+    }
+
+    pub fn is_cold(&self) -> bool {
+        matches!(self, Self::Cold(_))
     }
 
     /// The archive answered with its id, and has no whole object.

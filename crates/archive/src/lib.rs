@@ -143,7 +143,7 @@ impl Archive {
                 }
                 Some((_, Err(error))) => {
                     let both = failure.into_iter().chain([error]);
-                    failure = both.min_by_key(ArchiveError::finding);
+                    failure = both.min_by_key(|error| (error.finding(), error.is_cold()));
                 }
                 None => return Err(failure.expect("some archive was tried")),
             }

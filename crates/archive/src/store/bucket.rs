@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use md5::{Digest, Md5};
 use object_store::{
-    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
@@ -53,6 +53,8 @@ impl Bucket {
             .with_access_key_id(&keys.id)
             .with_secret_access_key(&keys.secret)
             .with_allow_http(address.endpoint.as_ref().is_some_and(|url| url.starts_with("http:")))
+            // Some stores lack `DeleteObjects`.
+            .with_disable_bulk_delete(true)
             .with_retry(retry.clone());
         usual = keys.token.iter().fold(usual, AmazonS3Builder::with_token);
         usual = address.endpoint.iter().fold(usual, AmazonS3Builder::with_endpoint);
@@ -121,6 +123,7 @@ impl Bucket {
             Err(Error::NotFound { .. }) => {
                 self.check_id().await.and(Err(ArchiveError::NotFound(path.to_string())))
             }
+            Err(error) if is_cold(&error) => Err(ArchiveError::Cold(self.describe(path))),
             found => Ok(found?),
         }
     }
@@ -249,6 +252,13 @@ impl Bucket {
         let paths = objects.map_ok(|object| object.location);
         Ok(paths.try_filter(|path| ready(path > after)).take(count).try_collect().await?)
     }
+}
+
+/// S3 answers so for the Glacier classes and the archive tiers that need a `RestoreObject` before a read.
+fn is_cold(error: &Error) -> bool {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    let mut bodies = causes.filter_map(|cause| cause.downcast_ref::<RetryError>()?.body());
+    bodies.any(|body| body.contains("<Code>InvalidObjectState</Code>"))
 }
 
 fn within(store: Arc<dyn ObjectStore>, root: &Path) -> Arc<dyn ObjectStore> {

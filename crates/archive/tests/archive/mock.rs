@@ -14,6 +14,8 @@ pub enum Fault {
     Hang,
     /// Answers with this status, and does nothing.
     Status(u16),
+    /// Refuses, as S3 does a read of an object in Glacier.
+    Cold,
     /// Sends only the headers, as SeaweedFS does if its disk has rotted.
     NoBody,
     HalfBody,
@@ -64,6 +66,9 @@ impl MockS3 {
         let (status, headers, body) = match fault {
             Some(Fault::Hang) => return socket.read_u8().await.map(drop),
             Some(Fault::Status(status)) => (status, String::new(), Vec::new()),
+            Some(Fault::Cold) => {
+                (403, String::new(), "<Error><Code>InvalidObjectState</Code></Error>".into())
+            }
             _ => self.answer(method, key, header("range: bytes="), body),
         };
         let tag = hex::encode(Md5::digest(self.objects.lock().get(key).unwrap_or(&Vec::new())));
@@ -89,13 +94,12 @@ impl MockS3 {
                 objects.insert(key.into(), body);
                 plain(200, b"")
             }
-            ("POST", ..) => {
-                let body = String::from_utf8(body).unwrap();
-                let key = body.split_once("<Key>").unwrap().1.split_once("</Key>").unwrap().0;
+            ("DELETE", ..) => {
                 objects.remove(key);
-                let result = format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>");
-                plain(200, result.as_bytes())
+                plain(204, b"")
             }
+            // It lacks `DeleteObjects`, as some stores do.
+            ("POST", ..) => plain(501, b""),
             (_, None, _) => plain(404, b""),
             (_, Some(found), None) => plain(200, found),
             (_, Some(found), Some((from, to))) => {

@@ -173,3 +173,16 @@ async fn reads_go_on_while_either_archive_hangs() {
         *mock.faults.lock() = |_, _| None;
     }
 }
+
+#[tokio::test]
+async fn a_record_in_glacier_is_told_from_a_refusal_and_is_never_written_over() {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    archive.write(info.clone(), record.clone()).await.unwrap();
+    *mock.faults.lock() = |method, key| (method == "GET" && key.ends_with(".record")).then_some(Fault::Cold);
+    for error in [archive.info(1).await.unwrap_err(), archive.replace(info, record).await.unwrap_err()] {
+        assert!(error.is_cold() && error.finding() == Finding::Unknown, "{error}");
+    }
+    *mock.faults.lock() =
+        |method, key| (method == "GET" && key.ends_with(".record")).then_some(Fault::Status(403));
+    assert!(!archive.info(1).await.unwrap_err().is_cold());
+}

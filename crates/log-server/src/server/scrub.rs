@@ -15,7 +15,7 @@ use flotilla_log::Status;
 use flotilla_protocol::{Slot, SlotInfo, codec};
 use futures::{
     StreamExt,
-    future::{join_all, ready},
+    future::{join, join_all, ready},
     stream,
 };
 use std::{
@@ -131,10 +131,12 @@ impl Scrub {
             self.read_records(&usable, archived, finalized).await;
             let (mender, usable) = (&self.mender, &usable);
             let mend = |slot| async move {
-                if is_moved_off(usable, slot, archived).await {
-                    return Outcome::Whole;
-                }
-                mender.ensure_whole(usable, slot).await
+                let looks = usable.iter().map(|copy| join(copy.info(slot - 1), copy.info(slot)));
+                let due = match slot + YOUNG_SLOTS > archived {
+                    true => usable.clone(),
+                    false => still_due(usable, join_all(Vec::from_iter(looks)).await),
+                };
+                if due.is_empty() { Outcome::Whole } else { mender.ensure_whole(&due, slot).await }
             };
             self.suspects.mend(mend).await;
         }
@@ -225,13 +227,19 @@ async fn agreed(
     Some(own)
 }
 
-/// The operator may move the oldest records off. One whose parent is still there was lost instead.
-async fn is_moved_off(copies: &[Archive], slot: Slot, archived: Slot) -> bool {
-    if slot + YOUNG_SLOTS > archived {
-        return false;
+/// The copies that should give an old record, by what each gave of its parent and of it. The operator may put old
+/// records in cold storage, or move the oldest off. One whose parent is still there was lost instead.
+fn still_due<C: Clone, T>(
+    copies: &[C],
+    looks: Vec<(Result<T, ArchiveError>, Result<T, ArchiveError>)>,
+) -> Vec<C> {
+    let is_absent = |found: &Result<T, ArchiveError>| found.as_ref().is_err_and(ArchiveError::is_not_found);
+    let mut warm = Vec::from_iter(copies.iter().zip(looks));
+    warm.retain(|(_, (_, own))| !own.as_ref().is_err_and(ArchiveError::is_cold));
+    if warm.iter().all(|(_, (parent, own))| is_absent(parent) && is_absent(own)) {
+        return Vec::new();
     }
-    let looks = Vec::from_iter(copies.iter().flat_map(|copy| [copy.info(slot - 1), copy.info(slot)]));
-    join_all(looks).await.into_iter().all(|found| found.is_err_and(|error| error.is_not_found()))
+    warm.into_iter().map(|(copy, _)| copy.clone()).collect()
 }
 
 /// When what has been read so far will be paid for, at [`PASS_RATE`].
@@ -312,6 +320,25 @@ mod tests {
             let stalest = probed[110_000 - depth as usize..].iter().min().unwrap();
             assert!(110_000 - stalest <= 2 * depth / probes, "{depth} slots back: {stalest}");
         }
+    }
+
+    #[test]
+    fn an_old_record_is_not_due_where_it_is_cold_or_if_it_has_left_with_its_parent() {
+        let look = |kind| match kind {
+            b'w' => Ok(()),
+            b'c' => Err(ArchiveError::Cold(String::new())),
+            b'a' => Err(ArchiveError::NotFound(String::new())),
+            _ => Err(ArchiveError::Silent),
+        };
+        let due =
+            |copies: [&[u8; 2]; 2]| still_due(&[0, 1], copies.map(|it| (look(it[0]), look(it[1]))).into());
+        for gone in [[b"aa", b"aa"], [b"cc", b"wc"], [b"cc", b"aa"]] {
+            assert!(due(gone).is_empty());
+        }
+        assert_eq!(due([b"cc", b"ww"]), [1]);
+        assert_eq!(due([b"cc", b"ca"]), [1]);
+        assert_eq!(due([b"aa", b"ww"]), [0, 1]);
+        assert_eq!(due([b"aa", b"??"]), [0, 1]);
     }
 
     #[tokio::test]

@@ -76,7 +76,8 @@ impl LogClient {
         find(&self.in_turn(folder), &ListObjects(folder.into()), |names| !names.is_empty()).await
     }
 
-    /// Whether an archived slot's record has left every archive. One that is damaged or out of reach has not.
+    /// Whether an archived slot's record has left every archive, or is in cold storage. One that is damaged, or whose
+    /// archive fails, has not.
     pub async fn is_moved_off(&self, slot: Slot) -> Result<bool, LogError> {
         Ok(!find(&self.in_turn(&slot.to_string()), &HasRecord(slot), |has| *has).await?)
     }

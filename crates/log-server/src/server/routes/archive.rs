@@ -56,6 +56,7 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
         })
         .add(Some(Role::Chain), |node, _, HasRecord(slot)| async move {
             match node.archive()?.info(slot).await {
+                Err(error) if error.is_cold() => Ok(false),
                 Err(error) if error.is_loss() => Ok(!error.is_not_found()),
                 found => Ok(found.map(|_| true)?),
             }
