@@ -50,7 +50,9 @@ pub enum ArchiveError {
         "{object} is whole, but in a format that this release cannot read; run the one that wrote it: {cause}"
     )]
     OtherFormat { object: String, cause: DecodeError },
-    #[error("{0} is not the same directory on both machines; mount one directory on every log machine")]
+    #[error(
+        "{0} is not the same directory on both machines; copy the records of each into one, and mount that on every log machine"
+    )]
     NotShared(String),
     #[error("no hashes lead from the log to the archived record of slot {0}; put back the records after it")]
     Unlinked(Slot),

@@ -6,7 +6,7 @@
 //! | `head` | `index`, shard | the [`Manifest`] of its archived index |
 //! | `head` | `proved`, shard | that manifest's last slot, unless it is unproved |
 //! | `head` | `draft`, shard | as much of a new manifest as a rebuild has made |
-//! | `head` | `trusted`, shard | from release 0.3.0: not zero if that manifest is of the log's history |
+//! | `head` | `rechecked` | nothing. It is there once [earlier proofs](History::doubt_earlier_proofs) are void |
 //! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
 //! | `index` | see [`Table`] | |
 //!
@@ -43,7 +43,7 @@ const HEAD_KEY: &str = "head";
 const MANIFEST_KEY: &[u8] = b"index";
 const PROVED_KEY: &[u8] = b"proved";
 const DRAFT_KEY: &[u8] = b"draft";
-const TRUSTED_KEY: &[u8] = b"trusted";
+const RECHECKED_KEY: &[u8] = b"rechecked";
 /// The least that the database allows. A restart replays this much.
 const JOURNAL_BYTES: u64 = 64 << 20;
 
@@ -229,11 +229,22 @@ impl History {
             .unwrap_or_default()
     }
 
-    /// Whether release 0.3.0 knew the shard's manifest to be of the log's history.
-    pub fn was_trusted(&self, shard: Shard) -> Result<bool> {
-        let read = |bits| self.head.get(key_of(TRUSTED_KEY, shard.ancestor(bits))).transpose();
-        let through = (0..=shard.bits).rev().find_map(read).transpose()?;
-        Ok(through.map_or(Ok(0), |through| decode::<Slot>(&through))? > 0)
+    /// Releases 0.4.0 and 0.5.0 called a manifest proved though they had kept an earlier one's rows unchecked, for
+    /// records that were moved off. So this makes every manifest unproved, once in a store's life.
+    pub fn doubt_earlier_proofs(&self) -> Result<()> {
+        if self.head.contains_key(RECHECKED_KEY)? {
+            return Ok(());
+        }
+        let mut batch = self.batch();
+        for row in self.head.prefix(PROVED_KEY).chain(self.head.prefix(DRAFT_KEY)) {
+            batch.rows.remove(&self.head, row.key()?);
+        }
+        batch.rows.insert(&self.head, RECHECKED_KEY, []);
+        batch.commit()?;
+        for manifest in self.manifests.lock().values_mut() {
+            Arc::make_mut(manifest).is_unproved = manifest.through > 0;
+        }
+        Ok(())
     }
 
     /// Whether some of a shard's index is known to need a rebuild.
@@ -288,7 +299,7 @@ impl History {
         }
         let is_foreign = |shard: &Shard| !tablets.iter().any(|tablet| tablet.overlaps(*shard));
         for (shard, _) in self.manifests.lock().extract_if(.., |shard, _| is_foreign(shard)) {
-            for name in [MANIFEST_KEY, PROVED_KEY, DRAFT_KEY, TRUSTED_KEY] {
+            for name in [MANIFEST_KEY, PROVED_KEY, DRAFT_KEY] {
                 batch.rows.remove(&self.head, key_of(name, shard));
             }
         }

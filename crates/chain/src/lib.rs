@@ -121,8 +121,13 @@ async fn start(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> 
     let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));
     let unarchived_lag =
         node.cluster.archives.is_empty().then_some(node.cluster.params.max_unfinal_slots as usize);
-    let settings =
-        Settings { index_slots, unarchived_lag, ..Settings::new(&node.spec, node.data_dir.clone()) };
+    let predates_tallies = node.cluster.params.rules < flotilla_protocol::Rules::V4;
+    let settings = Settings {
+        index_slots,
+        unarchived_lag,
+        predates_tallies,
+        ..Settings::new(&node.spec, node.data_dir.clone())
+    };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
     let started_at = in_thread(move || Ok(ChainDisk::open(&on_disk)?.map(|disk| disk.progress())));
@@ -240,6 +245,8 @@ pub struct Settings {
     /// With no archive, how many final slots one node can be ahead of every copy of another shard. A restore can bring
     /// their state to one slot only if all nodes have their blocks of those slots.
     unarchived_lag: Option<usize>,
+    /// Whether the network began under a release that could lose rows of the index in silence.
+    predates_tallies: bool,
     read_window: u64,
     index_slots: u64,
     budget: Budget,
@@ -255,6 +262,7 @@ impl Settings {
             threads: spec.threads.max(1),
             block_bytes: spec.blocks_mib.unwrap_or(DEFAULT_BLOCKS_MIB).saturating_mul(1 << 20),
             unarchived_lag: None,
+            predates_tallies: false,
             read_window: spec.state_slots.unwrap_or(READ_WINDOW),
             budget: Budget::new(spec.cache_mib, shards.len()),
             index_slots: INDEX_SLOTS,

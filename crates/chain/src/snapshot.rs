@@ -38,7 +38,7 @@ const EMPTY_COST: u64 = 1 << 20;
 /// Snapshots must stay well ahead of the records that an operator may move off, however long the read window is.
 const MAX_LAG: u64 = 1 << 14;
 /// No restored log is on an earlier branch.
-pub const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
+const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
 
 /// Its first byte is its version, which any further change must raise.
 #[derive(Serialize, Deserialize)]

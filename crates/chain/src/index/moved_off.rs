@@ -1,10 +1,10 @@
 //! Takes a rebuild past records that have left the archive, or cannot be read.
 //!
-//! Their rows cannot be made again, so they are kept from the old manifest. A transaction of theirs is then still not
-//! called unknown, unless a release before 0.4.0 had already lost its row.
+//! Their rows cannot be made again, so they are kept from the old manifest if that is proved. Otherwise the rebuild
+//! waits for the records, and no transaction is called unknown meanwhile.
 
 use super::{Archiver, Manifest, prefixes_in, upkeep::Draft};
-use crate::{error::Failure, in_thread, snapshot::FIRST_RESTORED_BRANCH, transfer::final_record};
+use crate::error::Failure;
 use flotilla_protocol::{Shard, Slot};
 use std::collections::BTreeMap;
 
@@ -24,9 +24,7 @@ impl Archiver<'_> {
             return self.pass_moved_off(manifests, slot, last).await;
         }
         if manifests.keys().any(|shard| self.history.manifest(*shard).is_unproved) {
-            return Err(Failure::Log(format!(
-                "{cause}; if record {slot} is damaged, put back a whole copy, or else move it out of the archive"
-            )));
+            return Err(Failure::Log(format!("{cause}; if record {slot} is damaged, put back a whole copy")));
         }
         self.keep_old_rows_of_all(manifests, slot).await
     }
@@ -39,12 +37,10 @@ impl Archiver<'_> {
         last: Slot,
     ) -> Result<BTreeMap<Shard, Manifest>, Failure> {
         let through = self.end_of_gap(first, last).await?;
-        for &shard in manifests.keys() {
-            if !self.is_of_this_history(shard, through).await? {
-                return Err(Failure::Unusable(format!(
-                    "the index of {shard} may be from before a restore; put back records {first} to {through}"
-                )));
-            }
+        if let Some(shard) = manifests.keys().find(|shard| self.history.manifest(**shard).is_unproved) {
+            return Err(Failure::Unusable(format!(
+                "an earlier release may have lost rows of the index of {shard}; put back records {first} to {through}"
+            )));
         }
         let passed = self.keep_old_rows_of_all(manifests, through).await?;
         tracing::warn!(
@@ -63,16 +59,6 @@ impl Archiver<'_> {
             (end, step) = if is_within { (end + step, 2 * step) } else { (end, step / 2) };
         }
         Ok(end)
-    }
-
-    /// After a restore, release 0.2.0 could take its manifest from a snapshot of the history that was given up.
-    async fn is_of_this_history(&self, shard: Shard, through: Slot) -> Result<bool, Failure> {
-        let history = self.history.clone();
-        if !history.manifest(shard).is_unproved || in_thread(move || history.was_trusted(shard)).await? {
-            return Ok(true);
-        }
-        let (next, _) = final_record(self.log, through + 1).await.map_err(Failure::Log)?;
-        Ok(next.env.branch < FIRST_RESTORED_BRANCH)
     }
 
     async fn keep_old_rows_of_all(

@@ -242,6 +242,24 @@ fn write_buffers_follow_the_budget_that_the_store_is_opened_with() {
 }
 
 #[test]
+fn an_earlier_releases_proof_is_doubted_once() {
+    let data = tempfile::tempdir().unwrap();
+    let dir = StoreDir::incoming(data.path()).unwrap();
+    let (open, proved) =
+        (|| History::open(&dir, Budget::new(1, 1)).unwrap(), Manifest { through: 4, ..Default::default() });
+    for is_first in [true, false] {
+        let history = open();
+        history.set_manifest(WHOLE, proved.clone()).unwrap();
+        history.set_draft(WHOLE, Some(&proved)).unwrap();
+        history.doubt_earlier_proofs().unwrap();
+        assert_eq!(history.manifest(WHOLE).is_unproved, is_first);
+        assert_eq!(history.draft(WHOLE).unwrap().through == 0, is_first);
+        drop(history);
+        assert_eq!(open().manifest(WHOLE).is_unproved, is_first);
+    }
+}
+
+#[test]
 fn every_listing_of_a_dropped_transaction_is_counted() {
     let data = tempfile::tempdir().unwrap();
     let history = History::open(&StoreDir::incoming(data.path()).unwrap(), Budget::new(1, 1)).unwrap();

@@ -95,6 +95,9 @@ impl Ledger {
             head.shards = settings.shards.clone();
             dir.migrate(&settings.tablets()).and_then(|()| history.migrate(&head))?;
         }
+        if settings.predates_tallies {
+            history.doubt_earlier_proofs()?;
+        }
         dir.mend()?;
         crate::leftovers::set_aside(&dir, head.slot)?;
         let standing = Standing::own(&settings, head.slot)?;

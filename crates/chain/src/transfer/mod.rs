@@ -200,7 +200,12 @@ impl<'a> Job<'a> {
         finalized: Slot,
     ) -> Result<Ledger, Failure> {
         let snapshot = Snapshot::read(self.log, source, name).await?;
-        let (reader, index) = (snapshot::Reader::new(self.log, &snapshot), snapshot.index.within(shard));
+        let (reader, mut index) = (snapshot::Reader::new(self.log, &snapshot), snapshot.index.within(shard));
+        if self.settings.predates_tallies {
+            // See `History::doubt_earlier_proofs`.
+            let (record, _) = final_record(self.log, snapshot.slot).await.map_err(Failure::Log)?;
+            index.is_unproved |= record.env.rules < flotilla_protocol::Rules::V6;
+        }
         let ledger = self.load(&reader, None, snapshot.slot, [(shard, index)].into()).await?;
         tracing::info!(%shard, slot = ledger.final_slot(), "read a snapshot");
         match catch_up(self.log, ledger, self.first_rooted(shard).min(finalized)).await {

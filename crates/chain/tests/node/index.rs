@@ -16,18 +16,13 @@ impl Rig {
         });
     }
 
-    /// Leaves the store and the snapshots as releases before 0.4.0 did. Unless release 0.3.0 `trusted` the manifests,
-    /// they have none of this history's rows.
+    /// Leaves the store and the snapshots as releases before 0.4.0 did. Unless the manifests are `trusted`, they
+    /// have none of this history's rows.
     fn age_store(&self, trusted: bool) {
         fs::remove_file(self.store("whole").join("tallies")).unwrap();
         self.in_database(|keyspace| {
             let head = keyspace("head");
-            for (key, row) in head.prefix("proved").map(|row| row.into_inner().unwrap()) {
-                if trusted {
-                    head.insert([b"trusted", &key["proved".len()..]].concat(), row).unwrap();
-                }
-                head.remove(key).unwrap();
-            }
+            head.prefix("proved").for_each(|row| head.remove(row.key().unwrap()).unwrap());
             for (key, row) in head.prefix("index").map(|row| row.into_inner().unwrap()).filter(|_| !trusted) {
                 let (start, _) = postcard::take_from_bytes::<(Shard, Slot)>(&row[1..]).unwrap();
                 head.insert(key, codec::encode(&(start, [(); 2].map(|()| Vec::<u8>::new())))).unwrap();
@@ -216,12 +211,15 @@ fn move_off(rig: &Rig, slot: Slot) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_earlier_releases_rows_are_kept_for_records_that_were_moved_off() {
-    for gone in [&[1, 2, 4][..], &[1, 2, 3, 4, 5, 6]] {
-        let mut rig = with_an_old_store(true).await;
-        gone.iter().for_each(|&slot| move_off(&rig, slot));
-        assert_rebuilt_whole(&mut rig).await;
-    }
+async fn an_earlier_releases_rows_are_proved_only_once_moved_records_are_put_back() {
+    let mut rig = with_an_old_store(true).await;
+    let records = [1, 2, 4].map(|slot| (slot, fs::read(record(&rig, slot)).unwrap()));
+    records.iter().for_each(|(slot, _)| move_off(&rig, *slot));
+    rig.start("whole", Filled(0)).await;
+    rig.assert_unproved("whole").await;
+    rig.stop("whole").await;
+    records.into_iter().for_each(|(slot, bytes)| fs::write(record(&rig, slot), bytes).unwrap());
+    assert_rebuilt_whole(&mut rig).await;
 }
 
 fn record(rig: &Rig, slot: Slot) -> PathBuf {

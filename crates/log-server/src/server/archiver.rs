@@ -15,7 +15,7 @@ use flotilla_log::{
     messages::{CheckArchived, CheckToken, Duties},
 };
 use flotilla_net::Node;
-use flotilla_protocol::{RecordHeader, Rules, Slot};
+use flotilla_protocol::{RecordHeader, Slot};
 use futures::{FutureExt, StreamExt, TryFutureExt, future::join, stream::FuturesOrdered};
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -140,8 +140,7 @@ impl Archiver<'_> {
         let mut refusals = Vec::new();
         for store in readers(duties).filter_map(|id| stores.get(id)) {
             let mut answer = store.peer.call(&CheckArchived(header.slot(), header.hash()), timeout).await;
-            // Earlier releases cannot look for one.
-            if matches!(answer, Ok(Ok(()))) && header.env.rules >= Rules::V5 {
+            if matches!(answer, Ok(Ok(()))) {
                 answer = store.peer.call(&CheckToken(token.clone()), timeout).await;
             }
             let cause = match answer {
