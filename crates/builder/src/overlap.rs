@@ -3,6 +3,7 @@
 //! Each side keeps to one thread, and so to one core's cache. `journal/overlapped-loop.md` has the measurements.
 
 use crate::sequencer::Input;
+use flotilla_probe::{Step, step, threshold};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::io;
 use tokio::sync::{mpsc, oneshot};
@@ -32,9 +33,10 @@ impl Overlap {
         there: impl FnOnce() -> A + Send,
         here: impl FnOnce() -> B,
     ) -> (A, B) {
-        let Some(thread) = self.0.as_ref().filter(|_| transactions >= LEAST_TRANSACTIONS) else {
+        let Some(thread) = self.0.as_ref().filter(|_| transactions >= threshold(LEAST_TRANSACTIONS)) else {
             return (there(), here());
         };
+        step(Step::Reached("overlap"));
         let mut theirs = None;
         let ours = thread.in_place_scope(|scope| {
             scope.spawn(|_| theirs = Some(there()));

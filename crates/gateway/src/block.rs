@@ -249,6 +249,11 @@ impl Placed {
         self.frame
     }
 
+    pub fn probed(&self) -> flotilla_probe::Receipt<'_> {
+        let BlockRef { branch, slot, .. } = self.block;
+        flotilla_probe::Receipt { branch, slot, frame: self.frame, transaction: &self.entry.context.hash.0 }
+    }
+
     pub fn is_home(&self) -> bool {
         self.entry().kind != EntryKind::Guest
     }

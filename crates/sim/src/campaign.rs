@@ -2,7 +2,7 @@
 
 use super::{
     known::Bug,
-    os,
+    nemesis, os, planted,
     run::{self, Summary},
 };
 use anyhow::{Context, Result, ensure};
@@ -13,12 +13,16 @@ use std::{
     ops::Range,
     os::unix::process::CommandExt,
     process::{Command, Output},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 /// Holds the seed, in the process that simulates it.
 const SEED_VARIABLE: &str = "FLOTILLA_SIM_SEED";
 const BUG_VARIABLE: &str = "FLOTILLA_SIM_BUG";
+const PLANT_VARIABLE: &str = "FLOTILLA_SIM_PLANT";
+/// The paths of nodes that some hundred seeds must reach.
+const PATHS: [&str; 2] = ["split upload", "overlap"];
 /// On a file system in memory, the order of a directory and the hits of the page cache repeat.
 const SCRATCH: &str = "/dev/shm";
 
@@ -37,6 +41,15 @@ struct Args {
     /// Make every seed meet this open bug's condition
     #[arg(long, value_name = "BUG")]
     provoke: Option<Bug>,
+    /// Plant this bug in the nodes, to see whether seeds fail
+    #[arg(long, value_name = "BUG", value_parser = planted::named)]
+    plant: Option<flotilla_probe::Bug>,
+    /// Start no further seed once one has failed in this way, such as not-durable
+    #[arg(long, value_name = "FAILURE")]
+    until: Option<String>,
+    /// Fail unless the seeds reach every fault and every marked path
+    #[arg(long)]
+    reach_all: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>> {
@@ -49,25 +62,33 @@ fn seeds(text: &str) -> Result<Range<u64>> {
 pub fn main() -> Result<()> {
     if let Ok(seed) = std::env::var(SEED_VARIABLE) {
         let provoked = std::env::var(BUG_VARIABLE).ok().and_then(|bug| Bug::from_str(&bug, false).ok());
-        run::simulate(seed.parse()?, provoked);
+        let planted = std::env::var(PLANT_VARIABLE).ok().map(|bug| planted::named(&bug)).transpose()?;
+        run::simulate(seed.parse()?, provoked, planted);
     }
-    let Args { seeds, seconds, jobs, provoke } = Args::parse();
+    let Args { seeds, seconds, jobs, provoke, plant, until, reach_all } = Args::parse();
     rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build_global()?;
     let (started, is_alone) = (Instant::now(), seeds.clone().nth(1).is_none());
-    let has_time = |_: &u64| seconds.is_none_or(|seconds| started.elapsed() < Duration::from_secs(seconds));
+    let is_found = AtomicBool::new(false);
+    let goes_on = |_: &u64| {
+        !is_found.load(Relaxed)
+            && seconds.is_none_or(|seconds| started.elapsed() < Duration::from_secs(seconds))
+    };
     let run = |seed| {
-        let summary = run_seed(seed, provoke, is_alone)?;
+        let summary = run_seed(seed, provoke, plant, is_alone)?;
+        is_found.fetch_or(until.as_ref().is_some_and(|kind| summary.failures.contains_key(kind)), Relaxed);
         if is_alone || !summary.failures.is_empty() || !summary.known.is_empty() {
             println!("seed {seed}: {summary}");
         }
         Ok((seed, summary))
     };
-    let runs: BTreeMap<_, _> = seeds.take_while(has_time).par_bridge().map(run).collect::<Result<_>>()?;
+    let runs: BTreeMap<_, _> = seeds.take_while(goes_on).par_bridge().map(run).collect::<Result<_>>()?;
 
     let mut reached = BTreeMap::<&str, u64>::new();
     for event in runs.values().flat_map(|summary| summary.reached.iter().chain(summary.known.keys())) {
         *reached.entry(event).or_default() += 1;
     }
+    let marks = nemesis::marks().chain(PATHS.map(String::from));
+    let missed = Vec::from_iter(marks.filter(|mark| !reached.contains_key(mark.as_str())));
     let reached: Vec<_> = reached.iter().map(|(event, count)| format!("{event} {count}")).collect();
     let (seconds, sent) = runs.values().fold((0, 0), |sum, run| (sum.0 + run.seconds, sum.1 + run.sent));
     println!("{} seeds, {seconds} simulated seconds, {sent} transactions", runs.len());
@@ -76,16 +97,23 @@ pub fn main() -> Result<()> {
         runs.iter().filter(|(_, summary)| !summary.failures.is_empty()).map(|(seed, _)| seed).collect();
     ensure!(!runs.is_empty(), "no seed was run");
     ensure!(failed.is_empty(), "failed seeds: {failed:?}");
+    ensure!(!reach_all || missed.is_empty(), "no seed reached {missed:?}");
     Ok(())
 }
 
-fn run_seed(seed: u64, provoked: Option<Bug>, shows_transcript: bool) -> Result<Summary> {
+fn run_seed(
+    seed: u64,
+    provoked: Option<Bug>,
+    planted: Option<flotilla_probe::Bug>,
+    shows_transcript: bool,
+) -> Result<Summary> {
     let dir = tempfile::Builder::new().prefix("flotilla-sim-").tempdir_in(SCRATCH)?;
     // By this name it is still there after a rebuild.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("flotilla-sim").current_dir(dir.path()).env_clear().env(SEED_VARIABLE, seed.to_string());
     command.env("RAYON_NUM_THREADS", "2").env("TMPDIR", dir.path());
     command.envs(provoked.map(|bug| (BUG_VARIABLE, bug.to_string())));
+    command.envs(planted.map(|bug| (PLANT_VARIABLE, format!("{bug:?}"))));
     os::prepare_child(&mut command);
     let Output { status, stdout, stderr } = command.output().context("cannot start a simulation")?;
     let transcript = String::from_utf8_lossy(&stderr);

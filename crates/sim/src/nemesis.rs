@@ -1,10 +1,11 @@
 //! Breaks the cluster and mends it again. Faults overlap, but never lose more data than the cluster has copies of.
 
+mod ambush;
 mod changes;
 
 use super::{
-    disk_image,
-    os::{self, Host},
+    oracle,
+    os::{self, Host, Image, Restore},
     scenario::{FAULTS, Random, SURGE, pick},
     world::{Member, World},
 };
@@ -17,10 +18,10 @@ use flotilla_load::{
     workload::{Pool, Target},
 };
 use flotilla_protocol::{ChainIds, cluster::Role, rpc::builder::Misbehave};
-use futures::future::{OptionFuture, join, try_join_all};
+use futures::future::{OptionFuture, join3, try_join_all};
 use parking_lot::Mutex;
 use rand::RngExt;
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Above the ids of the load generator's own sends.
@@ -30,6 +31,12 @@ const FOLLOWING_TURNS: u64 = 17;
 /// A fault that needs the log's help is left out if it does not get that in time.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_FAULT: Duration = Duration::from_secs(5);
+const LOST_NAMES: &str = "lost names";
+
+/// What the faults of some hundred seeds must have come to.
+pub fn marks() -> impl Iterator<Item = String> {
+    Kind::ALL.map(Kind::name).into_iter().chain([LOST_NAMES]).map(String::from).chain(ambush::marks())
+}
 
 /// Faults that begin together, a second into the surge, and last as long as any can.
 pub type Script = &'static [(Kind, Target)];
@@ -82,7 +89,7 @@ impl Kind {
         ]
     };
 
-    /// In one run, each role loses at most one disk and has at most one wrong clock.
+    /// In one run, each role loses disks at most once, and has at most one wrong clock.
     fn allowance(self) -> Option<&'static str> {
         match self {
             Self::Wipe | Self::OldDisk => Some("disk"),
@@ -112,6 +119,26 @@ impl Kind {
     }
 }
 
+/// Who leads the log and who builds, as far as that is known.
+struct Parts {
+    leader: Option<String>,
+    builder: Option<String>,
+}
+
+impl Parts {
+    fn target_of(&self, Member { spec, .. }: &Member) -> Target {
+        match spec.role {
+            Role::Builder if self.builder.as_ref() == Some(&spec.name) => Target::Builder,
+            Role::Builder => Target::Standby,
+            Role::Log if self.leader.as_ref() == Some(&spec.name) => Target::LogLeader,
+            Role::Log => Target::LogFollower,
+            Role::Gateway => Target::Gateway,
+            Role::Verifier => Target::Verifier,
+            Role::Chain => Target::Chain(spec.shards[0].chain),
+        }
+    }
+}
+
 pub struct Nemesis<'a> {
     world: &'a World,
     /// When the load begins.
@@ -132,6 +159,7 @@ impl<'a> Nemesis<'a> {
         mut random: Random,
         script: Option<Script>,
         changes: Option<Random>,
+        ambushes: Option<Random>,
     ) -> Result<Vec<Item>> {
         // Each run has only some kinds, so that rare combinations come up (swarm testing).
         let mut kinds = Kind::ALL.to_vec();
@@ -152,7 +180,10 @@ impl<'a> Nemesis<'a> {
         let nemesis = Self { world, origin, random: random.into(), broken, spent, history };
         let faults =
             try_join_all((0..).zip(plan).map(|(turn, (at, kind, to))| nemesis.inject(turn, at, kind, to)));
-        join(faults, OptionFuture::from(changes.map(|random| nemesis.operate(random)))).await.0?;
+        let changes = OptionFuture::from(changes.map(|random| nemesis.operate(random)));
+        let ambushes = OptionFuture::from(ambushes.map(|random| nemesis.ambush_all(random)));
+        let (faults, _, ambushes) = join3(faults, changes, ambushes).await;
+        faults.and(ambushes.transpose())?;
         Ok(nemesis.history.into_inner())
     }
 
@@ -206,23 +237,19 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Takes the fault's victims. The builder and the log's leader are the likeliest.
-    async fn aim(&self, kind: Kind, scripted: Option<Target>) -> Vec<(&'a Member, Target)> {
+    async fn parts(&self) -> Parts {
         let status = timeout(CALL_TIMEOUT / 4, self.world.log.status()).await.ok().and_then(Result::ok);
         let (leader, builder) =
             status.map(|status| (Some(status.leader), status.lease.holder)).unwrap_or_default();
-        let target_of = |Member { spec, .. }: &Member| match spec.role {
-            Role::Builder if builder.as_ref() == Some(&spec.name) => Target::Builder,
-            Role::Builder => Target::Standby,
-            Role::Log if leader.as_ref() == Some(&spec.name) => Target::LogLeader,
-            Role::Log => Target::LogFollower,
-            Role::Gateway => Target::Gateway,
-            Role::Verifier => Target::Verifier,
-            Role::Chain => Target::Chain(spec.shards[0].chain),
-        };
+        Parts { leader, builder }
+    }
+
+    /// Takes the fault's victims. The builder and the log's leader are the likeliest.
+    async fn aim(&self, kind: Kind, scripted: Option<Target>) -> Vec<(&'a Member, Target)> {
+        let parts = self.parts().await;
         let (mut broken, mut spent) = (self.broken.lock(), self.spent.lock());
         let whole = self.world.members.iter().filter(|member| !broken.contains(&member.host));
-        let mut victims: Vec<_> = whole.map(|member| (member, target_of(member))).collect();
+        let mut victims: Vec<_> = whole.map(|member| (member, parts.target_of(member))).collect();
         if kind != Kind::Blackout || !broken.is_empty() {
             let weight = |(member, target): &(&Member, Target)| match (kind, target) {
                 _ if scripted.is_some() => usize::from(scripted == Some(*target)),
@@ -256,39 +283,37 @@ impl<'a> Nemesis<'a> {
             *other != host && (kind == Kind::Partition || self.random.lock().random_bool(0.5))
         });
         match kind {
-            Kind::Kill | Kind::KillBuilder | Kind::PowerLoss | Kind::Blackout | Kind::Wipe => {
-                if matches!(kind, Kind::Kill | Kind::KillBuilder) {
-                    host.kill()
-                } else {
-                    host.cut_power()
-                }
-                match kind {
-                    Kind::Kill | Kind::KillBuilder => {}
-                    Kind::Wipe => fs::remove_dir_all(&member.disk)?,
-                    _ => os::lose_unsynced_writes(&member.disk)?,
-                }
+            Kind::Kill | Kind::KillBuilder => {
+                host.kill();
                 sleep(lasting).await;
                 self.world.start(member);
-                // Its process makes its directory before another fault looks for it.
-                fs::create_dir_all(&member.disk)?;
             }
-            Kind::OldDisk => {
-                let backup = disk_image::take(&member.disk)?;
+            Kind::PowerLoss | Kind::Blackout => {
+                member.cut_power();
+                if host.lose_unsynced_writes(self.world.loses_names)? {
+                    oracle::mark(LOST_NAMES);
+                }
                 sleep(lasting).await;
-                host.cut_power();
-                disk_image::restore(&member.disk, backup)?;
                 self.world.start(member);
+            }
+            Kind::Wipe => self.replace_disk(member, &Image::default(), Restore::Copy, lasting).await?,
+            Kind::OldDisk => {
+                let (backup, how) = (host.take_image()?, self.pick(&[Restore::Copy, Restore::Rollback]));
+                sleep(lasting).await;
+                self.replace_disk(member, &backup, how, Duration::ZERO).await?;
             }
             Kind::Pause => {
                 host.set_paused(true);
                 sleep(lasting).await;
                 host.set_paused(false);
+                oracle::note_resumed(host);
             }
             Kind::Starve => {
                 for _ in 0..lasting.as_millis().div_ceil(200) {
                     host.set_paused(true);
                     sleep(Duration::from_millis(194)).await;
                     host.set_paused(false);
+                    oracle::note_resumed(host);
                     sleep(Duration::from_millis(6)).await;
                 }
             }
@@ -302,10 +327,7 @@ impl<'a> Nemesis<'a> {
             }
             Kind::ResetConnections => host.reset_connections(&others),
             Kind::SlowDisk => {
-                let slow = Duration::from_millis(self.pick(&[100, 700]));
-                let usual = host.adjust(|hardware| std::mem::replace(&mut hardware.sync, slow));
-                sleep(lasting).await;
-                host.adjust(|hardware| hardware.sync = usual);
+                slow_down_disk(host, Duration::from_millis(self.pick(&[100, 700])), lasting).await
             }
             Kind::WrongClock => {
                 let error = self.pick(&[-86_400_000, -20_000, 20_000, 86_400_000]);
@@ -322,6 +344,20 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    async fn replace_disk(
+        &self,
+        member: &Member,
+        image: &Image,
+        how: Restore,
+        lasting: Duration,
+    ) -> Result<()> {
+        member.cut_power();
+        member.host.restore(image, how)?;
+        sleep(lasting).await;
+        self.world.start(member);
+        Ok(())
+    }
+
     /// A swap on the workload's busy pool goes first on the new branch, so that later results change.
     async fn reorg(&self, turn: u64) {
         let (world, now) = (self.world, self.now());
@@ -331,6 +367,7 @@ impl<'a> Nemesis<'a> {
         let signed = swap(trade, wallet.address).sign(wallet, 0, &mut Signer::new(turn), ChainIds::TEST);
         self.history.lock().push(signed.sent(FIRST_SEND_ID + turn, Class::Probe, Plan::Succeed, now, now));
         let reorg = timeout(CALL_TIMEOUT, world.log.reorg(self.pick(&[1, 2, 3]), vec![signed.raw])).await;
+        reorg.iter().flatten().for_each(|reorg| oracle::note_reorg(reorg));
         tracing::info!("the reorg's answer: {:?}", reorg.map(|answer| answer.map(|reorg| reorg.open.branch)));
     }
 
@@ -341,4 +378,10 @@ impl<'a> Nemesis<'a> {
     fn now(&self) -> Micros {
         self.origin.elapsed().as_micros() as Micros
     }
+}
+
+async fn slow_down_disk(host: Host, sync: Duration, lasting: Duration) {
+    let usual = host.adjust(|hardware| std::mem::replace(&mut hardware.sync, sync));
+    sleep(lasting).await;
+    host.adjust(|hardware| hardware.sync = usual);
 }

@@ -4,6 +4,7 @@ use super::{
     invariants,
     known::{Bug, Circumstances},
     nemesis::Nemesis,
+    oracle,
     os::{self, Hardware},
     scenario::{SURGE, Scenario},
     transcript,
@@ -17,6 +18,7 @@ use flotilla_load::{
     report::Report,
     run::Options,
 };
+use flotilla_probe::Probes;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -64,9 +66,11 @@ impl fmt::Display for Summary {
 }
 
 /// Writes the [`Summary`] to standard output, and ends the process.
-pub fn simulate(seed: u64, provoked: Option<Bug>) -> ! {
+pub fn simulate(seed: u64, provoked: Option<Bug>, planted: Option<flotilla_probe::Bug>) -> ! {
     let scenario = provoked.map_or_else(|| Scenario::draw(seed), |bug| Scenario::provoking(bug, seed));
     os::boot(seed, scenario.wake, "clients", CLIENTS);
+    let probes = Probes { on_step: oracle::on_step, planted, shrinkage: scenario.shrinkage };
+    assert!(flotilla_probe::install(probes), "the simulation needs debug assertions");
     transcript::start();
     std::panic::set_hook(Box::new(|panic| {
         eprintln!("{panic}\n{}", std::backtrace::Backtrace::force_capture());
@@ -111,7 +115,8 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     options.start_at = Some(SystemTime::now() + LEAD_TIME);
     let origin = Instant::now() + LEAD_TIME;
     scenario.bottleneck.map(|role| tokio::spawn(world.throttle(role, origin)));
-    let faults = Nemesis::run(world, origin, scenario.random, scenario.script, scenario.changes);
+    let faults =
+        Nemesis::run(world, origin, scenario.random, scenario.script, scenario.changes, scenario.ambushes);
     let load = async { Ok(flotilla_load::run::run(traffic, options, Default::default()).await?) };
     let changes = async {
         let Some(random) = scenario.operator else { return Ok(Vec::new()) };
@@ -128,6 +133,7 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     eprintln!("{findings}\n{}", serde_json::json!([report.sent, report.refusals, report.outcome_ms]));
 
     summary.sent = report.sent;
+    summary.reached = oracle::reached();
     summary.reached.extend(scenario.bottleneck.map(|role| format!("slow {role}")));
     summary.reached.extend(report.refusal_reasons.keys().map(|reason| format!("refused for {reason}")));
     summary.reached.extend((report.revoked > 0).then(|| "revocations".into()));

@@ -46,6 +46,11 @@ pub struct Scenario {
     pub bottleneck: Option<Role>,
     /// In place of the faults that the seed would draw.
     pub script: Option<Script>,
+    /// For the faults that wait for a step of the protocol.
+    pub ambushes: Option<Random>,
+    pub loses_names: bool,
+    /// Divides the sizes from which nodes split bodies and overlap their work.
+    pub shrinkage: usize,
     pub wake: Duration,
     pub random: Random,
 }
@@ -61,7 +66,12 @@ impl Scenario {
             Bug::K44 => &[],
             Bug::N275 => &[(Kind::Pause, Target::LogLeader), (Kind::Pause, Target::Builder)],
         };
-        Self { script: Some(script), changes: None, ..Self::draw_with(seed, |_| Some(Role::Builder)) }
+        Self {
+            script: Some(script),
+            changes: None,
+            ambushes: None,
+            ..Self::draw_with(seed, |_| Some(Role::Builder))
+        }
     }
 
     /// `bottleneck` may replace the one that was drawn.
@@ -90,9 +100,16 @@ impl Scenario {
             let hardware = hardware(node.threads.max(2), random);
             (node, hardware)
         };
-        let specs = nodes(&params, &mut Random::seed_from_u64(!seed));
+        let mut specs = nodes(&params, &mut Random::seed_from_u64(!seed));
         let mut operator = Random::seed_from_u64(seed.rotate_left(16) ^ 1);
+        let mut rare = Random::seed_from_u64(seed.rotate_left(8) ^ 2);
+        if rare.random_bool(0.5) {
+            spread_over_zones(&mut specs);
+        }
         Self {
+            loses_names: rare.random_bool(0.5),
+            shrinkage: pick(&mut rare, &[1, 1, 64, 256, 1024]),
+            ambushes: Some(rare),
             index_slots: pick(&mut operator, &[2, 8, flotilla_chain::INDEX_SLOTS]),
             operator: operator.random_ratio(1, 3).then_some(operator),
             nodes: specs.into_iter().map(equip).collect(),
@@ -166,6 +183,15 @@ fn nodes(params: &Params, random: &mut Random) -> Vec<NodeSpec> {
     let sending = NodeSpec { name: "gateway-2".into(), sends_only: true, ..nodes[nodes.len() - 1].clone() };
     nodes.extend(random.random_bool(0.5).then_some(sending));
     nodes
+}
+
+/// Each role's nodes take turns among three zones.
+fn spread_over_zones(nodes: &mut [NodeSpec]) {
+    for role in nodes.chunk_by_mut(|one, next| one.role == next.role) {
+        role.iter_mut()
+            .zip(["a", "b", "c"].iter().cycle())
+            .for_each(|(node, zone)| node.zone = Some(zone.to_string()));
+    }
 }
 
 fn workload(seed: u64, chains: u8, has_surge: bool, random: &mut Random) -> Workload {

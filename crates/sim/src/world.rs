@@ -1,6 +1,7 @@
 //! The cluster's machines, and starting a node on one as `flotilla node` does.
 
 use super::{
+    oracle,
     os::Host,
     run,
     scenario::{self, SURGE, Scenario},
@@ -19,7 +20,10 @@ use parking_lot::Mutex;
 use std::{
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, UNIX_EPOCH},
 };
 use tokio::time::{Instant, sleep_until};
@@ -34,13 +38,20 @@ pub struct World {
     /// The operator's.
     pub net: Network,
     pub log: LogClient,
+    pub has_fixed_voters: bool,
+    /// How many log nodes may be lost, whichever vote at the time.
+    pub minority: usize,
+    /// Whether a power cut may undo changes to directories.
+    pub loses_names: bool,
     tunings: Tunings,
 }
 
 pub struct Member {
     pub spec: NodeSpec,
     pub host: Host,
-    pub disk: PathBuf,
+    disk: PathBuf,
+    /// Whether its newest process has been given cause to stop.
+    may_stop: Arc<AtomicBool>,
     /// That of its newest process.
     ready: Mutex<Ready>,
     /// The newest that its next process follows.
@@ -48,6 +59,14 @@ pub struct Member {
 }
 
 impl Member {
+    pub fn allow_stop(&self) {
+        self.may_stop.store(true, Relaxed);
+    }
+
+    pub fn cut_power(&self) {
+        self.host.cut_power();
+    }
+
     pub async fn stop(&self) {
         let ready = self.ready.lock().clone();
         ready.stop().await;
@@ -68,11 +87,20 @@ impl World {
                 disk: Path::new("data").join(&spec.name),
                 spec,
                 host,
+                may_stop: Arc::default(),
                 ready: Mutex::default(),
                 rules: rules.into(),
             }
         });
         let members: Vec<_> = members.collect();
+        for Member { spec, host, disk, .. } in &members {
+            host.mount(disk, (spec.role == Role::Log).then_some(oracle::on_sync))?;
+        }
+        let logs = members.iter().filter(|member| member.spec.role == Role::Log);
+        let voters = logs.clone().filter(|member| member.spec.voter).count();
+        oracle::start(logs.map(|member| (member.host, member.spec.zone.clone())).collect(), voters);
+        let has_fixed_voters = scenario.operator.is_none();
+        let minority = if has_fixed_voters { (voters - 1) / 2 } else { 1 };
         let params = Params { timestamp: UNIX_EPOCH.elapsed()?.as_secs(), ..scenario.params.clone() };
         let nodes = members.iter().map(|member| member.spec.clone()).collect();
         let mut cluster = flotilla_net::testing::cluster(params, nodes);
@@ -88,18 +116,30 @@ impl World {
         let (net, cluster) = (network(&cluster, OPERATOR)?, Arc::new(cluster));
         let log = LogClient::new(&net, cluster.clone());
         let tunings = (scenario.log_tuning.clone(), scenario.flow_tuning, scenario.index_slots);
-        Ok(Self { cluster, population, genesis, members, net, log, tunings })
+        Ok(Self {
+            cluster,
+            population,
+            genesis,
+            members,
+            net,
+            log,
+            has_fixed_voters,
+            minority,
+            loses_names: scenario.loses_names,
+            tunings,
+        })
     }
 
-    /// A node that stops by itself fails the run.
+    /// A node that stops by itself fails the run, unless that is [allowed](Member::allow_stop).
     pub fn start(&self, member: &Member) {
         let (spec, data_dir, ready) = (member.spec.clone(), member.disk.clone(), Ready::default());
         *member.ready.lock() = ready.clone();
+        let may_stop = member.may_stop.clone();
+        may_stop.store(false, Relaxed);
         let (cluster, genesis, tuning) = (self.cluster.clone(), self.genesis.clone(), self.tunings.clone());
         let release =
             Release { rules: std::mem::replace(&mut member.rules.lock(), Rules::NEWEST), ..Release::this() };
         let run = move || -> Result<()> {
-            fs::create_dir_all(&data_dir)?;
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
             let runtime = runtime.worker_threads(spec.threads.max(2)).enable_all().build()?;
             let _context = runtime.enter();
@@ -111,7 +151,12 @@ impl World {
                     stopped = run_role(node.clone(), genesis, tuning) => stopped,
                     why = flotilla_log::attend(&node, release, |_| async {}) => Err(why.into()),
                 };
-                run::abort("node-stopped", format!("{}: {stopped:?}", Host::current().name()))
+                if !may_stop.load(Relaxed) {
+                    run::abort("node-stopped", format!("{}: {stopped:?}", Host::current().name()));
+                }
+                tracing::info!("STOPPED {stopped:?}");
+                Host::current().kill();
+                std::future::pending().await
             })
         };
         member.host.spawn(|| run().unwrap_or_else(|error| panic!("cannot start: {error}")));

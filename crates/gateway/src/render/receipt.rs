@@ -4,6 +4,7 @@ use super::{Json, bloom::accrue, transaction::guest_call};
 use crate::block::{LogPlace, Placed, TxPlace};
 use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::{Bloom, Keccak256, TxHash};
+use flotilla_probe::{Step, step};
 use flotilla_protocol::{Chain, ChainIds, Log, SYSTEM_ADDRESS};
 
 /// About the length of its receipt.
@@ -14,6 +15,7 @@ pub fn receipt_bytes(transaction: &Placed) -> usize {
 }
 
 pub fn receipt(transaction: &Placed) -> Json {
+    step(Step::Shown(transaction.probed()));
     let entry = transaction.entry();
     let (context, gas_used) = (&entry.context, entry.totals().gas_used);
     let mut json = Json::with_capacity(receipt_bytes(transaction));

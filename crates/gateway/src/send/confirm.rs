@@ -7,6 +7,7 @@
 use super::outcome::{Origin, Outcome, Waiters};
 use crate::{block::Placed, limits};
 use flotilla_log::Confirmed;
+use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::Branch;
 use parking_lot::Mutex;
 use std::{convert::Infallible, time::Duration};
@@ -30,6 +31,9 @@ pub struct Unconfirmed {
 
 impl Unconfirmed {
     pub fn add(&self, mut receipts: Receipts, confirmed: Option<Confirmed>) {
+        for ((waiters, origin), receipt) in receipts.extract_if(.., |_| is_planted(Bug::StaleConfirmation)) {
+            waiters.tell(Outcome::Executed(receipt.into(), origin));
+        }
         if let Some(Confirmed { branch, as_of }) = confirmed.filter(|it| it.as_of.elapsed() <= FRESH_PUSH) {
             let stands = |((waiters, _), receipt): &mut ((Waiters, Origin), Placed)| {
                 waiters.newest < Some(as_of) && receipt.block().branch == branch

@@ -1,6 +1,7 @@
 //! How a send ends.
 
 use crate::block::Placed;
+use flotilla_probe::{Step, step};
 use flotilla_protocol::Refusal;
 use tokio::sync::oneshot;
 
@@ -57,6 +58,9 @@ impl Waiters {
 
     /// Only the first that still waits is told that its copy executed.
     pub fn tell(self, outcome: Outcome) {
+        if let Outcome::Executed(receipt, _) = &outcome {
+            step(Step::Confirmed(receipt.probed()));
+        }
         let (outcomes, mut is_told) = (std::iter::repeat_n(outcome, self.waiting.len()), false);
         for (waiter, mut outcome) in self.waiting.into_iter().zip(outcomes) {
             if is_told

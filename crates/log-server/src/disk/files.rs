@@ -2,6 +2,7 @@
 
 use super::{Disk, Io};
 use bytes::Bytes;
+use flotilla_probe::{Bug, is_planted};
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Seek, SeekFrom},
@@ -73,8 +74,10 @@ impl Disk for FileDisk {
             data.iter().try_fold(offset, |at, bytes| {
                 file.write_all_at(bytes, at).map(|()| at + bytes.len() as u64)
             })?;
-            file.sync_data()?;
-            if offset == 0 { directory.sync_all() } else { Ok(()) }
+            if !is_planted(Bug::MissingSync) {
+                file.sync_data()?;
+            }
+            if offset == 0 && !is_planted(Bug::MissingNameSync) { directory.sync_all() } else { Ok(()) }
         })
     }
 

@@ -17,6 +17,7 @@ use flotilla_log::{
     ledger::Listing,
     messages::{MAX_FRAMES_ASKED, StoreError},
 };
+use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{ChainSet, EncodedPart, FrameHash, Slot, codec};
 use parking_lot::Mutex;
 use std::{
@@ -122,6 +123,9 @@ impl Store {
         }
         self.cache.lock().insert(label.key, &body);
         metrics::counter!("flotilla_log_stored_bytes_total").increment(body.packed.len() as u64);
+        if is_planted(Bug::EarlyBodyAck) && self.write(label, body.packed.clone()).await.is_ok() {
+            return Ok(());
+        }
         let written = async { self.write(label, body.packed).await?.await };
         written.await.map(drop).map_err(|error| StoreError::Failed(error.to_string()))
     }

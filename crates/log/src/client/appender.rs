@@ -15,6 +15,7 @@ use crate::{
     ledger::{Applied, Command, Item, Rejection},
     messages::{ItemPlace, StoresUnder},
 };
+use flotilla_probe::{Step, step};
 use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, Lease, Origins, Seal};
 use futures::{
     StreamExt, TryStreamExt,
@@ -251,6 +252,7 @@ impl Pipeline {
     async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
         match input {
             Unstored::Frame(frame, origins) => {
+                step(Step::Built(&frame));
                 let (body, hash) = (Body::pack(&frame), frame.header.hash());
                 self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();

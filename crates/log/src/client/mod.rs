@@ -47,6 +47,7 @@ use crate::{
 };
 use alloy_primitives::Bytes;
 use flotilla_net::{Alarm, Network, Node, OPERATOR, Refusal, Roster, Router};
+use flotilla_probe::{Step, step, threshold};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, ClusterSettings, Role},
@@ -179,14 +180,14 @@ impl LogClient {
         // Its first appender must know which disks are full.
         let taking = self.propose(Command::TakeEpoch { current, nonce: rand::random() });
         match join(self.log_nodes(), taking).await.1? {
-            Applied::Leased(lease) => Ok(lease),
+            Applied::Leased(lease) => Ok(lease).inspect(|lease| step(Step::Leased(lease.epoch))),
             _ => Err(LogError::Corrupt),
         }
     }
 
     /// For the holder of `epoch`.
     pub fn appender(&self, epoch: Epoch) -> Appender {
-        self.appender_with_pieces_from(epoch, upload::LARGE_BODY)
+        self.appender_with_pieces_from(epoch, threshold(upload::LARGE_BODY))
     }
 
     /// The same, with another least size for bodies that go to their holders in pieces.

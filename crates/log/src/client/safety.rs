@@ -6,6 +6,7 @@ use crate::{
     ledger::{Change, StoreAddress},
     messages::{LogNodes, StoreInfo},
 };
+use flotilla_probe::{Bug, is_planted};
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
@@ -36,7 +37,7 @@ impl Rule {
     fn of(voters: Vec<&StoreInfo>, zones: &HashMap<String, String>) -> Self {
         let outside = |lost| voters.iter().flat_map(|voter| &voter.zone).filter(|zone| *zone != lost).count();
         Self {
-            copies: SYNCED_COPIES.max(voters.len().div_ceil(2)),
+            copies: SYNCED_COPIES.max(voters.len().div_ceil(2)) - usize::from(is_planted(Bug::SmallQuorum)),
             by_host: BTreeSet::from_iter(voters.iter().map(|voter| &voter.address.host)).len()
                 == voters.len(),
             losable: zones.values().filter(|zone| outside(*zone) > voters.len() / 2).cloned().collect(),
@@ -48,7 +49,7 @@ impl Safety {
     pub fn of(nodes: &LogNodes) -> Self {
         let remaining = nodes.stores.iter().filter(|node| !node.is_retired);
         let zones = remaining.filter_map(|node| Some((node.address.name.clone(), node.zone.clone()?)));
-        let zones = HashMap::from_iter(zones);
+        let zones = HashMap::from_iter(zones.filter(|_| !is_planted(Bug::OneZone)));
         let mut rules =
             Vec::from([None, nodes.change].map(|it| Rule::of(nodes.voters_after(it).collect(), &zones)));
         rules.dedup();

@@ -22,6 +22,7 @@ use crate::{
     messages::{Piece, PutBody, Share, StoreError},
 };
 use bytes::Bytes;
+use flotilla_probe::{Step, step, threshold};
 use flotilla_protocol::Origins;
 use futures::{StreamExt, stream::FuturesUnordered};
 use lags::Lags;
@@ -167,7 +168,13 @@ impl Upload<'_> {
         let are_well = holders.iter().all(|store| is_well(store) && store.is_proven());
         match self.body.len() {
             bytes if are_well && bytes >= large => Some(Route::Thirds),
-            MIDDLING_BODY.. if are_well && !holders.iter().any(|store| slow.contains(&store.id)) => None,
+            bytes
+                if are_well
+                    && bytes >= threshold(MIDDLING_BODY)
+                    && !holders.iter().any(|store| slow.contains(&store.id)) =>
+            {
+                None
+            }
             _ => Some(Route::Whole),
         }
     }
@@ -175,6 +182,7 @@ impl Upload<'_> {
     /// Only this first choice of holders passes the body on, so no follower gets it twice.
     fn send(&self, progress: &mut Progress, holders: &[Arc<Store>], spare: Spare, route: Route) {
         let in_pieces = route == Route::Thirds;
+        step(Step::Reached(if in_pieces { "split upload" } else { "whole upload" }));
         let (all, relay) = (ids(holders), self.best_relay(holders, progress).filter(|_| !in_pieces));
         let targets = [&all[..], &ids(spare.as_slice())].concat();
         for (place, store) in holders.iter().enumerate() {

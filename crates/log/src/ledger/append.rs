@@ -1,6 +1,7 @@
 //! Epochs, frames and seals.
 
 use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
+use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{
     Epoch, Event, ExtendError, FrameHeader, Lease, Origins, Places, Position, Seal, Sealing,
 };
@@ -42,7 +43,7 @@ impl Ledger {
         items: Vec<Item>,
         out: &mut Effects,
     ) -> Outcome {
-        if !self.is_holder(author, epoch) {
+        if !self.is_holder(author, epoch) && !is_planted(Bug::NoFencing) {
             return Err(Rejection::Fenced(self.lease.clone()));
         }
         if items.is_empty() {
@@ -128,7 +129,7 @@ impl Ledger {
         origins: Option<Arc<Origins>>,
         out: &mut Effects,
     ) -> Result<(), Rejection> {
-        if header.epoch != self.lease.epoch {
+        if header.epoch != self.lease.epoch && !is_planted(Bug::NoFencing) {
             return Err(Rejection::Invalid("the frame names another epoch".into()));
         }
         let known = holders.iter().all(|&id| usize::from(id) < self.stores.len());

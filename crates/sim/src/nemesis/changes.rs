@@ -47,8 +47,7 @@ impl Nemesis<'_> {
         if !self.broken.lock().insert(member.host) {
             return false;
         }
-        let status = timeout(CALL_TIMEOUT / 4, self.world.log.status()).await.ok().and_then(Result::ok);
-        let builds = status.is_some_and(|status| status.lease.holder.as_ref() == Some(&member.spec.name));
+        let builds = self.parts().await.builder.as_ref() == Some(&member.spec.name);
         let start = self.now();
         tracing::info!("CHANGE stop {}", member.spec.name);
         member.stop().await;

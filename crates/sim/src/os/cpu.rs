@@ -30,6 +30,14 @@ pub fn charge_bytes(bytes: usize) {
     charge(1 + (bytes.min(MOST_BYTES_CHARGED) / BYTES_PER_UNIT) as u64);
 }
 
+/// What `act` allocates costs no time. It must not switch threads.
+pub fn unmetered<T>(act: impl FnOnce() -> T) -> T {
+    let before = WORK.load(Relaxed);
+    let outcome = act();
+    WORK.store(before, Relaxed);
+    outcome
+}
+
 struct Metered;
 
 #[global_allocator]

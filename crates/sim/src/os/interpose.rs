@@ -136,6 +136,7 @@ wrappers! {
     setsockopt(a, b, c, d, e) = SYS_setsockopt,
     shutdown(a, b) = SYS_shutdown,
     socket(a, b, c) = SYS_socket,
+    statx(a, b, c, d, e) = SYS_statx,
     write(a, b, c) = SYS_write,
     writev(a, b, c) = SYS_writev,
 }

@@ -12,12 +12,15 @@ mod descriptors;
 mod disk;
 mod fiber;
 mod heap;
+mod image;
 mod interpose;
+mod names;
 mod scheduler;
 mod syscalls;
 mod tcp;
 
-pub use disk::lose_unsynced_writes;
+pub use cpu::unmetered;
+pub use image::{Image, Restore};
 pub use interpose::{exit, prepare_child};
 
 use foldhash::SharedSeed;
@@ -89,6 +92,8 @@ struct Kernel {
     /// Pairs of sender and receiver between which nothing passes.
     cuts: BTreeSet<(Host, Host)>,
     disks: disk::Disks,
+    /// Until then, only the first host's threads run.
+    standstill: Nanos,
     /// Of the time and content of everything sent.
     traffic: DefaultHasher,
 }
@@ -110,6 +115,7 @@ fn kernel<T>(act: impl FnOnce(&mut Kernel) -> T) -> T {
 pub fn boot(seed: u64, wake: Duration, name: &str, hardware: Hardware) {
     seed_hashers(seed);
     heap::start();
+    std::fs::create_dir(names::LINKS).expect("an empty directory");
     let mut booted = Kernel {
         now: 0,
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -125,6 +131,7 @@ pub fn boot(seed: u64, wake: Duration, name: &str, hardware: Hardware) {
         table: descriptors::Table::default(),
         cuts: BTreeSet::new(),
         disks: disk::Disks::default(),
+        standstill: 0,
         traffic: DefaultHasher::new(),
     };
     booted.add_host(name, hardware);
@@ -144,6 +151,18 @@ fn seed_hashers(seed: u64) {
 /// The time since [`boot`].
 pub fn elapsed() -> Duration {
     Duration::from_nanos(kernel(|kernel| kernel.now))
+}
+
+/// Stops the threads of every host but the first, from their next switch on.
+pub fn stand_still(lasting: Duration) {
+    kernel(|kernel| kernel.standstill = kernel.now + lasting.as_nanos() as Nanos);
+}
+
+/// Switches threads if the running one should be standing still.
+pub fn heed_standstill() {
+    if kernel(|kernel| kernel.now < kernel.standstill) {
+        scheduler::sleep_until(0);
+    }
 }
 
 /// Commits to the time and content of every byte that any host has sent.

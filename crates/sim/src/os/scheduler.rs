@@ -105,6 +105,9 @@ impl Kernel {
                     match &mut self.processes[thread.process] {
                         Process { is_dead: true, .. } => {}
                         Process { held: Some(held), .. } => held.push(id),
+                        Process { host, .. } if host.0 > 0 && at < self.standstill => {
+                            self.run_at(id, self.standstill)
+                        }
                         _ => break id,
                     }
                 }

@@ -60,8 +60,16 @@ pub unsafe fn simulate(number: c_long, arguments: Arguments) -> Answer {
         SYS_poll => return descriptors::poll(unsafe { from_raw_parts_mut(a as *mut pollfd, b) }, millis(c)),
         SYS_fsync | SYS_fdatasync => return disk::sync(a as c_int),
         SYS_pwrite64 => {
-            disk::overwrite(a as c_int, d as u64);
+            disk::overwrite(a as c_int, d as u64, c as u64);
             return unsafe { real(number, arguments) };
+        }
+        SYS_statx => {
+            unsafe { real(number, arguments) }?;
+            // The real times do not repeat, and the simulation's own links and cuts would change them.
+            let status = unsafe { &mut *(arguments[4] as *mut statx) };
+            for time in [&mut status.stx_btime, &mut status.stx_ctime, &mut status.stx_mtime] {
+                (time.tv_sec, time.tv_nsec) = (START_UNIX_SECONDS as i64, 0);
+            }
         }
         SYS_sched_getaffinity => {
             let mask = unsafe { from_raw_parts_mut(c as *mut u8, b) };

@@ -2,6 +2,7 @@
 
 use super::{LogId, Raft};
 use flotilla_log::{ledger::StoreAddress, messages::NotLeader};
+use flotilla_probe::{Step, step};
 use openraft::{EntryPayload, Membership, async_runtime::WatchReceiver, raft::Precondition};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -59,8 +60,9 @@ pub(in crate::server) async fn set_members(
     if voters.symmetric_difference(&now.voter_ids().collect()).count() > 1 {
         return Err(NotLeader);
     }
-    let next = Membership::new_with_defaults(vec![voters], learner);
+    let next = Membership::new_with_defaults(vec![voters.clone()], learner);
     if *now.membership() != next {
+        step(Step::VotersProposed(&voters));
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *now.log_id() };
         raft.append_membership(next, EntryPayload::Blank, [unchanged]).await.map_err(|_| NotLeader)?;
     }

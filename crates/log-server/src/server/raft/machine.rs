@@ -8,6 +8,7 @@ use crate::server::{Error, feed::Feed, store::Store};
 use bytes::Bytes;
 use flotilla_log::ledger::{Applied, Ledger};
 use flotilla_net::ClusterVersion;
+use flotilla_probe::{Step, step};
 use futures::{FutureExt, Stream, TryStreamExt, future::BoxFuture};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
@@ -96,6 +97,7 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Normal(proposal) => self.feed.apply(proposal),
                 EntryPayload::Membership(members) => {
                     self.voters.send_replace(members.voter_ids().collect());
+                    step(Step::VotersCommitted(entry.log_id.index, &self.voters.borrow()));
                     self.applied.last_membership = StoredMembership::new(Some(entry.log_id), members);
                     (Ok(Applied::Done), Vec::new())
                 }

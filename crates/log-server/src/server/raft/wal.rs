@@ -13,6 +13,7 @@ use crate::{
 };
 use bytes::Bytes;
 use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, join};
+use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{Slot, codec};
 use openraft::{
     EntryPayload, LogState, Membership, RaftLogReader, StoredMembership,
@@ -304,6 +305,9 @@ impl RaftLogStorage<Types> for Wal {
         I: IntoIterator<Item = Entry> + Send,
     {
         let change = Change::Append(entries.into_iter().collect());
+        if is_planted(Bug::EarlyEntryAck) {
+            return self.change(change, Box::new(drop)).await.map(|()| flushed.io_completed(Ok(())));
+        }
         self.change(change, Box::new(|_| flushed.io_completed(Ok(())))).await
     }
 

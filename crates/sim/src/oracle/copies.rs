@@ -1,0 +1,80 @@
+//! Finds a frame in synced bytes. This is all that the oracle knows of how the log stores one.
+
+use super::{super::os::Host, names};
+use flotilla_protocol::{Epoch, codec};
+use memchr::memmem::find;
+use std::{collections::BTreeSet, fmt, path::Path};
+
+/// What one sync added to a disk.
+pub struct Synced {
+    host: Host,
+    /// Whether it is in a file that fixes the order of frames.
+    orders: bool,
+    bytes: Vec<u8>,
+}
+
+impl Synced {
+    pub fn new(host: Host, file: &Path, bytes: Vec<u8>) -> Self {
+        let orders = file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"raft-"));
+        Self { host, orders, bytes }
+    }
+}
+
+pub struct Frame {
+    pub epoch: Epoch,
+    pub transactions: BTreeSet<[u8; 32]>,
+    /// The place of the voters that were committed when it was built, and how many syncs had come before.
+    pub voters: usize,
+    syncs: usize,
+    pub has_receipt: bool,
+    header: Vec<u8>,
+    parts: Vec<u8>,
+}
+
+/// The disks that have synced a frame's body, and the entry that gives its place.
+#[derive(Default)]
+pub struct Copies {
+    pub body: BTreeSet<Host>,
+    pub entry: BTreeSet<Host>,
+}
+
+impl Frame {
+    pub fn new(frame: &flotilla_protocol::Frame, syncs: usize, voters: usize) -> Self {
+        let entries = frame.body.iter().flat_map(|part| part.outline()).flat_map(|outline| outline.entries);
+        Self {
+            epoch: frame.header.epoch,
+            transactions: entries.map(|entry| entry.context.hash.0).collect(),
+            voters,
+            syncs,
+            has_receipt: false,
+            // Without the version, which only a whole record has.
+            header: codec::encode(&frame.header).split_off(1),
+            parts: frame.body.iter().flat_map(|part| part.0.clone()).collect(),
+        }
+    }
+
+    pub fn copies(&self, synced: &[Synced]) -> Copies {
+        let mut copies = Copies::default();
+        for Synced { host, orders, bytes } in synced.iter().skip(self.syncs) {
+            let hosts = if *orders { &mut copies.entry } else { &mut copies.body };
+            let has = |needle| find(bytes, needle).is_some();
+            if !hosts.contains(host) && has(&self.header) && (*orders || has(&self.parts)) {
+                hosts.insert(*host);
+            }
+        }
+        copies
+    }
+}
+
+impl Copies {
+    /// Whether the other disks can give the body back.
+    pub fn outlast(&self, lost: &BTreeSet<Host>) -> bool {
+        !self.body.is_subset(lost)
+    }
+}
+
+impl fmt::Display for Copies {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Its body is synced on {}, and its entry on {}", names(&self.body), names(&self.entry))
+    }
+}
