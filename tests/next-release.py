@@ -5,6 +5,7 @@ It has newer rules and a command that only they allow. Each request, and Raft's 
 lacks. To be quick, it shares this build's libraries, and leaves the project's own crates unoptimised.
 """
 
+import fcntl
 import os
 import re
 import subprocess
@@ -59,6 +60,9 @@ def copy(source: Path) -> None:
 
 
 def main() -> None:
+    COPY.mkdir(parents=True, exist_ok=True)
+    # Several tests may ask at once. It is held until the process ends.
+    fcntl.flock(os.open(COPY, os.O_RDONLY), fcntl.LOCK_EX)
     for pattern in ["Cargo.*", "crates/**/*", "contracts/*.sol", "contracts/*/compiled.json"]:
         for source in filter(Path.is_file, ROOT.glob(pattern)):
             copy(source)

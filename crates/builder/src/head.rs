@@ -113,9 +113,6 @@ impl Head {
             Event::CaughtUp { redo, redo_cursor, .. } => {
                 (self.redo, self.redo_cursor) = (redo.clone(), *redo_cursor)
             }
-            Event::RedoneAhead(places) => {
-                return self.redo.iter_mut().for_each(|redo| Arc::make_mut(redo).mark_done(places));
-            }
             Event::Configured(settings) => return self.settings = Some(*settings),
             Event::Frame(frame) => self.extend(&frame.header),
             Event::Sealed { record, next } => {

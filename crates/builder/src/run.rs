@@ -158,8 +158,6 @@ impl Runner {
                     let old_rules = linker.tip.env().rules;
                     let sealing = Sealing { salt: rand::random::<[u8; 32]>().into(), verified };
                     let (position, rules) = (linker.tip.position(), rules.unwrap_or(*agreed_rules.borrow()));
-                    // After a reorg across a change of rules, the operator's settings may be ahead of them.
-                    let settings = settings.filter(|_| rules.max(old_rules) >= Rules::V4);
                     let seal = Seal { position, next_timestamp, rules, sealing, settings };
                     linker.tip.apply_seal(seal);
                     let next = linker.tip.env().clone();

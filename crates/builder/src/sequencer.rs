@@ -323,7 +323,6 @@ impl Sequencer {
             Event::Reorg(_)
             | Event::Epoch(_)
             | Event::Heartbeat
-            | Event::RedoneAhead(_)
             | Event::Origins(_)
             | Event::Configured(_)
             | Event::Extract(_)

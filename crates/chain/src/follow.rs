@@ -209,7 +209,6 @@ impl Feed<'_> {
             Event::Epoch(_)
             | Event::Heartbeat
             | Event::Frame(_)
-            | Event::RedoneAhead(_)
             | Event::Origins(_)
             | Event::Configured(_)
             | Event::Extract(_) => {}

@@ -146,7 +146,7 @@ impl ClusterDir {
     pub fn let_in(&self, name: &str) -> Result<()> {
         let mut reissued = read_revocations(&self.reissues_file())?;
         reissued.merge(&self.revocations_of(name)?);
-        files::write_json(&self.reissues_file(), &contents(reissued, true))
+        files::write_json(&self.reissues_file(), &contents(reissued))
     }
 
     /// A node's key stays here when the node is removed from the config.

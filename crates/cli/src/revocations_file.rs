@@ -1,4 +1,4 @@
-//! `revoked.json`. Release 0.4.0 reads only a bare list, so the file names its format only from rules 5 on.
+//! `revoked.json`. Releases before 0.5.0 wrote a bare list.
 
 use crate::files;
 use anyhow::{Result, ensure};
@@ -8,13 +8,6 @@ use std::path::Path;
 
 const FORMAT: &str = "revocations/1";
 
-#[derive(Serialize)]
-#[serde(untagged)]
-pub enum Contents {
-    Bare(Revocations),
-    Labelled(Labelled),
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct Labelled {
     /// It is text, so no release takes it for a node's generation.
@@ -22,11 +15,8 @@ pub struct Labelled {
     revoked: Revocations,
 }
 
-pub fn contents(revoked: Revocations, is_past_rules_4: bool) -> Contents {
-    match is_past_rules_4 {
-        true => Contents::Labelled(Labelled { format: FORMAT.into(), revoked }),
-        false => Contents::Bare(revoked),
-    }
+pub fn contents(revoked: Revocations) -> Labelled {
+    Labelled { format: FORMAT.into(), revoked }
 }
 
 /// A missing file revokes nothing.
@@ -54,8 +44,8 @@ mod tests {
         let (path, revoked) = (dir.path().join("list"), Revocations([("format".into(), 2)].into()));
         let read = |text: &str| files::write(&path, text).and_then(|()| read_revocations(&path));
         let labelled = r#"{"format":"revocations/1","revoked":{"format":2}}"#;
-        for (is_past_rules_4, text) in [(false, r#"{"format":2}"#), (true, labelled)] {
-            assert_eq!(serde_json::to_string(&contents(revoked.clone(), is_past_rules_4)).unwrap(), text);
+        assert_eq!(serde_json::to_string(&contents(revoked.clone())).unwrap(), labelled);
+        for text in [r#"{"format":2}"#, labelled] {
             assert_eq!(read(text).unwrap(), revoked);
         }
         let refusal = read(r#"{"format":"revocations/2","revoked":[]}"#).unwrap_err().to_string();

@@ -4,12 +4,12 @@ use crate::files;
 use alloy_primitives::B256;
 use flotilla_log::ledger::StoreAddress;
 use flotilla_net::{Address, Hints, Node};
-use flotilla_protocol::{RecordHeader, Rules};
+use flotilla_protocol::RecordHeader;
 use serde::{Deserialize, Serialize};
 
 /// In the node's data directory.
 const FILE: &str = "roster.json";
-/// All that release 0.4.0 keeps, and needs after a roll back.
+/// What release 0.4.0 kept instead.
 const VOTERS_FILE: &str = "voters.json";
 
 #[derive(Serialize, Deserialize)]
@@ -53,13 +53,7 @@ pub async fn keep(node: Node) {
             Kept { format: Format::First, network: network(&node), hints: kept.clone() },
         )
         .await;
-        let for_old_release = node.data_dir.join(VOTERS_FILE);
-        if node.net.version.has_reached(Rules::V5) || node.cluster.params.rules >= Rules::V5 {
-            _ = tokio::fs::remove_file(for_old_release).await;
-        } else {
-            let voters = Vec::from_iter(node.net.roster.candidates().iter().map(StoreAddress::from));
-            files::keep_json(for_old_release, voters).await;
-        }
+        _ = tokio::fs::remove_file(node.data_dir.join(VOTERS_FILE)).await;
     }
 }
 
@@ -79,8 +73,6 @@ mod tests {
             node.net.roster.is_candidate("log-9")
         };
         let of_0_4_0 = r#"[{"name":"log-9","host":"127.0.0.1","port":9}]"#;
-        let voter = StoreAddress { name: "log-9".into(), host: "127.0.0.1".into(), port: 9 };
-        assert_eq!(serde_json::to_string(&[voter]).unwrap(), of_0_4_0);
         assert!(is_read(VOTERS_FILE, of_0_4_0) && !is_read(VOTERS_FILE, "{"));
 
         let (network, hints) = (

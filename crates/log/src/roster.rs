@@ -4,11 +4,11 @@
 //! the leader does so with those that it misses.
 
 use crate::{
-    LogClient, LogError,
+    LogClient,
     messages::{ATTEND_POLL, Enrol, attend_pause},
 };
 use alloy_primitives::B256;
-use flotilla_net::{Node, Refusal, Roll, control::SwapHints, health::shared_interval};
+use flotilla_net::{Node, Roll, control::SwapHints, health::shared_interval};
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::future::{join, join_all};
 use rand::seq::SliceRandom;
@@ -33,9 +33,7 @@ pub async fn follow(node: &Node, log: &LogClient) -> Infallible {
     let keep_up = async {
         loop {
             sleep(attend_pause(&node.net.roster, node.spec.role).max(LEAST_PAUSE)).await;
-            if enrol(node, log, &mut last).await && last.is_none() {
-                sleep(ATTEND_POLL).await;
-            }
+            enrol(node, log, &mut last).await;
         }
     };
     tokio::select! {
@@ -45,7 +43,7 @@ pub async fn follow(node: &Node, log: &LogClient) -> Infallible {
     }
 }
 
-/// Says whether a leader has answered. Its `last` answer is `None` if it keeps no roster.
+/// Says whether a leader has answered.
 async fn enrol(node: &Node, log: &LogClient, last: &mut Option<(B256, Roll)>) -> bool {
     tokio::select! {
         biased;
@@ -53,11 +51,8 @@ async fn enrol(node: &Node, log: &LogClient, last: &mut Option<(B256, Roll)>) ->
         never = ask_around(node) => match never {},
     }
     let request = Enrol { own: node.entry(), seen: last.as_ref().map(|(digest, _)| *digest) };
-    match log.0.leader.call(&request, ATTEND_POLL).await {
-        Ok(news) => *last = news.or(last.take()),
-        Err(LogError::Denied(Refusal::UnknownMethod)) => *last = None,
-        Err(_) => return false,
-    }
+    let Ok(news) = log.0.leader.call(&request, ATTEND_POLL).await else { return false };
+    *last = news.or(last.take());
     // Even if it is the same, since hints may have come meanwhile.
     last.iter().for_each(|(_, roll)| node.net.roster.adopt(roll.clone()));
     true

@@ -49,8 +49,12 @@ impl Bench {
         let outcome = self.ledger.apply(proposal, &mut effects);
         for (_, notice) in effects.notices {
             if let Notice::Other(event) = notice {
-                if let Event::Reorg(reorg) = &event {
-                    self.tip = Tip::open(reorg.open.clone(), CHAINS);
+                match &event {
+                    Event::Reorg(reorg) => self.tip = Tip::open(reorg.open.clone(), CHAINS),
+                    Event::Sealed { next, .. } if next.rules > self.tip.env().rules => {
+                        self.tip = Tip::open(next.clone(), CHAINS)
+                    }
+                    _ => {}
                 }
                 self.events.push(event);
             }
@@ -113,6 +117,20 @@ impl Bench {
         {
             Ok(Applied::Reorged(reorg)) => reorg,
             other => panic!("{other:?}"),
+        }
+    }
+
+    fn cut_over(&mut self) {
+        self.apply("log", Command::Cutover { salt: B256::repeat_byte(6) }).unwrap();
+    }
+
+    /// What the redo has yet to deal with.
+    fn owed(&self) -> Vec<RedoSource> {
+        match self.ledger.replay(true).pop() {
+            Some(Notice::Other(Event::CaughtUp { redo: Some(redo), redo_cursor, .. })) => {
+                redo.remaining(redo_cursor).map(|(_, source)| source).collect()
+            }
+            _ => Vec::new(),
         }
     }
 
@@ -495,24 +513,83 @@ fn the_rules_change_at_a_seal_and_never_go_back() {
 
 #[test]
 fn a_slot_is_redone_under_the_rules_that_it_had_once_every_voter_knows_to() {
-    let moved_to = |rules| {
-        let mut bench = Bench::under(Rules::V3);
+    let moved_to = |old, rules| {
+        let mut bench = Bench::under(old);
         bench.slots(1);
         let upgrade = bench.seal_with(Seal { rules, ..bench.tip.plain_seal(0) });
         let items = [upgrade, bench.seal(), bench.frame(0)];
         bench.append(&items);
         bench
     };
-    assert_eq!(moved_to(Rules::V4).reorg(3, "rival").open.rules, Rules::V4);
+    assert_eq!(moved_to(Rules::V3, Rules::V4).reorg(3, "rival").open.rules, Rules::V4);
 
-    let mut bench = moved_to(Rules::V5);
-    // Each reorg puts a rival before the three old transactions. Before the last, one frame has dealt with all five.
-    for (depth, cursor, upgrade_at) in [(3, 0, 4), (0, 0, 5), (0, 5, 4)] {
-        let redone = Vec::from_iter((cursor > 0).then(|| bench.frame(cursor)));
-        bench.append(&redone);
-        let reorg = bench.reorg(depth, "rival");
-        assert_eq!((reorg.open.rules, bench.ledger.rules()), (Rules::V3, Rules::V5));
-        assert!(reorg.redo.upgrades().eq([(upgrade_at, Rules::V5)]), "{:?}", reorg.redo);
+    for (old, new) in [(Rules::V3, Rules::V5), (Rules::NEWEST, Rules::NEWEST.next())] {
+        let mut bench = moved_to(old, new);
+        // Each reorg puts a rival before the three old transactions. Before the last, one frame has dealt with all five.
+        for (depth, cursor, upgrade_at) in [(3, 0, 4), (0, 0, 5), (0, 5, 4)] {
+            let redone = Vec::from_iter((cursor > 0).then(|| bench.frame(cursor)));
+            bench.append(&redone);
+            let reorg = bench.reorg(depth, "rival");
+            assert_eq!((reorg.open.rules, bench.ledger.rules()), (old, new));
+            assert!(reorg.redo.upgrades().eq([(upgrade_at, new)]), "{:?}", reorg.redo);
+        }
+    }
+}
+
+const OLD_RULES: [Rules; 5] = [Rules::V1, Rules::V2, Rules::V3, Rules::V4, Rules::V5];
+
+#[test]
+fn the_cutover_seals_the_open_slot_as_it_is_and_no_operator_reorgs_it() {
+    for rules in OLD_RULES {
+        let mut bench = Bench::under(rules);
+        bench.slots(2);
+        let last = [bench.frame(0)];
+        bench.append(&last);
+        let frames = Vec::from_iter(bench.ledger.unfinal_frames().cloned());
+        bench.cut_over();
+        let once = bench.ledger.clone();
+        bench.cut_over();
+        assert_eq!(bench.ledger, once);
+
+        assert!(bench.ledger.unfinal_frames().eq(&frames));
+        assert_eq!(bench.ledger.listing(3).unwrap().info.header.env.rules, rules);
+        let open = bench.tip.env().clone();
+        assert_eq!((open.slot, open.branch, open.rules, open.salt[0]), (4, 0, Rules::V6, 6));
+        assert!(matches!(bench.append(&last), (0, Some(Rejection::Fenced(_)))));
+        let reorg = |depth| Command::Reorg { branch: 0, depth, first: Vec::new(), nonce: 1 };
+        assert_eq!(bench.apply("operator", reorg(1)), Err(Rejection::TooDeep { unfinal: 0 }));
+        assert!(bench.apply("operator", reorg(0)).is_ok());
+        (1..=3).for_each(|slot| bench.verify(slot));
+        assert_eq!(bench.status().verified, 3);
+    }
+}
+
+#[test]
+fn the_cutover_keeps_what_a_redo_has_done_and_what_it_owes() {
+    for (rules, has_begun) in OLD_RULES.into_iter().flat_map(|rules| [(rules, false), (rules, true)]) {
+        let mut bench = Bench::under(rules);
+        bench.slots(3);
+        bench.reorg(2, "rival");
+        let done = Vec::from_iter(has_begun.then(|| bench.frame(2)));
+        bench.append(&done);
+        let (owed, frames) = (bench.owed(), Vec::from_iter(bench.ledger.unfinal_frames().cloned()));
+        bench.cut_over();
+        assert!(!owed.is_empty() && bench.owed() == owed, "{:?} for {owed:?}", bench.owed());
+        assert!(bench.ledger.unfinal_frames().eq(&frames));
+        // Only a slot that has receipts is sealed.
+        assert_eq!((bench.tip.env().slot, bench.tip.env().rules), (2 + u64::from(has_begun), Rules::V6));
+    }
+}
+
+#[test]
+fn an_old_slot_that_is_rejected_after_the_cutover_is_redone_under_rules_6() {
+    for rules in OLD_RULES {
+        let mut bench = Bench::under(rules);
+        bench.slots(3);
+        bench.cut_over();
+        ["v0", "v1"].into_iter().for_each(|verifier| bench.reject(verifier, 2, true));
+        assert_eq!((bench.tip.env().slot, bench.tip.env().rules), (2, Rules::V6));
+        assert_eq!(bench.owed().iter().map(RedoSource::transactions).sum::<u64>(), 6);
     }
 }
 

@@ -8,8 +8,8 @@ mod lookup;
 pub(crate) mod relay;
 
 use crate::{
-    Address, CallError, Caller, Channel, ClusterVersion, Identity, Mismatch, Revoked, Roster, Transport,
-    Tunnel, connection::Connection, handshake, isolation::Isolation, revocation::PeerKey, wire,
+    Address, CallError, Caller, Channel, Identity, Mismatch, Revoked, Roster, Transport, Tunnel,
+    connection::Connection, handshake, isolation::Isolation, revocation::PeerKey, wire,
 };
 use bytes::Bytes;
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -48,7 +48,6 @@ pub(crate) type Mismatched = watch::Sender<BTreeMap<String, Mismatch>>;
 type Opened = (TlsStream<wire::Socket>, PeerKey);
 
 pub(crate) struct TlsTransport {
-    version: ClusterVersion,
     role: Option<Role>,
     mismatched: Mismatched,
     revoked: Revoked,
@@ -65,10 +64,8 @@ impl TlsTransport {
         mismatched: Mismatched,
         revoked: Revoked,
         roster: Roster,
-        version: ClusterVersion,
     ) -> Self {
         Self {
-            version,
             role: identity.holder.role,
             mismatched,
             revoked,
@@ -85,7 +82,6 @@ impl Transport for TlsTransport {
         let new = || Pool {
             dialer: Dialer {
                 role: self.role,
-                version: self.version.clone(),
                 to: to.clone(),
                 pause: match (self.role, to.role) {
                     (Some(Role::Chain), Role::Log) => CHAIN_RECONNECT_PAUSE,
@@ -188,7 +184,6 @@ impl Pool {
 
 struct Dialer {
     role: Option<Role>,
-    version: ClusterVersion,
     to: NodeSpec,
     pause: Duration,
     lookups: Mutex<BTreeMap<Address, Arc<lookup::Lookup>>>,

@@ -1,6 +1,6 @@
 //! What every node answers, whatever its role.
 
-use crate::{Address, Caller, Hints, Member, Node, Peer, Revocations, Router, client::relay, introduce};
+use crate::{Address, Caller, Hints, Member, Node, Peer, Revocations, Router, client::relay};
 use flotilla_protocol::{cluster::Role, request};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -109,7 +109,7 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         Role::Log => relay::add_route(router, node.net.roster.clone()),
         _ => router,
     };
-    introduce::add_route(router, node)
+    router
         .route_operator(drain)
         .route_if(|caller| !caller.is_operator(), swap_hints)
         .route_role(Role::Log, move |_, IsAmong(revocations)| {

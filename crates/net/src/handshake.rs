@@ -17,9 +17,8 @@ use std::{
     },
 };
 
-/// The versions that this release speaks. Releases work together if theirs overlap.
-pub const VERSIONS: RangeInclusive<u16> = Rules::V4.number()..=Rules::NEWEST.number();
-const _: () = assert!(*VERSIONS.start() < *VERSIONS.end(), "a release must work beside the one before it");
+/// The versions that this release speaks. Releases work together if theirs overlap, as each after 0.6.0 must with the last.
+pub const VERSIONS: RangeInclusive<u16> = Rules::V6.number()..=Rules::NEWEST.number();
 
 pub(crate) fn protocols(network: &str, versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
     let versioned = versions.rev().map(|version| format!("flotilla/{network}/{version}"));
@@ -32,8 +31,9 @@ pub enum Mismatch {
     #[error("the `params` in its config differ from those here")]
     Params,
     #[error(
-        "the two releases share no version of messages, and cannot work together: one is {}, which speaks versions {} to {}",
-        env!("CARGO_PKG_VERSION"), VERSIONS.start(), VERSIONS.end()
+        "the two releases share no version of messages, and cannot work together: one speaks versions {} to {}. \
+         To upgrade from a release before 0.6.0, or to skip one, stop every node first (docs/operate/upgrade.md)",
+        VERSIONS.start(), VERSIONS.end()
     )]
     Release,
 }

@@ -16,7 +16,6 @@ mod clock;
 mod connection;
 mod handshake;
 mod identity;
-mod introduce;
 mod isolation;
 mod network;
 mod node;

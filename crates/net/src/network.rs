@@ -107,7 +107,6 @@ impl Network {
             mismatched.clone(),
             revoked.clone(),
             roster.clone(),
-            version.clone(),
         ));
         Self {
             holder: identity.holder.clone(),

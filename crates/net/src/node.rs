@@ -1,6 +1,6 @@
 //! What every role is started with.
 
-use crate::{Member, Mismatch, Network, Peer, Ready, Router, ServeError, control, introduce, server};
+use crate::{Member, Mismatch, Network, Peer, Ready, Router, ServeError, control, server};
 use flotilla_protocol::cluster::{Cluster, ClusterSettings, NodeSpec};
 use std::{path::PathBuf, sync::Arc};
 
@@ -34,7 +34,6 @@ impl Node {
             biased;
             result = server::serve(&self.spec, &self.net, control::add_routes(router, self)) => result,
             () = self.net.alarm.raised() => Err(ServeError::Panicked),
-            never = introduce::keep_introducing(self) => match never {},
         }
     }
 

@@ -333,8 +333,8 @@ async fn other_parameters_count_only_from_a_node_that_proves_who_it_is() {
     assert_eq!(mismatch(&test, &["log-0"]).await, None);
 }
 
-/// A gateway's network and its way to the builder, which leads to `link` instead. The voter's way is sound.
-async fn cut_off_from_builder(link: &TcpListener) -> (TestCluster, Network, Peer) {
+/// A gateway's way to the builder, which leads to `link` instead. The voter's way is sound.
+async fn cut_off_from_builder(link: &TcpListener) -> (TestCluster, Peer) {
     let nodes = [Role::Log, Role::Builder, Role::Gateway].map(|role| specs(role, 1)).concat();
     let test = TestCluster::new(Params::default(), nodes);
     let (_voter, builder) = (start(&test).await, test.node("builder-0"));
@@ -345,13 +345,12 @@ async fn cut_off_from_builder(link: &TcpListener) -> (TestCluster, Network, Peer
     config.nodes[1].port = link.local_addr().unwrap().port();
     let gateway = test.node_with("gateway-0", &config).net;
     let peer = gateway.peer(&config.nodes[1]);
-    (test, gateway, peer)
+    (test, peer)
 }
 
-async fn assert_reaches_builder(rules: Rules, link_resets: bool) {
+async fn assert_reaches_builder(link_resets: bool) {
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (_test, gateway, peer) = cut_off_from_builder(&link).await;
-    gateway.version.raise(rules);
+    let (_test, peer) = cut_off_from_builder(&link).await;
     let reset = async {
         loop {
             // Closing with bytes unread sends a reset.
@@ -371,30 +370,21 @@ async fn assert_reaches_builder(rules: Rules, link_resets: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_reaches_the_builder_past_a_silent_link() {
-    assert_reaches_builder(Rules::V5, false).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N594:")]
-async fn known_n594_a_gateway_reaches_the_builder_past_a_silent_link_before_rules_5() {
-    assert_reaches_builder(Rules::V4, false).await;
+    assert_reaches_builder(false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "N594:")]
 async fn known_n594_a_gateway_reaches_the_builder_past_a_link_that_resets_connections() {
-    assert_reaches_builder(Rules::V5, true).await;
+    assert_reaches_builder(true).await;
 }
 
 /// The gateway's way to the builder leads to a port that stays silent until the link heals.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals() {
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (test, gateway, peer) = cut_off_from_builder(&link).await;
+    let (test, peer) = cut_off_from_builder(&link).await;
     let port = test.cluster.nodes[1].port;
-    assert!(peer.call(&WhoAmI, Duration::from_secs(1)).await.is_err(), "voters of 0.4.0 do not relay");
-
-    gateway.version.raise(Rules::V5);
     assert_eq!(peer.call(&WhoAmI, LONG).await.unwrap(), "gateway-0");
 
     let (carried, mut has_carried) = tokio::sync::watch::channel(0);

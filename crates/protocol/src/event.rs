@@ -45,8 +45,6 @@ pub enum Event {
         slot: Slot,
     },
     Reorg(Arc<Reorg>),
-    /// Only from entries of releases before 0.4.0: the frame that is the next event also deals with these places of the redo, beyond its cursor.
-    RedoneAhead(Places),
     /// Those of the frame that is the next event. The frames between a start and [`Event::CaughtUp`] come without.
     Origins(Arc<Origins>),
     /// In place of a frame, for a gateway that only sends.

@@ -12,7 +12,7 @@ use flotilla_log::{LogClient, Release};
 use flotilla_log_server::server;
 use flotilla_net::{Identity, Network, Node, OPERATOR, Ready};
 use flotilla_protocol::{
-    Params, Rules,
+    Params,
     cluster::{Cluster, NodeSpec, Role},
     genesis::GenesisState,
 };
@@ -54,8 +54,6 @@ pub struct Member {
     may_stop: Arc<AtomicBool>,
     /// That of its newest process.
     ready: Mutex<Ready>,
-    /// The newest that its next process follows.
-    rules: Mutex<Rules>,
 }
 
 impl Member {
@@ -79,7 +77,6 @@ impl World {
     pub fn create(scenario: &Scenario) -> Result<Self> {
         // Rayon's global pool starts here, so that its threads do not die with a node.
         rayon::current_num_threads();
-        let rules = if scenario.changes.is_some() { scenario.params.rules } else { Rules::NEWEST };
         let members = scenario.nodes.iter().map(|(spec, hardware)| {
             let host = Host::add(&spec.name, hardware.clone());
             let spec = NodeSpec { host: host.ip().to_string(), ..spec.clone() };
@@ -89,7 +86,6 @@ impl World {
                 host,
                 may_stop: Arc::default(),
                 ready: Mutex::default(),
-                rules: rules.into(),
             }
         });
         let members: Vec<_> = members.collect();
@@ -137,8 +133,6 @@ impl World {
         let may_stop = member.may_stop.clone();
         may_stop.store(false, Relaxed);
         let (cluster, genesis, tuning) = (self.cluster.clone(), self.genesis.clone(), self.tunings.clone());
-        let release =
-            Release { rules: std::mem::replace(&mut member.rules.lock(), Rules::NEWEST), ..Release::this() };
         let run = move || -> Result<()> {
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
             let runtime = runtime.worker_threads(spec.threads.max(2)).enable_all().build()?;
@@ -149,7 +143,7 @@ impl World {
                 let stopped = tokio::select! {
                     biased;
                     stopped = run_role(node.clone(), genesis, tuning) => stopped,
-                    why = flotilla_log::attend(&node, release, |_| async {}) => Err(why.into()),
+                    why = flotilla_log::attend(&node, Release::this(), |_| async {}) => Err(why.into()),
                 };
                 if !may_stop.load(Relaxed) {
                     run::abort("node-stopped", format!("{}: {stopped:?}", Host::current().name()));

@@ -145,7 +145,6 @@ impl View {
             Event::CaughtUp { .. }
             | Event::Epoch(_)
             | Event::Heartbeat
-            | Event::RedoneAhead(_)
             | Event::Origins(_)
             | Event::Configured(_)
             | Event::Extract(_)

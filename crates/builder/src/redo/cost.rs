@@ -11,7 +11,7 @@
 
 use crate::pool::MAX_FETCH_ROUNDS;
 use flotilla_engine::LeftOut;
-use flotilla_protocol::{Rules, TX_GAS_CAP};
+use flotilla_protocol::TX_GAS_CAP;
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
 use std::time::{Duration, Instant};
@@ -157,19 +157,14 @@ impl Cost {
     }
 
     /// A dry run, if one would now show something: that it exceeds its allowance, or what leads to its new keys.
-    pub fn dry_run(&self, rules: Rules, is_budget_spent: bool) -> Option<DryRun> {
+    pub fn dry_run(&self, is_budget_spent: bool) -> Option<DryRun> {
         let is_useful = (self.rounds > 0 || is_budget_spent) && !self.is_tried && !self.is_too_costly();
         is_useful.then(|| {
             self.old.map_or(COMPETITORS_DRY_RUN, |old @ (gas, _)| DryRun {
                 gas: allowed_gas(gas),
                 assured_gas: if self.has_diverged { 0 } else { most_spent(gas) },
                 call_gas: most_spent(gas),
-                // The builders of earlier rules gave no times.
-                time: if rules < Rules::V4 {
-                    Duration::MAX
-                } else {
-                    allowed_time(old).saturating_sub(self.reruns)
-                },
+                time: allowed_time(old).saturating_sub(self.reruns),
             })
         })
     }

@@ -267,7 +267,7 @@ impl RedoQueue {
             let (item, owed) = (&mut self.items[0], setting.owed.as_deref_mut());
             let (is_spent, is_held) = (self.budget.is_spent(), self.probation.holds(item, setting.slot.slot));
             // A dry run could stop this process too, so a suspect gets one only once that can end its trial.
-            let dry_run = item.cost.dry_run(setting.env.rules, is_spent).filter(|_| is_spent || !is_held);
+            let dry_run = item.cost.dry_run(is_spent).filter(|_| is_spent || !is_held);
             let mut ruling = self.reviewer.rule(item, (setting.env, &state), owed, dry_run, is_spent);
             // The child may have copies of keys that the view has let go, and so would never ask for them.
             if matches!(ruling, Ruling::Run)

@@ -20,8 +20,8 @@ use alloy_primitives::{B256, Bytes, TxHash, U256};
 use bench::Bench;
 use flotilla_protocol::{
     Account, Batch, ChainIds, ChainSet, Entry, EntryKind, Event, Executed, FRAME_DROPPED, Frame, Included,
-    Key, Lease, Overload, Params, Part, RecordHeader, Redo, RedoSource, Refusal, Reorg, Rules, Tip,
-    Transaction, TxContext, Value,
+    Key, Lease, Overload, Params, Part, RecordHeader, Redo, RedoSource, Refusal, Reorg, Tip, Transaction,
+    TxContext, Value,
 };
 use flotilla_view::{ChainKey, Fetched};
 use std::{
@@ -140,21 +140,19 @@ fn a_revoked_nonce_is_used_whether_or_not_its_transaction_can_run() {
 }
 
 #[test]
-fn under_rules_3_it_goes_on_from_an_unordered_redo_and_drops_what_cannot_run() {
+fn it_goes_on_from_a_redo_that_an_old_release_did_out_of_order() {
     let [payer, other, poor] = USERS;
     let owed = [(payer, 0), (other, 0), (poor, 0), (other, 1), (payer, 1)]
         .map(|(user, nonce)| (sign(user, nonce, address(user), 1), 21_000));
-    let (frame, fork) =
-        (frame_of(&owed), RecordHeader::genesis(&Params { rules: Rules::V3, ..Params::default() }));
+    let (frame, fork) = (frame_of(&owed), RecordHeader::genesis(&Params::default()));
     let sources = vec![RedoSource::Abandoned { frame: frame.header.hash(), skip: 0, count: 5 }];
     let mut redo = Redo { sources, after_invalid_record: false };
-    redo.mark_done(std::slice::from_ref(&(1..2)));
+    redo.mark_done(&[1..2, 3..4]);
 
     let mut bench = Bench { commits: true, abandoned: vec![frame], ..Bench::new() };
     bench.follow(Event::Reorg(
         Reorg { open: fork.child(1, 0), fork: fork.into(), dropped: Vec::new(), redo: redo.into() }.into(),
     ));
-    bench.follow(Event::RedoneAhead(std::iter::once(3..4).collect()));
     bench.take_over();
     bench.read_owed_keys();
     bench.load_all();

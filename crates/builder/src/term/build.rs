@@ -12,7 +12,7 @@ use crate::{
     stage::Stage,
 };
 use flotilla_engine::{Limits, Outcome};
-use flotilla_protocol::{Batch, Overload, Refusal, Rules, SlotEnv};
+use flotilla_protocol::{Batch, Overload, Refusal, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
@@ -51,8 +51,7 @@ impl Term {
 
     fn new_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let env = self.open_slot(head, now)?;
-        let may_be_stale =
-            env.rules >= Rules::V4 && self.run.redo.as_ref().is_some_and(|redo| redo.needs_slot(env));
+        let may_be_stale = self.run.redo.as_ref().is_some_and(|redo| redo.needs_slot(env));
         (self.pool.has_work()
             && (may_be_stale || self.is_recent(head, env, now))
             && !self.is_blocked_by_redo())

@@ -45,19 +45,6 @@ impl Rig {
         tokio::time::sleep(Duration::from_secs(2)).await;
     }
 
-    async fn upgrade(&mut self) {
-        for node in self.log.nodes.cluster.nodes.iter().map(|spec| self.log.nodes.node(&spec.name)) {
-            tokio::spawn(async move {
-                flotilla_log::attend(&node, flotilla_log::Release::this(), |_| async {}).await
-            });
-        }
-        self.follow_until(Self::has_newest_rules).await;
-    }
-
-    fn has_newest_rules(&self) -> bool {
-        self.opened.last().is_some_and(|slot| slot.rules == Rules::NEWEST)
-    }
-
     fn slot(&self, at: &Position) -> &SlotEnv {
         self.opened.iter().find(|env| (env.branch, env.slot) == (at.branch, at.slot)).unwrap()
     }
@@ -188,34 +175,13 @@ async fn assert_timestamps_survive_a_reorg(ahead: i64) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_old_network_with_a_future_timestamp_moves_to_the_newest_rules_and_runs() {
+async fn an_old_network_with_a_future_timestamp_is_cut_over_and_runs() {
     let timestamp = now() + YEAR as u64;
     let mut rig = Rig::start(Params { rules: Rules::V1, timestamp, ..slots_of(200) }, 1).await;
-    assert_eq!(rig.pay(2).await.rules, Rules::V1, "no node has said which rules it knows");
-    rig.upgrade().await;
     let slot = rig.pay(1).await;
-    assert_eq!((rig.opened[0].rules, slot.rules, slot.timestamp), (Rules::V1, Rules::NEWEST, timestamp));
+    assert_eq!((rig.opened[0].rules, slot.rules, slot.timestamp), (Rules::V1, Rules::V6, timestamp));
     rig.follow_until(|rig| rig.sealed > slot.slot + 2).await;
     assert_eq!(rig.lease.epoch, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_redo_across_a_change_of_rules_gives_each_transaction_those_that_it_had() {
-    for (old, is_paid_after) in [(Rules::V1, true), (Rules::V3, true), (Rules::V4, false)] {
-        let mut rig = Rig::start(Params { rules: old, ..slots_of(200) }, 1).await;
-        rig.pay(1).await;
-        rig.upgrade().await;
-        if is_paid_after {
-            rig.pay(2).await;
-        }
-        let (paid, branch) = (rig.receipts.len(), rig.revoke_all().await);
-        let redone = |rig: &Rig| {
-            let receipts = rig.receipts.iter().filter(|(_, at, _)| at.branch == branch);
-            Vec::from_iter(receipts.map(|(_, at, _)| rig.slot(at).rules))
-        };
-        rig.follow_until(|rig| redone(rig).len() == paid && rig.has_newest_rules()).await;
-        assert_eq!(redone(&rig), [old, Rules::NEWEST][..paid]);
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,11 +6,11 @@ use crate::{
     revocations_file::{contents, read_revocations},
     roster_file,
 };
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_builder::TrialCommand;
 use flotilla_log::{LogClient, Release};
 use flotilla_log_server::server::{Host, run_on};
-use flotilla_net::{Mismatch, Node, Ready, Revocations};
+use flotilla_net::{Mismatch, Node, Ready, Revocations, VERSIONS};
 use flotilla_protocol::{
     Rules,
     cluster::{NodeSpec, Role},
@@ -44,6 +44,8 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     let spec = cluster.node(&name).with_context(|| format!("the config has no node named {name:?}"))?.clone();
     let release = Release { rules: rules.map_or(Rules::NEWEST, Rules::new), ..Release::this() };
     release.rules.check()?;
+    let oldest = VERSIONS.start();
+    ensure!(release.rules.number() >= *oldest, "this release runs only under rules {oldest} and later");
     let _lock = node_lock::acquire(&dir.lock(&name)).with_context(|| format!("cannot start {name}"))?;
     let data_dir = data_dir.unwrap_or_else(|| dir.data(&name));
     std::fs::create_dir_all(&data_dir).with_context(|| format!("cannot create {}", data_dir.display()))?;
@@ -72,9 +74,8 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         let net = dir.network(&name)?;
         let revocations_file = data_dir.join(REVOCATIONS_FILE);
         net.revoked.add(&read_revocations(&revocations_file)?);
-        let version = net.version.clone();
         // So that the node honours them from its next start on, before the log answers.
-        let keep = |revoked: Revocations| files::keep_json(revocations_file.clone(), contents(revoked, version.has_reached(Rules::V5)));
+        let keep = |revoked: Revocations| files::keep_json(revocations_file.clone(), contents(revoked));
         let node = Node::new(spec, &cluster, data_dir, net);
         roster_file::load(&node);
         let terminations = signal(SignalKind::terminate())?;

@@ -3,7 +3,6 @@
 use crate::{cluster_dir::ClusterDir, files, operator::Operator, revocations_file::contents};
 use anyhow::{Context, Result, ensure};
 use flotilla_net::{Authority, Caller, Generation, Identity, OPERATOR};
-use flotilla_protocol::Rules;
 use std::sync::Arc;
 
 #[derive(clap::Args)]
@@ -48,8 +47,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
             revocations.0.insert(listed.clone(), revocations.least(&listed) + 1);
             log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
             println!("revoked every key of {name}");
-            let is_past_rules_4 = log.releases().await.is_ok_and(|network| network.rules >= Rules::V5);
-            files::write_json(&dir.revocations_file(), &contents(revocations.clone(), is_past_rules_4))?;
+            files::write_json(&dir.revocations_file(), &contents(revocations.clone()))?;
         }
         // The log may be waiting for this very node.
         Err(error)

@@ -28,7 +28,7 @@ pub fn flotilla(arguments: &[&str]) -> Command {
     run(FLOTILLA, arguments)
 }
 
-fn run(program: &str, arguments: &[&str]) -> Command {
+pub fn run(program: &str, arguments: &[&str]) -> Command {
     let mut command = Command::new(program);
     let keys = S3Server::keys();
     command

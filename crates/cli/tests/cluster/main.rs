@@ -14,7 +14,6 @@ mod failed_entries;
 mod gateways;
 mod harness;
 mod health;
-mod held_rules;
 mod index;
 mod keys;
 mod load;

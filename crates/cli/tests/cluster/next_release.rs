@@ -1,19 +1,25 @@
 //! This build beside another, whose messages, commands and snapshots differ.
 
 use crate::{
-    harness::{Cluster, FLOTILLA, Restarted, exits, until},
+    harness::{Cluster, FLOTILLA, Node, Restarted, exits, until},
     operations::{
-        NEWEST, await_ready, await_slots, finish_load, listed, scrape, start_as, start_load, timed,
+        EVERY_KIND, NEWEST, await_ready, await_slots, finish_load, listed, scrape, start, start_as,
+        start_load, timed,
     },
 };
 use rustix::process::{Pid, Signal, kill_process};
 use std::{collections::BTreeMap, process::Command};
 
-/// It has no long calls, which the unoptimised build would take too long over.
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/faults/rolling-restart.toml");
-const NEXT: u16 = NEWEST + 1;
+pub const NEXT: u16 = NEWEST + 1;
 /// It holds the network back.
 const LAST: &str = "verifier-2";
+
+/// The other build's path.
+pub fn build() -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/next-release.py");
+    exits(0, &mut Command::new(script)).lines().next().unwrap().into()
+}
 
 struct Fleet {
     cluster: Cluster,
@@ -22,6 +28,17 @@ struct Fleet {
 }
 
 impl Fleet {
+    /// Its nodes run this build, and its commands the `next`.
+    fn start(next: &str, workload: &str, slot_ms: &str) -> Self {
+        let mut cluster = Cluster::up(&["--workload", workload, "--slot-ms", slot_ms, "--chain-nodes", "2"]);
+        assert!(cluster.stop());
+        cluster.program = next.into();
+        let start = |node: Node| (node.name.clone(), start_as(FLOTILLA, &cluster, &node.name, &[]));
+        let running = BTreeMap::from_iter(cluster.nodes().into_iter().map(start));
+        running.keys().for_each(|name| await_ready(&cluster, name, NEWEST));
+        Self { cluster, running, outages: String::new() }
+    }
+
     /// Restarts all nodes but the last with this program, one of each role at a time.
     fn roll(&mut self, program: &str, rules: u16) {
         let cluster = &self.cluster;
@@ -45,19 +62,9 @@ impl Fleet {
 
 #[test]
 fn a_network_rolls_forward_and_back_and_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
-    let built =
-        exits(0, &mut Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/next-release.py")));
-    let next = built.lines().next().unwrap();
-    let mut cluster = Cluster::up(&["--workload", WORKLOAD, "--slot-ms", "500", "--chain-nodes", "2"]);
-    assert!(cluster.stop());
-    cluster.program = next.into();
-    let start =
-        |node: crate::harness::Node| (node.name.clone(), start_as(FLOTILLA, &cluster, &node.name, &[]));
-    let running = BTreeMap::from_iter(cluster.nodes().into_iter().map(start));
-    running.keys().for_each(|name| await_ready(&cluster, name, NEWEST));
-    let mut load = start_load(&cluster, WORKLOAD, "75");
-
-    let mut fleet = Fleet { cluster, running, outages: String::new() };
+    let next = &*build();
+    let mut fleet = Fleet::start(next, WORKLOAD, "500");
+    let mut load = start_load(&fleet.cluster, WORKLOAD, "75");
     for (program, rules) in [(next, NEXT), (FLOTILLA, NEWEST), (next, NEXT)] {
         fleet.roll(program, rules);
     }
@@ -106,4 +113,37 @@ fn a_network_rolls_forward_and_back_and_moves_to_new_rules_only_once_its_last_no
     }
     let _voter = start_as(next, &cluster, "log-0", &[]);
     await_ready(&cluster, "log-0", NEXT);
+}
+
+#[test]
+fn a_network_that_is_upgraded_by_kills_under_every_kind_of_transaction_moves_to_new_rules() {
+    let Fleet { cluster, mut running, mut outages } = Fleet::start(&build(), EVERY_KIND, "200");
+    let names = Vec::from_iter(running.keys().cloned());
+    let load = start_load(&cluster, EVERY_KIND, "45");
+
+    // Builders go first, so that a new one seals many slots beside old nodes.
+    for name in names.iter().filter(|name| *name != LAST) {
+        outages += &timed(name, || {
+            running.remove(name);
+            running.insert(name.clone(), start(&cluster, name, &[]));
+            await_ready(&cluster, name, NEXT);
+        });
+    }
+    let holds_for_a_while = || {
+        await_slots(&cluster, 45);
+        let printed = exits(0, &mut cluster.command(&["status"]));
+        let line = format!("rules       {NEWEST}; the move to {NEXT} waits for {LAST}\n");
+        assert!(printed.contains(&line), "{printed}");
+        printed
+    };
+    assert!(holds_for_a_while().contains(&format!("with rules up to {NEWEST}: {LAST}\n")));
+    assert_eq!(listed(&cluster, LAST).unwrap()["version"], env!("CARGO_PKG_VERSION"));
+    outages += &timed(LAST, || {
+        running.remove(LAST);
+        holds_for_a_while();
+        running.insert(LAST.into(), start(&cluster, LAST, &[]));
+    });
+    until("the rules have changed", || (cluster.status()["rules"] == NEXT).then_some(()));
+    finish_load(&cluster, load, &outages);
+    assert!(running.values_mut().all(|node| node.0.try_wait().unwrap().is_none()), "a node has stopped");
 }

@@ -111,8 +111,7 @@ fn resume(release: &Release) {
     let call = json!({"to": HISTORY_ADDRESS, "data": format!("0x{old:064x}")});
     let payment = Unsigned::transfer(HOME, Address::repeat_byte(7), 1);
     let payment = payment.sign(dev_accounts()[1], 0, &mut Signer::new(0), ChainIds::TEST);
-    let rules_of_latest = || gateway.call(HOME, "flotilla_getSlot", json!(["latest"]))["rules"].take();
-    until("the rules have changed", || (rules_of_latest() == json!(Rules::NEWEST)).then_some(()));
+    until("the rules have changed", || (cluster.status()["rules"] == json!(Rules::NEWEST)).then_some(()));
     let new = slot_of(&gateway.send(&payment));
     let field = if release.rules >= Rules::V4 { "evmHash" } else { "hash" };
     let hash = &gateway.call(HOME, "eth_getBlockByNumber", json!([at, false]))[field];

@@ -23,8 +23,8 @@ pub use slot::HeldSlot;
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Chain, ChainIds, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, Places, RecordHeader,
-    Redo, Reorg, Slot, SlotEnv, Tip,
+    Chain, ChainIds, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, RecordHeader, Redo,
+    Reorg, Slot, SlotEnv, Tip,
 };
 use owed::Owed;
 use std::{collections::VecDeque, sync::Arc};
@@ -111,13 +111,6 @@ impl Ledger {
     pub fn inherit(&mut self, inherited: Inherited, redo: Arc<Redo>, cursor: u64) {
         self.inherited = inherited;
         self.owe(Owed::new(&redo, cursor, self.abandoned_parts(), self.base.ids));
-    }
-
-    /// Notes places of the redo that the next frame deals with, beyond its cursor.
-    pub fn expect_ahead(&mut self, places: Places) {
-        if let Some(owed) = &mut self.owed {
-            owed.next_ahead = places;
-        }
     }
 
     fn owe(&mut self, owed: Owed) {

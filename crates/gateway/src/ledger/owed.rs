@@ -5,9 +5,7 @@
 
 use super::{Ledger, OwedNonces};
 use alloy_primitives::{TxHash, keccak256, map::B256Map};
-use flotilla_protocol::{
-    Chain, ChainIds, ChainSet, EncodedPart, FrameHash, Outline, Places, Redo, RedoSource,
-};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, EncodedPart, FrameHash, Outline, Redo, RedoSource};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// One mention of a transaction in an abandoned frame.
@@ -40,10 +38,6 @@ pub(super) struct Owed {
     competing: B256Map<u64>,
     total: u64,
     cursor: u64,
-    /// The start and the end of each run of places that was dealt with ahead of the cursor.
-    ahead: BTreeMap<u64, u64>,
-    /// They count from the next frame on.
-    pub next_ahead: Places,
     pub nonces: Arc<OwedNonces>,
 }
 
@@ -110,8 +104,6 @@ impl Owed {
             competing: competing(redo).collect(),
             total,
             cursor,
-            ahead: BTreeMap::new(),
-            next_ahead: Vec::new(),
             nonces: OwedNonces::new(redo, parts, ids).into(),
         }
     }
@@ -119,15 +111,13 @@ impl Owed {
     /// Moves past a frame with this cursor.
     pub fn follow(&mut self, cursor: u64) {
         self.cursor = cursor;
-        self.ahead.extend(self.next_ahead.drain(..).map(|places| (places.start, places.end)));
     }
 
     pub fn includes(&self, mention: &Mention) -> bool {
         let (frame, rank) = (mention.frame, u64::from(mention.place));
         self.runs.range((frame, 0)..=(frame, rank)).next_back().is_some_and(|((_, skip), places)| {
             let place = places.start + (rank - skip);
-            let is_ahead = self.ahead.range(..=place).next_back().is_some_and(|(_, end)| place < *end);
-            (self.cursor..places.end).contains(&place) && !is_ahead
+            (self.cursor..places.end).contains(&place)
         })
     }
 

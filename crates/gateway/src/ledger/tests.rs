@@ -6,7 +6,6 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Account, Batch, ChainSet, Changes, Included, Key, RedoSource, Value};
-use std::sync::Arc;
 
 #[test]
 fn indexes_run_on_across_frames_and_skip_failed_guests() {
@@ -103,23 +102,6 @@ fn a_count_moves_from_the_redo_to_the_frame_that_passes_it() {
     assert_eq!(losses(&story), [0, 1]);
     story.reorg(0);
     assert_eq!(losses(&story), [2, 2]);
-}
-
-#[test]
-fn a_count_moves_to_a_frame_that_is_ahead_of_the_cursor() {
-    let mut story = Story::new(0);
-    let losses =
-        |story: &Story| [0, 1, 2].map(|nonce| story.ledger.losses(&transaction(nonce).hash).receipts);
-    story.execute(Vec::from([0, 1, 2].map(|nonce| crossing(nonce, true))));
-    story.reorg(0);
-    let ahead = Vec::from_iter(Some(1..2));
-    Arc::make_mut(&mut story.redo).mark_done(&ahead);
-    story.ledger.expect_ahead(ahead);
-    assert_eq!(losses(&story), [1, 1, 1]);
-    story.execute(vec![Included { revisions: 1, ..crossing(1, true) }]);
-    assert_eq!(losses(&story), [1, 0, 1]);
-    story.reorg(0);
-    assert_eq!(losses(&story), [1, 2, 1]);
 }
 
 /// A ledger that begins during the redo of this transaction.

@@ -13,7 +13,7 @@ use crate::{
     upstream::{self, Links, SETTLE_POLL},
 };
 use alloy_primitives::U128;
-use flotilla_protocol::{Chain, Rules};
+use flotilla_protocol::Chain;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::{collections::hash_map::Entry, sync::Arc};
@@ -120,8 +120,7 @@ impl Client {
         // Between gateways, a second argument says how much of the client's reply is taken.
         let arity = if matches!(self.origin, Origin::Gateway) { 2 } else { 1 };
         let filter = asked.at_most(arity).and(asked.required(0))?;
-        let shares_reply = polled > 0 && self.api.upstream().is_none_or(|it| it.understands(Rules::V5));
-        let with_polled = shares_reply.then(|| Json::of(&(filter, polled)).to_string());
+        let with_polled = (polled > 0).then(|| Json::of(&(filter, polled)).to_string());
         let params = with_polled.as_deref().or(params);
         // On a socket, nothing shows that a client has given a poll up.
         let (is_on_socket, deadline) = (self.subscriptions.is_some(), Instant::now() + limits::POLL_PATIENCE);
@@ -188,7 +187,6 @@ impl Client {
         Some(Box::new(move |fate| {
             // Waiting for the answer keeps the tunnel open, though the client may have left.
             runtime.spawn(async move {
-                // 0.4.0 ignores the last, and ends the filter.
                 let params = Json::of(&(filter, fate == Fate::Stands, fate == Fate::Unwritten)).to_string();
                 let (connection, pushes, params) = (&connection, pushes.as_ref(), Some(&*params));
                 let call = upstream::Call { connection, pushes, chain: None, method: SETTLE_POLL, params };

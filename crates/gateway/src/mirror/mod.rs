@@ -221,7 +221,6 @@ impl Mirror {
                 metrics::counter!("flotilla_gateway_revoked_total").increment(revoked);
                 _ = self.reorgs.send(Upheaval::Reorg { reorg: reorg.clone(), revoked });
             }
-            Event::RedoneAhead(places) => head.ledger.expect_ahead(places.clone()),
             Event::Heartbeat | Event::Frame(_) | Event::Origins(_) | Event::Extract(_) => {}
         }
         let has_opened = was_closed && head.may_answer();

@@ -15,7 +15,7 @@ use crate::{block::Placed, error::RpcError, limits, mirror::Seen, send::Shed};
 use alloy_primitives::TxHash;
 use flotilla_net::{Network, Node, Peer};
 use flotilla_protocol::{
-    Chain, Rules,
+    Chain,
     cluster::{NodeSpec, Role},
     rpc::Request,
 };
@@ -123,10 +123,6 @@ impl Upstream {
         let wait = limits::SCREEN_TIME + PROBE_INTERVAL;
         let call = |peer: Peer| async move { peer.call(&Screen(batch), wait).await.ok() };
         self.with_chosen(call).await.unwrap_or_default()
-    }
-
-    pub fn understands(&self, version: Rules) -> bool {
-        self.net.version.has_reached(version)
     }
 
     async fn survey(&self) -> Vec<(Peer, Health)> {

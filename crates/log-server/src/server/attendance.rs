@@ -2,10 +2,7 @@
 
 use flotilla_log::messages::{ATTEND_POLL, Release, Releases};
 use flotilla_protocol::{Rules, cluster::Role};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 /// A node that runs is heard within this time.
@@ -17,8 +14,6 @@ pub(super) struct Attendance {
     complete_at: Instant,
     /// Until when each node counts.
     heard: BTreeMap<String, (Instant, Release)>,
-    /// Every judge that it has heard, however long ago. Those of release 0.4.0 do not enrol.
-    pub judges: BTreeSet<String>,
 }
 
 /// Their nodes would stop at rules that they lack, or refuse them. Chain nodes execute nothing.
@@ -26,11 +21,7 @@ pub(super) const JUDGES: [Role; 4] = [Role::Log, Role::Builder, Role::Verifier, 
 
 impl Attendance {
     pub fn new(longest_pause: Duration) -> Self {
-        Self {
-            complete_at: Instant::now() + ROUND + longest_pause,
-            heard: BTreeMap::new(),
-            judges: BTreeSet::new(),
-        }
+        Self { complete_at: Instant::now() + ROUND + longest_pause, heard: BTreeMap::new() }
     }
 
     pub fn hear(&mut self, name: &str, release: Release, pause: Duration) {

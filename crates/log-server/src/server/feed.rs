@@ -43,10 +43,7 @@ impl State {
 }
 
 fn is_of_records(notice: &Notice) -> bool {
-    !matches!(
-        notice,
-        Notice::Frame(_) | Notice::Other(Event::Heartbeat | Event::RedoneAhead(_) | Event::Origins(_))
-    )
+    !matches!(notice, Notice::Frame(_) | Notice::Other(Event::Heartbeat | Event::Origins(_)))
 }
 
 fn raise(signal: &watch::Sender<u64>, value: u64) {

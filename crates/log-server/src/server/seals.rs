@@ -17,12 +17,13 @@ const MAX_LEAD: Duration = Duration::from_secs(5);
 pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Rejection>, NotLeader> {
     for item in items {
         let timestamp = match *item {
-            Item::Frame { .. }
-            | Item::FrameAhead { .. }
+            Item::Frame { .. } | Item::SentFrame { .. } => continue,
+            Item::FrameAhead { .. }
             | Item::SentFrameV5 { .. }
-            | Item::SentFrame { .. } => continue,
-            Item::SealV1 { .. } | Item::SealV2 { .. } | Item::SealV3 { .. } => {
-                return Ok(Err(Rejection::Invalid("the seal is in an earlier release's form".into())));
+            | Item::SealV1 { .. }
+            | Item::SealV2 { .. }
+            | Item::SealV3 { .. } => {
+                return Ok(Err(Rejection::Invalid("the item is in an earlier release's form".into())));
             }
             Item::Seal(Seal { next_timestamp, rules, .. }) => match rules.check() {
                 Ok(()) => next_timestamp,

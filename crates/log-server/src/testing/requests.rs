@@ -27,7 +27,7 @@ pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
         }),
         sample(CompareBuilders { epoch: 1, delays: Default::default() }),
         sample(GetWork { seen_version: None, cores: 1, workload: Default::default() }),
-        sample(Subscribe { with_frames: true, reads_pages: true }),
+        sample(Subscribe { with_frames: true }),
         sample(AwaitLead(Some(Cursor { index: 0, mark }))),
         sample(ListUnfinal(Some(hash))),
         sample(Lookup { slot: 1, with_frames: true }),

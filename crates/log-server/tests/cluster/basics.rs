@@ -2,7 +2,7 @@ use crate::support::*;
 use flotilla_log::{AppendError, LogError, RecordReader, Rejection, Select};
 use flotilla_log_server::testing::{TestLog, made_up_frame};
 use flotilla_net::testing::TestCluster;
-use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Seal, Tip};
+use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Tip};
 use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -217,26 +217,21 @@ async fn a_search_for_the_leader_takes_in_voters_that_are_heard_of_late() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_leader_shuts_out_earlier_releases_as_soon_as_the_move_to_new_rules_is_committed() {
     let mut config = config(1);
-    config.params.rules = Rules::V4;
+    config.params.rules = Rules::V5;
     let log = TestLog::stopped(TestCluster::of(config), Default::default());
     let leader = log.nodes.node("log-0");
+    assert!(!leader.net.version.has_reached(Rules::V6));
     tokio::spawn(flotilla_log_server::run(leader.clone()));
     let builder = Builder::take_over(log.client("builder-0")).await;
-    assert!(!leader.net.version.has_reached(Rules::V5));
-    builder.appender.seal(Seal { rules: Rules::V5, ..builder.tip.plain_seal(1) }).await.unwrap();
-    builder.appender.flush().await.unwrap();
-    assert!(leader.net.version.has_reached(Rules::V5));
+    assert!(builder.tip.env().rules == Rules::V6 && leader.net.version.has_reached(Rules::V6));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn so_does_a_voter_that_has_the_move_only_in_its_snapshot() {
     let mut config = config(3);
-    config.params.rules = Rules::V4;
+    config.params.rules = Rules::V5;
     let mut log = start(config).await;
     let mut builder = Builder::take_over(log.client("builder-0")).await;
-    let seal = Seal { rules: Rules::V5, ..builder.tip.plain_seal(1) };
-    builder.appender.seal(seal).await.unwrap();
-    builder.tip.apply_seal(seal);
     builder.slot(0).await;
     // Each snapshot begins a file. The first ones may have been under way.
     let leader = log.leader().await;
@@ -250,7 +245,7 @@ async fn so_does_a_voter_that_has_the_move_only_in_its_snapshot() {
         log.stop_node(voter).await;
     }
     let alone = log.nodes.node(&leader);
-    assert!(!alone.net.version.has_reached(Rules::V5));
+    assert!(!alone.net.version.has_reached(Rules::V6));
     tokio::spawn(flotilla_log_server::run(alone.clone()));
-    eventually("the move", async || alone.net.version.has_reached(Rules::V5).then_some(())).await;
+    eventually("the move", async || alone.net.version.has_reached(Rules::V6).then_some(())).await;
 }

@@ -2,11 +2,10 @@
 
 use crate::{for_seeds, network::Name, seeds, storm, world::World};
 use flotilla_log::{
-    ChangeError, Release, attend,
+    ChangeError,
     ledger::Change::{self, *},
 };
-use flotilla_net::{Caller, Node, Revocations, testing::specs};
-use flotilla_protocol::{Rules, cluster::Role};
+use flotilla_net::Caller;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -205,27 +204,6 @@ fn after_the_first_nodes_are_replaced_an_emptied_node_is_ready_only_once_its_cop
         Some(())
     });
     assert!(runs.iter().any(Option::is_some));
-}
-
-#[test]
-fn under_rules_4_an_upgrade_does_not_wait_for_a_revoked_node_that_only_hints_name() {
-    for_seeds(seeds(0..4), async |dice| {
-        let world = World::under(Rules::V4, dice, 3, 0, &[64]);
-        world.oracle.lock().careful = true;
-        world.wait_for("final slots", |status| status.finalized > 2).await;
-        for spec in specs(Role::Verifier, 5).split_off(3) {
-            let net = world.net.connect(Caller::node(&spec));
-            let node = Node::new(spec, &world.cluster, "".into(), net);
-            _ = timeout(Duration::from_secs(2), attend(&node, Release::this(), async |_| ())).await;
-        }
-        // A restored ledger has the revocations, but not who was removed. The config still has the first.
-        let revoked = Revocations([("verifier-2".into(), 1), ("verifier-3".into(), 1)].into());
-        world.operator.revoke(revoked).await.unwrap();
-        sleep(Duration::from_secs(20)).await;
-        let mut absent = world.operator.releases().await.unwrap().absent;
-        absent.retain(|name| name.starts_with("verifier"));
-        assert_eq!(absent, ["verifier-0", "verifier-1", "verifier-2", "verifier-4"]);
-    });
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Scripted cases in which only a node's own audit can give it a copy.
 
 use crate::{cut, dice::Dice, for_seeds, members::lose_disk, network::Name, seeds, world::World};
-use flotilla_protocol::Rules;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -128,27 +127,6 @@ async fn relabel(world: &mut World, number: usize, zone: usize) -> Name {
     world.stop(&name).await;
     world.start(&name);
     name
-}
-
-#[test]
-fn under_rules_4_a_node_does_not_wait_for_another_zone_that_never_takes_a_copy() {
-    let runs = for_seeds(seeds(0..12), async |dice| {
-        let mut world = Some(World::under(Rules::V4, dice, 3, 1, &[64])).filter(|it| it.archive.is_none())?;
-        world.oracle.lock().careful = true;
-        world.wait_for("final slots", |status| status.finalized > 5).await;
-        // Like a node of release 0.4.0, it is alive and has room, but fetches nothing.
-        world.net.weather.lock().muted = Some(("log-3".into(), "log.body"));
-        let outside = relabel(&mut world, 3, 1).await;
-        sleep(Duration::from_secs(2)).await;
-        for number in 0..3 {
-            let name = relabel(&mut world, number, 0).await;
-            world.wait_for("a restart", |_| world.ready[&name].get()).await;
-        }
-        assert!(!world.stored_on(&outside).contains("1"));
-        world.calm();
-        Some(world.wait_for("the copy", |_| world.stored_on(&outside).contains("1")).await)
-    });
-    assert!(runs.iter().any(Option::is_some));
 }
 
 #[test]

@@ -41,7 +41,6 @@ impl Replica {
         match event {
             Event::Start { .. }
             | Event::Heartbeat
-            | Event::RedoneAhead(_)
             | Event::Origins(_)
             | Event::Configured(_)
             | Event::Extract(_) => {}

@@ -14,7 +14,7 @@ use flotilla_net::{
     testing::{cluster, specs},
 };
 use flotilla_protocol::{
-    ChainSet, Params, Rules,
+    ChainSet, Params,
     cluster::{Cluster, Role},
 };
 use futures::future::{join, pending};
@@ -61,18 +61,13 @@ impl World {
 
     /// Voters take a snapshot after one of these numbers of entries.
     pub fn with_snapshots(dice: Dice, voters: usize, others: usize, entries: &[u64]) -> Self {
-        Self::under(Rules::NEWEST, dice, voters, others, entries)
-    }
-
-    /// It stays under these rules.
-    pub fn under(rules: Rules, dice: Dice, voters: usize, others: usize, entries: &[u64]) -> Self {
         let mut logs = specs(Role::Log, voters + others);
         logs.iter_mut().skip(voters).for_each(|node| node.voter = false);
         let clients = [(Role::Builder, 2), (Role::Verifier, 3), (Role::Gateway, 1), (Role::Chain, 1)];
         let mut nodes = [logs, clients.map(|(role, count)| specs(role, count)).concat()].concat();
         let cache_mib = dice.below(2);
         nodes.iter_mut().for_each(|node| node.cache_mib = cache_mib);
-        let params = Params { chains: CHAINS, max_unfinal_slots: 10, rules, ..Params::default() };
+        let params = Params { chains: CHAINS, max_unfinal_slots: 10, ..Params::default() };
         let memory = Arc::new(object_store::memory::InMemory::new());
         let archive = dice.chance(0.6).then(|| Archive::new(memory, "".into(), &params));
         let (cluster, net) = (Arc::new(cluster(params, nodes)), SimNet::new(dice.clone()));

@@ -14,7 +14,7 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 impl LogClient {
     /// Also gives where they lead.
     pub(super) async fn replay(&self, with_frames: bool) -> Result<(Vec<Notice>, Cursor), LogError> {
-        let request = Subscribe { with_frames, reads_pages: true };
+        let request = Subscribe { with_frames };
         match self.0.leader.call(&request, Duration::ZERO).await? {
             (notices, _) if notices.is_empty() => self.pages(with_frames).await.ok_or(LogError::Unavailable),
             whole => Ok(whole),

@@ -85,7 +85,7 @@ impl Ledger {
     }
 
     /// It takes rules that this release does not know, because voters of all releases must reach the same state.
-    fn seal(&mut self, seal: Seal, out: &mut Effects) -> Result<(), Rejection> {
+    pub(super) fn seal(&mut self, seal: Seal, out: &mut Effects) -> Result<(), Rejection> {
         // A restored slot may have its roots before it is verified again.
         let named = seal.sealing.verified;
         if named > self.verified && self.listing(named).is_none_or(|listing| listing.info.roots.is_none()) {
@@ -152,7 +152,8 @@ impl Ledger {
         self.recovery.note_frame(frame.slot, header.redo_cursor);
         if !ahead.is_empty() {
             self.recovery.note_ahead(&ahead);
-            self.emit(Notice::Other(Event::RedoneAhead(ahead)), out);
+            // Its release counted a notice here. Nobody follows the log before the cutover.
+            self.emit(Notice::Other(Event::Heartbeat), out);
         }
         if let Some(origins) = origins {
             self.emit(Notice::Other(Event::Origins(origins)), out);

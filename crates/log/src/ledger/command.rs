@@ -73,6 +73,10 @@ pub enum Command {
     /// Replaces the settings of the version before.
     Configure(flotilla_protocol::Settings),
     Members(super::MembersCommand),
+    /// Opens a slot under rules 6 with this salt, unless the open one has them. Only the leader proposes it.
+    Cutover {
+        salt: B256,
+    },
 }
 
 impl Command {

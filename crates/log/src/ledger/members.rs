@@ -39,7 +39,7 @@ pub enum MembersCommand {
     },
     Retire(String),
     Zone(String, Option<String>),
-    /// Adds these to the roster, in place of earlier revisions. It needs rules 5.
+    /// Adds these to the roster, in place of earlier revisions.
     Enrol(Entries),
 }
 

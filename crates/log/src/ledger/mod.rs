@@ -6,6 +6,7 @@
 mod append;
 mod branches;
 mod command;
+mod cutover;
 mod history;
 mod legacy;
 mod members;
@@ -224,6 +225,7 @@ impl Ledger {
             Command::Begin(cleared) => self.begin_history(&cleared, out),
             Command::JumpTime(jump) => self.note_time_jump(jump),
             Command::Configure(settings) => self.configure(settings, out),
+            Command::Cutover { salt } => self.cut_over(salt, out),
         };
         self.advance_verified(out);
         self.advance_final(out);

@@ -118,7 +118,8 @@ impl Ledger {
         nonce: u64,
         out: &mut Effects,
     ) -> Outcome {
-        let unfinal = self.sealed_slot().saturating_sub(self.finalized.max(restored_through(&self.lease)));
+        let floor = self.finalized.max(restored_through(&self.lease)).max(self.built_before_cutover());
+        let unfinal = self.sealed_slot().saturating_sub(floor);
         let current = self.tip.env().branch;
         match &self.recovery.reorg {
             Some((reorg, Some(done))) if *done == nonce => Ok(Applied::Reorged(reorg.clone())),
@@ -156,8 +157,9 @@ impl Ledger {
         let envs = dropped.iter().map(|sealed| &sealed.header().env).chain([self.tip.env()]);
         let envs = Vec::from_iter(envs.map(|env| (env.settings, env.rules)));
         let settings_in = |slot: Slot| envs[(slot - fork - 1) as usize].0;
-        let rules_in =
-            |slot: Slot| if rules >= Rules::V5 { envs[(slot - fork - 1) as usize].1 } else { rules };
+        // Nothing is built under rules from before the cutover.
+        let least = if rules == Rules::V5 { Rules::V1 } else { rules.min(Rules::V6) };
+        let rules_in = |slot: Slot| envs[(slot - fork - 1) as usize].1.max(least);
 
         let open_frames = std::mem::take(&mut self.open_frames);
         let slots = dropped.iter().map(|sealed| (time_of(sealed), &sealed.listing.frames[..]));

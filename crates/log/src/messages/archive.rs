@@ -48,7 +48,6 @@ request!(HasRecord, "log.has_record", Result<bool, StoreError>);
 pub struct CheckArchives {
     pub within: Duration,
     /// Also fails while a record that the node could not archive is still waiting.
-    #[serde(default)]
     pub with_writes: bool,
 }
 request!(CheckArchives, "log.check_archives", Result<u64, StoreError>);

@@ -11,13 +11,10 @@ const FRAMES_BEAT: Duration = Duration::from_millis(50);
 /// The same for records, which hundreds of nodes may follow.
 const RECORDS_BEAT: Duration = Duration::from_millis(500);
 
-/// Linearizable. Gives the ledger's replay, and where that leads.
+/// Linearizable. Gives the ledger's replay, and where that leads. A long one is left out: ask for its [`Pages`].
 #[derive(Serialize, Deserialize)]
 pub struct Subscribe {
     pub with_frames: bool,
-    /// A long replay is then left out, and the caller asks for its [`Pages`]. 0.4.0 has none.
-    #[serde(default)]
-    pub reads_pages: bool,
 }
 request!(Subscribe, "log.subscribe", Result<(Vec<Notice>, Cursor), NotLeader>);
 

@@ -30,7 +30,7 @@ pub struct Attend {
 }
 request!(Attend, "log.attend", Result<(Rules, Option<Revocations>), NotLeader>);
 
-/// Puts the caller on the roster, and gives that with its digest, unless the caller has it. 0.4.0 refuses this.
+/// Puts the caller on the roster, and gives that with its digest, unless the caller has it.
 #[derive(Serialize, Deserialize)]
 pub struct Enrol {
     pub own: Member,

@@ -5,10 +5,7 @@
 
 use super::{CONNECT_TIMEOUT, Dialer, Opened, lookup::Lookup};
 use crate::{Caller, Roster, Router, Tunnel, wire};
-use flotilla_protocol::{
-    Rules,
-    cluster::{NodeSpec, Role},
-};
+use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::{FutureExt, StreamExt, TryFutureExt, future::ready, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -57,10 +54,7 @@ impl Dialer {
     /// Connects directly, or else through a voter.
     pub(super) async fn reach(self: &Arc<Self>, addresses: &[SocketAddr]) -> io::Result<Opened> {
         let direct = self.directly(addresses);
-        if self.role != Some(Role::Gateway)
-            || !decides_sends(&self.to)
-            || !self.version.has_reached(Rules::V5)
-        {
+        if self.role != Some(Role::Gateway) || !decides_sends(&self.to) {
             return direct.await;
         }
         let relayed = sleep(HEAD_START).then(|()| self.through_any_voter(addresses));

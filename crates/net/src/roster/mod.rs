@@ -161,10 +161,6 @@ impl Roster {
         describe(name, state.listed(name), state.learned.roll.entries.get(name))
     }
 
-    pub(crate) fn is_in_config(&self, name: &str) -> bool {
-        self.0.borrow().listed(name).is_some()
-    }
-
     /// Waits until `query` has an answer.
     pub async fn wait_for<T>(&self, mut query: impl FnMut(&Self) -> Option<T>) -> T {
         let mut changes = self.0.subscribe();

@@ -1,4 +1,4 @@
-//! What an operator does to a running network while the faults go on: stops, settings and an upgrade.
+//! What an operator does to a running network while the faults go on: stops and settings.
 
 use super::super::{
     scenario::{FAULTS, Random, pick},
@@ -18,7 +18,7 @@ impl Nemesis<'_> {
     pub(super) async fn operate(&self, mut random: Random) {
         sleep_until(self.origin + Duration::from_secs_f64(FAULTS.start)).await;
         if self.world.cluster.params.rules < Rules::NEWEST {
-            return self.upgrade().await;
+            return self.restart_all().await;
         }
         while self.origin.elapsed().as_secs_f64() < FAULTS.end {
             match random.random_range(0..4) {
@@ -30,8 +30,7 @@ impl Nemesis<'_> {
         }
     }
 
-    /// A node knows the newest rules from its second start on.
-    async fn upgrade(&self) {
+    async fn restart_all(&self) {
         for member in &self.world.members {
             while !self.restart(member).await {
                 sleep(POLL).await;

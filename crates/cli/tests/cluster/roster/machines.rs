@@ -2,7 +2,7 @@
 
 use crate::{
     gateways::payment,
-    harness::{Cluster, Gateway, Restarted, exits, flotilla, until},
+    harness::{Cluster, Gateway, Restarted, exits, run, until},
 };
 use alloy_primitives::U64;
 use flotilla_load::{dev_accounts, run::Http};
@@ -150,13 +150,9 @@ impl Machines {
     }
 
     pub fn start(&mut self, name: &str) {
-        self.start_with(name, &[]);
-    }
-
-    pub fn start_with(&mut self, name: &str, flags: &[&str]) {
         let log = fs::File::options().append(true).create(true).open(self.home(name).join("log")).unwrap();
-        let mut command = flotilla(&["node", "--name", name, "--dir"]);
-        let process = command.arg(self.home(name)).args(flags).stderr(log).spawn().unwrap();
+        let mut command = run(&self.operator.program, &["node", "--name", name, "--dir"]);
+        let process = command.arg(self.home(name)).stderr(log).spawn().unwrap();
         assert!(self.running.insert(name.into(), Restarted(process)).is_none());
     }
 

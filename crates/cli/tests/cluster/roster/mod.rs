@@ -6,10 +6,12 @@ mod seeded;
 use crate::{
     gateways::payment,
     harness::{Gateway, until},
+    next_release::{self, NEXT},
+    operations::NEWEST,
 };
 use alloy_primitives::{Address, U256};
 use flotilla_load::run::Http;
-use flotilla_protocol::{Rules, cluster::Role};
+use flotilla_protocol::cluster::Role;
 use machines::{FOUNDERS, Machines};
 use rustix::process::Signal;
 use serde_json::json;
@@ -244,24 +246,22 @@ fn known_n637_a_builder_that_moves_before_its_first_start_is_reached_by_every_ga
 }
 
 #[test]
-fn an_added_node_holds_the_rules_while_it_is_down_even_through_a_full_stop() {
-    let mut network = Machines::stopped("");
-    network.edit_own_config(|config| config.params.rules = Rules::V4);
-    network.names().iter().for_each(|name| network.give(name, &["config.toml"]));
-    network.names().iter().for_each(|name| network.start_with(name, &["--rules=4"]));
-    network.serves();
+fn no_network_moves_to_new_rules_while_an_added_node_is_down_even_after_a_full_stop() {
+    let next = next_release::build();
+    let mut network = Machines::up("");
     let added = network.add(Role::Verifier);
     network.serves();
     network.cut_power();
+    network.operator.program = next;
     network.names().iter().filter(|name| **name != added).for_each(|name| network.start(name));
     network.serves();
     // Longer than a new leader takes to hear from every node.
     crate::operations::await_slots(&network.operator, 50);
-    assert_eq!(network.operator.status()["rules"], 4);
+    assert_eq!(network.operator.status()["rules"], NEWEST);
 
     network.edit_own_config(|config| config.nodes.retain(|node| node.name != added));
     network.remove(&added);
-    until("the rules move", || (network.operator.status()["rules"] != 4).then_some(()));
+    until("the rules move", || (network.operator.status()["rules"] == NEXT).then_some(()));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use flotilla_log::{
     ledger::{FrameRef, StoreId},
     messages::{Duties, HasBodies, LogNodes},
 };
-use flotilla_protocol::{FrameHash, Rules};
+use flotilla_protocol::FrameHash;
 use futures::future::join_all;
 use std::{collections::HashSet, time::Duration};
 
@@ -33,7 +33,7 @@ impl Keeper {
         if is_refilling && (0..duties.stores.len() as StoreId).any(is_apart) {
             others.extend(held.into_iter().filter(|frame| !frame.holders.iter().copied().any(is_apart)));
         }
-        let awaited = if is_refilling { self.awaited_though_late(duties, debts).await } else { Vec::new() };
+        let awaited = if is_refilling { awaited_though_late(duties, debts) } else { Vec::new() };
         let debtors = |frame: &FrameRef, copies: &HashSet<_>| {
             let is_held = self.shelves.store.has_body(&frame.hash);
             let has_it = |id| if id == duties.you { is_held } else { copies.contains(&(id, frame.hash)) };
@@ -56,18 +56,6 @@ impl Keeper {
             }
         }
         (missing, owed)
-    }
-
-    /// The late nodes that a refilling one waits for, rather than leave every copy in its own zone. None before rules 5,
-    /// since release 0.4.0 does not audit again when a zone changes, and would never make the copy.
-    async fn awaited_though_late(&self, duties: &Duties, debts: &Debts) -> Vec<StoreId> {
-        let with_room = (0..).zip(&duties.stores).filter(|(_, store)| store.has_room).map(|(id, _)| id);
-        let mut late =
-            Vec::from_iter(with_room.filter(|&id| is_in_another_zone(id, duties) && debts.is_late(id)));
-        if !late.is_empty() && self.log.releases().await.is_ok_and(|network| network.rules < Rules::V5) {
-            late.clear();
-        }
-        late
     }
 
     /// Asks each live node which it has of the frames that it `may_have`.
@@ -93,6 +81,12 @@ impl Keeper {
 }
 
 /// Whether a node is alive, and known not to share this one's zone.
+/// The late nodes that a refilling one waits for, rather than leave every copy in its own zone.
+fn awaited_though_late(duties: &Duties, debts: &Debts) -> Vec<StoreId> {
+    let with_room = (0..).zip(&duties.stores).filter(|(_, store)| store.has_room).map(|(id, _)| id);
+    with_room.filter(|&id| is_in_another_zone(id, duties) && debts.is_late(id)).collect()
+}
+
 fn is_in_another_zone(id: StoreId, duties: &Duties) -> bool {
     let [own, other] = [duties.you, id].map(|id| &duties.stores[usize::from(id)]);
     other.alive && own.zone.is_some() && other.zone.is_some() && own.zone != other.zone

@@ -33,10 +33,10 @@ impl Boot {
 pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
     let (boot, timed, paged) = (Boot(rand::random(), Instant::now()), voter.clone(), voter.clone());
     Routes(router, voter.clone())
-        .add(None, |voter, _, Subscribe { with_frames, reads_pages }| async move {
+        .add(None, |voter, _, Subscribe { with_frames }| async move {
             let (notices, reached) = replay(&voter, with_frames).await?;
             let is_long = notices.iter().filter(|notice| is_large(notice)).count() > PAGE_NOTICES;
-            Ok((if is_long && reads_pages { Vec::new() } else { notices }, reached))
+            Ok((if is_long { Vec::new() } else { notices }, reached))
         })
         .0
         .stream_if(

@@ -55,6 +55,7 @@ fn may_propose(caller: &Caller, command: &Command) -> bool {
         | Command::JumpTime(_)
         | Command::Branch { .. }
         | Command::Reopen(_)
+        | Command::Cutover { .. }
         | Command::Begin(_) => false,
     }
 }
@@ -97,6 +98,7 @@ pub(in crate::server) async fn propose(
 }
 
 /// After a doubt the log begins a history, and leaves a restored or vouched branch, before anyone sees its open slot.
+/// Only then does it leave old rules, since that may seal the slot.
 pub(super) async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     if voter.feed.read(Ledger::awaits_branch) {
         let (least, offset) = (unused_branch(), branch_offset());
@@ -105,6 +107,11 @@ pub(super) async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     let unsettled = voter.unsettled();
     if !unsettled.is_empty() {
         _ = write(voter, voter.name(), Command::Begin(unsettled)).await?;
+    }
+    if voter.feed.read(Ledger::awaits_cutover) {
+        let salt = rand::random::<[u8; 32]>().into();
+        write(voter, voter.name(), Command::Cutover { salt }).await?.expect("the ledger takes its own seal");
+        tracing::info!("the network has moved to rules 6");
     }
     Ok(())
 }

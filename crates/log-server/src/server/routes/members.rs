@@ -1,7 +1,7 @@
 //! Tells every node the roster, the placement, the rules and the revoked keys.
 
 use super::Routes;
-use crate::server::{Voter, attendance::JUDGES};
+use crate::server::Voter;
 use alloy_primitives::B256;
 use flotilla_log::messages::*;
 use flotilla_net::{Caller, Revocations, Roll, Router};
@@ -56,12 +56,7 @@ async fn attend(
     caller: Caller,
     Attend { release, revocations: seen, pause }: Attend,
 ) -> Result<(Rules, Option<Revocations>), NotLeader> {
-    voter.lead(|presence, _| {
-        presence.attendance.hear(&caller.name, release, pause);
-        if caller.role.is_some_and(|role| JUDGES.contains(&role)) {
-            presence.attendance.judges.insert(caller.name.to_string());
-        }
-    })?;
+    voter.lead(|presence, _| presence.attendance.hear(&caller.name, release, pause))?;
     voter.feed.wait_for_revocations(seen, ATTEND_POLL).await;
     Ok(voter.feed.read(|ledger| {
         (ledger.rules(), Some(ledger.revocations()).filter(|now| Some(now.version()) != seen).cloned())
