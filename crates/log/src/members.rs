@@ -3,7 +3,7 @@
 use crate::{
     LogClient, LogError,
     ledger::Command,
-    messages::{ATTEND_POLL, Attend, GetReleases, GetRevocations, Release, Releases, attend_pause},
+    messages::{ATTEND_POLL, Attend, GetReleases, GetRevocations, Release, Releases, Twin, attend_pause},
 };
 use flotilla_net::{Node, Refusal, Revocations};
 use flotilla_protocol::Rules;
@@ -24,6 +24,8 @@ pub enum Dismissal {
     Rules { network: Rules, own: Rules },
     #[error(transparent)]
     Outdated(Refusal),
+    #[error(transparent)]
+    Twin(Twin),
 }
 
 /// Every node runs this beside its role. It keeps the node on the roster, and its copy of that up to date. It also tells
@@ -32,7 +34,7 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
     let log = LogClient::of(node);
     tokio::select! {
         biased;
-        never = crate::roster::follow(node, &log) => match never {},
+        Err(twin) = crate::roster::follow(node, &log) => Dismissal::Twin(twin),
         dismissal = report(node, &log, release, keep) => dismissal,
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::{
     LogClient,
-    messages::{ATTEND_POLL, Enrol, attend_pause},
+    messages::{ATTEND_POLL, Enrol, Twin, attend_pause},
 };
 use alloy_primitives::B256;
 use flotilla_net::{Node, Roll, control::SwapHints, health::shared_interval};
@@ -15,47 +15,49 @@ use rand::seq::SliceRandom;
 use std::{convert::Infallible, time::Duration};
 use tokio::time::sleep;
 
-/// Two processes with one key would otherwise replace each other's entry as fast as the log can write.
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 const SWAP_INTERVAL: Duration = Duration::from_millis(400);
 const SWAP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Of log nodes, and as many of the others.
 const SWAPS_AT_ONCE: usize = 4;
 
-pub async fn follow(node: &Node, log: &LogClient) -> Infallible {
+/// Ends if another process has this node's place.
+pub async fn follow(node: &Node, log: &LogClient) -> Result<Infallible, Twin> {
     let mut last = None;
     let first = async {
-        while !enrol(node, log, &mut last).await {
+        while !enrol(node, log, &mut last).await? {
             sleep(LEAST_PAUSE).await;
         }
+        Ok(())
     };
-    node.ready.not_before("roster", "it has yet to reach the log's leader", first).await;
+    node.ready.not_before("roster", "it has yet to reach the log's leader", first).await?;
     let keep_up = async {
         loop {
             sleep(attend_pause(&node.net.roster, node.spec.role).max(LEAST_PAUSE)).await;
-            enrol(node, log, &mut last).await;
+            enrol(node, log, &mut last).await?;
         }
     };
     tokio::select! {
         biased;
-        never = keep_up => never,
-        never = seek_absent(node, log) => never,
+        twin = keep_up => twin,
+        never = seek_absent(node, log) => Ok(never),
     }
 }
 
 /// Says whether a leader has answered.
-async fn enrol(node: &Node, log: &LogClient, last: &mut Option<(B256, Roll)>) -> bool {
+async fn enrol(node: &Node, log: &LogClient, last: &mut Option<(B256, Roll)>) -> Result<bool, Twin> {
     tokio::select! {
         biased;
         () = async { while log.log_nodes().await.is_err() { sleep(LEAST_PAUSE).await } } => {}
         never = ask_around(node) => match never {},
     }
-    let request = Enrol { own: node.entry(), seen: last.as_ref().map(|(digest, _)| *digest) };
-    let Ok(news) = log.0.leader.call(&request, ATTEND_POLL).await else { return false };
-    *last = news.or(last.take());
+    let request =
+        Enrol { own: node.entry(), process: node.process, seen: last.as_ref().map(|(digest, _)| *digest) };
+    let Ok(news) = log.0.leader.call(&request, ATTEND_POLL).await else { return Ok(false) };
+    *last = news?.or(last.take());
     // Even if it is the same, since hints may have come meanwhile.
     last.iter().for_each(|(_, roll)| node.net.roster.adopt(roll.clone()));
-    true
+    Ok(true)
 }
 
 async fn ask_around(node: &Node) -> Infallible {

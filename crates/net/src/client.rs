@@ -5,6 +5,7 @@
 //! of one TCP connection. Bulk methods have connections of their own, so that nothing else queues behind them.
 
 mod lookup;
+mod moved;
 pub(crate) mod relay;
 
 use crate::{
@@ -19,10 +20,8 @@ use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
 use std::{
     collections::{BTreeMap, HashMap},
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    net::SocketAddr,
+    sync::Arc,
     time::Duration,
 };
 use tokio::{
@@ -88,7 +87,7 @@ impl Transport for TlsTransport {
                     _ => RECONNECT_PAUSE,
                 },
                 lookups: Mutex::default(),
-                tries_old_address: false.into(),
+                way_back: Default::default(),
                 roster: self.roster.clone(),
                 mismatched: self.mismatched.clone(),
                 revoked: self.revoked.clone(),
@@ -187,8 +186,7 @@ struct Dialer {
     to: NodeSpec,
     pause: Duration,
     lookups: Mutex<BTreeMap<Address, Arc<lookup::Lookup>>>,
-    /// A node that has moved may have moved back, so attempts take turns until one succeeds.
-    tries_old_address: AtomicBool,
+    way_back: moved::WayBack,
     mismatched: Mismatched,
     revoked: Revoked,
     roster: Roster,
@@ -211,20 +209,21 @@ impl Dialer {
         attempt
     }
 
-    async fn connect(self: &Arc<Self>) -> io::Result<Opened> {
-        let moved = self.roster.moved_to(&self.to);
-        let tries_old = moved.is_some() && self.tries_old_address.fetch_not(Relaxed);
-        let address = moved.filter(|_| !tries_old).unwrap_or_else(|| Address::of(&self.to));
+    async fn connect_at<F: Future<Output = io::Result<Opened>>>(
+        &self,
+        address: &Address,
+        open: impl FnOnce(Vec<SocketAddr>) -> F,
+    ) -> io::Result<Opened> {
         let lookup = self.lookups.lock().entry(address.clone()).or_default().clone();
-        let (name, Address { host, port }) = (&self.to.name, &address);
+        let (name, Address { host, port }) = (&self.to.name, address);
         let opening = async {
             let addresses = lookup.addresses(host, *port).await?;
-            timeout(CONNECT_TIMEOUT, Box::pin(self.reach(&addresses))).await?
+            timeout(CONNECT_TIMEOUT, Box::pin(open(addresses))).await?
         };
         let explain = |error: io::Error| {
             io::Error::new(error.kind(), format!("cannot reach {name} at {host}:{port}: {error}"))
         };
-        opening.await.inspect(|_| self.tries_old_address.store(tries_old, Relaxed)).map_err(explain)
+        opening.await.map_err(explain)
     }
 
     /// Succeeds only if the other end has a key of `holder`, which is not revoked.

@@ -1,6 +1,7 @@
 //! What every node answers, whatever its role.
 
-use crate::{Address, Caller, Hints, Member, Node, Peer, Revocations, Router, client::relay};
+use crate::{Address, Caller, Hints, Member, Node, Peer, ProcessId, Revocations, Router, client::relay};
+use bytes::Bytes;
 use flotilla_protocol::{cluster::Role, request};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,19 @@ request!(Drain, "node.drain", ());
 pub struct Ping;
 request!(Ping, "node.ping", ());
 
+/// The same with full packets both ways, which a link with a wrong MTU drops. That stalls only a bulk connection.
+#[derive(Serialize, Deserialize)]
+struct FullPing(Bytes);
+request!(FullPing, "node.full_ping", Bytes, bulk);
+
+/// More than a jumbo frame holds.
+static PADDING: [u8; 9_216] = [0; _];
+
+/// Tells two processes with one key apart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identify;
+request!(Identify, "node.identify", ProcessId);
+
 /// The revocations that the node honours. For voters, whose log may have forgotten them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRevoked;
@@ -51,13 +65,15 @@ pub struct CallBack {
     pub within: Duration,
     /// For a node that has yet to hear of the caller.
     pub at: Address,
+    pub with_full_packets: bool,
 }
 request!(CallBack, "node.call_back", bool);
 
 /// Only `callers` that answer and cannot call back show that the node is out of reach.
 pub async fn is_callable(node: &Node, callers: &[Peer]) -> bool {
     const WITHIN: Duration = Duration::from_secs(3);
-    let (request, mut is_denied) = (CallBack { within: WITHIN, at: Address::of(&node.spec) }, false);
+    let request = CallBack { within: WITHIN, at: Address::of(&node.spec), with_full_packets: false };
+    let mut is_denied = false;
     let calls = FuturesUnordered::from_iter(callers.iter().map(|caller| caller.call(&request, 2 * WITHIN)));
     let answers = calls.inspect(|answer| is_denied |= *answer == Ok(false));
     answers.any(|answer| ready(answer == Ok(true))).await || !is_denied
@@ -87,11 +103,16 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
     let allowed = node.cluster.fault_injection;
     let (clock, revoked) = (node.net.clock.clone(), node.net.revoked.clone());
-    let net = node.net.clone();
-    let call_back = move |Caller { name, role }, CallBack { within, at }| {
+    let (net, process) = (node.net.clone(), node.process);
+    let call_back = move |Caller { name, role }, CallBack { within, at, with_full_packets }| {
         let announced = || at.spec(&name, role.expect("the route is for two roles"));
         let peer = net.peer(&net.roster.get(&name).unwrap_or_else(announced));
-        async move { peer.call(&Ping, within).await.is_ok() }
+        async move {
+            match with_full_packets {
+                true => peer.call(&FullPing(Bytes::from_static(&PADDING)), within).await.is_ok(),
+                false => peer.call(&Ping, within).await.is_ok(),
+            }
+        }
     };
     let (roster, identity) = (node.net.roster.clone(), node.net.identity.clone());
     let swap_hints = move |Caller { name, role }, SwapHints { own, hints }| {
@@ -117,6 +138,8 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         })
         .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
         .route_if(|_| true, |_, Ping| ready(()))
+        .route_if(|_| true, |_, FullPing(padding)| ready(padding))
+        .route_role(Role::Log, move |_, Identify| ready(process))
         .route_if(|caller| matches!(caller.role, Some(Role::Builder | Role::Chain)), call_back)
         .route_operator(move |SkewClock { seconds }| {
             if allowed {

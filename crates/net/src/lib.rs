@@ -34,7 +34,7 @@ pub use handshake::{ClusterVersion, Mismatch, VERSIONS};
 pub use health::Ready;
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};
-pub use node::Node;
+pub use node::{Node, ProcessId};
 pub use push::{Pushes, Subscription};
 pub use revocation::{Generation, Revocations, Revoked};
 pub use roster::{Address, Entries, Hints, Member, Roll, Roster};

@@ -2,7 +2,12 @@
 
 use crate::{Member, Mismatch, Network, Peer, Ready, Router, ServeError, control, server};
 use flotilla_protocol::cluster::{Cluster, ClusterSettings, NodeSpec};
+use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
+
+/// Drawn at each start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessId(u64);
 
 #[derive(Clone)]
 pub struct Node {
@@ -12,12 +17,14 @@ pub struct Node {
     pub data_dir: PathBuf,
     pub net: Network,
     pub ready: Ready,
+    pub process: ProcessId,
 }
 
 impl Node {
     pub fn new(spec: NodeSpec, config: &Cluster, data_dir: PathBuf, net: Network) -> Self {
         net.roster.start_from(config);
-        Self { spec, cluster: config.settings().into(), data_dir, net, ready: Ready::default() }
+        let process = ProcessId(rand::random());
+        Self { spec, cluster: config.settings().into(), data_dir, net, ready: Ready::default(), process }
     }
 
     /// What it tells others of itself. That includes where it has been, which a restored log has forgotten.

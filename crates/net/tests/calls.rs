@@ -1,13 +1,13 @@
 use bytes::Bytes;
 use flotilla_net::{
-    CallError, Caller, Identity, KeyError, Mismatch, Network, OPERATOR, Peer, Refusal, Revocations, Router,
-    VERSIONS,
-    control::{Isolate, Probe},
+    CallError, Caller, Identity, KeyError, Member, Mismatch, Network, OPERATOR, Peer, Refusal, Revocations,
+    Router, VERSIONS,
+    control::{Isolate, Ping, Probe},
     testing::{TestCluster, cluster, specs},
     write_keys,
 };
 use flotilla_protocol::{
-    Params, Rules,
+    Params,
     cluster::{NodeSpec, Role},
     request,
 };
@@ -410,4 +410,59 @@ async fn a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals(
         _ = tokio::time::timeout(LONG, calls) => panic!("its calls still pass through the voter"),
         _ = has_carried.wait_for(|bytes| *bytes == 8_000) => {}
     }
+}
+
+/// A node whose config had `from` has told this network that it is at `to`.
+fn note_move(network: &Network, from: &NodeSpec, to: &NodeSpec) {
+    [from, to].into_iter().for_each(|at| network.roster.hear(&at.name, Member::of(at)));
+}
+
+/// The same node on a machine that answers nothing.
+async fn switched_off(node: &NodeSpec) -> (TcpListener, NodeSpec) {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = silent.local_addr().unwrap().port();
+    (silent, NodeSpec { port, ..node.clone() })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_relays_to_where_the_builder_has_moved() {
+    let nodes = [Role::Log, Role::Builder, Role::Gateway].map(|role| specs(role, 1)).concat();
+    let test = TestCluster::new(Params::default(), nodes);
+    let (builder, mut config) = (test.node("builder-0"), (*test.cluster).clone());
+    let (_left, old) = switched_off(&builder.spec).await;
+    config.nodes[1] = old.clone();
+    let [voter, gateway] = ["log-0", "gateway-0"].map(|name| test.node_with(name, &config));
+    note_move(&voter.net, &old, &builder.spec);
+    for node in [voter, builder] {
+        tokio::spawn(async move { node.serve(Router::new()).await });
+    }
+    assert_eq!(gateway.net.peer(&old).call(&Ping, LONG).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_attempt_to_connect_waits_for_the_machine_that_a_node_has_left() {
+    let test = two_nodes();
+    let (network, moved) = (test.operator(), &test.cluster.nodes[0]);
+    let (_left, old) = switched_off(moved).await;
+    note_move(&network, &old, moved);
+    let peer = network.peer(&old);
+    for _ in 0..4 {
+        let error = peer.call(&Ping, LONG).await.unwrap_err().to_string();
+        assert!(error.contains(&format!(":{}: Connection refused", moved.port)), "{error}");
+        sleep(Duration::from_millis(50)).await;
+    }
+    let _server = start(&test).await;
+    futures::future::try_join_all((0..4).map(|_| peer.tunnel(&()))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_moved_back_is_found_before_the_roster_says_so() {
+    let test = two_nodes();
+    let (_server, network, back) = (start(&test).await, test.operator(), &test.cluster.nodes[0]);
+    let (_left, between) = switched_off(back).await;
+    note_move(&network, back, &between);
+    let peer = network.peer(back);
+    let calls = async { while peer.call(&Ping, Duration::from_secs(1)).await.is_err() {} };
+    tokio::time::timeout(LONG, calls).await.unwrap();
+    futures::future::try_join_all((0..4).map(|_| peer.tunnel(&()))).await.unwrap();
 }

@@ -20,6 +20,8 @@ use tokio::{task::JoinSet, time::Instant};
 
 const GATEWAY: Need = Need::Any(Role::Gateway);
 const GATEWAYS_IN_ROUND: usize = 2;
+/// One in so many probes of a gateway has full packets, as batches do.
+const FULL_EVERY: usize = 5;
 const CHAIN_NODES_IN_ROUND: usize = 4;
 /// While a shard is lost, every chain node is asked this often, so that builders compare all that they have lost.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
@@ -88,7 +90,10 @@ impl Links {
         // Gateways connect to builders.
         for gateway in gateways {
             let (peer, within) = (self.node.net.peer(gateway), RoundTrip::TIMEOUT);
-            let request = CallBack { within, at: Address::of(&self.node.spec) };
+            // A small probe must not make up for a full one that was lost.
+            let with_full_packets = self.round.is_multiple_of(FULL_EVERY)
+                || self.round_trips.get(&gateway.name).is_some_and(RoundTrip::awaits_answer);
+            let request = CallBack { within, at: Address::of(&self.node.spec), with_full_packets };
             self.time(&gateway.name, async move { peer.call(&request, within).await == Ok(true) });
         }
     }

@@ -14,6 +14,8 @@ pub use relief::Relief;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
 /// How long the log must have heard nothing from the builder.
 const SILENCE: Duration = Duration::from_millis(400);
+/// The same if the lease has this node's own name. That may still be another process with its key.
+const OWN_SILENCE: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 /// Each further standby waits this much longer, so that they seldom race. The log settles a race anyway.
 const STAGGER: Duration = Duration::from_millis(100);
 /// A builder that was fenced for an invalid record lets the others go first.
@@ -64,8 +66,7 @@ impl Failover {
         let standbys = self.builders.iter().filter(|name| lease.holder.as_ref() != Some(name));
         let stagger = STAGGER * standbys.take_while(|name| **name != self.name).count() as u32;
         let patience = match &lease.holder {
-            // This node has restarted or given the epoch up, so it knows that nobody is building.
-            Some(holder) if *holder == self.name => Duration::ZERO,
+            Some(holder) if *holder == self.name => OWN_SILENCE,
             Some(_) => SILENCE + stagger,
             None if self.disgraced_in == Some(lease.epoch) => DISGRACE,
             None => stagger,

@@ -19,10 +19,10 @@ fn patience(failover: &Failover, standing: &Standing) -> Duration {
 }
 
 #[test]
-fn standbys_take_over_in_turn_and_a_restarted_holder_at_once() {
+fn standbys_take_over_in_turn_and_a_restarted_holder_first() {
     let standing = following(Some("b"), Instant::now());
     let patiences = ["a", "b", "c"].map(|name| patience(&failover(name), &standing));
-    assert_eq!(patiences, [SILENCE, Duration::ZERO, SILENCE + STAGGER]);
+    assert_eq!(patiences, [SILENCE, OWN_SILENCE, SILENCE + STAGGER]);
 }
 
 #[test]

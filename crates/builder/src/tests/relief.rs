@@ -16,6 +16,8 @@ struct Links {
     cut: watch::Sender<Vec<(&'static str, &'static str)>>,
     /// The node whose every byte is slow to leave, and how slow.
     narrow: watch::Sender<(&'static str, Duration)>,
+    /// The node that no long run of bytes reaches. The connection stalls at one, as TCP does under a wrong MTU.
+    small_mtu: watch::Sender<&'static str>,
 }
 
 const HOUR_MS: u64 = 3_600_000;
@@ -37,6 +39,7 @@ impl Links {
             log: TestLog::start(params, nodes).await,
             cut: watch::Sender::default(),
             narrow: watch::Sender::default(),
+            small_mtu: watch::Sender::default(),
         };
         for name in NODES {
             let node = links.behind_proxies(name, added.filter(|added| *added != name)).await;
@@ -55,18 +58,20 @@ impl Links {
             let (proxy, cut) = (TcpListener::bind((&*spec.host, 0)).await.unwrap(), self.cut.subscribe());
             let address =
                 (spec.host.clone(), std::mem::replace(&mut spec.port, proxy.local_addr().unwrap().port()));
-            let narrow = self.narrow.subscribe();
+            let (narrow, small_mtu) = (self.narrow.subscribe(), self.small_mtu.subscribe());
             tokio::spawn(async move {
                 while let Ok((mut near, _)) = proxy.accept().await {
                     let (address, mut cut, narrow) = (address.clone(), cut.clone(), narrow.clone());
+                    let small_mtu = small_mtu.clone();
                     tokio::spawn(async move {
                         let carry = async {
-                            carry(&mut near, &mut TcpStream::connect(address).await?, || {
-                                Some(*narrow.borrow())
-                                    .filter(|(node, _)| *node == caller)
-                                    .map(|(_, delay)| delay)
-                            })
-                            .await
+                            let delay = |bytes| match *narrow.borrow() {
+                                _ if bytes > 4_000 && *small_mtu.borrow() == called => {
+                                    Some(Duration::from_millis(HOUR_MS))
+                                }
+                                (node, delay) => (node == caller).then_some(delay),
+                            };
+                            carry(&mut near, &mut TcpStream::connect(address).await?, delay).await
                         };
                         tokio::select! {
                             biased;
@@ -110,14 +115,14 @@ impl Links {
 async fn carry(
     near: &mut TcpStream,
     far: &mut TcpStream,
-    delay: impl Fn() -> Option<Duration>,
+    delay: impl Fn(usize) -> Option<Duration>,
 ) -> std::io::Result<()> {
     let ((mut requests, mut to_caller), (mut replies, mut to_called)) = (near.split(), far.split());
     let (queue, mut queued) = tokio::sync::mpsc::unbounded_channel();
     let take = async {
         let mut bytes = Vec::new();
         while requests.read_buf(&mut bytes).await? > 0 {
-            let due = delay().map(|delay| tokio::time::Instant::now() + delay);
+            let due = delay(bytes.len()).map(|delay| tokio::time::Instant::now() + delay);
             _ = queue.send((due, std::mem::replace(&mut bytes, Vec::with_capacity(1 << 14))));
         }
         Ok(())
@@ -146,6 +151,16 @@ async fn a_builder_whose_every_link_is_slow_gives_way() {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     links.lease_when(|lease| lease.holder.as_deref() == Some(standby)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_that_only_small_packets_reach_gives_way_for_good() {
+    let links = Links::start().await;
+    let [builder, standby] = links.roles().await;
+    links.small_mtu.send_replace(builder);
+    let relieved = links.lease_when(|lease| lease.holder.as_deref() == Some(standby)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(links.lease().await, relieved);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -221,6 +236,6 @@ async fn a_builder_that_was_added_later_relieves_another_and_keeps_its_epoch() {
 
     // It would give way if the gateway could not call it back.
     let (builder, gateway) = (links.log.nodes.node(added), links.log.nodes.node("gateway-0").spec);
-    let call_back = CallBack { within: PATIENCE, at: Address::of(&builder.spec) };
+    let call_back = CallBack { within: PATIENCE, at: Address::of(&builder.spec), with_full_packets: false };
     assert!(builder.net.peer(&gateway).call(&call_back, PATIENCE).await.unwrap());
 }

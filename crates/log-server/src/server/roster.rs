@@ -5,10 +5,14 @@
 use super::{Voter, attendance::JUDGES, routes::propose};
 use flotilla_log::{
     ledger::{Command, MembersCommand},
-    messages::NotLeader,
+    messages::{NotLeader, Twin},
 };
-use flotilla_net::{Caller, Entries, Member, Roll};
+use flotilla_net::{Address, Caller, Entries, Member, ProcessId, Roll, control::Identify};
 use flotilla_protocol::cluster::{NodeSpec, Role};
+use std::time::Duration;
+
+/// A machine that is silent for this long has lost its node to another.
+const TWIN_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Voter {
     /// As of the entries that it has applied.
@@ -33,13 +37,28 @@ impl Voter {
         self.log.roster().adopt(self.roll());
     }
 
+    /// Of two processes with one key, the one that answers at the roster's address stays. So a service manager that keeps
+    /// starting the other changes nothing. Voters settle that among themselves, since they must do so with no leader.
+    pub async fn twin_of(&self, name: &str, word: &Member, process: ProcessId) -> Option<Twin> {
+        let (roster, last) = (self.log.roster(), self.enrolling.lock().await.get(name).copied());
+        let entry = self.feed.read(|ledger| ledger.roster()?.get(name).cloned())?;
+        let has_moved = entry.address != word.address;
+        if roster.is_candidate(name) || (!has_moved && last.is_none_or(|last| last == process)) {
+            return None;
+        }
+        let address = entry.instead_of(Address::of(&roster.get(name)?));
+        let peer = self.log.0.contacts.0.peer(&address.spec(name, entry.role));
+        (peer.call(&Identify, TWIN_TIMEOUT).await.ok()? != process).then_some(Twin(address))
+    }
+
     /// Takes a node's word for where it is. Its key gives its name and role.
-    pub async fn enrol(&self, caller: &Caller, word: Member) -> Result<(), NotLeader> {
+    pub async fn enrol(&self, caller: &Caller, word: Member, process: ProcessId) -> Result<(), NotLeader> {
         let (Some(role), name, roster) = (caller.role, &*caller.name, self.log.roster()) else {
             return Ok(());
         };
         let word = Member { role, revision: 0, ..word };
-        let _turn = self.enrolling.lock().await;
+        let mut turn = self.enrolling.lock().await;
+        turn.insert(name.into(), process);
         let recorded = self.feed.read(|ledger| ledger.roster().map(|all| all.get(name).cloned()));
         let known = recorded.clone().flatten().or_else(|| roster.entry(name));
         let entry = known.map(|known| known.amended(&word)).unwrap_or(word);

@@ -20,7 +20,7 @@ use flotilla_log::{
     messages::{LogNodes, NotLeader, StoreInfo},
 };
 use flotilla_net::{
-    Node,
+    Node, ProcessId,
     health::{Contest, RoundTrip, Stalls},
 };
 use flotilla_protocol::{Placement, cluster::Role};
@@ -31,7 +31,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -65,8 +65,8 @@ pub(super) struct Voter {
     pub operating: tokio::sync::Mutex<()>,
     /// Sent on at each step of a change of nodes.
     pub steps: watch::Sender<()>,
-    /// Held while a node's entry in the roster is compared and written.
-    pub enrolling: tokio::sync::Mutex<()>,
+    /// The process that last enrolled under each name. Held while a node's entry in the roster is compared and written.
+    pub enrolling: tokio::sync::Mutex<BTreeMap<String, ProcessId>>,
     /// This node's own client.
     pub log: LogClient,
     pub reports: Reports,

@@ -2,7 +2,7 @@
 
 use super::NotLeader;
 use alloy_primitives::B256;
-use flotilla_net::{Member, Revocations, Roll, Roster, health::shared_interval};
+use flotilla_net::{Address, Member, ProcessId, Revocations, Roll, Roster, health::shared_interval};
 use flotilla_protocol::{Placement, Rules, cluster::Role, request};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -34,10 +34,16 @@ request!(Attend, "log.attend", Result<(Rules, Option<Revocations>), NotLeader>);
 #[derive(Serialize, Deserialize)]
 pub struct Enrol {
     pub own: Member,
+    pub process: ProcessId,
     /// The digest that the caller last got. The answer waits for another.
     pub seen: Option<B256>,
 }
-request!(Enrol, "log.enrol", Result<Option<(B256, Roll)>, NotLeader>);
+request!(Enrol, "log.enrol", Result<Result<Option<(B256, Roll)>, Twin>, NotLeader>);
+
+/// Where another process with the caller's key answers.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("another process with this node's key is running at {}:{}; stop that one first, or leave this one off", .0.host, .0.port)]
+pub struct Twin(pub Address);
 
 /// Chain nodes share a fixed number of calls a second.
 pub fn attend_pause(roster: &Roster, role: Role) -> Duration {

@@ -4,7 +4,7 @@
 //! such a node has a voter pass its bytes on. TLS still runs from end to end.
 
 use super::{CONNECT_TIMEOUT, Dialer, Opened, lookup::Lookup};
-use crate::{Caller, Roster, Router, Tunnel, wire};
+use crate::{Address, Caller, Roster, Router, Tunnel, wire};
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::{FutureExt, StreamExt, TryFutureExt, future::ready, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -34,16 +34,16 @@ fn decides_sends(node: &NodeSpec) -> bool {
     matches!(node.role, Role::Builder | Role::Log)
 }
 
-async fn socket_to(node: &NodeSpec) -> io::Result<wire::Socket> {
-    wire::dial(&Lookup::default().addresses(&node.host, node.port).await?).await
+async fn socket_to(Address { host, port }: Address) -> io::Result<wire::Socket> {
+    wire::dial(&Lookup::default().addresses(&host, port).await?).await
 }
 
 pub(crate) fn add_route(router: Router, roster: Roster) -> Router {
     router.tunnels(Role::Gateway, move |Relay { to }, mut tunnel| {
-        let target = roster.get(&to).filter(decides_sends);
+        let target = roster.get(&to).filter(decides_sends).map(|node| roster.address_of(&node));
         let pass_on = async move {
             let mut socket =
-                timeout(CONNECT_TIMEOUT, socket_to(&target.ok_or(ErrorKind::NotFound)?)).await??;
+                timeout(CONNECT_TIMEOUT, socket_to(target.ok_or(ErrorKind::NotFound)?)).await??;
             copy_bidirectional(&mut tunnel, &mut socket).await
         };
         pass_on.map(move |ended| tracing::debug!(to, ?ended, "stopped relaying"))
@@ -70,7 +70,7 @@ impl Dialer {
         }
     }
 
-    async fn directly(&self, addresses: &[SocketAddr]) -> io::Result<Opened> {
+    pub(super) async fn directly(&self, addresses: &[SocketAddr]) -> io::Result<Opened> {
         self.shake_hands(|| wire::dial(addresses)).await
     }
 
@@ -87,8 +87,8 @@ impl Dialer {
     }
 
     async fn tunnel_through(&self, voter: &NodeSpec) -> io::Result<Tunnel> {
-        let (stream, key) =
-            self.authenticate(&self.connector, Caller::node(voter), socket_to(voter).await?).await?;
+        let socket = socket_to(self.roster.address_of(voter)).await?;
+        let (stream, key) = self.authenticate(&self.connector, Caller::node(voter), socket).await?;
         let mut tunnel = Tunnel::new(stream, key, self.isolation.clone());
         tunnel.write_opening(&Relay { to: self.to.name.clone() }).await.map(|()| tunnel)
     }

@@ -34,6 +34,10 @@ impl RoundTrip {
         }
     }
 
+    pub fn awaits_answer(&self) -> bool {
+        self.0.lock().unanswered.is_some()
+    }
+
     /// Beyond an `allowance`. A node that has stopped answering is [`UNSERVED`].
     pub fn delay(&self, allowance: Duration) -> Duration {
         let probes = self.0.lock();

@@ -54,7 +54,7 @@ impl State {
     }
 }
 
-/// The address is the config's, if it has one. Connections [follow a node](Roster::moved_to) that has left that.
+/// The address is the config's, if it has one. Connections [follow a node](Roster::address_of) that has left that.
 fn describe(name: &str, listed: Option<&NodeSpec>, entry: Option<&Member>) -> Option<NodeSpec> {
     let mut spec = listed.cloned().or_else(|| entry.map(|entry| entry.address.spec(name, entry.role)))?;
     if let Some(entry) = entry {
@@ -172,11 +172,12 @@ impl Roster {
         }
     }
 
-    /// Where a node is, if it has left this address.
-    pub fn moved_to(&self, spec: &NodeSpec) -> Option<Address> {
-        let state = self.0.borrow();
-        let entry = state.learned.roll.entries.get(&spec.name)?;
-        entry.former.contains(&Address::of(spec)).then(|| entry.address.clone())
+    /// The spec's own, unless the node has left that.
+    pub fn address_of(&self, spec: &NodeSpec) -> Address {
+        match self.0.borrow().learned.roll.entries.get(&spec.name) {
+            Some(entry) => entry.instead_of(Address::of(spec)),
+            None => Address::of(spec),
+        }
     }
 
     /// As last heard, or else as planned.
@@ -245,7 +246,7 @@ mod tests {
     fn only_an_address_that_a_node_has_left_gives_way() {
         let roster = Roster::default();
         [1, 2, 2].into_iter().for_each(|port| roster.hear("builder-0", Member::of(&at(port))));
-        assert_eq!([1, 2, 3].map(|port| roster.moved_to(&at(port)).map(|to| to.port)), [Some(2), None, None]);
+        assert_eq!([1, 2, 3].map(|port| roster.address_of(&at(port)).port), [2, 2, 3]);
         assert_eq!(roster.entry("builder-0").unwrap().revision, 1);
 
         let older = [("builder-0".into(), Member::of(&at(1)))].into();

@@ -42,6 +42,11 @@ impl Member {
         Self { revision: 0, role, address: Address::of(spec), former: BTreeSet::new(), zone, sends_only }
     }
 
+    /// Where to call the node, for a machine whose config has this address.
+    pub fn instead_of(&self, listed: Address) -> Address {
+        if self.former.contains(&listed) { self.address.clone() } else { listed }
+    }
+
     /// This entry, once its node has said that it is as in `word`.
     pub fn amended(&self, word: &Self) -> Self {
         let earlier = [&self.address].into_iter().chain(&self.former).chain(&word.former);

@@ -156,6 +156,16 @@ impl Machines {
         assert!(self.running.insert(name.into(), Restarted(process)).is_none());
     }
 
+    /// Moves a node that has crashed, and gives the directory that it has left behind.
+    pub fn abandon_machine(&mut self, name: &str) -> PathBuf {
+        let (host, left) = (self.new_host(), self.home(&format!("{name}-left")));
+        self.kill(name);
+        fs::rename(self.home(name), &left).unwrap();
+        exits(0, Command::new("cp").arg("-r").arg(&left).arg(self.home(name)));
+        self.start_edited(name, |node| node.host.clone_from(&host));
+        left
+    }
+
     pub fn start_all(&mut self) {
         self.names().iter().for_each(|name| self.start(name));
     }
@@ -166,6 +176,10 @@ impl Machines {
 
     pub fn kill(&mut self, name: &str) {
         self.running.remove(name);
+    }
+
+    pub fn disown(&mut self, name: &str) -> Restarted {
+        self.running.remove(name).unwrap()
     }
 
     pub fn cut_power(&mut self) {

@@ -5,7 +5,7 @@ mod seeded;
 
 use crate::{
     gateways::payment,
-    harness::{Gateway, until},
+    harness::{Gateway, Restarted, flotilla, until},
     next_release::{self, NEXT},
     operations::NEWEST,
 };
@@ -28,6 +28,35 @@ fn nodes_that_move_are_reached_by_those_that_keep_running() {
         let host = network.new_host();
         network.edit(name, |node| node.host = host.clone());
     }
+    network.serves();
+}
+
+#[test]
+fn a_process_on_the_machine_that_a_node_has_left_stops_and_says_why() {
+    let mut network = Machines::up("");
+    for name in ["builder-0", "chain-0", "gateway-0", "verifier-0"] {
+        let left = network.abandon_machine(name);
+        let (host, log) = (network.config().node(name).unwrap().host.clone(), left.join("second.log"));
+        let mut command = flotilla(&["node", "--name", name, "--dir"]);
+        let mut twin = Restarted(command.arg(&left).stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+        assert!(!until(&format!("the second {name} stops"), || twin.0.try_wait().unwrap()).success());
+        let said = fs::read_to_string(log).unwrap();
+        assert!(
+            said.contains(&format!("another process with this node's key is running at {host}:")),
+            "{said}"
+        );
+    }
+    network.serves();
+}
+
+#[test]
+fn a_process_that_was_only_paused_stops_once_its_node_runs_elsewhere() {
+    let (mut network, name) = (Machines::up(""), "builder-0");
+    network.signal(name, Signal::STOP);
+    let mut paused = network.disown(name);
+    network.abandon_machine(name);
+    rustix::process::kill_process(rustix::process::Pid::from_child(&paused.0), Signal::CONT).unwrap();
+    assert!(!until("the first process stops", || paused.0.try_wait().unwrap()).success());
     network.serves();
 }
 

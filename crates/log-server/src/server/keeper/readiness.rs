@@ -51,9 +51,7 @@ impl Keeper {
             let lost = delays.into_iter().find(|(voter, delay)| {
                 // The voter may have moved, and the roster may not show that yet.
                 let roster = &self.node.net.roster;
-                let tried = roster
-                    .get(voter)
-                    .map(|it| roster.moved_to(&it).map_or(it, |to| to.spec(voter, Role::Log)));
+                let tried = roster.get(voter).map(|it| roster.address_of(&it).spec(voter, Role::Log));
                 let tried = tried.as_ref().map(StoreAddress::from);
                 let is_it =
                     |at: &StoreAddress| at.name == *voter && tried.as_ref().is_none_or(|tried| tried == at);

@@ -39,16 +39,19 @@ async fn placement(
 async fn enrol(
     voter: Arc<Voter>,
     caller: Caller,
-    Enrol { own, seen }: Enrol,
-) -> Result<Option<(B256, Roll)>, NotLeader> {
+    Enrol { own, process, seen }: Enrol,
+) -> Result<Result<Option<(B256, Roll)>, Twin>, NotLeader> {
     voter.confirm_lead().await?;
-    voter.enrol(&caller, own).await?;
+    if let Some(twin) = voter.twin_of(&caller.name, &own, process).await {
+        return Ok(Err(twin));
+    }
+    voter.enrol(&caller, own, process).await?;
     let news = voter.log.roster().wait_for(|_| {
         let roll = voter.roll();
         let digest = codec::digest("roll", &roll);
         (Some(digest) != seen).then_some((digest, roll))
     });
-    Ok(timeout(ATTEND_POLL, news).await.ok())
+    Ok(Ok(timeout(ATTEND_POLL, news).await.ok()))
 }
 
 async fn attend(
