@@ -49,12 +49,8 @@ impl Bench {
         let outcome = self.ledger.apply(proposal, &mut effects);
         for (_, notice) in effects.notices {
             if let Notice::Other(event) = notice {
-                match &event {
-                    Event::Reorg(reorg) => self.tip = Tip::open(reorg.open.clone(), CHAINS),
-                    Event::Sealed { next, .. } if next.rules > self.tip.env().rules => {
-                        self.tip = Tip::open(next.clone(), CHAINS)
-                    }
-                    _ => {}
+                if let Event::Reorg(reorg) = &event {
+                    self.tip = Tip::open(reorg.open.clone(), CHAINS);
                 }
                 self.events.push(event);
             }
@@ -122,6 +118,11 @@ impl Bench {
 
     fn cut_over(&mut self) {
         self.apply("log", Command::Cutover { salt: B256::repeat_byte(6) }).unwrap();
+        let opened = self.ledger.replay(false).into_iter().rev().find_map(|notice| match notice {
+            Notice::Other(Event::Start { open, .. } | Event::Sealed { next: open, .. }) => Some(open),
+            _ => None,
+        });
+        self.tip = Tip::open(opened.unwrap(), CHAINS);
     }
 
     /// What the redo has yet to deal with.

@@ -156,8 +156,8 @@ fn it_goes_on_from_a_redo_that_an_old_release_did_out_of_order() {
     bench.take_over();
     bench.read_owed_keys();
     bench.load_all();
-    assert_eq!((bench.cursor, fates(&bench).1), (5, 1));
-    assert_eq!(bench.executed, [owed[0].0.hash, owed[4].0.hash]);
+    assert_eq!((bench.cursor, fates(&bench)), (5, (vec![(true, 21_000), (false, 0), (true, 21_000)], 0)));
+    assert_eq!(bench.executed, [0, 2, 4].map(|place| owed[place].0.hash));
 }
 
 #[test]

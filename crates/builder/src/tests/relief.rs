@@ -1,6 +1,7 @@
 //! A builder that reaches the log, and not some others.
 
 use super::*;
+use flotilla_log::{Release, attend};
 use flotilla_net::{Address, Node, control::CallBack};
 use flotilla_protocol::cluster::Cluster;
 use tokio::{
@@ -43,6 +44,10 @@ impl Links {
         };
         for name in NODES {
             let node = links.behind_proxies(name, added.filter(|added| *added != name)).await;
+            if added.is_some() {
+                let node = node.clone();
+                tokio::spawn(async move { attend(&node, Release::this(), async |_| ()).await });
+            }
             match node.spec.role {
                 Role::Builder => drop(tokio::spawn(super::run(node))),
                 _ => drop(tokio::spawn(async move { node.serve(Router::new()).await })),

@@ -179,7 +179,7 @@ async fn an_old_network_with_a_future_timestamp_is_cut_over_and_runs() {
     let timestamp = now() + YEAR as u64;
     let mut rig = Rig::start(Params { rules: Rules::V1, timestamp, ..slots_of(200) }, 1).await;
     let slot = rig.pay(1).await;
-    assert_eq!((rig.opened[0].rules, slot.rules, slot.timestamp), (Rules::V1, Rules::V6, timestamp));
+    assert_eq!((rig.opened[0].rules, slot.timestamp), (Rules::V6, timestamp));
     rig.follow_until(|rig| rig.sealed > slot.slot + 2).await;
     assert_eq!(rig.lease.epoch, 1);
 }

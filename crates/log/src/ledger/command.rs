@@ -73,7 +73,7 @@ pub enum Command {
     /// Replaces the settings of the version before.
     Configure(flotilla_protocol::Settings),
     Members(super::MembersCommand),
-    /// Opens a slot under rules 6 with this salt, unless the open one has them. Only the leader proposes it.
+    /// Moves an open slot with older rules to rules 6, or seals it with this salt if it has frames. The leader proposes it.
     Cutover {
         salt: B256,
     },

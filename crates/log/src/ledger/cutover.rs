@@ -23,17 +23,17 @@ impl Ledger {
         if !self.awaits_cutover() {
             return Ok(Applied::Done);
         }
-        if self.lease.holder.is_some() {
-            self.set_lease(Lease { epoch: self.lease.epoch + 1, holder: None }, out);
-        }
+        // A new or restored log has no builder to fence, and is known by its epoch.
+        let epoch = self.lease.epoch + u64::from(self.lease.holder.is_some());
+        self.set_lease(Lease { epoch, holder: None }, out);
         let open = self.tip.env().clone();
-        if self.open_frames.is_empty() && self.recovery.unfinished().is_some() {
-            // A seal would push all that is owed into later blocks than it had.
+        if self.open_frames.is_empty() {
+            // A seal would push all that a redo owes into later blocks than it had.
             self.tip = Tip::open(open.upgraded(Rules::V6), self.params.chains);
-            return self.reopen(self.branch() + 1, out);
+        } else {
+            let sealing = Sealing { salt, verified: self.verified };
+            self.seal(Seal { rules: Rules::V6, sealing, ..self.tip.plain_seal(open.timestamp) }, out)?;
         }
-        let sealing = Sealing { salt, verified: self.verified };
-        self.seal(Seal { rules: Rules::V6, sealing, ..self.tip.plain_seal(open.timestamp) }, out)?;
         Ok(Applied::Done)
     }
 }
