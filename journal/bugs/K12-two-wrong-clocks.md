@@ -18,3 +18,9 @@ and waiting would let one wrong clock stop the network. Most machines drifting t
 **Tests.** `two_wrong_voters_neither_move_nor_stop_the_timestamp`, those in `client/clocks.rs`, and `known_k12_…`. The test of an old slot now sets every clock ahead, not only the voters'.
 
 **Cost.** A correction of all clocks waits while two machines among the voters' and the builder's lack it. With five voters, a silent one delays a builder's start by 1 s, as with three.
+
+## `up` (0.6.0)
+
+`up` vouched for its own clock at every start, so a clock that was a year ahead moved that network's time for good. No disk tells this from a year's stop. It now vouches for a gap of up to a day. For a longer one it prints both dates and waits for `vouch --time`, unless it was started with `--vouch-time`. A suspension needs neither, since the time since boot confirms it.
+
+The test is `up_asks_before_a_jump_of_over_a_day_and_makes_a_shorter_one`. A clock that is under a day ahead is still believed.

@@ -378,6 +378,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N552: a follower kept a garbled record, and stayed up on another network](N552-follower-on-another-network.md)
 - [N553: an address's list missed payments](N553-address-list-misses-payments.md)
 - [N554: `plan` made mistakes in a genesis file permanent](N554-genesis-mistakes.md)
+- [N703: `plan` took a dump that lacked accounts](N703-dump-lacks-accounts.md)
+- [N704: imported state started again at block 0](N704-imported-block-numbers.md)
+- [U25: a real network had no quotas, and nobody was asked](U25-no-quotas.md)
 - [N555: `pause` succeeded before it held](N555-pause-succeeds-early.md)
 - [N556: a gateway that started during a redo announced false drops](N556-false-drop-on-a-far-chain.md)
 - [N557: only one request waited for a revoked receipt](N557-one-request-waits.md)

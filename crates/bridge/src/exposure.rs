@@ -7,7 +7,7 @@ use crate::{
     quorum::{QUORUM, ask},
 };
 use alloy_eips::BlockNumberOrTag::Finalized;
-use flotilla_protocol::{RecordHash, Slot};
+use flotilla_protocol::{FirstBlock, RecordHash, Slot};
 
 const ATTESTERS: usize = 5;
 
@@ -22,18 +22,21 @@ pub struct Exposure {
 
 impl Deployment {
     /// Fails if Ethereum's node is behind.
-    pub fn exposure(&self) -> Result<Exposure> {
+    pub fn exposure(&self, first: FirstBlock) -> Result<Exposure> {
+        // The portal and the attesters name a slot as JSON-RPC does.
+        let in_slots = |(number, hash): (u64, RecordHash)| (first.nearest_slot(number), hash);
         // They may be slow, so the portal is read after them.
-        let answers =
-            Vec::from_iter(ask::<(Slot, RecordHash)>(&self.config.attesters, "record").into_iter().flatten());
+        let answers = Vec::from_iter(
+            ask::<(Slot, RecordHash)>(&self.config.attesters, "record").into_iter().flatten().map(in_slots),
+        );
         let head = self.ethereum.present()?;
         let last = self.last_checkpoint_at(head)?;
         // One that has lost its data has forgotten what it signed. Three signed the checkpoint, so three must have it.
         let have = |least: Slot| answers.iter().filter(|&&(slot, _)| slot >= least).count();
-        let are_all_known = have(1) >= ATTESTERS && have(last.slot) >= QUORUM;
+        let are_all_known = have(1) >= ATTESTERS && have(first.nearest_slot(last.slot)) >= QUORUM;
         let attested = std::array::from_fn(|place| answers.get(place).copied());
         let is_open_ended = !are_all_known && !self.is_finally_shut(head)?;
-        Ok(Exposure { checkpoint: last.record(), attested, is_open_ended })
+        Ok(Exposure { checkpoint: last.record().map(in_slots), attested, is_open_ended })
     }
 
     /// A pause voids all signatures, and attesters give none while it lasts. A reorg would make them valid again.

@@ -104,7 +104,7 @@ pub fn check(
         Some((path, mut ledger)) => pool.install(|| {
             share::join_others(method.share, path, &ledger, &tally)?;
             ledger.fates.index(&tally);
-            let history = history::History::read(path, &ledger, &tally)?;
+            let history = history::History::read(path, evidence.params.first_block, &ledger, &tally)?;
             signers::recover(evidence, &ledger, &history.unvouched, &tally)?;
             feeds::check(evidence, &ledger, &history.followed, &tally)?;
             ledger.writes.trace(history.keys_read(), &origins)?;

@@ -3,7 +3,7 @@
 mod pieces;
 
 use alloy_primitives::{B256, U64};
-use flotilla_protocol::{ChainSet, MAX_CHAINS, Overload, Record, RecordHash, Slot};
+use flotilla_protocol::{ChainSet, FirstBlock, MAX_CHAINS, Overload, Record, RecordHash, Slot};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use std::{
@@ -49,6 +49,7 @@ pub struct Gateways {
     current: AtomicUsize,
     agent: ureq::Agent,
     reader: Option<RecordReader>,
+    first_block: FirstBlock,
 }
 
 #[derive(Deserialize)]
@@ -96,6 +97,7 @@ impl Gateways {
             .unversioned_rustls_crypto_provider(provider);
         Self {
             reader,
+            first_block: FirstBlock::default(),
             urls: urls.iter().map(|url| format!("{}/chain/1", url.trim_end_matches('/'))).collect(),
             current: AtomicUsize::new(0),
             agent: ureq::Agent::config_builder()
@@ -105,6 +107,20 @@ impl Gateways {
                 .build()
                 .into(),
         }
+    }
+
+    /// For a network whose blocks start there.
+    pub fn numbered_from(self, first_block: FirstBlock) -> Self {
+        Self { first_block, ..self }
+    }
+
+    /// What JSON-RPC calls a slot.
+    pub fn number(&self, slot: Slot) -> U64 {
+        U64::from(self.first_block.number(slot))
+    }
+
+    pub fn slot(&self, number: U64) -> Slot {
+        self.first_block.nearest_slot(number.to())
     }
 
     /// A `null` result is an error.
@@ -162,7 +178,7 @@ impl Source for Gateways {
     fn newest_final(&self, wanted: Slot) -> Result<Slot, SourceError> {
         let deadline = Instant::now() + FINALITY_PATIENCE;
         loop {
-            let newest = self.call::<SlotReply>("flotilla_getSlot", json!(["finalized"]))?.slot.to();
+            let newest = self.slot(self.call::<SlotReply>("flotilla_getSlot", json!(["finalized"]))?.slot);
             if newest >= wanted || Instant::now() >= deadline {
                 return Ok(newest);
             }
@@ -171,7 +187,7 @@ impl Source for Gateways {
     }
 
     fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError> {
-        let number = format!("{slot:#x}");
+        let number = self.number(slot);
         let SlotReply { hash, blocks, record_bytes, .. } = self.call("flotilla_getSlot", json!([number]))?;
         let record = match &self.reader {
             Some(read) => read(slot, hash),

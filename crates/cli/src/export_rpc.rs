@@ -59,9 +59,10 @@ struct Roots {
 pub struct Gateway(Gateways);
 
 /// Fetches a slot, with the witness of `only` that chain, or else of all.
-pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Result<Export> {
+pub fn fetch(url: String, number: u64, only: Option<Chain>, rebuild: bool) -> Result<Export> {
     let gateway = Gateway::new(url);
     let params = gateway.params()?;
+    let (slot, gateway) = (recorded_slot(&params, number)?, gateway.of(&params));
     let (header, roots) = gateway.verified(slot)?;
     let record = gateway.record(slot, &header, params.all_chains(), params.chain_ids)?;
     ensure!(record.header.slot() == slot, "the gateway gave slot {}", record.header.slot());
@@ -80,15 +81,27 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
     Ok(Export { trusted, record, witnesses })
 }
 
+/// The slot whose blocks have this number, which must be after genesis.
+pub fn recorded_slot(params: &Params, number: u64) -> Result<Slot> {
+    let slot = params.first_block.slot(number).filter(|slot| *slot > 0);
+    slot.with_context(|| format!("the first record after genesis is number {}", params.first_block.number(1)))
+}
+
 pub struct FinalRecords {
-    pub gateway: Gateway,
-    pub ids: ChainIds,
+    gateway: Gateway,
+    ids: ChainIds,
+}
+
+impl FinalRecords {
+    pub fn new(gateway: Gateway, params: &Params) -> Self {
+        Self { gateway: gateway.of(params), ids: params.chain_ids }
+    }
 }
 
 impl Upstream for FinalRecords {
     fn newest_final(&self) -> Result<(Slot, RecordHash), Unavailable> {
         let Header { slot, hash, .. } = self.gateway.0.call("flotilla_getSlot", json!(["finalized"]))?;
-        Ok((slot.to(), hash))
+        Ok((self.gateway.0.slot(slot), hash))
     }
 
     fn final_hash(&self, slot: Slot) -> Result<RecordHash, Unavailable> {
@@ -104,6 +117,10 @@ impl Upstream for FinalRecords {
 impl Gateway {
     pub fn new(url: String) -> Self {
         Self(Gateways::new(&[url], None))
+    }
+
+    fn of(self, params: &Params) -> Self {
+        Self(self.0.numbered_from(params.first_block))
     }
 
     pub fn genesis(&self) -> Result<Box<dyn GenesisState>> {
@@ -139,7 +156,7 @@ impl Gateway {
     }
 
     fn header(&self, slot: Slot) -> Result<Header> {
-        Ok(self.0.call("flotilla_getSlot", json!([U64::from(slot)]))?)
+        Ok(self.0.call("flotilla_getSlot", json!([self.0.number(slot)]))?)
     }
 
     fn verified(&self, slot: Slot) -> Result<(Header, Vec<RootPair>)> {
@@ -151,7 +168,11 @@ impl Gateway {
             if let Some(roots) = header.blocks.iter().map(pair).collect() {
                 return Ok((header, roots));
             }
-            ensure!(Instant::now() < deadline, "the network has not verified slot {slot} yet");
+            ensure!(
+                Instant::now() < deadline,
+                "the network has not verified slot {} yet",
+                self.0.number(slot)
+            );
             std::thread::sleep(Duration::from_millis(200));
         }
     }

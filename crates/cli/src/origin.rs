@@ -1,13 +1,18 @@
 //! The flags that say what a new network starts from, and turning them into its directory.
 
-use crate::{alloc, bridged, cluster_dir::ClusterDir, files, well_known};
+use crate::{
+    alloc::{self, Height},
+    bridged,
+    cluster_dir::ClusterDir,
+    files, well_known,
+};
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
     population::{COLD_KEY_BYTES, Uniswap},
 };
 use flotilla_protocol::{
-    ChainIds, MAX_CHAINS, Params,
+    ChainIds, FirstBlock, MAX_CHAINS, Params, Quotas,
     cluster::{CONFIG_VERSION, Cluster, NodeSpec},
     genesis::Genesis,
 };
@@ -35,6 +40,9 @@ pub struct Origin {
     /// Accounts to start with, as geth's `alloc` or a genesis file that has one. Without CHAIN=, on every chain
     #[arg(long, value_name = "[CHAIN=]FILE")]
     pub alloc: Vec<String>,
+    /// The number of the genesis blocks. Contracts from another chain need it to be above that chain's height [default: 0, or just above the height that a dump names]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=FirstBlock::MAX))]
+    pub first_block: Option<u64>,
     /// Run this signed creation with no chain id, such as CreateX's, on every chain. The file holds it as hex
     #[arg(long, value_name = "FILE")]
     pub keyless: Vec<PathBuf>,
@@ -109,6 +117,7 @@ impl Origin {
             ("--chains", self.chains.map(u64::from), cluster.params.chains.into()),
             ("--chain-id-base", self.chain_id_base.map(|ids| ids.base), cluster.params.chain_ids.base),
             ("--slot-ms", self.slot_ms, cluster.params.slot_ms),
+            ("--first-block", self.first_block, cluster.params.first_block.0),
             ("--users", self.users.map(u64::from), users.into()),
         ];
         for (flag, asked, fixed) in flags {
@@ -152,8 +161,39 @@ impl Blueprint<'_> {
         self.population.is_some()
     }
 
+    /// Contracts such as `ERC20Votes` revert while the block's number is below one that they have stored.
+    fn first_block(&self, sources: &[(String, Height)]) -> Result<FirstBlock> {
+        let (asked, mut first) = (self.origin.first_block, 0);
+        for (source, height) in sources {
+            match *height {
+                Height::Block(height) => {
+                    ensure!(
+                        asked.is_none_or(|asked| asked >= height),
+                        "--first-block is below block {height}, of which {source} is the state"
+                    );
+                    first = first.max(height.saturating_add(1));
+                }
+                Height::Unknown if asked.is_none() => {
+                    let trouble = format!(
+                        "{source} does not name its block, and contracts that keep block numbers freeze if those start again: give --first-block, above that block"
+                    );
+                    ensure!(self.is_test_network(), trouble);
+                    eprintln!("{trouble}");
+                }
+                Height::Unknown | Height::Irrelevant => {}
+            }
+        }
+        Ok(FirstBlock(asked.unwrap_or(first)))
+    }
+
     /// Writes a new cluster's config, keys and genesis.
-    pub fn create(&self, dir: &ClusterDir, mut nodes: Vec<NodeSpec>, archives: Vec<String>) -> Result<()> {
+    pub fn create(
+        &self,
+        dir: &ClusterDir,
+        mut nodes: Vec<NodeSpec>,
+        archives: Vec<String>,
+        quotas: Quotas,
+    ) -> Result<()> {
         let Self { chains, population, origin } = self;
         let defaults = Params::default();
         let test_ids = population.as_ref().map(|population| population.chain_ids);
@@ -170,14 +210,8 @@ impl Blueprint<'_> {
             .filter(|node| !node.shards.is_empty())
             .for_each(|node| node.state_slots = origin.state_slots);
         let fault_injection = origin.fault_injection;
-        let cluster = Cluster {
-            version: CONFIG_VERSION,
-            params,
-            archives,
-            fault_injection,
-            quotas: Default::default(),
-            nodes,
-        };
+        let mut cluster =
+            Cluster { version: CONFIG_VERSION, params, archives, fault_injection, quotas, nodes };
         cluster.validate()?;
 
         let mut genesis = match population {
@@ -194,9 +228,14 @@ impl Blueprint<'_> {
             well_known::deploy(&mut genesis, &cluster.params, path)
                 .with_context(|| format!("--keyless {}", path.display()))?;
         }
+        let mut heights = Vec::new();
         for argument in &origin.alloc {
-            alloc::add(&mut genesis, argument, &cluster.params, self.is_test_network())?;
+            heights.push((
+                argument.clone(),
+                alloc::add(&mut genesis, argument, &cluster.params, self.is_test_network())?,
+            ));
         }
+        cluster.params.first_block = self.first_block(&heights)?;
         if origin.bridge {
             bridged::add_to(&mut genesis, dir, &cluster.params, self.is_test_network())
                 .context("--bridge")?;

@@ -101,14 +101,14 @@ impl<'a> Facts<'a> {
             Input::GasPrice => U256::from(self.context.gas_price),
             Input::Prepaid => self.terms.fee(self.terms.gas_limit),
             Input::Timestamp => U256::from(self.env.timestamp),
-            Input::Number => U256::from(self.env.slot),
+            Input::Number => U256::from(self.env.number),
             Input::Prevrandao => self.env.prevrandao.into(),
         }
     }
 
     /// What BLOCKHASH gives.
     pub fn block_hash(&self, chain: Chain, number: U256) -> U256 {
-        let recent = self.env.slot.saturating_sub(BLOCK_HASH_HISTORY)..self.env.slot;
+        let recent = self.env.number.saturating_sub(BLOCK_HASH_HISTORY)..self.env.number;
         let hash = |number| (self.env.ancestor_hash)(chain, number).into();
         u64::try_from(number).ok().filter(|number| recent.contains(number)).map_or(U256::ZERO, hash)
     }

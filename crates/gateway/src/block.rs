@@ -4,8 +4,9 @@ use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, Bytes, TxHash};
 use flotilla_protocol::{
-    Branch, Call, Chain, ChainIds, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash,
-    RecordHeader, Rules, Slot, SlotEnv, Totals, codec::DecodeError, read_kept_output, rpc::shard::StoredPart,
+    Branch, Call, Chain, ChainIds, ChainRoots, Entry, EntryKind, EntryOutline, FirstBlock, Log, Outline,
+    RecordHash, RecordHeader, Rules, Slot, SlotEnv, Totals, codec::DecodeError, read_kept_output,
+    rpc::shard::StoredPart,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -29,11 +30,12 @@ pub struct SlotHeader {
     pub roots: Option<Arc<[ChainRoots]>>,
     pub stage: Stage,
     pub ids: ChainIds,
+    pub first_block: FirstBlock,
 }
 
 impl SlotHeader {
-    pub fn new(record: Arc<RecordHeader>, stage: Stage, ids: ChainIds) -> Self {
-        Self { hash: record.hash(), record, roots: None, stage, ids }
+    pub fn new(record: Arc<RecordHeader>, stage: Stage, ids: ChainIds, first_block: FirstBlock) -> Self {
+        Self { hash: record.hash(), record, roots: None, stage, ids, first_block }
     }
 
     pub fn slot(&self) -> Slot {
@@ -41,7 +43,7 @@ impl SlotHeader {
     }
 
     pub fn block(&self, chain: Chain) -> BlockRef {
-        BlockRef::new(&self.record.env, chain, self.ids)
+        BlockRef::new(&self.record.env, chain, self.ids, self.first_block)
     }
 
     /// What BLOCKHASH gives for the block, if that is decided yet.
@@ -69,6 +71,7 @@ pub struct BlockRef {
     pub chain: Chain,
     pub ids: ChainIds,
     pub slot: Slot,
+    pub number: u64,
     pub branch: Branch,
     pub rules: Rules,
     pub timestamp: u64,
@@ -76,11 +79,12 @@ pub struct BlockRef {
 }
 
 impl BlockRef {
-    pub fn new(env: &SlotEnv, chain: Chain, ids: ChainIds) -> Self {
+    pub fn new(env: &SlotEnv, chain: Chain, ids: ChainIds, first: FirstBlock) -> Self {
         Self {
             chain,
             ids,
             slot: env.slot,
+            number: first.number(env.slot),
             branch: env.branch,
             rules: env.rules,
             timestamp: env.timestamp,

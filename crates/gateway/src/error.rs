@@ -55,6 +55,8 @@ pub enum RpcError {
     Simulation(i32, String),
     #[error("header not found")]
     UnknownBlock,
+    #[error("header not found: this network's blocks start at {0}")]
+    BeforeGenesis(u64),
     #[error("transaction not found")]
     UnknownTransaction,
     #[error("filter not found")]
@@ -138,6 +140,20 @@ impl RpcError {
 
     pub fn invalid_params(cause: impl ToString) -> Self {
         Self::InvalidParams(cause.to_string())
+    }
+
+    /// Turns the slot that it names into the number that clients know. Only a read's last step calls this.
+    pub fn numbered(mut self, first: flotilla_protocol::FirstBlock) -> Self {
+        if let Self::RemovalsUnknown { from: slot, .. }
+        | Self::AmbiguousCursor { from: slot, .. }
+        | Self::UnknownStart { from: slot, .. }
+        | Self::Pruned { oldest: slot }
+        | Self::Unsealed(slot)
+        | Self::Unfinal(slot) = &mut self
+        {
+            *slot = first.number(*slot);
+        }
+        self
     }
 
     pub fn is_overload(&self) -> bool {

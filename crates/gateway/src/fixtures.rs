@@ -86,7 +86,8 @@ impl Story {
     pub fn new(budget_bytes: usize) -> Self {
         let genesis = Arc::new(RecordHeader::genesis(&Params { chains: 2, ..Params::default() }));
         let open = genesis.child(0, 1);
-        let ledger = Ledger::new(genesis.clone(), open.clone(), budget_bytes, ChainIds::TEST);
+        let ledger =
+            Ledger::new(genesis.clone(), open.clone(), budget_bytes, ChainIds::TEST, Default::default());
         Self {
             ledger,
             tip: Tip::open(open, 2),

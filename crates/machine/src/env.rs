@@ -1,14 +1,15 @@
 //! What execution knows of its slot.
 
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{Chain, ChainIds, ChainSet, Params, Rules, Slot, SlotEnv};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, Params, Rules, SlotEnv};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// The block environment of every chain in one slot. Make it once a slot.
 #[derive(Clone)]
 pub struct Env {
     pub chains: ChainSet,
-    pub slot: Slot,
+    /// The block number.
+    pub number: u64,
     pub rules: Rules,
     pub timestamp: u64,
     pub prevrandao: B256,
@@ -20,7 +21,8 @@ pub struct Env {
     pub chain_ids: ChainIds,
     /// Charges tips under any rules, as Ethereum does. Only comparisons with Ethereum need it.
     pub always_tips: bool,
-    pub ancestor_hash: Arc<dyn Fn(Chain, Slot) -> B256 + Send + Sync>,
+    /// Takes a block number.
+    pub ancestor_hash: Arc<dyn Fn(Chain, u64) -> B256 + Send + Sync>,
     /// Accounts whose code a simulation has replaced. That code runs even in place of a precompile or the system contract.
     pub overridden_code: BTreeSet<(Chain, Address)>,
 }
@@ -33,10 +35,10 @@ impl Env {
         if let Err(unknown) = slot.rules.check() {
             panic!("slot {}: {unknown}", slot.slot);
         }
-        let (history, settings) = (slot.clone(), params.settings_in(slot));
+        let (history, settings, first) = (slot.clone(), params.settings_in(slot), params.first_block);
         Self {
             chains: params.all_chains(),
-            slot: slot.slot,
+            number: first.number(slot.slot),
             rules: slot.rules,
             timestamp: slot.timestamp,
             prevrandao: slot.seed(),
@@ -46,7 +48,9 @@ impl Env {
             gas_limit: settings.slot_gas_limit,
             chain_ids: params.chain_ids,
             always_tips: false,
-            ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),
+            ancestor_hash: Arc::new(move |chain, number| {
+                first.slot(number).map_or(B256::ZERO, |slot| history.ancestor_hash(chain, slot))
+            }),
             overridden_code: BTreeSet::new(),
         }
     }
@@ -63,7 +67,7 @@ impl Env {
                 gas_limit,
                 chain_ids,
                 always_tips,
-                slot: _,
+                number: _,
                 timestamp: _,
                 prevrandao: _,
                 ancestor_hash: _,

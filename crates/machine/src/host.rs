@@ -133,7 +133,7 @@ impl Host for World<'_> {
     }
 
     fn block_number(&self) -> U256 {
-        U256::from(self.read_slot().slot)
+        U256::from(self.read_slot().number)
     }
 
     fn timestamp(&self) -> U256 {
@@ -145,7 +145,7 @@ impl Host for World<'_> {
     }
 
     fn slot_num(&self) -> U256 {
-        U256::from(self.read_slot().slot)
+        U256::from(self.read_slot().number)
     }
 
     fn chain_id(&self) -> U256 {

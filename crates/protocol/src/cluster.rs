@@ -153,6 +153,7 @@ impl Cluster {
             ("slot_ms", slot_ms, 100..=60_000),
             ("slot_gas_limit", slot_gas_limit, SLOT_GAS_LIMITS),
             ("max_unfinal_slots", max_unfinal_slots, 8..=1024),
+            ("first_block", self.params.first_block.0, 0..=crate::FirstBlock::MAX),
         ];
         if let Some((key, _, range)) = ranges.iter().find(|(_, value, range)| !range.contains(value)) {
             return Err(ConfigError::Param(key, format!("from {} to {}", range.start(), range.end())));

@@ -17,6 +17,7 @@ mod chain;
 mod event;
 mod executed;
 mod extract;
+mod first_block;
 mod frame;
 mod grouped;
 mod journal;
@@ -47,6 +48,7 @@ pub use chain::*;
 pub use event::*;
 pub use executed::*;
 pub use extract::{Extract, HomeEntry};
+pub use first_block::FirstBlock;
 pub use frame::*;
 pub use grouped::*;
 pub use journal::*;
@@ -70,7 +72,7 @@ pub use tip::*;
 pub use transaction::*;
 pub use verdict::*;
 
-/// A slot number, which is also the block number on every chain. Slot 0 is genesis.
+/// Slot 0 is genesis. [`FirstBlock::number`] gives the number of a slot's block on every chain.
 pub type Slot = u64;
 /// Counts builder takeovers. Only the holder of the newest epoch may append. Nobody holds epoch 0.
 pub type Epoch = u64;

@@ -1,6 +1,6 @@
 //! The constants that genesis fixes for a network's lifetime.
 
-use crate::{ChainIds, ChainSet, Rules};
+use crate::{ChainIds, ChainSet, FirstBlock, Rules};
 use alloy_primitives::{Address, B256, address};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -18,6 +18,8 @@ pub const TX_GAS_CAP: u64 = 1 << 24;
 const HAS_GENESIS: u64 = 1 << 47;
 /// The same for `chain_ids`, which follows `genesis`.
 const HAS_CHAIN_IDS: u64 = 1 << 46;
+/// The same for `first_block`, which follows `chain_ids`.
+const HAS_FIRST_BLOCK: u64 = 1 << 45;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
@@ -43,6 +45,8 @@ pub struct Params {
     /// The hash of the genesis files. Networks of releases before 0.3.0 have none, and slot 1's roots bind them instead.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub genesis: Option<B256>,
+    #[serde(skip_serializing_if = "FirstBlock::is_zero")]
+    pub first_block: FirstBlock,
 }
 
 impl Default for Params {
@@ -58,6 +62,7 @@ impl Default for Params {
             max_unfinal_slots: 32,
             rules: Rules::NEWEST,
             genesis: None,
+            first_block: FirstBlock(0),
         }
     }
 }
@@ -92,15 +97,20 @@ impl Serialize for Params {
             max_unfinal_slots,
             rules,
             genesis,
+            first_block,
         } = self;
         let chain_ids = Some(chain_ids).filter(|ids| !ids.go_unnamed());
-        let packed =
-            rules.pack(slot_ms | genesis.map_or(0, |_| HAS_GENESIS) | chain_ids.map_or(0, |_| HAS_CHAIN_IDS));
+        let first_block = Some(first_block).filter(|first| !first.is_zero());
+        let flags = genesis.map_or(0, |_| HAS_GENESIS)
+            | chain_ids.map_or(0, |_| HAS_CHAIN_IDS)
+            | first_block.map_or(0, |_| HAS_FIRST_BLOCK);
+        let packed = rules.pack(slot_ms | flags);
         let fixed = (chains, packed, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots);
-        let mut fields = serializer.serialize_tuple(1 + genesis.iter().len() + chain_ids.iter().len())?;
+        let mut fields = serializer.serialize_tuple(1 + flags.count_ones() as usize)?;
         fields.serialize_element(&fixed)?;
         genesis.iter().try_for_each(|genesis| fields.serialize_element(genesis))?;
         chain_ids.iter().try_for_each(|ids| fields.serialize_element(ids))?;
+        first_block.iter().try_for_each(|first| fields.serialize_element(first))?;
         fields.end()
     }
 }
@@ -110,7 +120,7 @@ impl<'de> Deserialize<'de> for Params {
         if deserializer.is_human_readable() {
             return Self::deserialize(deserializer);
         }
-        deserializer.deserialize_tuple(3, BinaryParams)
+        deserializer.deserialize_tuple(4, BinaryParams)
     }
 }
 
@@ -130,7 +140,9 @@ impl<'de> Visitor<'de> for BinaryParams {
         let genesis = if flagged & HAS_GENESIS == 0 { None } else { fields.next_element()? };
         let chain_ids = if flagged & HAS_CHAIN_IDS == 0 { None } else { fields.next_element()? };
         let chain_ids = chain_ids.unwrap_or(ChainIds::unnamed());
-        let slot_ms = flagged & !(HAS_GENESIS | HAS_CHAIN_IDS);
+        let first_block = if flagged & HAS_FIRST_BLOCK == 0 { None } else { fields.next_element()? };
+        let first_block = first_block.unwrap_or_default();
+        let slot_ms = flagged & !(HAS_GENESIS | HAS_CHAIN_IDS | HAS_FIRST_BLOCK);
         Ok(Params {
             chains,
             chain_ids,
@@ -142,6 +154,7 @@ impl<'de> Visitor<'de> for BinaryParams {
             max_unfinal_slots,
             rules,
             genesis,
+            first_block,
         })
     }
 }

@@ -15,16 +15,20 @@ pub struct Quotas {
 }
 
 fn header_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
-    let is_name = |name: &str| {
-        !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
-    };
-    match Option::<String>::deserialize(deserializer)? {
-        Some(name) if !is_name(&name) => Err(D::Error::custom("`client_header` must be a header's name")),
-        name => Ok(name),
-    }
+    Option::<String>::deserialize(deserializer)?
+        .as_deref()
+        .map(Quotas::header_name)
+        .transpose()
+        .map_err(D::Error::custom)
 }
 
 impl Quotas {
+    pub fn header_name(name: &str) -> Result<String, &'static str> {
+        let is_name =
+            !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
+        is_name.then(|| name.into()).ok_or("`client_header` must be a header's name")
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }

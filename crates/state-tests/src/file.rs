@@ -141,7 +141,7 @@ impl Block {
     fn to_env(&self) -> Env {
         Env {
             chains: ChainSet::only(CHAIN),
-            slot: self.current_number.to(),
+            number: self.current_number.to(),
             rules: flotilla_protocol::Rules::NEWEST,
             timestamp: self.current_timestamp.to(),
             prevrandao: self.current_random,

@@ -4,7 +4,7 @@
 use super::journal::Journal;
 use crate::state::ChainState;
 use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256, map::HashMap};
-use flotilla_protocol::{Account, ChainIds, Key, Rules, SlotEnv, Value};
+use flotilla_protocol::{Account, FirstBlock, Key, Params, Rules, SlotEnv, Value};
 use revm::{
     Context, Database, MainBuilder, MainContext, MainnetEvm,
     bytecode::{Bytecode, opcode},
@@ -26,6 +26,7 @@ pub type ChainEvm = MainnetEvm<ChainContext>;
 pub struct Store {
     pub state: ChainState,
     pub slot: SlotEnv,
+    first_block: FirstBlock,
     /// What the transaction under way has read on this chain.
     pub slot_reads: SlotReads,
     analysed: Analysed,
@@ -50,11 +51,18 @@ pub struct Common {
     analysed: Analysed,
 }
 
-pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common, ids: ChainIds) -> ChainEvm {
+pub fn new_evm(
+    state: ChainState,
+    slot: SlotEnv,
+    block: BlockEnv,
+    common: Common,
+    params: &Params,
+) -> ChainEvm {
     let Common { journal, memory, analysed } = common;
+    let Params { chain_ids: ids, first_block, .. } = *params;
     let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id(ids));
     let rules = slot.rules;
-    let store = Store { state, slot, analysed, slot_reads: SlotReads::default() };
+    let store = Store { state, slot, first_block, analysed, slot_reads: SlotReads::default() };
     let mut evm = Context::mainnet()
         .with_cfg(cfg)
         .with_block(block)
@@ -177,6 +185,9 @@ impl Database for Store {
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
         self.slot_reads.randomness = true;
-        Ok(self.slot.ancestor_hash(self.state.chain(), number))
+        Ok(self
+            .first_block
+            .slot(number)
+            .map_or(B256::ZERO, |slot| self.slot.ancestor_hash(self.state.chain(), slot)))
     }
 }

@@ -80,7 +80,7 @@ impl Network {
     pub fn new(params: &Params, slot: &SlotEnv, states: impl Iterator<Item = ChainState>) -> Self {
         let settings = params.settings_in(slot);
         let block = BlockEnv {
-            number: U256::from(slot.slot),
+            number: U256::from(params.first_block.number(slot.slot)),
             timestamp: U256::from(slot.timestamp),
             beneficiary: settings.fee_recipient.unwrap_or(params.coinbase),
             gas_limit: settings.slot_gas_limit,
@@ -94,9 +94,7 @@ impl Network {
             rules: slot.rules,
             settings,
             chains: states
-                .map(|state| {
-                    chain::new_evm(state, slot.clone(), block.clone(), common.clone(), params.chain_ids)
-                })
+                .map(|state| chain::new_evm(state, slot.clone(), block.clone(), common.clone(), params))
                 .collect(),
             journal: common.journal,
             spare_frames: Vec::new(),

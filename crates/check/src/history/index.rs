@@ -17,7 +17,7 @@ use flotilla_load::history::{
     NEVER, Outcome, Overload, Places, Plan, ProbeRead, Query, Reader, ReaderNote, Receipt, ReorgNotice,
     Resend, SendId, Sent, StateRead, StatusPoll, Wait,
 };
-use flotilla_protocol::{Branch, Chain, ChainSet, Key, Slot};
+use flotilla_protocol::{Branch, Chain, ChainSet, FirstBlock, Key, Slot};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, path::Path};
 
@@ -332,21 +332,21 @@ impl Loader<'_> {
     }
 }
 
-pub fn last_slot_with_a_receipt(path: &Path) -> Result<Slot, Error> {
+pub fn last_slot_with_a_receipt(path: &Path, first: FirstBlock) -> Result<Slot, Error> {
     let slot_of = |item| match item {
         Item::Answer(Answer { outcome: Outcome::Receipt(receipt), .. }) => Some(receipt.slot),
         _ => None,
     };
     let mut last = 0;
     for file in history::files(path)? {
-        Reader::open(&file)?.stream(slot_of, |slot| last = last.max(slot))?;
+        Reader::open(&file)?.in_slots(first).stream(slot_of, |slot| last = last.max(slot))?;
     }
     Ok(last)
 }
 
 impl History {
     /// Also reports the final transactions that nobody sent.
-    pub fn read(path: &Path, ledger: &Ledger, tally: &Tally) -> Result<Self, Error> {
+    pub fn read(path: &Path, first: FirstBlock, ledger: &Ledger, tally: &Tally) -> Result<Self, Error> {
         let (files, finals) = (history::files(path)?, ledger.fates.all.len());
         // Memory that is never touched costs nothing, and growing would need room for two copies.
         let (sends, attempts) =
@@ -356,7 +356,7 @@ impl History {
             Loader { history, ledger, by_fate: vec![NO_PLACE; finals], by_hash: HashMap::default(), tally };
         let (mut generators, mut ended) = (1, 0);
         for (number, file) in files.iter().enumerate() {
-            let (reader, this) = (Reader::open(file)?, &mut loader.history);
+            let (reader, this) = (Reader::open(file)?.in_slots(first), &mut loader.history);
             let header = &reader.header;
             generators = header.generators.max(generators);
             if this.gateways != header.gateways {

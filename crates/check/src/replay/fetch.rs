@@ -35,7 +35,11 @@ impl Replay<'_> {
             }
             thread::sleep(POLL_INTERVAL);
         }
-        let wanted = self.pool.install(|| self.evidence.history.map(history::last_slot_with_a_receipt));
+        let wanted = self.pool.install(|| {
+            self.evidence
+                .history
+                .map(|path| history::last_slot_with_a_receipt(path, self.evidence.params.first_block))
+        });
         let newest = source.newest_final(wanted.transpose()?.unwrap_or(0))?;
         if let Some(once) = ask_through(newest).filter(|asked| *asked > newest) {
             report!(self.tally, FinalChanged, "slot {once} was final, but finality now stops at {newest}");

@@ -31,7 +31,7 @@ impl Gateways {
         record_bytes: u64,
         chains: &[(Chain, U64)],
     ) -> Result<Record, SourceError> {
-        let slot = U64::from(slot);
+        let slot = self.number(slot);
         if record_bytes <= PIECE_BYTES {
             return self.blocks(slot, &Vec::from_iter(chains.iter().map(|(_, id)| *id)));
         }
@@ -57,7 +57,7 @@ impl Gateways {
 
     /// One chain's witness from each of its shards.
     pub fn witnesses(&self, slot: Slot, id: U64) -> Result<Vec<Bytes>, SourceError> {
-        let slot = U64::from(slot);
+        let slot = self.number(slot);
         match self.try_call::<Bytes>("flotilla_getWitness", json!([slot, id])) {
             Err(failure) if failure.object["code"] == LIMIT_EXCEEDED => {}
             whole => return decode(slot, &whole?),

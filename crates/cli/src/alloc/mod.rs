@@ -1,10 +1,12 @@
 //! The files of `--alloc`: geth's `alloc`, alone or inside a genesis file, or a state dump of geth or anvil.
 
 use crate::files;
-use alloy_consensus::proofs::storage_root_unhashed;
+use alloy_consensus::{
+    TrieAccount,
+    proofs::{state_root_unhashed, storage_root_unhashed},
+};
 use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use flotilla_load::dev_accounts;
 use flotilla_machine::{COIN_LOG_ADDRESS, proxy};
 use flotilla_protocol::{
     Chain, ChainIds, Params, SYSTEM_ADDRESS,
@@ -117,18 +119,48 @@ impl Listed {
             code_hash.is_none_or(|hash| hash == keccak256(&code)),
             "`code` does not have the `codeHash`: dump the code too"
         );
-        let held =
-            storage.iter().filter(|(_, word)| !word.is_zero()).map(|(&slot, &word)| (slot.into(), word));
         ensure!(
-            root.is_none_or(|root| root == storage_root_unhashed(held)),
+            root.is_none_or(|root| root == storage_root(&storage)),
             "`storage` does not have the `root`: dump the storage too, all of it"
         );
         Ok(GenesisAccount { balance: balance.0, nonce: nonce.unwrap_or_default(), code, storage })
     }
 }
 
+fn storage_root(storage: &BTreeMap<U256, U256>) -> B256 {
+    storage_root_unhashed(
+        storage.iter().filter(|(_, word)| !word.is_zero()).map(|(&slot, &word)| (slot.into(), word)),
+    )
+}
+
+/// Ethereum's root of these accounts.
+pub fn state_root(accounts: &Alloc) -> B256 {
+    state_root_unhashed(accounts.iter().map(
+        |(&address, GenesisAccount { balance, nonce, code, storage })| {
+            (
+                address,
+                TrieAccount {
+                    nonce: nonce.to(),
+                    balance: *balance,
+                    storage_root: storage_root(storage),
+                    code_hash: keccak256(code),
+                },
+            )
+        },
+    ))
+}
+
+/// How far the chain had come from which a file's accounts were taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Height {
+    /// They are no dump, or have no storage in which to keep a block's number.
+    Irrelevant,
+    Block(u64),
+    Unknown,
+}
+
 /// Adds the accounts of one `[CHAIN=]FILE`.
-pub fn add(genesis: &mut Genesis, argument: &str, params: &Params, is_test_network: bool) -> Result<()> {
+pub fn add(genesis: &mut Genesis, argument: &str, params: &Params, is_test_network: bool) -> Result<Height> {
     let chains = params.chains;
     let (accounts, path) = match argument.split_once('=') {
         Some((number, path)) if number.bytes().all(|byte| byte.is_ascii_digit()) => {
@@ -138,37 +170,44 @@ pub fn add(genesis: &mut Genesis, argument: &str, params: &Params, is_test_netwo
         }
         _ => (&mut genesis.alloc, argument),
     };
-    let listed =
+    let (listed, height) =
         parse(&files::read_json::<Box<RawValue>>(Path::new(path))?).with_context(|| path.to_owned())?;
-    check_code(&listed, params.chain_ids).with_context(|| path.to_owned())?;
+    listed
+        .iter()
+        .try_for_each(|(&address, account)| check_code(address, &account.code, params.chain_ids))
+        .with_context(|| path.to_owned())?;
     if !is_test_network {
-        check_keys(&listed).with_context(|| path.to_owned())?;
+        let funded =
+            published().filter(|address| listed.get(address).is_some_and(|it| !it.balance.is_zero()));
+        refuse_published(funded, "Remove those accounts").with_context(|| path.to_owned())?;
     }
     accounts.extend(listed);
-    genesis.validate().with_context(|| path.to_owned())
+    genesis.validate().with_context(|| path.to_owned())?;
+    Ok(height)
 }
 
 /// Refuses code that would pass for the machine's own work. No transaction can deploy such code.
-fn check_code(accounts: &Alloc, ids: ChainIds) -> Result<()> {
-    for (&address, GenesisAccount { code, .. }) in accounts {
-        ensure!(address != COIN_LOG_ADDRESS || code.is_empty(), "code at {address} could forge coin logs");
-        let own_address = proxy::parse(code, ids).map(|(chain, target)| proxy::proxy_of(chain, target, ids));
-        ensure!(
-            !code.starts_with(&proxy::CODE_PREFIX) || own_address == Some(address),
-            "{address} has a proxy's code, but is not that proxy's address on this network"
-        );
-    }
+pub fn check_code(address: Address, code: &[u8], ids: ChainIds) -> Result<()> {
+    ensure!(address != COIN_LOG_ADDRESS || code.is_empty(), "code at {address} could forge coin logs");
+    let own_address = proxy::parse(code, ids).map(|(chain, target)| proxy::proxy_of(chain, target, ids));
+    ensure!(
+        !code.starts_with(&proxy::CODE_PREFIX) || own_address == Some(address),
+        "{address} has a proxy's code, but is not that proxy's address on this network"
+    );
     Ok(())
 }
 
-fn check_keys(accounts: &Alloc) -> Result<()> {
-    let public = dev_accounts().into_iter().map(|wallet| wallet.address);
-    let funded = public.filter(|address| accounts.get(address).is_some_and(|it| !it.balance.is_zero()));
+/// The addresses whose keys come with development tools.
+pub fn published() -> impl Iterator<Item = Address> {
+    let lines = include_str!("published.txt").lines().filter(|line| !line.starts_with('#'));
+    lines.map(|line| line.parse().expect("each line is an address"))
+}
+
+pub fn refuse_published(funded: impl Iterator<Item = Address>, remedy: &str) -> Result<()> {
     let funded = Vec::from_iter(funded.map(|address| address.to_string()));
     ensure!(
         funded.is_empty(),
-        "anyone can spend the coin of {}, whose keys come from the public \"test test … junk\" mnemonic. \
-         Remove those accounts, or add --dev-accounts to make a test network",
+        "anyone can spend the coin of {}, whose keys are published. {remedy}, or add --dev-accounts to make a test network",
         funded.join(", ")
     );
     Ok(())
@@ -182,17 +221,26 @@ struct Wrapper<'a> {
     /// A network's own `genesis.json` has this.
     #[serde(rename = "chainAlloc", alias = "chain_alloc")]
     by_chain: Option<BTreeMap<String, BTreeMap<String, IgnoredAny>>>,
+    /// Geth's dumps have their state root,
+    root: Option<B256>,
+    /// and anvil's their block.
+    block: Option<DumpedBlock>,
+}
+
+#[derive(Deserialize)]
+struct DumpedBlock {
+    number: U64,
 }
 
 /// Keys are parsed as they are read, so that the last listing wins however it is spelt.
-fn parse(file: &RawValue) -> Result<Alloc> {
+fn parse(file: &RawValue) -> Result<(Alloc, Height)> {
     const SHAPE: &str = "expected a JSON object of accounts by address, alone or under `alloc` or `accounts`";
     let top: BTreeMap<String, &RawValue> = serde_json::from_str(file.get()).context(SHAPE)?;
     ensure!(
         top.get("next").is_none_or(|next| next.get() == "null"),
         "this dump is one page of several: it has a `next`"
     );
-    let Wrapper { alloc, by_chain } = serde_json::from_str(file.get())?;
+    let Wrapper { alloc, by_chain, root, block } = serde_path_to_error::deserialize(file)?;
     ensure!(
         by_chain.iter().flatten().all(|(_, accounts)| accounts.is_empty()),
         "`chainAlloc` is not read: remove it, and give each chain's accounts as CHAIN=FILE"
@@ -216,7 +264,20 @@ fn parse(file: &RawValue) -> Result<Alloc> {
         }
         Ok((address, listed.into_account().map_err(|error| anyhow!("{address}: {error}"))?))
     };
-    serde_json::from_str::<BTreeMap<_, _>>(accounts)?.into_iter().map(account).collect()
+    let accounts: Alloc =
+        serde_json::from_str::<BTreeMap<_, _>>(accounts)?.into_iter().map(account).collect::<Result<_>>()?;
+    ensure!(
+        root.is_none_or(|root| root == state_root(&accounts)),
+        "the accounts do not have the dump's state `root`, so some are missing or changed. Geth leaves out those whose \
+         preimages it lacks. If you edited the dump, remove its `root`"
+    );
+    let may_hold_numbers = top.contains_key("accounts") && accounts.values().any(|it| !it.storage.is_empty());
+    let height = match block {
+        _ if !may_hold_numbers => Height::Irrelevant,
+        Some(block) => Height::Block(block.number.to()),
+        None => Height::Unknown,
+    };
+    Ok((accounts, height))
 }
 
 #[cfg(test)]

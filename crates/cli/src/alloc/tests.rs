@@ -1,6 +1,7 @@
 use super::*;
 use alloy_consensus::EMPTY_ROOT_HASH;
 use alloy_primitives::b256;
+use flotilla_load::dev_accounts;
 use serde_json::json;
 
 const HOLDER: Address = Address::repeat_byte(0x11);
@@ -8,7 +9,7 @@ const HOLDER: Address = Address::repeat_byte(0x11);
 const ROOT: B256 = b256!("0xfcbdb9e7191a6bc6efbe2e1903a50bd3c79312366db1e46acf7e94788c2b4c3e");
 
 fn parse(file: &Value) -> Result<Alloc> {
-    super::parse(&serde_json::value::to_raw_value(file)?)
+    super::parse(&serde_json::value::to_raw_value(file)?).map(|(accounts, _)| accounts)
 }
 
 fn account(fields: serde_json::Value) -> Result<GenesisAccount> {
@@ -62,6 +63,14 @@ fn only_a_test_network_funds_public_keys() {
     let (public, funds) = (dev_accounts()[9].address, || json!({"balance": "1"}));
     assert!(takes(public, funds(), true) && takes(HOLDER, funds(), false));
     assert!(!takes(public, funds(), false));
+    // Hardhat's last, Besu's first, and that of the key 1.
+    for public in [
+        "8626f6940e2eb28930efb4cef49b2d1f2c9c1199",
+        "fe3b557e8fb62b89f4916b721be55ceb828dbd73",
+        "7e5f4552091a69125d5dfcb7b8c2659029395bdf",
+    ] {
+        assert!(!takes(public.parse().unwrap(), funds(), false), "{public}");
+    }
 }
 
 #[test]
@@ -126,11 +135,22 @@ fn state_dumps_give_their_accounts() {
         "root": ROOT, "codeHash": keccak256(&code), "address": HOLDER, "key": keccak256(HOLDER),
     });
     for fields in [anvil, geth] {
-        let dump =
-            json!({"root": "0x01", "block": {"number": "0x1"}, "accounts": {HOLDER.to_string(): fields}});
+        let dump = json!({"block": {"number": "0x1"}, "accounts": {HOLDER.to_string(): fields}});
         assert_eq!(parse(&dump).unwrap(), [(HOLDER, expected.clone())].into());
     }
     assert!(account(json!({"balance": "1", "root": EMPTY_ROOT_HASH, "codeHash": keccak256([])})).is_ok());
+}
+
+#[test]
+fn a_dump_that_lacks_an_account_is_refused_unless_its_root_is_removed() {
+    let other = Address::repeat_byte(0x22);
+    let whole = json!({HOLDER.to_string(): {"balance": "1"}, other.to_string(): {"balance": "2"}});
+    let root = format!("{:x}", state_root(&parse(&whole).unwrap()));
+    assert_eq!(parse(&json!({"root": root, "accounts": whole})).unwrap().len(), 2);
+    let part = json!({HOLDER.to_string(): {"balance": "1"}});
+    let error = parse(&json!({"root": root, "accounts": part})).unwrap_err().to_string();
+    assert!(error.contains("state `root`"), "{error}");
+    assert_eq!(parse(&json!({"accounts": part})).unwrap().len(), 1);
 }
 
 #[test]

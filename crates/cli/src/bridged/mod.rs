@@ -156,7 +156,8 @@ pub fn own_deployment(dir: &ClusterDir) -> Result<Option<Deployment>> {
 /// Adds what the bridge allows no restore to give up.
 pub fn limit(dir: &ClusterDir, consent: Consent) -> Result<Consent> {
     let Some(deployment) = own_deployment(dir)? else { return Ok(consent) };
-    let Exposure { checkpoint, attested, is_open_ended } = deployment.exposure()?;
+    let Exposure { checkpoint, attested, is_open_ended } =
+        deployment.exposure(dir.cluster()?.params.first_block)?;
     let point = |record: Option<_>| record.map(|(slot, hash)| Point { slot, hash });
     Ok(Consent {
         checkpoint: point(checkpoint),

@@ -60,8 +60,14 @@ pub async fn run(args: Args) -> Result<()> {
     let port = args.port.map_or_else(local::free_ports, Ok)?;
 
     let started = Instant::now();
-    let (mut local, cluster) =
-        up::start(up::Args { dir: dir.clone(), port: Some(port), origin, size: args.size }).await?;
+    let (mut local, cluster) = up::start(up::Args {
+        dir: dir.clone(),
+        port: Some(port),
+        vouch_time: false,
+        origin,
+        size: args.size,
+    })
+    .await?;
     let bench = async {
         local.ready().await?;
         eprintln!(

@@ -102,7 +102,10 @@ impl Args {
             "there is no history at {}; `flotilla load` records one, and --records-only needs none",
             history.display()
         );
-        let (history, source) = ((!self.records_only).then_some(&*history), &Gateways::new(&urls, reader));
+        let (history, source) = (
+            (!self.records_only).then_some(&*history),
+            &Gateways::new(&urls, reader).numbered_from(cluster.params.first_block),
+        );
         let evidence = Evidence {
             history,
             params: &cluster.params,

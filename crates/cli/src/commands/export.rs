@@ -1,6 +1,11 @@
 //! `flotilla export`: writes one record with its roots and witnesses, for `flotilla verify`.
 
-use crate::{cluster_dir::ClusterDir, export_dir, export_rpc::VERDICT_PATIENCE, operator::Operator};
+use crate::{
+    cluster_dir::ClusterDir,
+    export_dir,
+    export_rpc::{VERDICT_PATIENCE, recorded_slot},
+    operator::Operator,
+};
 use anyhow::{Context, Result, ensure};
 use flotilla_protocol::Slot;
 use flotilla_verifier::{Export, Sources};
@@ -13,7 +18,7 @@ use std::{
 pub struct Args {
     #[command(flatten)]
     dir: ClusterDir,
-    /// A sealed slot whose witnesses the chain nodes still keep
+    /// A sealed slot whose witnesses the chain nodes still keep, by the number of its blocks
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     slot: Slot,
     /// The directory to write
@@ -22,7 +27,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { dir, slot, out }: Args) -> Result<()> {
-    let export = fetch(&Operator::open(&dir)?, slot).await?;
+    let operator = Operator::open(&dir)?;
+    let export = fetch(&operator, recorded_slot(&operator.cluster.params, slot)?).await?;
     export_dir::write(&out, &export)?;
     println!("wrote slot {slot} ({} transactions) to {}", export.record.header.transactions(), out.display());
     Ok(())
@@ -31,11 +37,12 @@ pub async fn run(Args { dir, slot, out }: Args) -> Result<()> {
 /// Only the wait for verdicts has a time limit. A large slot takes as long as it takes.
 pub async fn fetch(operator: &Operator, slot: Slot) -> Result<Export> {
     let sources = Sources::new(&operator.net, operator.cluster.clone());
+    let number = |slot| operator.cluster.params.first_block.number(slot);
     let deadline = Instant::now() + VERDICT_PATIENCE;
     let once_verified = async {
         loop {
             let sealed = sources.log.status().await?.sealed;
-            ensure!(slot <= sealed, "the newest sealed slot is {sealed}");
+            ensure!(slot <= sealed, "the newest sealed slot is {}", number(sealed));
             if let Some(export) = Export::fetch(&sources, slot).await? {
                 return Ok(export);
             }
@@ -46,5 +53,5 @@ pub async fn fetch(operator: &Operator, slot: Slot) -> Result<Export> {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
     };
-    once_verified.await.with_context(|| format!("cannot export slot {slot}"))
+    once_verified.await.with_context(|| format!("cannot export slot {}", number(slot)))
 }

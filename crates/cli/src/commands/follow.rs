@@ -67,13 +67,16 @@ pub async fn serve(
 ) -> Result<()> {
     let (address, params) = (listener.local_addr()?, store.scope.params.clone());
     let (announce, newest) = watch::channel(Arc::new(RecordHeader::genesis(&params)));
-    let (upstream, mut is_ready) = (FinalRecords { gateway, ids: params.chain_ids }, false);
+    let (upstream, first, mut is_ready) = (FinalRecords::new(gateway, &params), params.first_block, false);
     let reached = move |header: &Arc<RecordHeader>, has_caught_up: bool| {
         if announce.borrow().slot() < header.slot() {
             announce.send_replace(header.clone());
         }
         if has_caught_up && !std::mem::replace(&mut is_ready, true) {
-            println!("ready: slot {} is verified, and served at http://{address}/chain/<n>", header.slot());
+            println!(
+                "ready: slot {} is verified, and served at http://{address}/chain/<n>",
+                first.number(header.slot())
+            );
         }
     };
     let following = spawn_blocking(move || follower.run(upstream, reached));

@@ -8,8 +8,11 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use flotilla_net::OPERATOR;
-use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
-use std::{collections::BTreeMap, path::PathBuf};
+use flotilla_protocol::{
+    Quotas,
+    cluster::{Cluster, NodeSpec, Role},
+};
+use std::{collections::BTreeMap, net::IpAddr, num::NonZeroU32, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +31,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["archive", "add"])]
     no_archive: bool,
     /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two. With neither, make the keys that DIR lacks, except for revoked nodes
-    #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding"])]
+    #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding", "QuotaChoice"])]
     add: bool,
     /// With --add alone: make this node's missing key, or the operator's, even though it was revoked
     #[arg(long, value_name = "NAME", requires = "add", conflicts_with_all = ["machines", "archive"])]
@@ -40,10 +43,45 @@ pub struct Args {
     sharding: Sharding,
     #[command(flatten)]
     origin: Origin,
+    #[command(flatten)]
+    quotas: QuotaChoice,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "What one client may ask of each gateway")]
+struct QuotaChoice {
+    /// Transactions a second
+    #[arg(long, value_name = "N", requires = "reads_per_second")]
+    sends_per_second: Option<NonZeroU32>,
+    /// Other calls a second
+    #[arg(long, value_name = "N", requires = "sends_per_second")]
+    reads_per_second: Option<NonZeroU32>,
+    /// The header in which your proxy names the client, such as X-Forwarded-For [default: a client is an address]
+    #[arg(long, value_name = "NAME", requires = "sends_per_second", value_parser = Quotas::header_name)]
+    client_header: Option<String>,
+    /// Make a real network with no quotas. One client can then use up a gateway
+    #[arg(long, conflicts_with = "sends_per_second")]
+    no_quotas: bool,
+}
+
+impl QuotaChoice {
+    /// No default is right both with a proxy and without one. A gateway on loopback listens nowhere else.
+    fn for_nodes(self, nodes: &[NodeSpec], is_test_network: bool) -> Result<Quotas> {
+        let Self { sends_per_second, reads_per_second, client_header, no_quotas } = self;
+        let is_public = |node: &NodeSpec| {
+            node.role == Role::Gateway && !node.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        };
+        ensure!(
+            sends_per_second.is_some() || no_quotas || is_test_network || !nodes.iter().any(is_public),
+            "with no quotas, one client can use up a gateway; give --sends-per-second and --reads-per-second, with \
+             --client-header if there is a proxy, or accept that with --no-quotas"
+        );
+        Ok(Quotas { client_header, sends_per_second, reads_per_second })
+    }
 }
 
 pub async fn run(
-    Args { machines, dir, port, archive, no_archive, add, key, full_gateways, sharding, origin }: Args,
+    Args { machines, dir, port, archive, no_archive, add, key, full_gateways, sharding, origin, quotas }: Args,
 ) -> Result<()> {
     let only_makes_keys = machines.is_none() && archive.is_empty();
     let mut machines = machines.as_deref().map(layout::read_machines).transpose()?.unwrap_or_default();
@@ -96,8 +134,9 @@ pub async fn run(
         );
         let mut urls = Vec::new();
         archives::add(&mut urls, &archive, blueprint.is_test_network())?;
+        let quotas = quotas.for_nodes(&nodes, blueprint.is_test_network())?;
         archives::identify_reachable(&mut urls).await?;
-        blueprint.create(&dir, nodes, urls)?;
+        blueprint.create(&dir, nodes, urls, quotas)?;
     }
     print_plan(&dir.cluster()?);
     Ok(())

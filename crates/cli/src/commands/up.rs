@@ -33,6 +33,9 @@ pub struct Args {
     /// The first gateway's port. All ports lie in PORT..PORT+999 [default: 8545, or as last time]
     #[arg(long)]
     pub port: Option<u16>,
+    /// Confirm that this machine's clock is right, after a stop of over a day. Timestamps never go back
+    #[arg(long)]
+    pub vouch_time: bool,
     #[command(flatten)]
     pub origin: Origin,
     #[command(flatten, next_help_heading = "Nodes of a new cluster")]
@@ -115,7 +118,7 @@ async fn start_bridge(Args { dir, port, origin, .. }: &mut Args) -> Result<Local
 }
 
 /// Creates the cluster unless the directory has one, and starts the nodes that are not revoked.
-pub async fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
+pub async fn start(Args { dir, port, vouch_time, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
     let (resumes, mut start_lock) = (dir.holds_cluster(), None);
     if !resumes {
         let state_slots = origin.state_slots.or((!origin.has_users()).then_some(DEVELOPMENT_STATE_SLOTS));
@@ -128,7 +131,7 @@ pub async fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalClust
         for url in &mut urls {
             *url = flotilla_archive::init(url, S3Keys::from_env()).await?;
         }
-        blueprint.create(&dir, nodes, urls)?;
+        blueprint.create(&dir, nodes, urls, Default::default())?;
     }
     let mut cluster = dir.cluster()?;
     origin.check_matches(&dir, &cluster)?;
@@ -160,7 +163,7 @@ pub async fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalClust
         }
     }
     ensure!(!cluster.gateway_urls().is_empty(), "every gateway's key is revoked");
-    tokio::spawn(super::vouch::keep_to_own_clock(dir.clone()));
+    tokio::spawn(super::vouch::keep_to_own_clock(dir.clone(), vouch_time || !resumes));
     let local = LocalCluster::start(
         dir,
         cluster.clone(),

@@ -18,7 +18,7 @@ pub struct Args {
     /// Fetch the slot from this gateway, such as http://127.0.0.1:8545
     #[arg(long, value_name = "URL", requires = "slot", value_parser = crate::gateway_url::parse)]
     gateway: Option<String>,
-    /// A sealed slot
+    /// A sealed slot, by the number of its blocks
     #[arg(long, value_name = "N", requires = "gateway", conflicts_with = "export", value_parser = clap::value_parser!(u64).range(1..))]
     slot: Option<Slot>,
     /// Work out the witnesses from genesis and the earlier records, as is done when the network no longer has them
@@ -65,7 +65,7 @@ pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
     };
     println!(
         "valid: slot {}, {transactions} transactions on {scope}, record {}",
-        header.slot(),
+        export.trusted.params.first_block.number(header.slot()),
         header.hash()
     );
     Ok(())

@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(20);
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// `up` takes a stop of up to this long on the word of its clock.
+const LONGEST_STOP: Duration = Duration::from_secs(86_400);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,12 +67,13 @@ async fn vouch_for_time(log: &LogClient) -> Result<()> {
 /// Keeps a cluster that runs on this machine at this machine's time, through stops and suspensions.
 ///
 /// The time since boot counts a suspension, and nobody can set it. A wall clock that has moved over an hour against it
-/// has been set, and only the operator can vouch for that. So it is with one that is that far behind the last timestamp.
-pub async fn keep_to_own_clock(dir: ClusterDir) {
+/// has been set, and only the operator can vouch for that. So it is with one that is that far behind the last timestamp,
+/// or over [`LONGEST_STOP`] ahead of it at the start, unless the operator `is_sure` of it.
+pub async fn keep_to_own_clock(dir: ClusterDir, mut is_sure: bool) {
     let since_boot = || Duration::from(ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock"));
     let wall = WallClock::default();
     let booted = wall.now().saturating_sub(since_boot());
-    let watch = async || -> Result<()> {
+    let mut watch = async || -> Result<()> {
         let operator = Operator::open(&dir)?;
         let (log, mut has_warned) = (operator.log(), false);
         loop {
@@ -78,12 +81,17 @@ pub async fn keep_to_own_clock(dir: ClusterDir) {
             let was_set = own.abs_diff(booted + since_boot()) > MAX_TIME_GAP;
             let is_own =
                 |time: Option<Duration>| time.is_some_and(|time| time.abs_diff(own) <= CLOCK_TOLERANCE);
-            let is_behind = matches!(time, NetworkTime::Stopped { at, clocks } if clocks < at);
-            if let Some(trouble) = time.trouble().filter(|_| is_behind && !has_warned) {
+            is_sure |= is_own(time.now());
+            let is_in_doubt = match time {
+                NetworkTime::Stopped { at, clocks } => clocks < at || !is_sure && clocks > at + LONGEST_STOP,
+                NetworkTime::Running { now, .. } => !is_sure && own > now + LONGEST_STOP,
+                NetworkTime::Disputed => false,
+            };
+            if let Some(trouble) = time.trouble().filter(|_| is_in_doubt && !has_warned) {
                 eprintln!("{trouble}");
                 has_warned = true;
             }
-            if !was_set && !is_behind && is_own(time.clocks()) && !is_own(time.now()) {
+            if !was_set && !is_in_doubt && is_own(time.clocks()) && !is_own(time.now()) {
                 log.vouch_for_time(own).await?;
             }
             sleep(WATCH_INTERVAL).await;

@@ -140,10 +140,10 @@ fn a_restore_with_no_voters_disk_does_not_renew_the_hour() {
 }
 
 #[test]
-fn up_needs_no_command_after_a_year_stopped_or_suspended() {
+fn up_needs_one_flag_after_a_year_stopped_and_nothing_after_a_year_suspended() {
     let mut cluster = stopped_cluster();
     add_a_year(&cluster, AHEAD);
-    start_up(&mut cluster);
+    cluster.up = Some(start(&cluster, &["up", "--vouch-time"]));
     assert_final_time(&cluster, 1, 1);
     let later = cluster.status()["time"]["network"].as_u64().unwrap() + YEAR;
     add_a_year(&cluster, SUSPENDED);
@@ -188,12 +188,20 @@ fn up_that_starts_with_its_clock_far_behind_waits_until_that_is_right() {
     assert_final_time(&cluster, 2, 1);
 }
 
-/// No disk or clock tells this from a year's stop, after which `up` must resume.
 #[test]
-#[should_panic(expected = "and ran at")]
-fn known_k12_no_timestamp_follows_a_clock_that_is_ahead_when_up_starts() {
+fn up_asks_before_a_jump_of_over_a_day_and_makes_a_shorter_one() {
     let mut cluster = stopped_cluster();
     add_a_year(&cluster, AHEAD);
     start_up(&mut cluster);
-    assert_final_time(&cluster, 1, 0);
+    status_once(&cluster, "the clocks are read", |status| status["time"]["clocks"].is_u64());
+    std::thread::sleep(Duration::from_secs(3));
+    let status = status_once(&cluster, "the time is told", |status| status["time"]["clocks"].is_u64());
+    assert!(asks_for_a_vouch(&status), "it vouched for a fast clock: {}", status["time"]);
+    assert!(cluster.stop());
+
+    set_minutes(&cluster, AHEAD, 23 * 60);
+    start_up(&mut cluster);
+    let status = status_once(&cluster, "time runs", |status| status["time"]["network"].is_u64());
+    let ahead = status["time"]["network"].as_u64().unwrap() - UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert_eq!((ahead + 1_800) / 3_600, 23);
 }

@@ -216,7 +216,19 @@ fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
     let misspelt = plan(1, &six.replacen("cores", "cpus", 1), &[]);
     assert!(misspelt.contains("machines.toml") && misspelt.contains("`cpus`"), "{misspelt}");
     assert!(plan(1, &six.replace("m1.", "m0."), &[]).contains("`host` m0.invalid is listed twice"));
-    assert!(plan(0, &six, &["--no-archive"]).contains("m0.invalid builder-0"));
+    assert!(plan(1, &six, &["--no-archive"]).contains("--no-quotas") && !dir.exists());
+    let quotas = [
+        "--no-archive",
+        "--sends-per-second",
+        "100",
+        "--reads-per-second",
+        "2000",
+        "--client-header",
+        "X-Key",
+    ];
+    assert!(plan(0, &six, &quotas).contains("m0.invalid builder-0"));
+    let table = "[quotas]\nclient_header = \"X-Key\"\nsends_per_second = 100\nreads_per_second = 2000\n";
+    assert!(fs::read_to_string(dir.join("config.toml")).unwrap().contains(table));
     let funded = read_json(&dir.join("genesis.json"))["alloc"]
         .as_object()
         .unwrap()
@@ -224,7 +236,7 @@ fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
         .filter(|account| account["balance"] != "0x0")
         .count();
     assert_eq!(funded, 0, "nobody is funded unless asked");
-    assert!(plan(1, &six, &["--no-archive"]).contains("already holds a cluster"));
+    assert!(plan(1, &six, &["--no-archive", "--no-quotas"]).contains("already holds a cluster"));
     assert!(plan(0, &(machine(6) + "roles = ['log']"), &["--add"]).contains("m6.invalid log-5"));
     assert!(dir.join("keys/log-5.pem").exists());
 

@@ -247,6 +247,30 @@ impl Drop for Restarted {
     }
 }
 
+/// `flotilla follow`, once it has caught up.
+pub struct Follower {
+    pub gateway: Gateway,
+    _held: (Restarted, TempDir, Ports),
+}
+
+impl Follower {
+    pub fn of(cluster: &Cluster, flags: &[&str]) -> Self {
+        let (dir, ports) = (tempfile::tempdir().unwrap(), ports());
+        let mut follow =
+            flotilla(&["follow", "--gateway", &cluster.url(0), "--port", &ports.first.to_string()]);
+        let mut process = Restarted(
+            follow.args(flags).arg("--dir").arg(dir.path()).stdout(Stdio::piped()).spawn().unwrap(),
+        );
+        let mut line = String::new();
+        BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        assert!(line.starts_with("ready"), "`follow` printed {line:?}");
+        Self {
+            gateway: Gateway::at(&format!("http://127.0.0.1:{}", ports.first)),
+            _held: (process, dir, ports),
+        }
+    }
+}
+
 pub fn slot_of(receipt: &Value) -> u64 {
     u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap()
 }

@@ -11,6 +11,7 @@ mod directory;
 mod examples;
 mod extracts;
 mod failed_entries;
+mod first_block;
 mod gateways;
 mod harness;
 mod health;

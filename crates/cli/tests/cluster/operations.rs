@@ -137,7 +137,10 @@ fn plan_says_whether_the_cluster_survives_the_loss_of_a_zone() {
         fs::write(&machines, String::from_iter(zones.iter().enumerate().map(machine))).unwrap();
         exits(
             code,
-            flotilla(&["plan", "--no-archive"]).arg(&machines).arg("--dir").arg(dir.path().join("net")),
+            flotilla(&["plan", "--no-archive", "--no-quotas"])
+                .arg(&machines)
+                .arg("--dir")
+                .arg(dir.path().join("net")),
         )
     };
     assert!(plan(0, &["a", "a", "b", "b", "c", "c"]).contains("survives the loss of any one zone"));

@@ -102,7 +102,7 @@ fn resume(release: &Release) {
     let dir = cluster.dir.path().to_owned();
     unpack(release, &dir);
     settle_in(&dir);
-    cluster.resume(&[]);
+    cluster.resume(&["--vouch-time"]);
     let gateway = cluster.gateway(0);
     assert_answers_as_before(&dir, &gateway);
 
@@ -153,7 +153,7 @@ fn restore(release: &Release) {
         exits(0, &mut cluster.command(&["restore"]))
             .contains(&format!("restored to slot {}", release.archived))
     );
-    cluster.resume(&[]);
+    cluster.resume(&["--vouch-time"]);
 
     let (gateway, answers) = (cluster.gateway(0), read_json(&dir.join("answers.json")));
     let is_receipt = |old: &&Value| old["method"] == "eth_getTransactionReceipt";
@@ -200,7 +200,7 @@ fn an_old_releases_chain_nodes_make_up_for_what_the_archive_lacks() {
         for (record, lost) in records.iter().zip(lost) {
             assert!(fs::read(record).unwrap() == lost, "{} differs", record.display());
         }
-        cluster.resume(&[]);
+        cluster.resume(&["--vouch-time"]);
         let sealed = cluster.status()["sealed_slot"].as_u64().unwrap();
         until("new slots are final", || (cluster.status()["final_slot"].as_u64()? > sealed).then_some(()));
     }

@@ -109,11 +109,11 @@ impl Guide {
     }
 
     pub fn publish(&mut self, env: &Env, state: &impl StateReader) {
-        if self.news.is_empty() && self.wanted.is_empty() && self.slot == Some(env.slot) {
+        if self.news.is_empty() && self.wanted.is_empty() && self.slot == Some(env.number) {
             return;
         }
         let Some(mut atlas) = self.atlas.try_write_for(PATIENCE) else { return };
-        if self.slot.replace(env.slot) != Some(env.slot) {
+        if self.slot.replace(env.number) != Some(env.number) {
             for item in Vec::from_iter(self.items.drain(..self.items.len().min(REVIEWED))) {
                 match item.refresh(&mut atlas, state) {
                     Some(()) => self.items.push_back(item),
@@ -180,7 +180,7 @@ mod tests {
         let params = Params::default();
         wanted.for_each(|number| guide.ask.try_send(place(number)).unwrap());
         let mut env = Env::new(&params, &RecordHeader::genesis(&params).child(0, 0));
-        env.slot = slot;
+        env.number = slot;
         guide.publish(&env, &state);
     }
 

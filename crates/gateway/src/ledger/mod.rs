@@ -23,8 +23,8 @@ pub use slot::HeldSlot;
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Chain, ChainIds, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, RecordHeader, Redo,
-    Reorg, Slot, SlotEnv, Tip,
+    Chain, ChainIds, ChainRoots, ChainSet, EncodedPart, ExtendError, FirstBlock, Frame, Outline,
+    RecordHeader, Redo, Reorg, Slot, SlotEnv, Tip,
 };
 use owed::Owed;
 use std::{collections::VecDeque, sync::Arc};
@@ -80,17 +80,24 @@ pub struct Heights {
     pub sealed: Slot,
     pub verified: Slot,
     pub finalized: Slot,
+    pub first_block: FirstBlock,
 }
 
 impl Ledger {
-    pub fn new(base: Arc<RecordHeader>, open: SlotEnv, budget_bytes: usize, ids: ChainIds) -> Self {
+    pub fn new(
+        base: Arc<RecordHeader>,
+        open: SlotEnv,
+        budget_bytes: usize,
+        ids: ChainIds,
+        first: FirstBlock,
+    ) -> Self {
         let chains = base.blocks.len() as u8;
         Self {
             verified: base.slot(),
             finalized: base.slot(),
-            base: SlotHeader::new(base, Stage::Final, ids),
+            base: SlotHeader::new(base, Stage::Final, ids, first),
             sealed: VecDeque::new(),
-            open: HeldSlot::new(&open, chains, 0, ids),
+            open: HeldSlot::new(&open, chains, 0, ids, first),
             tip: Tip::open(open, chains),
             abandoned: VecDeque::new(),
             inherited: Inherited::default(),
@@ -103,8 +110,10 @@ impl Ledger {
 
     /// Forgets everything. Reorgs may have been skipped, and what they revoked.
     pub fn restart(&mut self, base: Arc<RecordHeader>, open: SlotEnv) {
-        *self =
-            Self { restarts: self.restarts + 1, ..Self::new(base, open, self.budget_bytes, self.base.ids) };
+        *self = Self {
+            restarts: self.restarts + 1,
+            ..Self::new(base, open, self.budget_bytes, self.base.ids, self.base.first_block)
+        };
     }
 
     /// Takes up a redo that began before this ledger did and is not finished.
@@ -143,7 +152,8 @@ impl Ledger {
 
     pub fn seal(&mut self, record: Arc<RecordHeader>, next: SlotEnv) {
         let held = self.reopen(next);
-        self.sealed.push_back((SlotHeader::new(record, Stage::Sealed, self.base.ids), held));
+        self.sealed
+            .push_back((SlotHeader::new(record, Stage::Sealed, self.base.ids, self.base.first_block), held));
     }
 
     pub fn verify(&mut self, slot: Slot, roots: Arc<[ChainRoots]>) {
@@ -212,7 +222,8 @@ impl Ledger {
 
     fn reopen(&mut self, env: SlotEnv) -> HeldSlot {
         let chains = self.base.record.blocks.len() as u8;
-        let next = HeldSlot::new(&env, chains, self.open.transactions(), self.base.ids);
+        let next =
+            HeldSlot::new(&env, chains, self.open.transactions(), self.base.ids, self.base.first_block);
         self.tip = Tip::open(env, chains);
         std::mem::replace(&mut self.open, next)
     }
@@ -229,11 +240,21 @@ impl Ledger {
     }
 
     fn open_header(&self) -> SlotHeader {
-        SlotHeader::new(Arc::new(self.tip.record().clone()), Stage::Open, self.base.ids)
+        SlotHeader::new(
+            Arc::new(self.tip.record().clone()),
+            Stage::Open,
+            self.base.ids,
+            self.base.first_block,
+        )
     }
 
     pub fn heights(&self) -> Heights {
-        Heights { sealed: self.tip.env().slot - 1, verified: self.verified, finalized: self.finalized }
+        Heights {
+            sealed: self.tip.env().slot - 1,
+            verified: self.verified,
+            finalized: self.finalized,
+            first_block: self.base.first_block,
+        }
     }
 
     pub fn open_env(&self) -> &SlotEnv {

@@ -8,7 +8,8 @@ use super::{
 use crate::block::BlockRef;
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_protocol::{
-    Chain, ChainIds, ChainSet, EncodedPart, FrameHash, Outline, Slot, SlotEnv, Totals, rpc::shard::StoredPart,
+    Chain, ChainIds, ChainSet, EncodedPart, FirstBlock, FrameHash, Outline, Slot, SlotEnv, Totals,
+    rpc::shard::StoredPart,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -32,8 +33,8 @@ struct HeldBlock {
 
 impl HeldSlot {
     /// The index starts with room for `expected` transactions.
-    pub(super) fn new(env: &SlotEnv, chains: u8, expected: usize, ids: ChainIds) -> Self {
-        let empty = |chain| HeldBlock { block: BlockRef::new(env, chain, ids), parts: Vec::new() };
+    pub(super) fn new(env: &SlotEnv, chains: u8, expected: usize, ids: ChainIds, first: FirstBlock) -> Self {
+        let empty = |chain| HeldBlock { block: BlockRef::new(env, chain, ids, first), parts: Vec::new() };
         Self {
             blocks: ChainSet::first(chains).iter().map(empty).collect(),
             index: Index::new(expected),

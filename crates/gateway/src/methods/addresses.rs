@@ -48,7 +48,7 @@ impl Api {
             local.read(ChainSet::EMPTY, move |history| history.listings(address, &first, limit + 1)).await?;
         let cursor = page.get(limit).map(|next| Bytes::from(codec::encode(next)));
         page.truncate(limit);
-        let item = |Listing { hash, chain, slot, .. }| json!({ "hash": hash, "chainId": U64::from(chain.id(self.chain_ids())), "blockNumber": U64::from(slot) });
+        let item = |Listing { hash, chain, slot, .. }| json!({ "hash": hash, "chainId": U64::from(chain.id(self.chain_ids())), "blockNumber": U64::from(self.mirror.number(slot)) });
         Ok(Json::of(&json!({ "transactions": Vec::from_iter(page.into_iter().map(item)), "cursor": cursor })))
     }
 }

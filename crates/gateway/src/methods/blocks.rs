@@ -50,7 +50,7 @@ pub(super) fn headers_at_once(count: u64) -> u32 {
 
 impl Api {
     pub(super) async fn block_number(&self) -> Reply {
-        Ok(Json::quantity(self.mirror.resolve(BlockNumberOrTag::Latest).await?))
+        Ok(Json::quantity(self.mirror.number(self.mirror.resolve(BlockNumberOrTag::Latest).await?)))
     }
 
     pub(super) async fn block(&self, chain: Chain, params: &Params<'_>) -> Reply {
@@ -204,6 +204,7 @@ impl Api {
             Some(next) if next.stage != Stage::Open => network.settings_in(&next.record.env).base_fee,
             _ => self.mirror.gas_price().await?,
         }));
+        let oldest = self.mirror.number(oldest);
         let render = move || {
             let rewards = vec![U64::ZERO; percentiles.len()];
             Ok(Json::of(&FeeHistory {

@@ -103,9 +103,10 @@ impl Api {
         let (real, sealed) = self.mirror.env_and_record(slot).await?;
         let mut env = Env::new(&self.mirror.params, &real);
         let next = sealed.map(|record| record.child(real.branch, 0));
-        env.ancestor_hash = Arc::new(move |chain, number| match number == slot {
+        let (own, earlier) = (env.number, env.ancestor_hash);
+        env.ancestor_hash = Arc::new(move |chain, number| match number == own {
             true => next.as_ref().map(|next| next.ancestor_hash(chain, slot)).unwrap_or_default(),
-            false => real.ancestor_hash(chain, number),
+            false => earlier(chain, number),
         });
         Ok(env)
     }
@@ -188,10 +189,10 @@ fn least_bytes(call: &Unsigned) -> usize {
 
 /// The block after the open one, at each time that a slot of this length can give it, and if it comes early.
 fn next_blocks(open: &Env, slot_ms: u64) -> Vec<Env> {
-    let (slot, known) = (open.slot, open.ancestor_hash.clone());
+    let (own, known) = (open.number, open.ancestor_hash.clone());
     // A real hash is not zero, which is cheaper to store.
-    let hash = move |chain, number| if number == slot { KECCAK256_EMPTY } else { known(chain, number) };
-    let next = Env { slot: slot.saturating_add(1), ancestor_hash: Arc::new(hash), ..open.clone() };
+    let hash = move |chain, number| if number == own { KECCAK256_EMPTY } else { known(chain, number) };
+    let next = Env { number: own.saturating_add(1), ancestor_hash: Arc::new(hash), ..open.clone() };
     let steps = BTreeSet::from([1, slot_ms / 1000, slot_ms / 1000 + 1]);
     steps.iter().map(|step| Env { timestamp: open.timestamp.saturating_add(*step), ..next.clone() }).collect()
 }

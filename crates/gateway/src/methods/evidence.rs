@@ -85,7 +85,12 @@ impl Api {
         let &request = requests.get(shard).ok_or_else(|| RpcError::invalid_params("no such shard"))?;
         // The piece, and that in hex.
         hold(3 * PIECE_BYTES)?;
-        let piece = self.mirror.shards()?.witness_piece(&request, number).await.map_err(no_witness)?;
+        let piece = self
+            .mirror
+            .shards()?
+            .witness_piece(&request, number)
+            .await
+            .map_err(|error| self.no_witness(error))?;
         self.workers.run(move || Ok(render_piece(request.record, Some(shards), &piece))).await
     }
 
@@ -95,8 +100,14 @@ impl Api {
         let (shards, mut witnesses) = (self.mirror.shards()?, Vec::new());
         for request in requests {
             // The witness, its encoding, and that in hex.
-            hold(shards.witness_bytes(&request).await.map_err(no_witness)?.saturating_mul(4))?;
-            witnesses.push(shards.witness(&request, &[]).await.map_err(no_witness)?.0);
+            hold(
+                shards
+                    .witness_bytes(&request)
+                    .await
+                    .map_err(|error| self.no_witness(error))?
+                    .saturating_mul(4),
+            )?;
+            witnesses.push(shards.witness(&request, &[]).await.map_err(|error| self.no_witness(error))?.0);
         }
         self.workers.run(move || Ok(Json::long_data(&codec::encode(&witnesses)))).await
     }
@@ -153,6 +164,7 @@ impl Api {
         let keys = Vec::from_iter(storage.chain([Key::Account(address)]));
         let accesses = Accesses::reading(&keys);
         let witnesses = self.mirror.source.prove(chain, keys, slot).await?;
+        let number = self.mirror.number(slot);
         let check = move || {
             let verify =
                 |(shard, witness): &(Shard, Bytes)| flotilla_trie::verify(*shard, witness, &accesses);
@@ -171,7 +183,7 @@ impl Api {
                 "nonce": U64::from(account.nonce),
                 "codeHash": account.evm_code_hash(),
                 "storage": Vec::from_iter(words.iter().map(item)),
-                "slot": U64::from(slot),
+                "slot": U64::from(number),
                 "stateRoot": root,
                 "proof": Vec::from_iter(witnesses.iter().map(|(_, witness)| witness)),
             })))
@@ -183,7 +195,9 @@ impl Api {
     async fn final_root(&self, chain: Chain, slot: Slot) -> Result<B256, RpcError> {
         let header = self.mirror.header(slot).await?.ok_or(RpcError::UnknownBlock)?;
         match header.roots_of(chain) {
-            None => Err(RpcError::Execution(format!("slot {slot} is not verified yet"))),
+            None => {
+                Err(RpcError::Execution(format!("slot {} is not verified yet", self.mirror.number(slot))))
+            }
             Some(roots) if header.stage == Stage::Final => Ok(roots.after),
             Some(_) => Err(RpcError::Unfinal(slot)),
         }
@@ -199,14 +213,15 @@ impl Api {
             tokio::time::sleep(FINALITY_POLL).await;
         }
     }
-}
 
-fn no_witness(error: FetchError) -> RpcError {
-    match error {
-        FetchError::Refused { error: ShardError::Pruned { oldest }, .. } => RpcError::Execution(format!(
-            "witnesses are kept from slot {oldest}: `flotilla verify --gateway` rebuilds older ones"
-        )),
-        FetchError::Refused { error: ShardError::TooLarge, .. } => no_such_piece(),
-        error => error.into(),
+    fn no_witness(&self, error: FetchError) -> RpcError {
+        match error {
+            FetchError::Refused { error: ShardError::Pruned { oldest }, .. } => RpcError::Execution(format!(
+                "witnesses are kept from slot {}: `flotilla verify --gateway` rebuilds older ones",
+                self.mirror.number(oldest)
+            )),
+            FetchError::Refused { error: ShardError::TooLarge, .. } => no_such_piece(),
+            error => error.into(),
+        }
     }
 }

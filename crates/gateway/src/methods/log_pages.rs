@@ -109,8 +109,8 @@ impl LogQuery {
 
     pub fn covers(&self, block: &BlockRef) -> bool {
         let is_later = self.since.is_some_and(|since| block.branch > since);
-        (is_later || self.filter.get_from_block().is_none_or(|from| from <= block.slot))
-            && self.filter.get_to_block().is_none_or(|to| block.slot <= to)
+        (is_later || self.filter.get_from_block().is_none_or(|from| from <= block.number))
+            && self.filter.get_to_block().is_none_or(|to| block.number <= to)
             && self.filter.get_block_hash().is_none_or(|hash| hash == block.hash)
     }
 

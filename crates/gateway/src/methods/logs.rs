@@ -68,7 +68,14 @@ impl Api {
         }
         // Both ends are resolved at one moment, after one check with the log.
         let (from, to) = ends(&filter)?;
-        self.mirror.resolve(to).await?;
+        if from.as_number().zip(to.as_number()).is_some_and(|(first, last)| first > last)
+            && self.mirror.is_before_genesis(to)
+        {
+            return Err(reversed_range());
+        }
+        self.mirror
+            .resolve(if self.mirror.is_before_genesis(to) { BlockNumberOrTag::Earliest } else { to })
+            .await?;
         let heights = self.mirror.ledger()?.heights();
         let [first, last, open] = [from, to, BlockNumberOrTag::Pending].map(|tag| heights.slot_of(tag));
         if first.max(last) > open {

@@ -60,7 +60,8 @@ impl Api {
         let last_read = if offset == Offset::START { slot.saturating_sub(1) } else { slot };
         if source.view().is_none() && last_read > heights.finalized {
             return Err(RpcError::unavailable(format!(
-                "the cursor is ahead: this follower has not reached block {last_read} yet"
+                "the cursor is ahead: this follower has not reached block {} yet",
+                self.mirror.number(last_read)
             )));
         }
 
@@ -76,7 +77,8 @@ impl Api {
             token.start = Start::Number;
         }
 
-        let query = LogQuery::extended_since(filter.select(token.first..), token.start.since())?;
+        let query =
+            LogQuery::extended_since(filter.select(self.mirror.number(token.first)..), token.start.since())?;
         let (logs, has_more) = loop {
             let mut feed =
                 Feed { watch: Watch::Logs(query.clone(), Reach::Sealed), chains, cursor: token.cursor };

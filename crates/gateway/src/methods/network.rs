@@ -28,7 +28,7 @@ impl Api {
         let reorgs = progress.reorgs.iter().map(|reorg| {
             json!({
                 "agoMs": (now - reorg.at).as_millis(),
-                "forkSlot": reorg.fork,
+                "forkSlot": self.mirror.number(reorg.fork),
                 "records": reorg.records,
                 "revoked": reorg.revoked,
             })
@@ -44,16 +44,17 @@ impl Api {
         let ledger = self.mirror.ledger()?;
         let (heights, open) = (ledger.heights(), ledger.open_env());
         let mut status = json!({
-            "openSlot": open.slot,
-            "sealedSlot": heights.sealed,
-            "verifiedSlot": heights.verified,
-            "finalSlot": heights.finalized,
+            "openSlot": self.mirror.number(open.slot),
+            "sealedSlot": self.mirror.number(heights.sealed),
+            "verifiedSlot": self.mirror.number(heights.verified),
+            "finalSlot": self.mirror.number(heights.finalized),
             "branch": open.branch,
             "epoch": lease.epoch,
             "builder": lease.holder,
             "chains": self.mirror.params.chains,
             "longestWaitMs": wait.as_millis(),
             "slotMs": self.mirror.params.slot_ms,
+            "firstBlock": params.first_block,
             "chainIdBase": self.chain_ids(),
             "builderActive": lease.holder.is_some() && progress.hears_builder(now),
             "sealedAgoMs": (now - progress.sealed_at).as_millis(),
@@ -92,8 +93,8 @@ impl Api {
         };
         let (env, blocks) = (&header.record.env, &header.record.blocks);
         Ok(Json::of(&json!({
-            "slot": U64::from(slot),
-            "number": U64::from(slot),
+            "slot": U64::from(self.mirror.number(slot)),
+            "number": U64::from(self.mirror.number(slot)),
             "hash": header.hash,
             "parentHash": env.parent,
             "branch": U64::from(env.branch),
@@ -141,9 +142,12 @@ impl Api {
         let likely = self.sender.as_ref().and_then(|sender| sender.home_of(&hash)).or(url);
         let finalized = self.mirror.ledger()?.heights().finalized;
         let (state, slot, chains, revisions) = match self.mirror.fate(likely, hash).await? {
-            Some(Fate::Executed { slot, is_final, chains, revisions }) => {
-                (if is_final { "final" } else { "executed" }, Some(slot), chains, revisions)
-            }
+            Some(Fate::Executed { slot, is_final, chains, revisions }) => (
+                if is_final { "final" } else { "executed" },
+                Some(self.mirror.number(slot)),
+                chains,
+                revisions,
+            ),
             Some(Fate::Revoked { chains, revisions }) => ("revoked", None, chains, revisions),
             Some(Fate::Dropped { home, revisions }) => ("dropped", None, ChainSet::only(home), revisions),
             None => ("unknown", None, ChainSet::EMPTY, 0),
@@ -152,7 +156,7 @@ impl Api {
         let mut status = json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions });
         // It may have executed in a slot that a follower has yet to reach.
         if slot.is_none() && self.mirror.source.view().is_none() {
-            status["searchedThrough"] = json!(finalized);
+            status["searchedThrough"] = json!(self.mirror.number(finalized));
         }
         Ok(Json::of(&status))
     }

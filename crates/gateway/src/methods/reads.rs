@@ -203,7 +203,8 @@ impl Client {
         polling: Polling,
     ) -> Reply {
         let turn = self.turn(method, params).await?;
-        Box::pin(self.read_once_sealed(turn, url, method, params, polling)).await
+        let reply = Box::pin(self.read_once_sealed(turn, url, method, params, polling)).await;
+        reply.map_err(|error| error.numbered(self.api.mirror.params.first_block))
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,
@@ -229,7 +230,8 @@ impl Client {
                         .await
                         .or(Err(RpcError::Unfinal(slot)))??;
                     // Its tag may name a later slot by now. After a reorg it must be resolved again.
-                    pinned = is_final.then(|| format!("[{address},{keys},{}]", Json::quantity(slot)));
+                    pinned = is_final
+                        .then(|| format!("[{address},{keys},{}]", Json::quantity(mirror.number(slot))));
                 }
                 Err(RpcError::Unsealed(slot)) => {
                     timeout_at(deadline, mirror.await_seal(slot))

@@ -81,26 +81,26 @@ impl Api {
         // The newest state lies within the open block, so the first made-up block takes that one's place.
         let is_open = state.is_open;
         let parent = self.mirror.env(state.slot - u64::from(is_open)).await?;
-        let real_hash = env.ancestor_hash.clone();
+        let (real_hash, base) = (env.ancestor_hash.clone(), self.mirror.number(parent.slot));
         let (mut hashes, mut first_time) = (vec![parent.block_hash(chain)], is_open.then_some(env.timestamp));
         let (step, mut gas_left, mut blocks) =
             (self.mirror.params.slot_ms.div_ceil(1_000), MOST_GAS, Vec::new());
-        (env.slot, env.timestamp) = (parent.slot, parent.timestamp);
+        (env.number, env.timestamp) = (base, parent.timestamp);
 
         for BlockRequest { block_overrides, state_overrides, calls } in request.block_state_calls {
             let block = block_overrides.unwrap_or_default();
-            let number = block.number.map_or(env.slot + 1, |number| number.to());
-            if number <= env.slot {
+            let number = block.number.map_or(env.number + 1, |number| number.to());
+            if number <= env.number {
                 return Err(RpcError::Simulation(-38020, "block numbers must increase".into()));
             }
-            if number - parent.slot > MOST_BLOCKS {
+            if number - base > MOST_BLOCKS {
                 return Err(beyond_limit(MOST_BLOCKS, "blocks"));
             }
             let mut advance = |env: &mut Env| {
                 let time = first_time.take().unwrap_or(env.timestamp.saturating_add(step));
-                (env.slot, env.timestamp) = (env.slot + 1, time);
+                (env.number, env.timestamp) = (env.number + 1, time);
             };
-            while env.slot + 1 < number {
+            while env.number + 1 < number {
                 advance(&mut env);
                 blocks.push(MadeUp::new(&env, &mut hashes, Vec::new())?);
             }
@@ -112,7 +112,7 @@ impl Api {
                 .apply(chain, &mut env, &mut state)
                 .await?;
 
-            let (real_hash, made_up, base) = (real_hash.clone(), hashes.clone(), parent.slot);
+            let (real_hash, made_up) = (real_hash.clone(), hashes.clone());
             env.ancestor_hash = Arc::new(move |chain, number| match number.checked_sub(base) {
                 None | Some(0) => real_hash(chain, number),
                 Some(later) => made_up.get(later as usize).map(evm_hash).unwrap_or_default(),
@@ -222,7 +222,7 @@ impl MadeUp {
         hold(ITEM_BYTES)?;
         let header = alloy_rpc_types_eth::Header::new(Header {
             parent_hash: hashes[hashes.len() - 1],
-            number: env.slot,
+            number: env.number,
             timestamp: env.timestamp,
             beneficiary: env.coinbase,
             mix_hash: env.prevrandao,

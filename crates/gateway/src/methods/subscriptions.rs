@@ -24,7 +24,7 @@ use crate::{
 use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{U64, U128};
 use alloy_rpc_types_eth::Filter;
-use flotilla_protocol::{Chain, Slot};
+use flotilla_protocol::{Chain, FirstBlock, Slot};
 use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -96,6 +96,7 @@ struct Subscriber {
     socket: mpsc::Sender<Push>,
     wants_checkpoints: bool,
     terms: Arc<Charge>,
+    first_block: FirstBlock,
 }
 
 /// What `flotilla_executedLogs` takes after its filter.
@@ -133,6 +134,7 @@ impl Subscriptions {
             socket,
             wants_checkpoints,
             terms: charge.into(),
+            first_block: api.mirror.params.first_block,
         };
         let feed = match feed {
             Some(feed) => subscriber.follow(api.clone(), feed).boxed(),
@@ -295,17 +297,18 @@ impl Subscriber {
 
     /// It has sent every log before this slot, and those are final.
     async fn check_in(&self, watch: &Watch, slot: Slot) {
+        let number = self.first_block.number(slot);
         if self.wants_checkpoints
-            && matches!(watch, Watch::Logs(query, _) if Some(slot) >= query.filter.get_from_block())
+            && matches!(watch, Watch::Logs(query, _) if Some(number) >= query.filter.get_from_block())
         {
-            self.notify(Json::of(&json!({ "resumeFrom": U64::from(slot) }))).await;
+            self.notify(Json::of(&json!({ "resumeFrom": U64::from(number) }))).await;
         }
     }
 
     async fn follow_reorgs(self, mut reorgs: broadcast::Receiver<Upheaval>) -> Result<Infallible, Ended> {
         while let Ok(Upheaval::Reorg { reorg, revoked }) = reorgs.recv().await {
             let event = json!({
-                "forkSlot": U64::from(reorg.fork.slot()),
+                "forkSlot": U64::from(self.first_block.number(reorg.fork.slot())),
                 "forkHash": reorg.open.parent,
                 "branch": U64::from(reorg.open.branch),
                 "dropped": reorg.dropped,

@@ -33,9 +33,10 @@ fn checked(block: Block) -> Result<Block, RpcError> {
 }
 
 impl Heights {
+    /// A number before genesis gives genesis.
     pub fn slot_of(&self, tag: BlockNumberOrTag) -> Slot {
         match tag {
-            BlockNumberOrTag::Number(slot) => slot,
+            BlockNumberOrTag::Number(number) => self.first_block.nearest_slot(number),
             BlockNumberOrTag::Earliest => 0,
             BlockNumberOrTag::Finalized => self.finalized,
             BlockNumberOrTag::Safe => self.verified,
@@ -46,12 +47,23 @@ impl Heights {
 }
 
 impl Mirror {
+    /// What clients call a slot.
+    pub fn number(&self, slot: Slot) -> u64 {
+        self.params.first_block.number(slot)
+    }
+
+    pub fn is_before_genesis(&self, tag: BlockNumberOrTag) -> bool {
+        tag.as_number().is_some_and(|number| self.params.first_block.slot(number).is_none())
+    }
+
     /// The slot that a number or tag names. `latest` is the newest sealed slot and `pending` the open one.
-    /// A number is passed through, whether or not the slot exists.
+    /// A number may be of a slot that does not exist yet.
     pub async fn resolve(&self, tag: BlockNumberOrTag) -> Result<Slot, RpcError> {
         let tag = self.source.meant_by(tag)?;
         match tag {
-            BlockNumberOrTag::Number(slot) if slot <= self.ledger()?.heights().finalized => {}
+            _ if self.is_before_genesis(tag) => return Err(RpcError::BeforeGenesis(self.number(0))),
+            BlockNumberOrTag::Number(number) if number <= self.number(self.ledger()?.heights().finalized) => {
+            }
             _ => self.catch_up().await?,
         }
         self.slot_of(tag)
@@ -74,7 +86,7 @@ impl Mirror {
     /// The only slot that can hold the block.
     pub async fn resolve_id(&self, id: BlockId) -> Result<Slot, RpcError> {
         self.resolve(match id {
-            BlockId::Hash(hash) => slot_of_block_hash(&hash.block_hash).into(),
+            BlockId::Hash(hash) => self.number(slot_of_block_hash(&hash.block_hash)).into(),
             BlockId::Number(tag) => tag,
         })
         .await
@@ -130,13 +142,16 @@ impl Mirror {
                 found.ok_or_else(|| RpcError::unavailable("the log does not have that final slot"))?;
             Ok(SlotHeader {
                 roots: found.roots,
-                ..SlotHeader::new(found.record, Stage::Final, self.params.chain_ids)
+                ..SlotHeader::new(found.record, Stage::Final, self.params.chain_ids, self.params.first_block)
             })
         };
         self.headers.get_or_insert_async(&slot, fetch).await
     }
 
     pub async fn block_by_id(&self, chain: Chain, id: BlockId) -> Result<Option<Block>, RpcError> {
+        if matches!(id, BlockId::Number(tag) if self.is_before_genesis(tag)) {
+            return Ok(None);
+        }
         let block = self.block(chain, self.resolve_id(id).await?).await?;
         if block.is_none() && matches!(id, BlockId::Number(tag) if !tag.is_number()) {
             return Err(RpcError::Superseded);

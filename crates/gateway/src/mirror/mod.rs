@@ -107,7 +107,13 @@ impl Mirror {
 
     fn with(params: Params, position: Arc<Position>, source: Source, slot_bytes: usize) -> Self {
         let genesis = Arc::new(RecordHeader::genesis(&params));
-        let ledger = Ledger::new(genesis.clone(), genesis.child(0, 0), slot_bytes, params.chain_ids);
+        let ledger = Ledger::new(
+            genesis.clone(),
+            genesis.child(0, 0),
+            slot_bytes,
+            params.chain_ids,
+            params.first_block,
+        );
         Self {
             params,
             position,

@@ -149,6 +149,7 @@ mod tests {
             &RecordHeader::genesis(&Params::default()).env,
             Chain::new(1).unwrap(),
             flotilla_protocol::ChainIds::TEST,
+            Default::default(),
         );
         let (alive, ended) = oneshot::channel::<()>();
         let fetch = async move {

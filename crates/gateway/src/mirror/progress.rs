@@ -99,14 +99,16 @@ impl Progress {
                 Some(shard) => (Role::Chain, format!("no copy of {shard} answers this gateway")),
                 None => (Role::Verifier, "every shard answers, but the verifiers have not passed it".into()),
             };
-            let mut cause = format!("finality waits for slot {}: {why}", heights.verified + 1);
+            let mut cause =
+                format!("finality waits for slot {}: {why}", params.first_block.number(heights.verified + 1));
             if heights.sealed - heights.finalized >= params.max_unfinal_slots {
                 cause += ", and new transactions are refused";
             }
             overdue(self.verified_at, a_slot, role, cause)
                 .filter(|_| silent.is_some() || heights.sealed - heights.verified > FINALITY_DEPTH)
         };
-        let unsealed = format!("the builder does not seal slot {}", heights.sealed + 1);
+        let unsealed =
+            format!("the builder does not seal slot {}", params.first_block.number(heights.sealed + 1));
         overdue(self.builder_heard, GRACE, Role::Builder, "no builder is active".into())
             .or_else(unverified)
             .or_else(|| overdue(self.sealed_at, a_slot, Role::Builder, unsealed))
@@ -164,7 +166,12 @@ mod tests {
                 verified_at: at(verified),
                 ..Progress::new(start)
             };
-            let heights = Heights { sealed: 10 + unverified, verified: 10, finalized: 6 };
+            let heights = Heights {
+                sealed: 10 + unverified,
+                verified: 10,
+                finalized: 6,
+                first_block: Default::default(),
+            };
             progress
                 .stall(&Params::default(), heights, None, at(60))
                 .map(|stall| (stall.seconds, stall.cause))

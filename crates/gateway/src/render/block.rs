@@ -44,7 +44,7 @@ pub fn block<E: From<DecodeError>>(
     // One digest commits to a block's transactions and its receipts. Clients expect the empty root for none.
     let contents_root = if summary.totals.listed == 0 { EMPTY_ROOT_HASH } else { summary.digest };
     let header = Json::of(&json!({
-        "number": U64::from(env.slot),
+        "number": U64::from(params.first_block.number(env.slot)),
         // As in geth, so that nobody stores a block that is still growing under its hash.
         "hash": is_sealed.then(|| env.block_hash(chain)),
         "parentHash": env.parent_block_hash(chain),
@@ -55,7 +55,7 @@ pub fn block<E: From<DecodeError>>(
         "gasUsed": U64::from(summary.totals.gas_used),
         "baseFeePerGas": U64::from(params.settings_in(env).base_fee),
         "stateRoot": block.state_root.unwrap_or_default(),
-        "stateRootBlock": is_sealed.then(|| U64::from(block.header.record.state_root_slot())),
+        "stateRootBlock": is_sealed.then(|| U64::from(params.first_block.number(block.header.record.state_root_slot()))),
         "transactionsRoot": contents_root,
         "receiptsRoot": contents_root,
         "logsBloom": bloom,

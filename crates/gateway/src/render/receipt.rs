@@ -125,5 +125,5 @@ fn position(json: &mut Json, place: &TxPlace) {
     json.fixed(r#","transactionHash":"#, &place.hash)
         .number(r#","transactionIndex":"#, place.index)
         .fixed(r#","blockHash":"#, &place.block.hash)
-        .number(r#","blockNumber":"#, place.block.slot);
+        .number(r#","blockNumber":"#, place.block.number);
 }

@@ -20,7 +20,7 @@ pub fn placed_transaction(transaction: &Placed) -> Value {
     let (context, block) = (&transaction.entry().context, transaction.block());
     let place = |envelope, from| Transaction {
         block_hash: Some(block.hash),
-        block_number: Some(block.slot),
+        block_number: Some(block.number),
         block_timestamp: Some(block.timestamp),
         transaction_index: Some(transaction.before.listed),
         effective_gas_price: Some(context.gas_price),

@@ -4,7 +4,7 @@
 //! and each later one a list of [`Item`]s, in the protocol's encoding.
 
 use super::{Header, Item};
-use flotilla_protocol::codec;
+use flotilla_protocol::{FirstBlock, codec};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Serialize, de::DeserializeOwned};
@@ -117,6 +117,7 @@ pub struct Reader {
     pub marks_heavy_sends: bool,
     path: PathBuf,
     file: BufReader<File>,
+    first_block: FirstBlock,
 }
 
 impl Reader {
@@ -136,7 +137,19 @@ impl Reader {
             }
         };
         let (header, version, file) = open().map_err(at(path))?;
-        Ok(Self { header, marks_heavy_sends: version > OLDEST_VERSION, path: path.to_owned(), file })
+        Ok(Self {
+            header,
+            marks_heavy_sends: version > OLDEST_VERSION,
+            path: path.to_owned(),
+            file,
+            first_block: FirstBlock(0),
+        })
+    }
+
+    /// A history has the block numbers that clients saw. This gives the records' slots instead.
+    pub fn in_slots(mut self, first_block: FirstBlock) -> Self {
+        self.header.first_slot = first_block.nearest_slot(self.header.first_slot);
+        Self { first_block, ..self }
     }
 
     /// Decodes the items and passes them through `prepare` on all cores, while `take` gets the results in order.
@@ -170,6 +183,7 @@ impl Reader {
             bytes += size_of::<Vec<u8>>() + frame.len();
             frames.push(frame);
         }
+        let prepare = |item: Item| prepare(item.in_slots(self.first_block));
         let decode =
             |frame: Vec<u8>| Ok(decode_frame::<Vec<Item>>(&frame)?.into_iter().filter_map(prepare).collect());
         frames.into_par_iter().map(decode).collect()

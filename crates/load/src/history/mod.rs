@@ -20,7 +20,7 @@ pub use readers::{FeedDigest, FeedLog, Followed, ReaderNote, push_sample};
 pub use waits::Wait;
 
 use alloy_primitives::{Address, B256, TxHash, U256};
-use flotilla_protocol::{Branch, Chain, ChainSet, RecordHash, Slot, codec};
+use flotilla_protocol::{Branch, Chain, ChainSet, FirstBlock, RecordHash, Slot, codec};
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since [`Header::origin_unix_us`].
@@ -76,6 +76,44 @@ pub enum Item {
     InDoubt(InDoubt),
     Lapse(Lapse),
     Reader(ReaderNote),
+}
+
+impl Item {
+    fn in_slots(mut self, first: FirstBlock) -> Self {
+        let lower = |number: &mut u64| *number = first.nearest_slot(*number);
+        match &mut self {
+            Self::Answer(Answer { outcome, .. }) | Self::Resend(Resend { outcome, .. }) => {
+                if let Outcome::Receipt(receipt) = outcome {
+                    lower(&mut receipt.slot);
+                }
+            }
+            Self::Read(StateRead { level, .. }) | Self::Probe(ProbeRead { level, .. }) => {
+                if let Level::Slot(slot) = level {
+                    lower(slot);
+                }
+            }
+            Self::Head(Head { sealed, verified, finalized, .. }) => {
+                [sealed, verified, finalized].into_iter().for_each(lower)
+            }
+            Self::Finality(Finality { slot, .. }) | Self::Reorg(ReorgNotice { fork: slot, .. }) => {
+                lower(slot)
+            }
+            Self::Status(poll) => poll.slot.iter_mut().for_each(lower),
+            Self::Reader(ReaderNote::Followed(Followed { slots, .. })) => {
+                [&mut slots.start, &mut slots.end].into_iter().for_each(lower)
+            }
+            Self::Sent(_)
+            | Self::Fault(_)
+            | Self::End { .. }
+            | Self::Heavy(_)
+            | Self::Redone { .. }
+            | Self::Branch(_)
+            | Self::InDoubt(_)
+            | Self::Lapse(_)
+            | Self::Reader(_) => {}
+        }
+        self
+    }
 }
 
 pub const HEAVY_GAS: u64 = 1_000_000;

@@ -75,9 +75,13 @@ impl<'a> Observer<'a> {
     }
 
     pub fn head(&self) -> Option<Head> {
+        self.head_and_genesis().map(|(head, _)| head)
+    }
+
+    fn head_and_genesis(&self) -> Option<(Head, Slot)> {
         let (asked, status) = self.ask::<super::wire::Status>(None, "flotilla_getStatus", json!([]))?;
         let (sealed, verified, finalized) = (status.sealed_slot, status.verified_slot, status.final_slot);
-        Some(Head { asked, branch: status.branch, sealed, verified, finalized })
+        Some((Head { asked, branch: status.branch, sealed, verified, finalized }, status.first_block))
     }
 
     fn finality(&self, slot: Slot) -> Option<Finality> {
@@ -96,10 +100,11 @@ impl<'a> Observer<'a> {
 pub fn watch(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
     let mut observer = Observer::new(shared, gateway);
     // A reorg can take the run's transactions back to slots that were sealed before it began.
-    let mut next = shared.header.first_slot.saturating_sub(flotilla_protocol::FINALITY_DEPTH).max(1);
+    let mut next = shared.header.first_slot.saturating_sub(flotilla_protocol::FINALITY_DEPTH);
     let mut priced = None;
     while shared.pause(INTERVAL) {
-        let Some(head) = observer.head() else { continue };
+        let Some((head, genesis)) = observer.head_and_genesis() else { continue };
+        next = next.max(genesis + 1);
         let finalities =
             (next..=head.finalized).map_while(|slot| observer.finality(slot)).map(Item::Finality);
         let items: Vec<Item> = [Item::Head(head)].into_iter().chain(finalities).collect();

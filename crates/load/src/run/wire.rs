@@ -113,6 +113,8 @@ pub struct Status {
     pub sealed_slot: Slot,
     pub verified_slot: Slot,
     pub final_slot: Slot,
+    #[serde(default)]
+    pub first_block: Slot,
 }
 
 /// `flotilla_getSlot`.

@@ -82,7 +82,7 @@ impl BlockOverrides {
             return Err(RpcError::invalid_params("difficulty is always 0, and blobBaseFee 1"));
         }
         let or = |given: Option<U64>, real| given.map_or(real, |given| given.to());
-        env.slot = or(self.number, env.slot);
+        env.number = or(self.number, env.number);
         env.timestamp = or(self.time, env.timestamp);
         env.gas_limit = or(self.gas_limit, env.gas_limit);
         env.base_fee = or(self.base_fee_per_gas, env.base_fee);
