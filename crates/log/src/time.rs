@@ -61,6 +61,11 @@ impl NetworkTime {
                 let (clocks, now) = (date(clocks), date(now));
                 format!("the voters' clocks show {clocks}, over an hour from the network's time, which goes on from {now}. {advice}")
             }),
+            Self::Stopped { at, clocks } if clocks < at => Some(format!(
+                "time stopped at {}, and the voters' clocks show {}, which is earlier, so no transaction runs. {advice}",
+                date(at),
+                date(clocks)
+            )),
             Self::Stopped { at, clocks } => Some(format!(
                 "time stopped at {}, and the voters' clocks show {}. That gap, with any recent ones, is over an hour, so no \
                  transaction runs. {advice}",
@@ -68,7 +73,7 @@ impl NetworkTime {
                 date(clocks)
             )),
             Self::Disputed => Some(
-                "the time is unknown until most voters' clocks agree or every voter answers, so no transaction runs".into(),
+                "the time is unknown until the voters' clocks agree or most nodes answer, so no transaction runs".into(),
             ),
         }
     }

@@ -54,6 +54,11 @@ static PADDING: [u8; 9_216] = [0; _];
 pub struct Identify;
 request!(Identify, "node.identify", ProcessId);
 
+/// The node's wall clock, since the Unix epoch. For voters whose own clocks disagree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadWallClock;
+request!(ReadWallClock, "node.wall_clock", Duration);
+
 /// The revocations that the node honours. For voters, whose log may have forgotten them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRevoked;
@@ -103,7 +108,7 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
     let allowed = node.cluster.fault_injection;
     let (clock, revoked) = (node.net.clock.clone(), node.net.revoked.clone());
-    let (net, process) = (node.net.clone(), node.process);
+    let (net, process, wall) = (node.net.clone(), node.process, clock.clone());
     let call_back = move |Caller { name, role }, CallBack { within, at, with_full_packets }| {
         let announced = || at.spec(&name, role.expect("the route is for two roles"));
         let peer = net.peer(&net.roster.get(&name).unwrap_or_else(announced));
@@ -137,6 +142,7 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
             ready(identity.as_ref().is_some_and(|own| own.is_among(&revocations)))
         })
         .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
+        .route_role(Role::Log, move |_, ReadWallClock| ready(wall.now()))
         .route_if(|_| true, |_, Ping| ready(()))
         .route_if(|_| true, |_, FullPing(padding)| ready(padding))
         .route_role(Role::Log, move |_, Identify| ready(process))

@@ -12,7 +12,7 @@ use flotilla_protocol::Seal;
 use std::time::Duration;
 
 /// How far a timestamp may be ahead of the network's time.
-const MAX_LEAD: Duration = Duration::from_secs(5);
+pub(super) const MAX_LEAD: Duration = Duration::from_secs(5);
 
 pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Rejection>, NotLeader> {
     for item in items {

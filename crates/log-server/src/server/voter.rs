@@ -136,7 +136,7 @@ impl Voter {
             ready: node.ready.clone(),
             contest: Contest::new(raft::HANDOVER_PATIENCE).into(),
             succession: Succession::default(),
-            time: Timekeeper::new(node.net.clock.clone()),
+            time: Timekeeper::new(node.net.clone()),
             last_term_led: 0.into(),
             trust,
             leading: watch::Sender::new(false),

@@ -109,13 +109,12 @@ async fn clocks_that_come_back_a_day_behind_wait_for_right_ones_or_the_operator(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N677:")]
-async fn known_n677_clocks_that_come_back_under_an_hour_behind_are_not_believed() {
+async fn clocks_that_come_back_under_an_hour_behind_are_not_believed() {
     let mut log = running().await;
     restart(&mut log, &VOTERS, 30 * MINUTE).await;
     let sealed = ahead(30 * MINUTE).as_secs();
     assert!(seals(&log, 30 * MINUTE).await);
 
     let time = restart(&mut log, &VOTERS, 0).await;
-    assert!(time.now().is_none_or(|now| now.as_secs() >= sealed), "N677: timestamps stand still");
+    assert!(time.now().is_none_or(|now| now.as_secs() >= sealed), "timestamps stand still");
 }

@@ -3,6 +3,7 @@
 //! Each voter counts it on its monotonic clock, and [steers](steer) towards the voters' median wall clock. A voter that
 //! starts takes another's count, so neither a restart nor an election moves time. It jumps only through the log: when
 //! no voter has a count and the [allowance](Ledger::allowed_time_jump) covers the gap, or when the operator vouches.
+//! Where voters disagree, a panel of other nodes' clocks settles it. A count that has fallen behind is dropped.
 
 mod steer;
 
@@ -10,21 +11,23 @@ pub use steer::CLOCK_TOLERANCE;
 
 use super::{Voter, routes::write};
 use flotilla_log::{
-    ledger::{Command, Ledger, MAX_TIME_GAP, TimeJump},
+    ledger::{Command, Ledger, TimeJump},
     messages::NotLeader,
     time::NetworkTime,
 };
-use flotilla_net::{Peer, WallClock};
-use flotilla_protocol::request;
-use futures::future::join_all;
+use flotilla_net::{Network, Peer, control::ReadWallClock};
+use flotilla_protocol::{cluster::Role, request};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
-use steer::{Reading, Round};
+use std::{collections::HashSet, time::Duration};
+use steer::{MAX_LAG, Reading, Round};
 use tokio::time::{Instant, sleep};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// How many nodes that do not vote are asked in a dispute. They outnumber the voters.
+const PANEL: usize = 7;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// How far the median may be from the time that the operator vouches for.
 const VOUCH_TOLERANCE: Duration = Duration::from_secs(10);
@@ -34,7 +37,7 @@ pub(super) struct ReadClocks;
 request!(ReadClocks, "log.clocks", Reading);
 
 pub(super) struct Timekeeper {
-    wall: WallClock,
+    net: Network,
     last: Mutex<Correction>,
     /// Held by a leader from its decision on a jump until its count has made it.
     jumping: tokio::sync::Mutex<()>,
@@ -46,23 +49,34 @@ struct Correction {
     at: Instant,
     count: Option<Duration>,
     median: Option<Duration>,
+    is_disputed: bool,
 }
 
 impl Correction {
     fn as_of(self, at: Instant) -> Self {
         let later = |time: Duration| time.saturating_add(at - self.at);
-        Self { at, count: self.count.map(later), median: self.median.map(later) }
+        Self { at, count: self.count.map(later), median: self.median.map(later), ..self }
     }
 }
 
 impl Timekeeper {
-    pub fn new(wall: WallClock) -> Self {
-        let last = Correction { at: Instant::now(), count: None, median: None };
-        Self { wall, last: last.into(), jumping: Default::default() }
+    pub fn new(net: Network) -> Self {
+        let last = Correction { at: Instant::now(), count: None, median: None, is_disputed: false };
+        Self { net, last: last.into(), jumping: Default::default() }
     }
 
     pub fn read(&self) -> Reading {
-        Reading { wall: self.wall.now(), count: self.last.lock().as_of(Instant::now()).count }
+        Reading { wall: self.net.clock.now(), count: self.last.lock().as_of(Instant::now()).count }
+    }
+
+    /// It prefers the roles that transactions need, and machines that no voter or other member shares.
+    fn panel(&self) -> Vec<Peer> {
+        let mut nodes = self.net.roster.members();
+        nodes.sort_by_key(|node| (node.role != Role::Log, node.role == Role::Chain));
+        let mut hosts = HashSet::new();
+        let (first, rest): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| hosts.insert(&node.host));
+        let others = first.into_iter().chain(rest).filter(|node| node.role != Role::Log);
+        others.take(PANEL).map(|node| self.net.peer(node)).collect()
     }
 
     fn running(&self) -> Option<NetworkTime> {
@@ -85,21 +99,34 @@ pub(super) async fn keep(voter: &Voter) -> ! {
     }
 }
 
-/// Reads the voters' clocks, and steers by them. Gives their median, if that is sure.
-async fn correct(voter: &Voter) -> Option<Duration> {
+/// Reads the clocks, and steers by them.
+async fn correct(voter: &Voter) -> Round {
     let began = Instant::now();
     let ask = async |peer: &Peer| Some((peer.call(&ReadClocks, READ_TIMEOUT).await.ok()?, Instant::now()));
-    let others = voter.rejoin.others();
-    let answers = join_all(others.iter().map(ask)).await;
+    let (others, is_disputed) = (voter.rejoin.others(), voter.time.last.lock().is_disputed);
+    let consult =
+        async |peer: &Peer| Some((peer.call(&ReadWallClock, READ_TIMEOUT).await.ok()?, Instant::now()));
+    let panel = if is_disputed { voter.time.panel() } else { Vec::new() };
+    let (answers, mut clocks) =
+        join(join_all(others.iter().map(ask)), join_all(panel.iter().map(consult))).await;
+    if !is_disputed {
+        clocks.resize(PANEL, None);
+    }
+    let last_timestamp = Duration::from_secs(voter.feed.read(Ledger::latest_timestamp));
     let mut last = voter.time.last.lock();
     let now = Instant::now();
     // A voter that was paused meanwhile cannot tell how old the answers are.
-    let answers = answers.into_iter().flatten().filter(|_| now - began <= 2 * READ_TIMEOUT);
-    let own = Reading { wall: voter.time.wall.now(), count: last.as_of(now).count };
+    let is_fresh = now - began <= 2 * READ_TIMEOUT;
+    let answers = answers.into_iter().flatten().filter(|_| is_fresh);
+    let clocks = clocks
+        .iter()
+        .map(|it| it.filter(|_| is_fresh).map(|(wall, received)| wall.saturating_add(now - received)));
+    let own = Reading { wall: voter.time.net.clock.now(), count: last.as_of(now).count };
     let readings = answers.map(|(reading, received)| reading.after(now - received)).chain([own]);
-    let round = Round::new(readings.collect(), others.len() + 1);
-    *last = Correction { at: now, count: round.steer(own.count, now - last.at), median: round.median() };
-    round.sure_median()
+    let round = Round::new(readings.collect(), others.len() + 1, &Vec::from_iter(clocks));
+    let count = round.steer(own.count, now - last.at, last_timestamp);
+    *last = Correction { at: now, count, median: round.median(), is_disputed: round.is_disputed() };
+    round
 }
 
 /// For the leader. If no voter has a count, it starts one where it may.
@@ -108,7 +135,7 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
     if let Some(time) = voter.time.running() {
         return Ok(time);
     }
-    let (median, read_at) = (correct(voter).await, Instant::now());
+    let (median, read_at) = (correct(voter).await.settled(), Instant::now());
     let _turn = voter.time.jumping.lock().await;
     let (None, Some(clocks)) = (voter.time.running(), median) else {
         return Ok(voter.time.running().unwrap_or(NetworkTime::Disputed));
@@ -117,7 +144,7 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
     match voter.read_confirmed(decide).await? {
         (Some(allowed), _) => jump(voter, clocks, read_at, allowed.unconfirmed).await?,
         // Timestamps stand still. No count starts, so clocks that are then put right cause no gap.
-        (None, last) if (1..=MAX_TIME_GAP.as_secs()).contains(&last.saturating_sub(clocks.as_secs())) => {}
+        (None, last) if (1..=MAX_LAG.as_secs()).contains(&last.saturating_sub(clocks.as_secs())) => {}
         (None, last) => return Ok(NetworkTime::Stopped { at: Duration::from_secs(last), clocks }),
     }
     Ok(voter.time.running().unwrap_or(NetworkTime::Running { now: clocks, clocks: Some(clocks) }))
@@ -126,7 +153,7 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
 /// For the leader. Moves time to the voters' median, and says false instead if that is not about `vouched`.
 pub(super) async fn vouch(voter: &Voter, vouched: Duration) -> Result<bool, NotLeader> {
     voter.lead(|_, _| ())?;
-    let (median, read_at) = (correct(voter).await, Instant::now());
+    let (median, read_at) = (correct(voter).await.sure_median(), Instant::now());
     let Some(clocks) = median.filter(|median| median.abs_diff(vouched) <= VOUCH_TOLERANCE) else {
         return Ok(false);
     };
@@ -139,6 +166,7 @@ pub(super) async fn vouch(voter: &Voter, vouched: Duration) -> Result<bool, NotL
 /// The log has the jump before any count does, so no timestamp escapes the allowance.
 async fn jump(voter: &Voter, to: Duration, at: Instant, unconfirmed: u64) -> Result<(), NotLeader> {
     _ = write(voter, voter.name(), Command::JumpTime(TimeJump { to: to.as_secs(), unconfirmed })).await?;
-    *voter.time.last.lock() = Correction { at, count: Some(to), median: Some(to) };
+    let mut last = voter.time.last.lock();
+    *last = Correction { at, count: Some(to), median: Some(to), ..*last };
     Ok(())
 }

@@ -1,11 +1,14 @@
 //! How a voter corrects its count of the network's time. No I/O.
 
+use crate::server::seals::MAX_LEAD;
 use flotilla_log::ledger::MAX_TIME_GAP;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Clocks that are this close agree. It is more than the error of a reading.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
+/// How far a count may be behind the time.
+pub const MAX_LAG: Duration = Duration::from_secs(4);
 /// Time runs fast or slow by at most one part in this many. chrony can slew a monotonic clock by one in 12.
 const SLEW_DIVISOR: u32 = 10;
 
@@ -24,39 +27,104 @@ impl Reading {
     }
 }
 
-/// The readings of the voters that answered, all as of one moment.
-pub struct Round {
-    /// By wall clock.
-    readings: Vec<Reading>,
+/// The wall clocks that answered, in order, out of an electorate.
+struct Poll {
+    clocks: Vec<Duration>,
     majority: usize,
 }
 
-impl Round {
-    pub fn new(mut readings: Vec<Reading>, voters: usize) -> Self {
-        readings.sort_by_key(|reading| reading.wall);
-        Self { readings, majority: voters / 2 + 1 }
+impl Poll {
+    fn new(clocks: impl Iterator<Item = Duration>, electorate: usize) -> Self {
+        let mut clocks = Vec::from_iter(clocks);
+        clocks.sort();
+        Self { clocks, majority: electorate / 2 + 1 }
     }
 
-    /// The median wall clock. A silent voter counts as early, so that silence never moves time ahead.
-    pub fn median(&self) -> Option<Duration> {
-        Some(self.readings[self.readings.len().checked_sub(self.majority)?].wall)
+    /// A silent clock counts as early, so that silence never moves time ahead.
+    fn median(&self) -> Option<Duration> {
+        Some(self.clocks[self.clocks.len().checked_sub(self.majority)?])
     }
 
-    /// The same, if it would stand whatever the silent voters' clocks showed.
-    pub fn sure_median(&self) -> Option<Duration> {
-        self.median().filter(|median| self.latest_median() - *median <= CLOCK_TOLERANCE)
+    /// The same, if it would stand whatever the silent clocks showed.
+    fn sure_median(&self) -> Option<Duration> {
+        self.median().filter(|median| self.latest_median().saturating_sub(*median) <= CLOCK_TOLERANCE)
     }
 
-    /// The median if every silent voter's clock were ahead. Most voters must have answered.
+    /// The median if every silent clock were ahead. Most must have answered.
     fn latest_median(&self) -> Duration {
-        self.readings[self.majority - 1].wall
+        self.clocks[self.majority - 1]
+    }
+}
+
+/// The readings of the voters that answered, all as of one moment.
+pub struct Round {
+    readings: Vec<Reading>,
+    voters: Poll,
+    /// The voters and the panel together.
+    everyone: Poll,
+}
+
+impl Round {
+    /// `panel` has the wall clocks of some nodes that do not vote, with `None` for each that is silent or was not asked.
+    pub fn new(readings: Vec<Reading>, voters: usize, panel: &[Option<Duration>]) -> Self {
+        let walls = || readings.iter().map(|reading| reading.wall);
+        let everyone = Poll::new(walls().chain(panel.iter().flatten().copied()), voters + panel.len());
+        Self { voters: Poll::new(walls(), voters), everyone, readings }
     }
 
-    /// Corrects a voter's `own` count, which was last corrected `elapsed` ago.
-    pub fn steer(&self, own: Option<Duration>, elapsed: Duration) -> Option<Duration> {
+    /// The earliest and latest that any voter's clock or count shows.
+    fn span(&self) -> (Duration, Duration) {
+        let times =
+            || self.readings.iter().flat_map(|reading| reading.count.into_iter().chain([reading.wall]));
+        (times().min().unwrap_or_default(), times().max().unwrap_or_default())
+    }
+
+    /// Whether it takes the panel to settle the time.
+    pub fn is_disputed(&self) -> bool {
+        let (earliest, latest) = self.span();
+        latest - earliest > CLOCK_TOLERANCE
+    }
+
+    /// The time, if most voters answered and no silent clock could change it. The panel only chooses between voters.
+    pub fn settled(&self) -> Option<Duration> {
+        let (median, (earliest, latest)) = (self.voters.median()?, self.span());
+        if self.is_disputed() {
+            Some(self.everyone.sure_median()?.clamp(earliest, latest))
+        } else {
+            Some(median)
+        }
+    }
+
+    /// The same, or else the voters' own median if that is sure.
+    pub fn sure_median(&self) -> Option<Duration> {
+        self.settled().or(self.voters.sure_median())
+    }
+
+    /// The best guess at the time.
+    pub fn median(&self) -> Option<Duration> {
+        self.settled().or(self.voters.median())
+    }
+
+    /// Whether deadlines that have passed would be met under this count. Slewing would take ten times its lag.
+    fn is_stale(&self, count: Duration, last_timestamp: Duration) -> bool {
+        let lag = |time: Duration| time.saturating_sub(count);
+        // Timestamps that wrong clocks once moved ahead prove nothing against a settled time.
+        lag(self.settled().map_or(last_timestamp, |time| time.min(last_timestamp))) > MAX_LAG + MAX_LEAD
+            || self.settled().is_some_and(|time| lag(time) > MAX_LAG && lag(time) <= MAX_TIME_GAP)
+    }
+
+    /// Corrects a voter's `own` count, which was last corrected `elapsed` ago. It has none if every count is stale.
+    pub fn steer(
+        &self,
+        own: Option<Duration>,
+        elapsed: Duration,
+        last_timestamp: Duration,
+    ) -> Option<Duration> {
+        let is_current = |count: &Duration| !self.is_stale(*count, last_timestamp);
+        let own = own.filter(is_current);
         let Some(wall) = self.median() else { return own };
         // Counts differ if a monotonic clock stood still or drifted, or if the leader's has just jumped.
-        let counts = self.readings.iter().filter_map(|reading| reading.count).chain(own);
+        let counts = self.readings.iter().filter_map(|reading| reading.count).filter(is_current).chain(own);
         let nearest = counts.min_by_key(|count| count.abs_diff(wall))?;
         // A median that is not sure may be one stale clock, so it sets no count back at once.
         let stays = |own: &Duration| {
@@ -66,7 +134,7 @@ impl Round {
         let slew = if count.abs_diff(wall) <= MAX_TIME_GAP { elapsed / SLEW_DIVISOR } else { Duration::ZERO };
         // If every count is past it too, a later clock may be the right one. The earliest count then sets the pace.
         let target = if self.sure_median().is_none() && nearest.saturating_sub(wall) > CLOCK_TOLERANCE {
-            count.min(self.latest_median()).min(nearest.saturating_add(CLOCK_TOLERANCE))
+            count.min(self.voters.latest_median()).min(nearest.saturating_add(CLOCK_TOLERANCE))
         } else {
             wall
         };
@@ -76,11 +144,12 @@ impl Round {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::PANEL, *};
 
     const START: f64 = 1_800_000_000.0;
     const DAY: f64 = 86_400.0;
     const RIGHT: Voter = Voter { wall: 0.0, count: Some(0.0), drift: 0.0 };
+    const RIGHT_PANEL: [Option<f64>; PANEL] = [Some(0.0); PANEL];
 
     /// Its errors in seconds, and how much both gain each second.
     #[derive(Clone, Copy)]
@@ -95,16 +164,33 @@ mod tests {
     }
 
     fn reading(voter: &Voter) -> Reading {
-        let time = |error| Duration::from_secs_f64(START + error);
         Reading { wall: time(voter.wall), count: voter.count.map(time) }
     }
 
-    /// The error of each count after some seconds. Of `voters`, only those `heard` answer.
-    fn errors<const N: usize>(mut heard: [Voter; N], voters: usize, seconds: u32) -> [i64; N] {
+    fn time(error: f64) -> Duration {
+        Duration::from_secs_f64(START + error)
+    }
+
+    /// Of `voters`, only those `heard` answer.
+    fn round(heard: &[Voter], voters: usize, panel: [Option<f64>; PANEL]) -> Round {
+        Round::new(heard.iter().map(reading).collect(), voters, &panel.map(|error| error.map(time)))
+    }
+
+    /// The error of each count after some seconds, while the panel is silent.
+    fn errors<const N: usize>(heard: [Voter; N], voters: usize, seconds: u32) -> [i64; N] {
+        errors_beside([None; PANEL], heard, voters, seconds)
+    }
+
+    fn errors_beside<const N: usize>(
+        panel: [Option<f64>; PANEL],
+        mut heard: [Voter; N],
+        voters: usize,
+        seconds: u32,
+    ) -> [i64; N] {
         for _ in 0..seconds {
-            let round = Round::new(heard.iter().map(reading).collect(), voters);
+            let round = round(&heard, voters, panel);
             for voter in &mut heard {
-                let count = round.steer(reading(voter).count, Duration::from_secs(1));
+                let count = round.steer(reading(voter).count, Duration::from_secs(1), Duration::ZERO);
                 voter.count = count.map(|count| count.as_secs_f64() - START + voter.drift);
                 voter.wall += voter.drift;
             }
@@ -174,7 +260,10 @@ mod tests {
     #[test]
     fn counts_that_are_read_late_do_not_drag_each_other_back() {
         let (own, late) = (reading(&RIGHT), reading(&Voter { count: Some(-0.5), ..set(-60.0) }));
-        assert_eq!(Round::new(vec![own, late], 3).steer(own.count, Duration::from_secs(1)), own.count);
+        assert_eq!(
+            Round::new(vec![own, late], 3, &[]).steer(own.count, Duration::from_secs(1), Duration::ZERO),
+            own.count
+        );
     }
 
     #[test]
@@ -190,19 +279,59 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N676:")]
-    fn known_n676_time_keeps_pace_while_one_voter_is_down_and_anothers_clocks_stood_still() {
-        let paused = Voter { count: Some(-60.0), ..set(-60.0) };
-        assert_eq!(errors([RIGHT, paused], 3, 1000), [0; 2], "N676: time runs slow");
+    fn the_panel_tells_a_paused_voter_from_one_that_is_ahead_while_another_is_down() {
+        for error in [-60.0, 60.0, -DAY] {
+            let wrong = Voter { count: Some(error), ..set(error) };
+            assert_eq!(errors_beside(RIGHT_PANEL, [RIGHT, wrong], 3, 1), [0; 2]);
+            assert_eq!(errors_beside(RIGHT_PANEL, [RIGHT, wrong], 3, 1000), [0; 2]);
+        }
     }
 
     #[test]
-    #[should_panic(expected = "N676:")]
-    fn known_n676_a_voter_that_restarts_takes_no_stale_count() {
-        let restarted = reading(&Voter { count: None, ..RIGHT });
-        let paused = reading(&Voter { count: Some(-60.0), ..set(-60.0) });
-        let count = Round::new(vec![restarted, paused], 3).steer(None, Duration::ZERO);
-        assert!(count.is_none_or(|count| count + CLOCK_TOLERANCE >= restarted.wall), "N676: time falls back");
+    fn the_panel_outvotes_wall_clocks_that_the_counts_contradict() {
+        for error in [-1800.0, 1800.0] {
+            assert_eq!(errors_beside(RIGHT_PANEL, [RIGHT, set(error), set(error)], 3, 1000), [0; 3]);
+            assert_eq!(errors_beside(RIGHT_PANEL, [set(error); 3], 3, 1000), [0; 3]);
+        }
+    }
+
+    #[test]
+    fn the_panel_alone_moves_nothing() {
+        for error in [-600.0, 600.0] {
+            assert_eq!(errors_beside([Some(error); PANEL], [RIGHT; 3], 3, 1000), [0; 3]);
+            let off = set(3.0_f64.copysign(error));
+            assert_eq!(
+                errors_beside([Some(error); PANEL], [RIGHT, RIGHT, off], 3, 1000),
+                [off.wall as i64; 3]
+            );
+        }
+    }
+
+    #[test]
+    fn a_stale_count_is_neither_taken_nor_kept() {
+        let paused = |error| Voter { count: Some(error), ..set(error) };
+        // Either the panel shows it, or a timestamp does.
+        for (error, panel, last) in
+            [(-60.0, RIGHT_PANEL, -DAY), (-60.0, [None; PANEL], -1.0), (-DAY, RIGHT_PANEL, -1.0)]
+        {
+            let round = round(&[Voter { count: None, ..RIGHT }, paused(error)], 3, panel);
+            for own in [None, Some(time(error))] {
+                assert_eq!(round.steer(own, Duration::ZERO, time(last)), None);
+            }
+        }
+    }
+
+    #[test]
+    fn a_settled_count_outlasts_timestamps_that_were_moved_ahead() {
+        let round = round(&[RIGHT; 3], 3, [None; PANEL]);
+        assert_eq!(round.steer(Some(time(0.0)), Duration::ZERO, time(DAY)), Some(time(0.0)));
+    }
+
+    #[test]
+    fn slow_clocks_at_a_start_settle_nothing_against_one_right_voter() {
+        let starting = [0.0, -1800.0, -1800.0].map(|wall| Voter { count: None, ..set(wall) });
+        assert_eq!(round(&starting, 3, [None; PANEL]).settled(), None);
+        assert_eq!(round(&starting, 3, RIGHT_PANEL).settled(), Some(time(0.0)));
     }
 
     #[test]
@@ -212,8 +341,7 @@ mod tests {
 
     #[test]
     fn the_median_is_sure_only_if_no_silent_voter_could_change_it() {
-        let is_sure =
-            |heard: &[Voter]| Round::new(heard.iter().map(reading).collect(), 3).sure_median().is_some();
+        let is_sure = |heard: &[Voter]| round(heard, 3, [None; PANEL]).sure_median().is_some();
         assert!(is_sure(&[RIGHT, set(1.0)]) && is_sure(&[set(-DAY), RIGHT, set(DAY)]));
         assert!(!is_sure(&[RIGHT]) && !is_sure(&[RIGHT, set(-20.0)]));
     }
