@@ -5,14 +5,47 @@ import {IChains} from "../IChains.sol";
 import {AccountLink} from "./AccountLink.sol";
 
 interface IERC7579Account {
+    function execute(bytes32 mode, bytes calldata execution) external payable;
     function executeFromExecutor(bytes32 mode, bytes calldata execution) external payable returns (bytes[] memory);
+    function installModule(uint256 moduleTypeId, address module, bytes calldata data) external;
+    function uninstallModule(uint256 moduleTypeId, address module, bytes calldata data) external;
+    function isModuleInstalled(uint256 moduleTypeId, address module, bytes calldata context) external view returns (bool);
 }
 
-/// The link as an ERC-7579 executor, also for EIP-7702 accounts that delegate to an ERC-7579 implementation.
+/// The link as an ERC-7579 hook and executor, also for EIP-7702 accounts that delegate to an ERC-7579 implementation.
+///
+/// The standard hides who owns an account. So the link lapses at anything that may change that, which it sees as the
+/// account's hook. As a hook it refuses only malformed executions.
 contract ERC7579Link is AccountLink {
+    struct Execution { address target; uint256 value; bytes data; }
+
+    uint256 private constant VALIDATOR = 1;
     uint256 private constant EXECUTOR = 2;
+    uint256 private constant HOOK = 4;
+    /// The first byte of a mode.
+    bytes1 private constant SINGLE = 0x00;
+    bytes1 private constant BATCH = 0x01;
     /// One ordinary call, whose failure reverts.
     bytes32 private constant SINGLE_CALL = 0;
+
+    mapping(address account => bool) private isLive;
+
+    /// The account has not installed the link as its hook.
+    error NotHook();
+
+    function allow(uint256[] memory chainIds) public override {
+        // An account in its constructor cannot be asked yet. Every leg asks again.
+        if (chainIds.length > 0 && msg.sender.code.length > 0 && !_isHookOf(msg.sender)) revert NotHook();
+        super.allow(chainIds);
+        isLive[msg.sender] = chainIds.length > 0;
+    }
+
+    function preCheck(address, uint256, bytes calldata call) external returns (bytes memory) {
+        if (isLive[msg.sender] && _mayChangeOwners(call)) isLive[msg.sender] = false;
+        return "";
+    }
+
+    function postCheck(bytes calldata) external {}
 
     /// `data` is empty, or the ABI-encoded argument of `allow`.
     function onInstall(bytes calldata data) external {
@@ -24,7 +57,7 @@ contract ERC7579Link is AccountLink {
     }
 
     function isModuleType(uint256 moduleTypeId) external pure returns (bool) {
-        return moduleTypeId == EXECUTOR;
+        return moduleTypeId == EXECUTOR || moduleTypeId == HOOK;
     }
 
     function _execute(address account, IChains.Leg calldata leg) internal override returns (bool, bytes memory) {
@@ -34,6 +67,34 @@ contract ERC7579Link is AccountLink {
         } catch (bytes memory reason) {
             return (false, reason);
         }
+    }
+
+    function _hasLapsed(address account) internal view override returns (bool) {
+        return !isLive[account] || !_isHookOf(account);
+    }
+
+    function _isHookOf(address account) private view returns (bool) {
+        return IERC7579Account(account).isModuleInstalled(HOOK, address(this), "");
+    }
+
+    /// Anyone can call an account's fallback handlers, so other calls change nothing here.
+    function _mayChangeOwners(bytes calldata call) private view returns (bool) {
+        bytes4 selector = bytes4(call);
+        if (selector == IERC7579Account.installModule.selector || selector == IERC7579Account.uninstallModule.selector) return true;
+        if (selector != IERC7579Account.execute.selector && selector != IERC7579Account.executeFromExecutor.selector) return false;
+        (bytes32 mode, bytes memory execution) = abi.decode(call[4:], (bytes32, bytes));
+        if (mode[0] == SINGLE) return _holdsOwners(address(bytes20(execution)));
+        if (mode[0] != BATCH) return true;
+        Execution[] memory batch = abi.decode(execution, (Execution[]));
+        for (uint256 i; i < batch.length; i++) {
+            if (_holdsOwners(batch[i].target)) return true;
+        }
+        return false;
+    }
+
+    /// Some accounts take the zero address for their own.
+    function _holdsOwners(address target) private view returns (bool) {
+        return target == msg.sender || target == address(0) || IERC7579Account(msg.sender).isModuleInstalled(VALIDATOR, target, "");
     }
 
     /// ERC-7579 has no way to ask who owns an account.

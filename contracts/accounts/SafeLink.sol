@@ -24,6 +24,7 @@ contract SafeLink is AccountLink {
     struct Watch { bool isLive; uint248 nonce; }
 
     uint8 private constant CALL = 0;
+    bytes4 private constant MULTI_SEND = bytes4(keccak256("multiSend(bytes)"));
     address private constant FIRST_MODULE = address(1);
     uint256 private constant MODULE_GUARD_SLOT = uint256(keccak256("module_manager.module_guard.address"));
     uint256 private constant FALLBACK_HANDLER_SLOT = uint256(keccak256("fallback_manager.handler.address"));
@@ -52,19 +53,19 @@ contract SafeLink is AccountLink {
     }
 
     /// A Safe has raised its nonce before it calls this.
-    function checkTransaction(address, uint256, bytes memory, uint8, uint256, uint256, uint256, address, address, bytes memory, address)
+    function checkTransaction(address, uint256, bytes memory data, uint8 operation, uint256, uint256, uint256, address, address, bytes memory, address)
         external
     {
         if (watches[msg.sender].isLive) watches[msg.sender].nonce++;
-        _look(msg.sender);
+        _lookAhead(data, operation);
     }
 
     function checkAfterExecution(bytes32, bool) external {
         _look(msg.sender);
     }
 
-    function checkModuleTransaction(address, uint256, bytes calldata, uint8, address) external returns (bytes32) {
-        _look(msg.sender);
+    function checkModuleTransaction(address, uint256, bytes calldata data, uint8 operation, address) external returns (bytes32) {
+        _lookAhead(data, operation);
         return 0;
     }
 
@@ -98,6 +99,32 @@ contract SafeLink is AccountLink {
     /// Ends the link if the Safe has changed, so that undoing the change does not bring it back.
     function _look(address account) private {
         if (watches[account].isLive && (_hasLapsed(account) || !_hasSameOwners(account))) delete watches[account];
+    }
+
+    /// A guard is not called between the steps of a delegate call, which could change the owners and change them back.
+    function _lookAhead(bytes memory data, uint8 operation) private {
+        if (operation != CALL && !_isBatchOfOutwardCalls(data)) delete watches[msg.sender];
+        _look(msg.sender);
+    }
+
+    /// Whether this is a `multiSend` of plain calls, none of them to the Safe. The zero address also means the Safe.
+    function _isBatchOfOutwardCalls(bytes memory data) private view returns (bool) {
+        if (data.length < 68 || bytes4(data) != MULTI_SEND || _word(data, 4) != 32) return false;
+        if (_word(data, 36) > data.length - 68) return false;
+        // Each call has an operation, an address, a value, a length and its data.
+        (uint256 at, uint256 end) = (68, 68 + _word(data, 36));
+        while (at + 85 <= end) {
+            address to = address(uint160(_word(data, at + 1) >> 96));
+            if (uint8(data[at]) != CALL || to == msg.sender || to == address(0) || _word(data, at + 53) > end) return false;
+            at += 85 + _word(data, at + 53);
+        }
+        return at == end;
+    }
+
+    function _word(bytes memory data, uint256 at) private pure returns (uint256 word) {
+        assembly ("memory-safe") {
+            word := mload(add(add(data, 32), at))
+        }
     }
 
     /// Modules act without raising the nonce.

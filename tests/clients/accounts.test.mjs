@@ -3,12 +3,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { parseAbi, parseEventLogs, toHex, zeroAddress } from "viem";
+import { encodeAbiParameters, pad, parseAbi, parseAbiParameters, parseEventLogs, toHex, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { EXECUTOR, setUpModular } from "./accounts/modular.mjs";
+import { EXECUTOR, HOOK, VALIDATOR, execute, setUpModular } from "./accounts/modular.mjs";
 import { SafeLink, setUpSafes, signed, signedBatch } from "./accounts/safe.mjs";
-import { balances, call, chainIds, declaring, leg, read, revertData, reverted, send, system, twin } from "./contracts.mjs";
-import { known } from "./known.mjs";
+import { balances, call, chainIds, declaring, deploy, leg, read, revertData, reverted, send, system, twin } from "./contracts.mjs";
 import { Counter, FAUCET, calldata, compileFile, connect, failure, newCounter } from "./support.mjs";
 
 /** @import { Hex } from "viem" */
@@ -152,6 +151,7 @@ test("a Safe's link lasts through the transactions that it guards", async () => 
   for (let round = 0; round < 3; round++) {
     await send(2, await signed(2, safe, { to: payee, value: 1n }));
     await asModule(safe, "changeThreshold", 2n);
+    await send(2, await signedBatch(2, safe, [{ to: payee, data: "0x01" }, { to: payee }]));
     await send(1, await run(1, safe, [pay(2, payee, 10n)]));
   }
   assert.deepEqual(await balances([2], payee), [33n]);
@@ -196,11 +196,10 @@ for (const [how, linked, changeAndUndo] of UNDONE) {
   });
 }
 
-known("N324", "a change of owners that is undone within one batch ends the link", async () => {
+test("a change of owners that is undone within one batch ends the link", async () => {
   const { safe, payee } = await guardedSafe();
   await send(2, await signedBatch(2, safe, [1n, 2n].map((threshold) => call(safe, "changeThreshold", threshold))));
-  await send(1, await run(1, safe, [pay(2, payee, 1n)])).catch(() => {});
-  assert.deepEqual(await balances([2], payee), [0n], "N324: the link still obeys");
+  assert.equal(await reverted(1, await run(1, safe, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "Lapsed")));
 });
 
 test("a link that was disabled stays cut when it is enabled again", async () => {
@@ -270,6 +269,8 @@ for (const kind of /** @type {const} */ (["ERC-7579", "EIP-7702"])) {
     const notAllowed = legFailed(1, revertData(link, "NotAllowed", ONE));
     assert.equal(await operate(1, account, modular.install(account)), undefined);
     assert.equal(await operate(1, account, payment(200n)), notAllowed);
+    assert.equal(await operate(2, account, modular.install(account, 1)), revertData(modular.link, "NotHook"));
+    assert.equal(await operate(2, account, modular.hook(account)), undefined);
     assert.equal(await operate(2, account, modular.install(account, 1)), undefined);
     assert.equal(await operate(1, account, payment(5000n)), legFailed(1, revertData(account, "FailedCall")));
 
@@ -291,3 +292,35 @@ for (const kind of /** @type {const} */ (["ERC-7579", "EIP-7702"])) {
     assert.equal(await operate(1, account, payment(200n)), notAllowed);
   });
 }
+
+test("an ERC-7579 account's link lapses at whatever may change its owners, and at nothing else", async () => {
+  const [account, payee] = [await modular.newAccount("ERC-7579"), stranger().address];
+  const owners = await deploy([2], compileFile("accounts/Accounts.sol").Owners);
+  /** @param {number} chain @param {import("./contracts.mjs").Call} request */
+  const must = async (chain, request) => assert.equal(await operate(chain, account, request), undefined);
+  /** @param {import("./contracts.mjs").Call[]} calls */
+  const batch = (...calls) =>
+    call(account, "execute", pad("0x01", { dir: "right" }), encodeAbiParameters(parseAbiParameters("(address, uint256, bytes)[]"), [calls.map(({ to, data = "0x" }) => /** @type {const} */ ([to, 0n, data]))]));
+  const [payment, removal] = [call(modular.link, "run", [pay(2, payee, 1n)]), call(owners, "setOwner", payee)];
+  await must(1, modular.install(account));
+  await must(2, modular.hook(account));
+  await must(2, modular.install(account, 1));
+
+  const changes = [
+    call(account, "installModule", VALIDATOR, owners.address, "0x"),
+    removal,
+    execute(account, removal),
+    batch({ to: payee }, removal),
+    call(account, "uninstallModule", VALIDATOR, owners.address, "0x"),
+  ];
+  for (const change of changes) {
+    await must(2, { to: payee, value: 1n });
+    await must(1, payment);
+    await must(2, change);
+    assert.equal(await operate(1, account, payment), legFailed(0, revertData(link, "Lapsed")));
+    await must(2, call(modular.link, "allow", [ONE]));
+  }
+  await must(2, call(account, "uninstallModule", HOOK, modular.link.address, "0x"));
+  assert.equal(await operate(1, account, payment), legFailed(0, revertData(link, "NotAllowed", ONE)));
+  assert.deepEqual(await balances([2], payee), [10n]);
+});

@@ -78,7 +78,7 @@ async function startAlto(t, entryPoint, executor) {
 }
 
 test("the Alto bundler, with gas paid by a sponsor", async (t) => {
-  const { entryPoint, sponsor, link, newAccount, install, smartAccount, operate } = await setUpModular([1, 2]);
+  const { entryPoint, sponsor, link, newAccount, hook, install, smartAccount, operate } = await setUpModular([1, 2]);
   const [undeclared, declared] = [await newUser(1), await newUser(1)];
   await declare(declared, 2, 3, 4);
   const { bundler } = await startAlto(t, entryPoint.address, declared);
@@ -87,6 +87,7 @@ test("the Alto bundler, with gas paid by a sponsor", async (t) => {
   async function payment(kind) {
     const [account, payee] = [await newAccount(kind), stranger()];
     assert.equal(await operate(1, account, install(account)), undefined);
+    assert.equal(await operate(2, account, hook(account)), undefined);
     assert.equal(await operate(2, account, install(account, 1)), undefined);
     return { payee, operation: { account: await smartAccount(1, account), calls: [call(link, "run", payments(payee))], paymaster: sponsor.address } };
   }

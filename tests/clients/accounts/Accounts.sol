@@ -3,12 +3,12 @@ pragma solidity ^0.8.28;
 
 // OpenZeppelin ships its accounts as abstract contracts. These add only a choice of signer and EntryPoint.
 
-import {AccountERC7579} from "@openzeppelin/contracts/account/extensions/draft-AccountERC7579.sol";
+import {AccountERC7579Hooked} from "@openzeppelin/contracts/account/extensions/draft-AccountERC7579Hooked.sol";
 import {IEntryPoint} from "@openzeppelin/contracts/interfaces/IERC4337.sol";
 import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
 
 /// Signed for by `owner`, or, if that is zero, by the key of the EIP-7702 account that delegates to it.
-contract ModularAccount is AccountERC7579 {
+contract ModularAccount is AccountERC7579Hooked {
     IEntryPoint private immutable chosenEntryPoint;
     address private immutable owner;
 
@@ -31,8 +31,26 @@ contract EarlyAccount is ModularAccount {
     constructor(address link, uint256 home) ModularAccount(IEntryPoint(address(0)), address(0)) {
         uint256[] memory chainIds = new uint256[](1);
         chainIds[0] = home;
+        _installModule(4, link, "");
         _installModule(2, link, abi.encode(chainIds));
     }
+}
+
+/// Stands for a validator that keeps each account's owner.
+contract Owners {
+    mapping(address account => address) public ownerOf;
+
+    function setOwner(address owner) external {
+        ownerOf[msg.sender] = owner;
+    }
+
+    function isModuleType(uint256 moduleTypeId) external pure returns (bool) {
+        return moduleTypeId == 1;
+    }
+
+    function onInstall(bytes calldata) external {}
+
+    function onUninstall(bytes calldata) external {}
 }
 
 /// Pays for every operation.

@@ -11,7 +11,7 @@ import { FAUCET, chainId, compileFile, connect } from "../support.mjs";
 /** @import { Call, Contract } from "../contracts.mjs" */
 /** @typedef {Contract & { owner: PrivateKeyAccount }} Modular */
 
-export const EXECUTOR = 2n;
+export const [VALIDATOR, EXECUTOR, HOOK] = [1n, 2n, 4n];
 const { ERC7579Link } = compileFile("../../contracts/accounts/ERC7579Link.sol");
 const { ModularAccount, Sponsor } = compileFile("accounts/Accounts.sol");
 /** At its usual address, from which bundlers tell its version. */
@@ -42,6 +42,9 @@ export async function setUpModular(chains) {
     }
     return { abi: code.abi, address, owner };
   }
+
+  /** The call that makes the module the account's hook. @param {Modular} account */
+  const hook = (account) => call(account, "installModule", HOOK, link.address, "0x");
 
   /** The call that installs the module, obeying `from`. @param {Modular} account @param {number[]} from */
   const install = (account, ...from) =>
@@ -99,5 +102,5 @@ export async function setUpModular(chains) {
     return first.args.success ? undefined : (first.args.revertReason ?? "0x");
   }
 
-  return { entryPoint, sponsor, link, newAccount, install, smartAccount, operation, handleOps, operate };
+  return { entryPoint, sponsor, link, newAccount, hook, install, smartAccount, operation, handleOps, operate };
 }
