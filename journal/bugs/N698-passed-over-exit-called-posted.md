@@ -8,3 +8,9 @@
 - **Left:** a rerun just between the signing and the posting of that checkpoint still succeeds. It has no test.
 - **Test:** "a command pays once, though a checkpoint passed its exit over for lack of coin". Its first form showed the false success without a fix.
 - **Cost:** the user must force another amount.
+
+## The rest
+
+- **Fix:** an exit that can run counts as success only while it is undelivered, or once a checkpoint of a later slot has left it unserved. Otherwise the command waits for that or for a receipt.
+- **Not chosen:** always waiting. With a dead relayer, the case that `--force` is for, the command would wait a week.
+- **Test:** "though a checkpoint that passes its exit over is signed and not yet posted".

@@ -2,6 +2,12 @@
 
 use alloy_consensus::TxEip1559;
 
+/// By default geth refuses a transaction that offers more for all its gas.
+const FEE_CAP: u128 = 1_000_000_000_000_000_000;
+
+/// How much a command may add to its fee, so that its bytes differ from those of every other command.
+pub(crate) const MOST_SALT: u128 = 1 << 20;
+
 /// What a node suggests.
 #[derive(Clone, Copy)]
 pub(crate) struct Market {
@@ -21,9 +27,19 @@ pub(crate) enum Wait {
 
 impl Market {
     pub fn offer(self, tx: TxEip1559) -> TxEip1559 {
-        let max_fee_per_gas = self.price.saturating_mul(3).max(tx.max_fee_per_gas);
+        // It leaves room for a salt.
+        let capped = (FEE_CAP / u128::from(tx.gas_limit.max(1))).saturating_sub(MOST_SALT);
+        let max_fee_per_gas =
+            self.price.saturating_mul(3).min(capped).max(self.price).max(tx.max_fee_per_gas);
         let max_priority_fee_per_gas = self.tip.max(tx.max_priority_fee_per_gas).min(max_fee_per_gas);
         TxEip1559 { max_fee_per_gas, max_priority_fee_per_gas, ..tx }
+    }
+
+    /// A version for a transaction that no pool holds, if the market has fallen far since it was signed.
+    pub fn underbid(self, tx: &TxEip1559) -> Option<TxEip1559> {
+        let fresh = self.offer(TxEip1559 { max_fee_per_gas: 0, max_priority_fee_per_gas: 0, ..tx.clone() });
+        (fresh.max_fee_per_gas.saturating_add(MOST_SALT) < tx.max_fee_per_gas - tx.max_fee_per_gas / 4)
+            .then_some(fresh)
     }
 
     /// A version that replaces this one, if its fees are what holds it up. Waiting alone raises nothing.
@@ -61,6 +77,21 @@ mod tests {
         assert_eq!(bids(Market { price: 400, ..CALM }, Wait::Short), [(1200, 12)]);
         assert_eq!(bids(Market { tip: 50, ..CALM }, Wait::Short), []);
         assert_eq!(bids(Market { tip: 50, ..CALM }, Wait::Long), [(338, 50)]);
+    }
+
+    #[test]
+    fn a_refused_offer_falls_with_the_market() {
+        let high = Market { price: 1 << 30, tip: 500 }.offer(TxEip1559::default());
+        let low = CALM.underbid(&high).unwrap();
+        assert_eq!((low.max_fee_per_gas, low.max_priority_fee_per_gas), (300, 10));
+        assert_eq!(CALM.underbid(&low), None);
+    }
+
+    #[test]
+    fn a_large_transaction_stays_under_the_cap_while_the_price_allows() {
+        let (large, gwei) = (TxEip1559 { gas_limit: 8_000_000, ..TxEip1559::default() }, 1_000_000_000);
+        let fee = |price| Market { price: price * gwei, tip: gwei }.offer(large.clone()).max_fee_per_gas;
+        assert_eq!([fee(10), fee(100) + MOST_SALT, fee(200)], [30 * gwei, 125 * gwei, 200 * gwei]);
     }
 
     #[test]

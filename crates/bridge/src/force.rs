@@ -11,11 +11,13 @@ use alloy_eips::{
     BlockNumberOrTag::{Finalized, Latest},
     Decodable2718,
 };
-use alloy_primitives::{Address, Bytes, TxHash, U256};
+use alloy_primitives::{Address, Bytes, TxHash, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
-use flotilla_protocol::{Chain, Params, Transaction};
+use flotilla_protocol::{Chain, Params, Slot, Transaction};
 use serde_json::{Value, json};
-use std::ops::Range;
+use std::{ops::Range, thread, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Fate {
     CanRun,
@@ -39,7 +41,8 @@ impl Deployment {
     pub fn force_withdrawal(&self, key: &Key, params: &Params, transfer: Transfer) -> Result<TxHash> {
         let (Transfer { chain, token, amount, to }, signer) = (transfer, key.address());
         // The account is read last, so an earlier exit is either among these or has changed its nonce.
-        let unserved = self.last_checkpoint()?.served..self.portal(Portal::queueLengthCall {})?;
+        let checkpoint = self.last_checkpoint()?;
+        let unserved = checkpoint.served..self.portal(Portal::queueLengthCall {})?;
         let account = self.chain(chain).account(signer, Latest)?;
         let rival = |indexes| -> Result<_> {
             let is_rival =
@@ -51,32 +54,65 @@ impl Deployment {
         let call = withdrawCall { token, amount: U256::from(amount), to };
         let unsigned = Form::of(params).withdrawal(chain, account.nonce, &call);
         let cost = exit::cost(&unsigned);
-        let post =
-            calling(self.config.portal, &Portal::exitCall { transaction: key.sign_transaction(unsigned) });
+        let transaction = key.sign_transaction(unsigned);
+        let fresh = keccak256(&transaction);
+        let post = calling(self.config.portal, &Portal::exitCall { transaction });
         let post = match self.ethereum.saved(key, &post)? {
             Some(saved) => saved,
             None if account.balance < cost => return Err(Error::CannotPay(cost)),
+            // An exit has one form, so a stale nonce gives it an earlier one's bytes, and that one's receipt.
+            None if !self.chain(chain).has_not_executed_by(fresh, checkpoint.slot)? => {
+                return Err(Error::StaleNonce(fresh));
+            }
             None => rival(unserved.clone())?.map_or(Ok(post), Err)?,
         };
         let posted = posted_by(&post.input).expect("it has a new post's purpose");
         let hash = *posted.hash();
         // It stays in the outbox until there is a verdict, so that a rerun after a failed read posts no second exit.
         self.ethereum.send_then(key, post, |receipt| -> Result<_> {
-            let mut is_served = false;
+            let enqueued = receipt.events::<Portal::Enqueued>(self.config.portal).next();
+            let index = enqueued.ok_or(Error::NoEffect(receipt.transaction_hash))?.index.saturating_to();
             // Another command may have posted one meanwhile.
-            for enqueued in receipt.events::<Portal::Enqueued>(self.config.portal) {
-                let index = enqueued.index.saturating_to();
-                if let Some(earlier) = rival(unserved.end..index)? {
-                    return Ok(Err(earlier));
-                }
-                is_served = index < unserved.start;
+            if let Some(earlier) = rival(unserved.end..index)? {
+                return Ok(Err(earlier));
             }
-            match self.fate(chain, signer, &posted)? {
-                Fate::CanRun if is_served => Err(Error::PassedOver(hash)),
-                Fate::CanRun | Fate::HasRun => Ok(Ok(hash)),
-                Fate::Displaced => Ok(Err(Error::Displaced(hash))),
-            }
+            let is_due = self.await_verdict(chain, signer, &posted, index)?;
+            Ok(if is_due { Ok(hash) } else { Err(Error::Displaced(hash)) })
         })?
+    }
+
+    /// True once the exit has run, or no checkpoint can pass it over while it keeps its nonce and coin.
+    ///
+    /// One that can run now may have lacked coin at the slot of a checkpoint that is signed and not yet posted. That
+    /// cannot be if it is still undelivered, or once a checkpoint of a later slot has left it unserved.
+    fn await_verdict(
+        &self,
+        chain: Chain,
+        signer: Address,
+        exit: &Signed<TxEip1559>,
+        index: u64,
+    ) -> Result<bool> {
+        let mut able_since: Option<Slot> = None;
+        loop {
+            let checkpoint = self.last_checkpoint()?;
+            match self.fate(chain, signer, exit)? {
+                Fate::HasRun => return Ok(true),
+                Fate::Displaced => return Ok(false),
+                Fate::CanRun if checkpoint.served > index => return Err(Error::PassedOver(*exit.hash())),
+                Fate::CanRun => {}
+            }
+            match able_since {
+                Some(slot) if checkpoint.slot > slot || self.is_frozen()? => return Ok(true),
+                Some(_) => thread::sleep(POLL_INTERVAL),
+                None if self.summary(Latest)?.delivered <= index => return Ok(true),
+                None => {
+                    able_since = Some(self.home.number("eth_blockNumber", json!([]))?);
+                    tracing::warn!(
+                        "the exit is posted; waiting until it runs, or the next checkpoint owes it"
+                    );
+                }
+            }
+        }
     }
 
     /// Fails if the exit cannot run now, but may later.

@@ -114,6 +114,10 @@ pub enum Error {
     )]
     PassedOver(TxHash),
     #[error(
+        "this exit would be transaction {0}, which may have run already, so nothing was posted. The node is behind: try again later"
+    )]
+    StaleNonce(TxHash),
+    #[error(
         "the portal holds less of this token than it owes, so it has paid {paid} in full settlement of {due}"
     )]
     PaidShort { due: alloy_primitives::U256, paid: alloy_primitives::U256 },

@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Key, Network, Node, Result,
-    fees::{Market, Wait},
+    fees::{MOST_SALT, Market, Wait},
     force::purpose,
     outbox::Entry,
     rpc::Receipt,
@@ -14,7 +14,7 @@ use alloy_eips::{
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, U128, keccak256};
 use alloy_sol_types::SolValue;
-use flotilla_protocol::recover_signer;
+use flotilla_protocol::{Slot, recover_signer};
 use serde_json::{Value, json};
 use std::{
     sync::atomic::Ordering::Relaxed,
@@ -91,7 +91,7 @@ impl Node {
             None => Some(self.complete(key.address(), tx)?),
         };
         if let Some(next) = next {
-            entry.add(key.signed(next))?;
+            entry.add(self.signed(key, next))?;
         }
         let receipt = self.settle(until, key, &mut entry)?;
         let outcome = match receipt.inspect(|it| self.newest_receipt.store(it.block_number.to(), Relaxed)) {
@@ -101,6 +101,14 @@ impl Node {
         };
         entry.close()?;
         Ok(outcome?)
+    }
+
+    /// A stale nonce would give two equal commands the same bytes, and both would take one receipt for theirs.
+    fn signed(&self, key: &Key, mut tx: TxEip1559) -> Signed<TxEip1559> {
+        if self.outbox.is_some() {
+            tx.max_fee_per_gas = tx.max_fee_per_gas.saturating_add(rand::random_range(1..=MOST_SALT));
+        }
+        key.signed(tx)
     }
 
     /// An earlier run's, if [`Node::send`] would go on with that.
@@ -141,8 +149,9 @@ impl Node {
             let call = json!({
                 "from": sender, "to": tx.to, "value": tx.value, "data": tx.input, "accessList": tx.access_list,
             });
-            // Another user's call may come first, and leave this one more slots to write.
-            tx.gas_limit = self.number("eth_estimateGas", json!([call, at]))?.saturating_mul(2);
+            let gas = self.number("eth_estimateGas", json!([call, at]))?;
+            // Another user's call may come first, and leave a call more slots to write.
+            tx.gas_limit = gas.saturating_add(if tx.to.is_create() { gas / 10 } else { gas });
         }
         tx.nonce = self.nonce(sender, at)?;
         if !self.replaces_pending() {
@@ -212,7 +221,8 @@ impl Node {
                     true if is_blocked => Wait::Blocked,
                     true => Wait::Long,
                 };
-                if self.raise_fees(key, entry, wait)? || !matches!(progress, Progress::Pending) {
+                let is_refused = refusal.is_some() && !is_blocked && matches!(progress, Progress::Unseen);
+                if self.reprice(key, entry, wait, is_refused)? || !matches!(progress, Progress::Pending) {
                     refusal = self.broadcast(entry).err();
                 }
                 sent = Instant::now();
@@ -227,12 +237,14 @@ impl Node {
     }
 
     /// Says whether it added a version. If the node gives no prices, the next try asks again.
-    fn raise_fees(&self, key: &Key, entry: &mut Entry, wait: Wait) -> Result<bool> {
-        let raised = self.market().ok().and_then(|market| market.outbid(newest(entry).tx(), wait));
-        let Some(raised) = raised else { return Ok(false) };
-        let (transaction, fee) = (newest(entry).hash(), raised.max_fee_per_gas);
-        tracing::warn!(%transaction, %fee, "replacing a transaction that offers too little");
-        entry.add(key.signed(raised)).map(|()| true)
+    fn reprice(&self, key: &Key, entry: &mut Entry, wait: Wait, is_refused: bool) -> Result<bool> {
+        let Ok(market) = self.market() else { return Ok(false) };
+        let (transaction, tx) = (newest(entry).hash(), newest(entry).tx());
+        // Its key may be unable to afford the fee of a spike that has passed. Flotilla's base fee does not move.
+        let lowered = market.underbid(tx).filter(|_| is_refused && self.network == Network::Ethereum);
+        let Some(next) = lowered.or_else(|| market.outbid(tx, wait)) else { return Ok(false) };
+        tracing::warn!(%transaction, fee = %next.max_fee_per_gas, "replacing a transaction whose fees the market has left");
+        entry.add(self.signed(key, next)).map(|()| true)
     }
 
     fn progress(&self, until: Until, sender: Address, entry: &Entry) -> Result<Progress> {
@@ -281,9 +293,15 @@ impl Node {
 
     /// On Flotilla. One URL may lead to a follower too, which may only be behind, so this takes a gateway's word alone.
     pub(crate) fn has_not_executed(&self, hash: TxHash) -> Result<bool> {
+        self.has_not_executed_by(hash, Slot::MAX)
+    }
+
+    /// The same, and it takes the word of a follower that has this slot too.
+    pub(crate) fn has_not_executed_by(&self, hash: TxHash, slot: Slot) -> Result<bool> {
         let status: Value = self.request("flotilla_getTransactionStatus", json!([hash]))?;
+        let searched = &status["searchedThrough"];
         Ok(matches!(status["state"].as_str(), Some("unknown" | "dropped"))
-            && status["searchedThrough"].is_null())
+            && (searched.is_null() || searched.as_u64() >= Some(slot)))
     }
 
     /// The transactions of the finalized block that used this nonce. It looks back no further than twice what it must,

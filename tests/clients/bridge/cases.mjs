@@ -7,7 +7,7 @@ import { cpSync, existsSync, readFileSync, readdirSync, rmSync, writeFileSync } 
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { decodeAbiParameters, decodeFunctionData, keccak256, parseEther, toHex } from "viem";
+import { decodeAbiParameters, decodeFunctionData, keccak256, parseEther, toFunctionSelector, toHex } from "viem";
 import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
@@ -342,6 +342,48 @@ test("a command pays once", async (t) => {
     const hash = await flotilla(...command(config.ethereum, ETHER - 1n));
     assert.equal(await portal.read("queueLength"), count + 2n);
     assert.equal((await eventually(() => rpc(3, "eth_getTransactionReceipt", hash))).status, "0x1");
+  });
+
+  await t.test("though a checkpoint that passes its exit over is signed and not yet posted", async (t) => {
+    const user = await newKey();
+    await deposit(COIN, ETHER, 3, user.address);
+    await allDelivered();
+    /** @param {string} node */
+    const command = (node) => ["bridge", "withdraw", "--force", "--chain", 3, "--amount", ETHER, "--ethereum", node, ...user.flags];
+    const richer = await faultyNode(t, (method, params) => (method === "eth_getBalance" ? toHex(2n * ETHER) : rpc(3, method, ...params)));
+    const { blockNumber } = await mined(await anvil("eth_sendRawTransaction", await killedAsItSends(t, (node) => [...command(node), "--gateway", richer])));
+    const [count, earlier] = [await portal.read("queueLength"), await portal.read("lastCheckpoint", [], { blockNumber: BigInt(blockNumber) })];
+    await eventually(async () => (await checkpoint())[2] >= count);
+    await deposit(COIN, ETHER, 3, user.address);
+    await allDelivered();
+    // The command's first looks come before that checkpoint.
+    let looks = 0;
+    const early = await faultyNode(t, (method, [request]) =>
+      method === "eth_call" && request.data === toFunctionSelector("lastCheckpoint()") && looks++ < 3 ? toHex(earlier, { size: 32 }) : undefined);
+    await assert.rejects(flotilla(...command(early)), /no longer owed/);
+  });
+
+  await t.test("each time it succeeds, though a stale node gives its nonce", async (t) => {
+    const user = await newKey();
+    await deposit(COIN, ETHER, 1, user.address);
+    await allDelivered();
+    const stale = await faultyNode(t, (method, params) => (method === "eth_getTransactionCount" ? "0x0" : rpc(1, method, ...params)));
+    /** @param {string[]} more */
+    const withdraw = (...more) => flotilla("bridge", "withdraw", "--chain", 1, "--amount", 5, ...user.flags, ...more);
+    const hash = await withdraw("--force");
+    const count = await portal.read("queueLength");
+    await eventually(async () => (await checkpoint())[2] >= count);
+    await assert.rejects(withdraw("--force", "--gateway", stale), new RegExp(`${hash}, which may have run already`));
+    await assert.rejects(withdraw("--gateway", stale), /may still take effect/);
+    assert.equal(await rpc(1, "eth_getTransactionCount", user.address, "latest"), "0x1");
+  });
+
+  await t.test("though its key could not afford the fee of its first try", async (t) => {
+    const before = await sent();
+    const spike = await faultyNode(t, (method) => (method === "eth_gasPrice" ? toHex(ETHER) : undefined));
+    await assert.rejects(flotilla(...depositing(spike)), /[Ii]nsufficient/);
+    await flotilla(...depositing(config.ethereum));
+    assert.equal(await sent(), before + 1);
   });
 
   await t.test("though the node has pruned its receipt, or its state too", async (t) => {

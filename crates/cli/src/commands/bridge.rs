@@ -219,6 +219,7 @@ fn dispatch(args: Args) -> Result<()> {
             let (deployment, key) = signer.open()?;
             let hash = match force {
                 true => {
+                    super::node::start_logging();
                     deployment.force_withdrawal(&key, &signer.dir.cluster()?.params, transfer.by(&key))?
                 }
                 false => deployment.withdraw(&key, transfer.by(&key))?,
