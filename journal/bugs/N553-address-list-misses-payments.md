@@ -9,3 +9,5 @@
 **Test.** "it lists coin from a contract, an ERC-1155 transfer and a leg at home", in `follow.test.mjs`.
 
 **Limits.** Slots that 0.4.0 stored keep their shorter lists. An account that passes on all that it is paid is not listed for that.
+
+**Both limits are gone.** A store of version 1 is replayed from its own records at its first start. For the other, see [N705](N705-forwarder-not-listed.md).

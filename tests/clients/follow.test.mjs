@@ -177,6 +177,18 @@ test("a follower says only what it knows", { skip }, async (t) => {
     }
   });
 
+  await t.test("it lists a contract that passes on all that it is paid, unless that reverts", async () => {
+    const { client } = await newUser(1);
+    const lists = async (/** @type {string} */ party) => (await ask(`${base}/any`, "flotilla_getTransactionsByAddress", party)).result.transactions;
+    for (const [ending, stands] of [["5f5ff3", true], ["5f5ffd", false]]) {
+      const code = `5f5f5f5f3473${PAYEE.slice(2)}5af1${ending}`;
+      const { contractAddress: forwarder } = await client.sendTransactionSync({ data: `0x7e${code}5f52601f6001f3` });
+      const { transactionHash, blockNumber } = await client.sendTransactionSync({ data: `0x5f5f5f5f3473${forwarder?.slice(2)}5af100`, value: 1n, gas: 200_000n });
+      await holds(blockNumber);
+      assert.equal((await lists(`${forwarder}`))[0].hash === transactionHash, stands);
+    }
+  });
+
   await t.test("it traces a payment whose frame later crosses to a chain that it lacks", async () => {
     const { client } = await newUser(1);
     const sign = async (/** @type {any} */ request, nonce = 0) => client.signTransaction(/** @type {any} */ ({ ...(await client.prepareTransactionRequest(request)), nonce }));

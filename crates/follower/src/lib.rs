@@ -116,6 +116,9 @@ impl Follower {
             (state.chain, first.as_ref().map_or(state.root(), |roots| roots[state.chain.index()].before))
         };
         store.check_whole(newest.record.slot(), &Vec::from_iter(states.iter().map(genesis_root)))?;
+        if store.has_short_lists {
+            store.relist(newest.record.slot())?;
+        }
         Ok(Self { store, states, newest: newest.record })
     }
 

@@ -1,11 +1,15 @@
 //! The addresses under which a transaction is listed on one chain.
 
+use crate::{Store, store::Row};
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
 use alloy_primitives::Address;
 use alloy_sol_types::{SolEvent, sol};
-use flotilla_machine::{Access, COIN_LOG_TOPIC, abi::Function};
-use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Key, Log, Rules, SYSTEM_ADDRESS};
+use flotilla_gateway::Listing;
+use flotilla_machine::{COIN_LOG_TOPIC, Machine, abi::Function};
+use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Links, Log, RecordHeader, Rules, SYSTEM_ADDRESS};
+use flotilla_verifier::{Invalid, Recovery, Witnessed, replay_chain_observed};
+use parking_lot::Mutex;
 use std::collections::BTreeSet;
 
 sol! {
@@ -13,21 +17,29 @@ sol! {
     event TransferBatch(address indexed operator, address indexed from, address indexed to, uint256[] ids, uint256[] values);
 }
 
-/// At home its signer and the targets of it and its legs. Anywhere, the targets of calls that arrive, the parties to
-/// transfers, and the accounts whose coin it changed.
-pub fn parties(
-    chain: Chain,
-    ids: ChainIds,
-    rules: Rules,
-    entry: &Entry,
-    access: &Access,
-) -> BTreeSet<Address> {
-    let paid = access.touches.iter().filter_map(|touch| match (touch.key, touch.after.as_ref()?) {
-        (Key::Account(holder), after) if after.as_account().balance != touch.before.as_account().balance => {
-            Some(holder)
+/// Replays a block, and gives its links and its rows in the lists of addresses.
+pub fn replay_listing<'a>(
+    store: &'a Store,
+    header: &RecordHeader,
+    witnessed: &Witnessed,
+) -> Result<(Links, Vec<Row<'a>>), Invalid> {
+    let (params, chain, rows) = (&store.scope.params, witnessed.block.chain, Mutex::new(Vec::new()));
+    let list = |frame, entry: &Entry, machine: &Machine| {
+        if entry.is_listed() {
+            let listing =
+                Listing { hash: entry.context.hash, chain, slot: header.slot(), frame, rank: entry.rank };
+            let parties = parties(chain, params.chain_ids, header.env.rules, entry, machine);
+            rows.lock().extend(parties.into_iter().map(|party| store.listing_row(party, &listing)));
         }
-        _ => None,
-    });
+    };
+    let links = replay_chain_observed(params, header, witnessed, Recovery::Lanes, Some(&list))?;
+    Ok((links, rows.into_inner()))
+}
+
+/// At home its signer and the targets of it and its legs. Anywhere, the targets of calls that arrive, the parties to
+/// transfers, and the accounts that paid or were paid coin.
+fn parties(chain: Chain, ids: ChainIds, rules: Rules, entry: &Entry, machine: &Machine) -> BTreeSet<Address> {
+    let paid = (!entry.is_failed_entry()).then(|| machine.coin_parties()).into_iter().flatten();
     let mut parties =
         BTreeSet::from_iter(named(chain, entry).chain(paid).chain(entry.logs.iter().flat_map(transferring)));
     if let EntryKind::Home { raw, .. } = &entry.kind {

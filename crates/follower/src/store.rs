@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `notes` | `scope` | The store's version, and its [`Scope`] as JSON |
 //! | `notes` | `begun` | The newest slot that may have rows, and its record's hash |
+//! | `notes` | `relisted` | How far [a migration](relist) has come |
 //! | `headers` | slot | [`FinalHeader`]. The last is the newest slot that is stored whole. |
 //! | `parts` | chain, slot, frame | [`StoredPart`] |
 //! | `leaves` | chain, path | The newest value, unless it is absent |
@@ -15,6 +16,7 @@
 //! | All but `notes`, `headers` and `leaves` | zeros, slot | A [mark](marks): the record's hash |
 
 mod marks;
+mod relist;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -29,7 +31,7 @@ use alloy_primitives::{Address, B256};
 use fjall::{Guard, Keyspace, Slice};
 use flotilla_gateway::{FinalHeader, History, HistoryError, Listing};
 use flotilla_protocol::{
-    Chain, ChainSet, Key, RecordHash, RecordHeader, Slot, Totals, Value, codec,
+    Chain, ChainSet, Key, Record, RecordHash, RecordHeader, Slot, Totals, Value, codec,
     genesis::GenesisState,
     rpc::shard::{Location, Sighting, Sought, StoredPart},
 };
@@ -37,10 +39,10 @@ use flotilla_verifier::Block;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
-use std::{ops::RangeInclusive, path::Path, time::Instant};
+use std::{ops::RangeInclusive, path::Path, sync::Arc, time::Instant};
 use tables::{Databases, Group, Table};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const SCOPE: &str = "scope";
 const BEGUN: &str = "begun";
 /// A scan passes over at most this many versions of one key, which take about as long as a seek.
@@ -48,6 +50,8 @@ const MOST_PASSED: usize = 64;
 
 pub struct Store {
     pub scope: Scope,
+    /// It was opened at version 1.
+    pub(crate) has_short_lists: bool,
     pub(crate) databases: Databases,
     pub(crate) current_at: Mutex<Option<Instant>>,
     notes: Table,
@@ -105,23 +109,17 @@ impl Store {
     pub fn open<E: From<Error>>(dir: &Path, scope: impl FnOnce() -> Result<Scope, E>) -> Result<Self, E> {
         let databases = Databases::open(dir)?;
         let notes = databases.table(Group::State, "notes")?;
-        let scope = match get::<(u32, String)>(&notes, SCOPE.as_bytes())? {
-            Some((version, json)) => {
-                serde_json::from_str(&json).ok().filter(|_| version == VERSION).ok_or(Error::Version)?
+        let stored = get::<(u32, String)>(&notes, SCOPE.as_bytes())?;
+        let (version, scope) = match &stored {
+            Some((version @ 1..=VERSION, json)) => {
+                (*version, serde_json::from_str(json).or(Err(Error::Version))?)
             }
-            None => {
-                let scope = scope()?;
-                let json = serde_json::to_string(&scope).expect("it has string keys");
-                databases.commit([Row(
-                    &notes,
-                    SCOPE.into(),
-                    Some(codec::encode(&(VERSION, json)).into()),
-                )])?;
-                scope
-            }
+            Some(_) => return Err(Error::Version.into()),
+            None => (VERSION, scope()?),
         };
-        Ok(Self {
+        let store = Self {
             scope,
+            has_short_lists: version == 1,
             headers: databases.table(Group::State, "headers")?,
             parts: databases.table(Group::Blocks, "parts")?,
             leaves: databases.table(Group::State, "leaves")?,
@@ -133,7 +131,32 @@ impl Store {
             notes,
             databases,
             current_at: Mutex::default(),
-        })
+        };
+        if stored.is_none() {
+            store.databases.commit([store.scope_row()])?;
+        }
+        Ok(store)
+    }
+
+    fn scope_row(&self) -> Row<'_> {
+        let json = serde_json::to_string(&self.scope).expect("it has string keys");
+        Row(&self.notes, SCOPE.into(), Some(codec::encode(&(VERSION, json)).into()))
+    }
+
+    /// `None` if its stored parts are not those that the header names.
+    fn block(&self, header: &Arc<RecordHeader>, chain: Chain) -> Result<Option<Block>, Error> {
+        let slot = header.slot();
+        let stored = self.parts.range(part_key(chain, slot, 0)..=part_key(chain, slot, u32::MAX));
+        let parts = stored.map(|row| value(row).map(|it: StoredPart| it.part)).collect::<Result<_, _>>()?;
+        Ok(Block::decode(&Record { header: header.clone(), blocks: [(chain, parts)].into() }, chain).ok())
+    }
+
+    fn value_at(&self, chain: Chain, key: &Key, slot: Slot) -> Result<Value, Error> {
+        let path = key.path();
+        let newest =
+            self.versions.range(version_key(chain, &path, slot)..=version_key(chain, &path, 0)).next();
+        let leaf = newest.map(Guard::value).transpose()?.filter(|leaf| !leaf.is_empty());
+        Ok(leaf.map_or(Ok(Value::Absent), |leaf| codec::decode(&leaf))?)
     }
 
     pub(crate) fn newest(&self) -> Result<Option<FinalHeader>, Error> {
@@ -303,11 +326,7 @@ impl History for Store {
     }
 
     fn value(&self, chain: Chain, key: &Key, slot: Slot) -> Result<Value, HistoryError> {
-        let path = key.path();
-        let newest =
-            self.versions.range(version_key(chain, &path, slot)..=version_key(chain, &path, 0)).next();
-        let leaf = newest.map(Guard::value).transpose()?.filter(|leaf| !leaf.is_empty());
-        Ok(leaf.map_or(Ok(Value::Absent), |leaf| codec::decode(&leaf))?)
+        Ok(self.value_at(chain, key, slot)?)
     }
 
     fn prove(&self, chain: Chain, keys: &[Key], slot: Slot) -> Result<Vec<u8>, HistoryError> {

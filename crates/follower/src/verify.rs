@@ -1,12 +1,10 @@
 //! Checks one record, and stores it if it is right.
 
-use crate::{Error, Follower, parties::parties, proof::SUBTREE_BITS, state::ChainState};
-use flotilla_gateway::{FinalHeader, Listing};
-use flotilla_machine::Access;
-use flotilla_protocol::{Chain, ChainRoots, Entry, Record, RecordHeader, broken_link};
+use crate::{Error, Follower, parties::replay_listing, proof::SUBTREE_BITS, state::ChainState};
+use flotilla_gateway::FinalHeader;
+use flotilla_protocol::{Chain, ChainRoots, Record, RecordHeader, broken_link};
 use flotilla_trie::prefix;
-use flotilla_verifier::{Block, Fault, Invalid, Recovery, RootPair, replay_chain_observed};
-use parking_lot::Mutex;
+use flotilla_verifier::{Block, Fault, Invalid, RootPair};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 
@@ -36,18 +34,7 @@ impl Follower {
         let store = &self.store;
         let replay = |state: &mut ChainState| {
             let witnessed = state.apply(store, Block::decode(record, state.chain).map_err(invalid)?)?;
-            let (params, chain, listings) = (&store.scope.params, state.chain, Mutex::new(Vec::new()));
-            let list = |frame, entry: &Entry, access: &Access| {
-                if entry.is_listed() {
-                    let listing = Listing { hash: entry.context.hash, chain, slot, frame, rank: entry.rank };
-                    let parties = parties(chain, params.chain_ids, header.env.rules, entry, access);
-                    listings
-                        .lock()
-                        .extend(parties.into_iter().map(|party| store.listing_row(party, &listing)));
-                }
-            };
-            let links = replay_chain_observed(params, header, &witnessed, Recovery::Lanes, Some(&list))
-                .map_err(invalid)?;
+            let (links, listings) = replay_listing(store, header, &witnessed).map_err(invalid)?;
             let RootPair { before, after } = published[state.chain.index()];
             if (before, after) != (witnessed.roots.before, witnessed.roots.after) {
                 return Err(wrong(Wrong::Roots(state.chain)));
@@ -55,7 +42,7 @@ impl Follower {
             let writes = witnessed.block.accesses.all().iter().filter(|access| access.write.is_some());
             let written = BTreeSet::from_iter(writes.map(|access| prefix(&access.path, SUBTREE_BITS)));
             let mut rows = store.rows(slot, &witnessed.block)?;
-            rows.extend(listings.into_inner());
+            rows.extend(listings);
             rows.extend(state.subtree_rows(store, slot, written));
             Ok(((state.chain, links), rows))
         };

@@ -134,6 +134,11 @@ impl Machine {
         self.fork.precompiles.contains(address)
     }
 
+    /// The accounts that paid or were paid coin in the last execution, apart from its tip. A failed entry is none.
+    pub fn coin_parties(&self) -> impl Iterator<Item = alloy_primitives::Address> {
+        self.state.coin_parties()
+    }
+
     /// Starts a transaction with nothing left of the last, even if that one panicked.
     pub(crate) fn start<'a>(
         &'a mut self,

@@ -4,14 +4,13 @@
 //! another slot. Tables are flushed apart, so each can lose other batches. A slot's batch therefore puts a mark in each
 //! table. A slot that lacks one is audited, since 0.4.0 wrote none. The newest state needs none, as it has roots.
 
-use super::{Row, Store, get, part_key, subtree_key, tables::Table, value};
+use super::{Row, Store, get, subtree_key, tables::Table};
 use crate::{Error, parties::named, proof::SUBTREE_BITS, state::tree_of};
 use alloy_primitives::B256;
 use fjall::Slice;
 use flotilla_gateway::Listing;
-use flotilla_protocol::{Chain, Record, RecordHash, RecordHeader, Slot, codec, rpc::shard::StoredPart};
+use flotilla_protocol::{Chain, RecordHash, RecordHeader, Slot, codec};
 use flotilla_trie::prefix;
-use flotilla_verifier::Block;
 use rayon::prelude::*;
 use std::{collections::BTreeSet, ptr, sync::Arc};
 
@@ -85,10 +84,7 @@ impl Store {
     /// A table has all of a batch or none, so one row speaks for it.
     fn has_block(&self, header: &Arc<RecordHeader>, chain: Chain) -> Result<bool, Error> {
         let slot = header.slot();
-        let stored = self.parts.range(part_key(chain, slot, 0)..=part_key(chain, slot, u32::MAX));
-        let parts = stored.map(|row| value(row).map(|it: StoredPart| it.part)).collect::<Result<_, _>>()?;
-        let record = Record { header: header.clone(), blocks: [(chain, parts)].into() };
-        let Ok(block) = Block::decode(&record, chain) else { return Ok(false) };
+        let Some(block) = self.block(header, chain)? else { return Ok(false) };
         let mut rows = self.rows(slot, &block)?;
         if let Some(written) = block.accesses.all().iter().find(|access| access.write.is_some()) {
             rows.push(Row(

@@ -126,3 +126,36 @@ fn it_opens_after_a_kill_that_left_a_database_half_made() {
         open(dir.path()).unwrap();
     }
 }
+
+/// In it `0xf0…` passed on to `0xa1…` the one wei that it was paid by a contract's constructor.
+#[test]
+fn a_store_of_version_1_gets_the_parties_that_it_lacked() {
+    let dir = tempfile::tempdir().unwrap();
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/0.5.0.tar.gz");
+    assert!(
+        std::process::Command::new("tar")
+            .arg("-xzf")
+            .arg(fixture)
+            .current_dir(&dir)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let newest =
+        Listing { hash: B256::ZERO, chain: chain(), slot: Slot::MAX, frame: u32::MAX, rank: u32::MAX };
+    let listed = |store: &Store| {
+        [0xf0, 0xa1].map(|byte| store.listings(Address::repeat_byte(byte), &newest, 9).unwrap())
+    };
+
+    let store = Arc::new(open(dir.path()).unwrap());
+    let [forwarder, payee] = listed(&store);
+    assert_eq!((forwarder.len(), payee.len()), (0, 1));
+    drop(crate::Follower::resume(store, || Err(Error::Version)).unwrap());
+
+    let store = open(dir.path()).unwrap();
+    assert!(!store.has_short_lists);
+    assert_eq!(
+        listed(&store).map(|list| Vec::from_iter(list.iter().map(|it| it.hash))),
+        [[payee[0].hash]; 2]
+    );
+}

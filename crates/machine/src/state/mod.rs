@@ -243,6 +243,17 @@ impl State {
         self.undo.push(Undo::Transient(slot, old));
     }
 
+    /// The accounts whose balance has changed in calls that stand, even if it then changed back.
+    pub fn coin_parties(&self) -> impl Iterator<Item = Address> {
+        let mut moved = vec![false; self.accounts.len()];
+        for undo in &self.undo {
+            if let &Undo::Balance(account, old) = undo {
+                moved[account] |= old != self.balance(account);
+            }
+        }
+        self.accounts.iter().zip(moved).filter_map(|((&(_, address), _), moved)| moved.then_some(address))
+    }
+
     /// The transaction's reads and writes, once it has ended.
     pub fn touches(&mut self) -> Vec<Touch> {
         let mut touches = Vec::with_capacity(self.accounts.len() + self.slots.len() + self.codes_read.len());
