@@ -57,3 +57,19 @@ Taking the hour as used up was simpler, but every such restore would then need `
 
 `cli/tests/cluster/clocks.rs` sets every process's clock a year ahead, running and across a restart. `log/tests/cluster/time.rs` has rolling
 restarts, and stops that add up. `server/time/steer.rs` has drift, silence and pauses.
+
+## A panel, and stale counts (N676, N677)
+
+Voters alone cannot tell a paused voter beside a right one from a right voter beside one that drifted ahead. So when their clocks or counts differ by over 2 s, each also reads up to seven other nodes' wall clocks.
+The joint median counts only if no silent clock could change it, and is clamped to what some voter shows. A count that is 4 s to an hour behind it is dropped, and so is one that is 9 s behind the last timestamp.
+With no count left, the rule for a full stop takes over, so this needed no new state in the log.
+
+| Option | Why not |
+|---|---|
+| Leave out panel nodes that are silent | One round in which all were slow would let two wrong voters jump time ahead for good. |
+| Let the panel move time by itself | Gateways and verifiers would become a new way to stop or move the network. |
+| Withhold the time while a late count slews | A correction of 30 s would be an outage of five minutes. |
+| Always ask the panel | 28 more calls a second from each voter, to catch only voters that all come back equally slow. |
+| Drop every count before the last timestamp | A network whose timestamps were once moved ahead could then never be vouched back. |
+
+It costs this: if most machines' clocks are set ahead by under an hour, time now jumps there at once, out of the allowance. Before, it slewed there.

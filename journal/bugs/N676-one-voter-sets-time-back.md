@@ -15,3 +15,8 @@
 - **Left:** while a voter is down, time still follows another whose count is as far behind as its wall clock: one that drifts slow, or was paused and has not had its clock set since. That gives the same readings as a right voter beside one that drifted ahead, and following the later one would move timestamps ahead for good. A voter that restarts meanwhile takes that stale count at once, as a model tester of the fix found. Refusing a count from before the last timestamp might stop that, and was not tried. Two `known_n676_…` tests show these.
 - **Test:** `time_keeps_pace_while_one_voter_is_down_and_anothers_clock_is_behind`, which failed without the fix. The tester's `slowclock` case is now right.
 - **Cost:** while a voter is down, time that is already ahead stays so if one of the other two clocks is as far ahead.
+
+## The rest
+
+- **Fix:** [a panel of other nodes' clocks](../network-time.md#a-panel-and-stale-counts-n676-n677) settles what was left, and a stale count is dropped.
+- **Tests:** `the_panel_tells_a_paused_voter_…` and `a_stale_count_is_neither_taken_nor_kept` replace the two expected failures.

@@ -7,3 +7,8 @@
 - **Left:** clocks that are behind by less are believed, as they are while the network runs (`known_n677_…`).
 - **Test:** `clocks_that_come_back_a_day_behind_wait_for_right_ones_or_the_operator`. Without the fix it failed, because time ran. So did the tester's case.
 - **Cost:** a network whose timestamps were once moved far ahead needs `vouch --time` after each full stop. `up` at first did that itself, which was [a bug](N697-up-vouches-for-a-slow-clock.md).
+
+## The rest
+
+- **Fix:** a median that is over 4 s before the last timestamp stops time, and [a panel](../network-time.md#a-panel-and-stale-counts-n676-n677) outvotes slow voters while one is right. The expected failure is now a plain test.
+- **Limit:** voters that all come back equally slow, by less than the stop lasted, are believed.
