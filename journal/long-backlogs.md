@@ -58,7 +58,7 @@ Instead the gateway's existing poll says when it was last up to date, and receip
 **Refused reads kept the gateways full.** In the audit's surge, `load` retried each refused lookup after 20 ms, and new sends still waited 300 ms when the run ended. We could have made `load` obey
 `retryAfterMs`, but that would only have made the test kinder. Instead a refused read keeps its WebSocket's turn for that long (d48b981).
 
-We ran that one scenario again ourselves, with the audit's client, judge and seed ([report](../reports/audit-10.json)). It is not an independent audit, and its machines served 90,000 in a surge, against 64,000. So part of the gain may be theirs.
+We ran that one scenario again ourselves, with the audit's client, judge and seed (report (`reports/audit-10.json` in commit 64b392d)). It is not an independent audit, and its machines served 90,000 in a surge, against 64,000. So part of the gain may be theirs.
 
 | | c7cb6a8 | d48b981 |
 |---|---|---|

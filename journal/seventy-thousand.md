@@ -1,6 +1,6 @@
 # Seventy thousand on two sets
 
-We measured `c56859b` on rented machines, for the rate that holds ten minutes twice. `docs/performance.md` at `02d2c3d` has the results, and [reports/](../reports/README.md) the seeds.
+We measured `c56859b` on rented machines, for the rate that holds ten minutes twice. `docs/performance.md` at `02d2c3d` has the results, and `reports/` in commit 64b392d the seeds.
 
 **Choosing machines.** Sending 200 KB between every pair split them into two groups, with 2 to 3 ms inside a group and about 5 between. Each became a set. After each round we moved
 the roles that a receipt waits for off machines whose hosts had withheld CPU. So A and B differ a little between rows, and got better with each round. The generators' clocks

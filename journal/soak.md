@@ -89,7 +89,7 @@ We kept it as it is, at a ninth of what the archive takes for the same transacti
 
 ## The second soak
 
-[It was flat](../reports/soak-40k.json): no slow window, the builder level at 5.3 to 5.4 GiB from the tenth minute, and no violation in 72 million. We had estimated 3.5 GiB
+It was flat (`reports/soak-40k.json` in commit 64b392d): no slow window, the builder level at 5.3 to 5.4 GiB from the tenth minute, and no violation in 72 million. We had estimated 3.5 GiB
 for the builder, before it kept a reserve of 1.
 
 It does not show that the first soak's slow windows are cured. These machines were about a third faster for each transaction, and the host withheld under 1% of their time.
