@@ -15,6 +15,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Budgets for frames and slots](budgets.md)
 - [How many transactions a slot can hold](slot-ceilings.md)
 - [Messages that can evolve](tagged-messages.md)
+- [The interfaces between the send path, the builder and the log](interfaces.md)
 - [Changing the execution rules of a running network](execution-rules.md)
 - [Whose clock sets the timestamp](timestamps.md). Partly superseded by the next entry.
 - [The voters count the time](network-time.md)
