@@ -26,7 +26,7 @@ pub enum RpcError {
     Refused(#[from] Refusal),
     #[error("invalid sender: invalid chain id for signer: have {signed} want {url}")]
     OtherChain { signed: u64, url: u64 },
-    /// The sync send names the transaction, because a caller whose library signed it has no hash to look up.
+    /// The plain send has geth's code. The sync send has code 4 and the hash, since its callers take -32000 for a refusal.
     #[error("already known")]
     AlreadyKnown(Option<TxHash>),
     /// EIP-7966's code 4. It is never a refusal.
@@ -167,7 +167,7 @@ impl RpcError {
     pub fn code(&self) -> i32 {
         match self {
             Self::Reverted(_) => 3,
-            Self::OutcomeUnknown { .. } | Self::Unscreened { .. } => 4,
+            Self::OutcomeUnknown { .. } | Self::Unscreened { .. } | Self::AlreadyKnown(Some(_)) => 4,
             Self::NotReady(_) => 5,
             Self::NonceGap { .. } => 6,
             Self::Simulation(code, _) | Self::Rendered(code, _) => *code,

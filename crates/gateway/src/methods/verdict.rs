@@ -211,8 +211,9 @@ mod tests {
 
     #[test]
     fn a_sync_send_is_already_known_only_if_its_own_copy_was_refused() {
-        let code = |failure| verdict(Method::Sync, TxHash::ZERO, failure, Known::Executed).code();
-        assert_eq!([Failure::Refused(LOAD.into()), Failure::Unknown("late".into())].map(code), [-32000, 4]);
+        let answer = |failure| verdict(Method::Sync, TxHash::ZERO, failure, Known::Executed);
+        let answers = [Failure::Refused(LOAD.into()), Failure::Unknown("late".into())].map(answer);
+        assert_eq!(answers.map(|it| (it.code(), it.to_string() == "already known")), [(4, true), (4, false)]);
     }
 
     #[test]
