@@ -31,7 +31,7 @@ The price is that the package's refusal of signed bytes is never prompt. The gat
 
 Two equal payments and one payment with its resend are the same requests, so the client must say which it means. The standard call now means a new payment, as in geth, and `resend` asks for the receipt. The frame already named one gateway for the plain send's hash, and that gateway picks the first request that still waits.
 
-A stock client whose transport repeats a send after a lost reply now gets `already known`, where it got the receipt. That errs towards a payment that looks failed, as on Ethereum, so the error carries the hash. Its code was at first geth's -32000. But a client that sorts errors by code, as 0.5.0's package does, took that for a refusal of a final payment, so it is code 4. If the first copy only timed out, the next on that gateway takes its success, which keeps 0.5.0's advice for code 4 working there.
+A stock client whose transport repeats a send after a lost reply now gets `already known`, where it got the receipt. That errs towards a payment that looks failed, as on Ethereum, so the error carries the hash. Its code was at first geth's -32000. But a client that sorts errors by code, as 0.5.0's package does, took that for a refusal of a final payment. Code 4 was tried next, and brought back 40 reported payments for 20, because viem answers it by fetching the receipt. So it has a code of its own, -32010. If the first copy only timed out, the next on that gateway takes its success, which keeps 0.5.0's advice for code 4 working there.
 
 Giving every copy the receipt once it is final would have kept all old retry loops working. It was rejected because a nonce that a follower gave is stale for just that long.
 

@@ -61,7 +61,7 @@ test("of many copies of a sync send one succeeds, at once or later and on any ga
     const copy = (/** @type {number} */ gateway) => ask(urlAt(gateway % 3, 1), "eth_sendRawTransactionSync", raw);
     const copies = () => Promise.all([0, 0, 1, 1, 2, 2].map((nth) => copy(nth + nonce)));
     const replies = [...(await copies()), ...(await copies())];
-    const known = replies.filter(({ error }) => error?.code === 4 && error.message === "already known" && error.data === keccak256(raw));
+    const known = replies.filter(({ error }) => error?.code === -32010 && error.message === "already known" && error.data === keccak256(raw));
     const receipts = replies.flatMap(({ result }) => result ?? []);
     assert.deepEqual([receipts.length, known.length], [1, 11], JSON.stringify(replies));
     for (const gateway of [0, 1, 2]) assert.deepEqual((await sendSync(gateway, raw)).result, receipts[0]);

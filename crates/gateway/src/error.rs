@@ -26,7 +26,8 @@ pub enum RpcError {
     Refused(#[from] Refusal),
     #[error("invalid sender: invalid chain id for signer: have {signed} want {url}")]
     OtherChain { signed: u64, url: u64 },
-    /// The plain send has geth's code. The sync send has code 4 and the hash, since its callers take -32000 for a refusal.
+    /// The plain send has geth's code. The sync send has the hash and a code of its own, since callers take -32000 for a
+    /// refusal, and after code 4 viem fetches the receipt and reports a success.
     #[error("already known")]
     AlreadyKnown(Option<TxHash>),
     /// EIP-7966's code 4. It is never a refusal.
@@ -167,7 +168,8 @@ impl RpcError {
     pub fn code(&self) -> i32 {
         match self {
             Self::Reverted(_) => 3,
-            Self::OutcomeUnknown { .. } | Self::Unscreened { .. } | Self::AlreadyKnown(Some(_)) => 4,
+            Self::OutcomeUnknown { .. } | Self::Unscreened { .. } => 4,
+            Self::AlreadyKnown(Some(_)) => -32010,
             Self::NotReady(_) => 5,
             Self::NonceGap { .. } => 6,
             Self::Simulation(code, _) | Self::Rendered(code, _) => *code,

@@ -213,7 +213,10 @@ mod tests {
     fn a_sync_send_is_already_known_only_if_its_own_copy_was_refused() {
         let answer = |failure| verdict(Method::Sync, TxHash::ZERO, failure, Known::Executed);
         let answers = [Failure::Refused(LOAD.into()), Failure::Unknown("late".into())].map(answer);
-        assert_eq!(answers.map(|it| (it.code(), it.to_string() == "already known")), [(4, true), (4, false)]);
+        assert_eq!(
+            answers.map(|it| (it.code(), it.to_string() == "already known")),
+            [(-32010, true), (4, false)]
+        );
     }
 
     #[test]
