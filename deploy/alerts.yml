@@ -121,11 +121,23 @@ groups:
       - alert: FlotillaCheckpointOverdue
         expr: max(flotilla_bridge_checkpoint_age_seconds - flotilla_bridge_checkpoint_delay_seconds) > 3 * 3600
         labels: {severity: critical}
-        annotations: {summary: "A checkpoint is {{ $value | humanizeDuration }} overdue. Seven days without one freeze the portal for good. The relayer's log names the cause."}
+        annotations: {summary: "A checkpoint is {{ $value | humanizeDuration }} overdue. The network is about to refuse payments, or does. The relayer's log names the cause."}
+      - alert: FlotillaMessageUnserved
+        expr: max(flotilla_bridge_unserved_seconds - 2 * flotilla_bridge_checkpoint_delay_seconds) > 3 * 3600
+        labels: {severity: critical}
+        annotations: {summary: "A deposit or exit is {{ $value | humanizeDuration }} overdue. Seven days after it was posted, the portal freezes for good. The logs of the relayer and attesters name the cause."}
+      - alert: FlotillaRotationAnnounced
+        expr: max(flotilla_bridge_rotation_time_seconds) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The portal's attesters or trustee change at {{ $value | humanizeTimestamp }}."}
+      - alert: FlotillaAttesterUnfunded
+        expr: flotilla_bridge_attester_balance_wei < 1e17 and flotilla_bridge_unwatched_seconds <= 300
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has under 0.1 ETH, so its vetoes may depend on a relayer."}
       - alert: FlotillaFalseCheckpoint
         expr: flotilla_bridge_differing_checkpoint > 0
         labels: {severity: critical}
-        annotations: {summary: "Checkpoint {{ $value }} differs from the history of {{ $labels.instance }}. The owner must pause the portal within its delay."}
+        annotations: {summary: "Checkpoint {{ $value }} differs from the history of {{ $labels.instance }}. Unless two attesters have dropped it, the owner must pause the portal within its delay."}
       - alert: FlotillaUnknownCheckpoint
         expr: flotilla_bridge_unknown_checkpoint > 0
         for: 5m

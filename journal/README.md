@@ -124,6 +124,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Smart accounts across chains](smart-accounts.md)
 - [One package for applications](package.md)
 - [A bridge to Ethereum](bridge.md)
+- [The bridge's keys and freezes](bridge-keys-and-freezes.md)
 - [How the bridge reads and sends on Ethereum](bridge-reads-and-sends.md)
 
 ## Operating

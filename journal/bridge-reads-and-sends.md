@@ -14,7 +14,9 @@ Every request is tried again for 5 s, unless it reverts. The portal is read at a
 
 ## A stall of finality
 
-The portal refuses a checkpoint that leaves a message unserved for a day, finalized or not. So one deposit in a stall of eight days froze it. With that contract, the only way out is to deliver what is not finalized. If Ethereum then drops it, the queue's hashes differ and the portal freezes at its last checkpoint, still solvent.
+Version 3 takes checkpoints throughout, so attesters sign only what is four days deep. The rest of this section is about older portals.
+
+Those refuse a checkpoint that leaves a message unserved for a day, finalized or not. So one deposit in a stall of eight days froze it. With that contract, the only way out is to deliver what is not finalized. If Ethereum then drops it, the queue's hashes differ and the portal freezes at its last checkpoint, still solvent.
 
 - **Always sign at 12 hours' depth.** Checkpoints never stop, but a stall of two days that ends in a deep reorg would freeze a portal that waiting would have saved.
 - **Sign at that depth only after three days without a checkpoint.** Chosen. Withdrawals wait for up to three days, with a critical alert.
@@ -28,7 +30,7 @@ A transaction is replaced when the price passes its cap, or when it has waited f
 
 ## Pausing the network
 
-A pause when checkpoints are overdue would limit what a freeze makes void. But a paused network takes no deliveries or exits, so after a day the portal would take no checkpoint: the pause would cause the freeze. It would also let the portal's owner or a stall of Ethereum stop the network. So that stays the operator's choice, and `bridge guard` pauses only at the freeze. It is a program of its own because nodes do not read Ethereum.
+At first `bridge guard` paused the network only at a freeze, because a paused network takes no deliveries or exits, so an earlier pause would have caused the freeze. [Builders now refuse everything else](bridge-keys-and-freezes.md#stopping-the-network).
 
 ## Limits
 

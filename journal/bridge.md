@@ -4,7 +4,8 @@
 
 Coin existed only at genesis, so no exchange could launch. Records are about a hundred times Ethereum's blob space at 40,000
 transactions a second, so the log keeps order and data, and Ethereum gets only checkpoints that three of five attesters sign.
-No node, record or rule of execution changed. The bridge is one genesis account, and its programs use public JSON-RPC.
+No record or rule of execution changed. The bridge is one genesis account, and its programs use public JSON-RPC.
+[Its keys and freezes](bridge-keys-and-freezes.md) were redesigned for version 3.
 
 ## Choices
 
@@ -13,8 +14,8 @@ The options that lost were rejected on paper, for the reasons given. None was bu
 | Question | Chosen | What lost, and why |
 |---|---|---|
 | What does a withdrawal prove? | A leaf of a Keccak tree that stores every full subtree. One `eth_call` gives the proof against any checkpoint. | A tree that keeps only its edge makes each user read every withdrawal's log. A state proof costs several times as much. |
-| How often are checkpoints posted? | One delay apart, so at most one is waiting, and a pause drops it. | Every five minutes with a pause that only stops claims. The false root would stay, and pay at the unpause. |
-| Can the owner hold money? | No. A pause stops checkpoints, so it ends in a freeze, and caps only rise. | A pause or cap on escapes makes the owner a custodian. The price is that caps bound a bug, but not three dishonest attesters, who can wait for the freeze. |
+| How often are checkpoints posted? | One delay apart, so at most one is waiting, and a pause or two vetoes drop it. | Every five minutes with a pause that only stops claims. The false root would stay, and pay at the unpause. |
+| Can the owner hold money? | No. A pause stops checkpoints, so any user can turn it into a freeze, and caps only rise. | A pause or cap on escapes makes the owner a custodian. The price is that caps bound a bug, but not three dishonest attesters, who can wait for the freeze. |
 | What forces an exit? | A signed withdrawal in one exact form. It is served once the verified state cannot run it. | Any signed transaction: one that crashes the builder would freeze the portal. An unsigned exit of a token: it cannot debit coin, and a pool's deployer can take the pool's address on Ethereum. |
 | Who escapes? | An address that shows any signature of a fixed text. Only that address is paid, so the signature is worthless to a thief. | A proof that the account has no code needs proofs of absence, and shuts out EIP-7702 accounts. |
 | Where is the bytecode? | Built by `npm ci` in `contracts/bridge`. | Embedding it, as for the other genesis contracts, would commit OpenZeppelin's code. |
@@ -27,7 +28,7 @@ Three holes were closed while writing it:
 
 ## Gas
 
-These are whole transactions, measured once on anvil 1.7.1 and a local cluster.
+These are whole transactions of version 1, measured once on anvil 1.7.1 and a local cluster.
 
 | Operation | Gas |
 |---|---|

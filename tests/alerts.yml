@@ -117,6 +117,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
         eval_time: 4h5m
         exp_samples: [{labels: '{alertname="FlotillaCheckpointOverdue"}', value: 1}]
+  - name: a message waits, a rotation is announced and an attester runs out of ETH
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_bridge_unserved_seconds{instance="a0"}', values: 0+60x310}
+      - {series: 'flotilla_bridge_checkpoint_delay_seconds{instance="a0"}', values: 3600x310}
+      - {series: 'flotilla_bridge_unwatched_seconds{instance="a0"}', values: 1x310}
+      - {series: 'flotilla_bridge_rotation_time_seconds{instance="a0"}', values: 0x300 9x10}
+      - {series: 'flotilla_bridge_attester_balance_wei{instance="a0"}', values: 1e18x300 5x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing", alertname=~".*(Unserved|Announced|Unfunded)"}', eval_time: 4h55m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname=~".*(Unserved|Announced|Unfunded)"})', eval_time: 5h5m, exp_samples: [{labels: '{}', value: 3}]}
   - name: one attester disowns a checkpoint, and another lacks its slot
     interval: 1m
     input_series:

@@ -7,7 +7,7 @@ import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/Reentrancy
 import {Hashes} from "@openzeppelin/contracts/utils/cryptography/Hashes.sol";
 import {Chains} from "../Chains.sol";
 import {MerkleLog} from "./MerkleLog.sol";
-import {Attested, COIN, EXIT, Message, Withdrawal, extend, leafOf} from "./Protocol.sol";
+import {Attested, COIN, EXIT, Message, ROTATION, Rotation, Withdrawal, extend, leafOf} from "./Protocol.sol";
 import {CREATE2_FACTORY, Wrapped, wrappedAddress} from "./Wrapped.sol";
 
 /// What the bridge needs on a recipient's chain, so as to run none of its code.
@@ -70,6 +70,10 @@ contract Bridge is Attested, ReentrancyGuardTransient {
         queueHash = hash;
         for (uint256 i; i < messages.length; i++) {
             uint256 index = delivered++;
+            if (messages[i].chain == ROTATION) {
+                _replaceAttesters(abi.decode(messages[i].data, (Rotation)));
+                continue;
+            }
             bool isExit = messages[i].chain == EXIT;
             if (isExit && messages[i].data.length != 32) continue;
             uint256 allowance = messages[i].token == COIN ? COIN_GAS : TOKEN_GAS;

@@ -11,12 +11,13 @@ import {MessageHashUtils} from "@openzeppelin/contracts/utils/cryptography/Messa
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {Cap} from "./Cap.sol";
-import {Attested, BRIDGE, COIN, Checkpoint, EXIT, Message, Withdrawal, creditSlot, extend, leafOf} from "./Protocol.sol";
+import {Attested, BRIDGE, COIN, Checkpoint, EXIT, Message, ROTATION, Rotation, Withdrawal, creditSlot, extend, leafOf} from "./Protocol.sol";
 import {StateProof} from "./StateProof.sol";
 import {Vault} from "./Vault.sol";
 import {Wrapped, balanceSlot, wrappedAddress} from "./Wrapped.sol";
 
 /// Holds, on Ethereum, all that is bridged to one network. Its owner lists tokens and pauses, and can move no money.
+/// It freezes, and lets everyone leave, once a message has been unserved for seven days.
 contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, Vault {
     using Cap for Cap.Line;
 
@@ -47,8 +48,10 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         bytes32[] siblings;
     }
 
-    uint256 public constant SERVE_WITHIN = 1 days;
     uint256 public constant FREEZE_AFTER = 7 days;
+    /// It is longer than a freeze takes, so two attesters can end the bridge before a rotation takes their veto.
+    uint256 public constant NOTICE = 14 days;
+    uint256 private constant MAX_DELAY = 1 days;
     uint256 private constant MAX_EXIT_BYTES = 1024;
     uint256 private constant MAX_SYMBOL_BYTES = 32;
 
@@ -58,7 +61,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     uint256 public immutable genesisCoin = msg.value;
     address private immutable deployer = msg.sender;
     uint8 public immutable chains;
-    /// How long a checkpoint waits before it pays, and before the next can follow. Until then a pause drops it.
+    /// How long a checkpoint waits before it pays, and before the next can follow. Until then it can be dropped.
     uint256 public immutable delay;
     bytes32 private immutable wrappedCodeHash = keccak256(type(Wrapped).creationCode);
 
@@ -68,21 +71,37 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     mapping(uint256 number => Checkpoint) public checkpoints;
     mapping(uint256 number => uint256) public postedAt;
     uint256 public lastCheckpoint;
-    /// Each checkpoint and each pause raises it, which voids all earlier signatures of checkpoints.
+    /// A checkpoint that is dropped still uses up its turn, so a forger cannot outspend those who veto.
+    uint256 private nextPostAt;
+    /// Each checkpoint, pause, drop and rotation raises it, which voids all earlier signatures of checkpoints.
     uint256 public round;
     mapping(uint256 withdrawal => uint256) public paid;
     mapping(uint8 chain => mapping(address token => mapping(address holder => bool))) public hasEscaped;
     /// Where each withdrawal ends in its cap's line.
     mapping(uint256 withdrawal => uint256) private ends;
-    mapping(address attester => address) public nominees;
-    mapping(address nominee => uint256) private votes;
+    /// The first attester to have signed each veto.
+    mapping(bytes32 digest => address) public vetoedBy;
+    /// It collects, for its owners, the money that no key can claim.
+    address public trustee;
+    /// Those that the network's genesis must name.
+    address[5] public firstAttesters;
+    /// Each announcement and cancellation raises it, which voids all earlier approvals.
+    uint256 public rotationNonce;
+    /// When the announced rotation may be finished, or 0 if there is none.
+    uint256 public rotatesAt;
+    /// The last `Rotation` that was announced, ABI-encoded.
+    bytes public announced;
     bool private isGenesisRefunded;
 
     event Listed(address indexed token, uint128 dailyCap);
     event Closed(address indexed token, bool isClosed);
-    event Nominated(address indexed attester, address indexed nominee);
+    event RotationAnnounced(bytes rotation, uint256 rotatesAt);
+    event RotationCancelled();
+    event Rotated();
     event Enqueued(uint256 indexed index, Message message);
     event Checkpointed(uint256 indexed number, Checkpoint checkpoint);
+    event Vetoed(uint256 indexed number, address indexed attester);
+    event Dropped(uint256 indexed number);
     event Claimed(uint256 indexed index, uint256 amount);
     event Refunded(uint256 indexed index);
     event Escaped(uint8 chain, address indexed token, address indexed holder, uint256 amount);
@@ -93,7 +112,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     error NotFrozen();
     error TooEarly();
     error BadCheckpoint();
-    error Overdue(uint256 index);
+    error TooLate();
     error BadProof();
     error AlreadyPaid();
     error CapReached();
@@ -103,13 +122,14 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         _;
     }
 
-    constructor(address owner_, address[5] memory attesters, uint8 chains_, uint256 delay_, uint128 dailyCap)
+    constructor(address owner_, address[5] memory attesters, uint8 chains_, uint256 delay_, uint128 dailyCap, address trustee_)
         payable
         Attested(attesters)
         Ownable(owner_)
     {
-        require(chains_ >= 1 && chains_ <= 64 && delay_ > 0 && delay_ <= SERVE_WITHIN && dailyCap > 0, BadArgument());
-        (chains, delay) = (chains_, delay_);
+        require(chains_ >= 1 && chains_ <= 64 && delay_ > 0 && delay_ <= MAX_DELAY && dailyCap > 0, BadArgument());
+        require(trustee_ != address(0), BadArgument());
+        (chains, delay, trustee, firstAttesters) = (chains_, delay_, trustee_, attesters);
         listings[COIN].cap.raise(dailyCap);
         postedAt[0] = block.timestamp;
     }
@@ -138,31 +158,55 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         emit Closed(token, isClosed);
     }
 
-    /// Stops deposits, claims and checkpoints. So a pause that lasts ends in a freeze, which lets users leave.
+    /// Stops deposits, claims and checkpoints. Exits go on, so a user can turn a pause that lasts into a freeze.
     function pause() external onlyOwner {
         _pause();
-        // Past any round that attesters saw in a block that a reorg then dropped.
-        round += 1 << 64;
-        if (!isPayable(lastCheckpoint)) lastCheckpoint--;
+        _endRound();
     }
 
     function unpause() external onlyOwner {
         _unpause();
     }
 
-    // The trustee, who collects for its owners the money that no key can claim
+    // Rotations
 
-    /// Replaces an attester's vote. Zero is for nobody.
-    function nominate(address nominee) external {
-        require(isAttester[msg.sender], NotAllowed());
-        if (nominees[msg.sender] != address(0)) votes[nominees[msg.sender]]--;
-        if (nominee != address(0)) votes[nominee]++;
-        nominees[msg.sender] = nominee;
-        emit Nominated(msg.sender, nominee);
+    /// Gives notice of a rotation that three attesters approve, in place of any other. Three attesters must stay, because
+    /// the bridge learns of it only from a delivery that the old ones sign.
+    function announceRotation(Rotation memory next, bytes[3] calldata approvals) external onlyOwner {
+        bytes memory encoded = abi.encode(next);
+        _requireQuorum(keccak256(abi.encode("flotilla.rotation", id, rotationNonce++, keccak256(encoded))), approvals);
+        uint256 count = next.leaving.length;
+        require(count <= 2 && next.joining.length == count && next.trustee != address(0), BadArgument());
+        for (uint256 i; i < count; i++) {
+            require(isAttester[next.leaving[i]] && !isAttester[next.joining[i]] && next.joining[i] != address(0), BadAttesters());
+        }
+        require(count < 2 || (next.leaving[0] != next.leaving[1] && next.joining[0] != next.joining[1]), BadAttesters());
+        announced = encoded;
+        rotatesAt = block.timestamp + NOTICE;
+        emit RotationAnnounced(encoded, rotatesAt);
+    }
+
+    function cancelRotation() external onlyOwner {
+        rotationNonce++;
+        delete rotatesAt;
+        emit RotationCancelled();
+    }
+
+    /// Anyone may call it. It works after a freeze too, so that a trustee's lost key can be replaced.
+    function finishRotation() external nonReentrant {
+        require(rotatesAt != 0 && block.timestamp >= rotatesAt, TooEarly());
+        delete rotatesAt;
+        bytes memory encoded = announced;
+        Rotation memory next = abi.decode(encoded, (Rotation));
+        _replaceAttesters(next);
+        trustee = next.trustee;
+        _endRound();
+        if (!_isOverdue()) _enqueue(Message(ROTATION, COIN, address(0), address(0), 0, encoded));
+        emit Rotated();
     }
 
     function isTrustee(address account) public view returns (bool) {
-        return votes[account] >= 3;
+        return account == trustee;
     }
 
     // The queue
@@ -178,7 +222,8 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         if (listings[token].bridgedSince == 0) listings[token].bridgedSince = uint64(queue.length);
     }
 
-    /// Demands that the network run a signed withdrawal. Attesters judge whether it is owed.
+    /// Demands that the network run a signed withdrawal. Attesters judge whether it is owed. Any other bytes need only be
+    /// delivered, so anyone can freeze the portal of a network that has ended.
     function exit(bytes calldata transaction) external nonReentrant {
         require(transaction.length <= MAX_EXIT_BYTES, BadArgument());
         _enqueue(Message(EXIT, COIN, msg.sender, address(0), 0, transaction));
@@ -195,19 +240,30 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     // Checkpoints and withdrawals
 
     function post(Checkpoint calldata next, bytes[3] calldata signatures) external nonReentrant whenNotPaused {
-        require(!isFrozen(), Frozen());
-        require(isPayable(lastCheckpoint), TooEarly());
+        require(!_isOverdue(), Frozen());
+        require(block.timestamp >= nextPostAt, TooEarly());
         _requireQuorum(keccak256(abi.encode("flotilla.checkpoint", id, round++, next)), signatures);
         Checkpoint storage last = checkpoints[lastCheckpoint];
         require(next.slot > last.slot && next.withdrawals >= last.withdrawals, BadCheckpoint());
         require(next.delivered >= last.delivered && next.delivered <= queue.length, BadCheckpoint());
         require(next.served >= last.served && next.served <= next.delivered, BadCheckpoint());
         require(next.queueHash == queueHash(next.delivered), BadCheckpoint());
-        require(next.served == queue.length || block.timestamp < queue[next.served].time + SERVE_WITHIN, Overdue(next.served));
         uint256 number = ++lastCheckpoint;
         checkpoints[number] = next;
         postedAt[number] = block.timestamp;
+        nextPostAt = block.timestamp + delay;
         emit Checkpointed(number, next);
+    }
+
+    /// Takes one attester's signature against the waiting checkpoint, from anyone. A second attester's drops it.
+    function veto(bytes calldata signature) external {
+        require(!isPayable(lastCheckpoint), TooLate());
+        bytes32 digest = keccak256(abi.encode("flotilla.veto", id, round, checkpoints[lastCheckpoint]));
+        (address first, address signer) = (vetoedBy[digest], ECDSA.recover(digest, signature));
+        require(isAttester[signer] && signer != first, NotAllowed());
+        emit Vetoed(lastCheckpoint, signer);
+        if (first == address(0)) vetoedBy[digest] = signer;
+        else _endRound();
     }
 
     /// Pays as much of a withdrawal as the cap has released. The first claim takes a place in the cap's line, so it succeeds
@@ -232,9 +288,9 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
 
     // After a freeze
 
-    /// Once true, it stays true, and the last checkpoint never changes again.
+    /// Once true, it stays true, and the last checkpoint never changes again. Even the last waits out its delay first.
     function isFrozen() public view returns (bool) {
-        return block.timestamp >= postedAt[lastCheckpoint] + FREEZE_AFTER;
+        return _isOverdue() && isPayable(lastCheckpoint);
     }
 
     /// Gives its sender a deposit that the last checkpoint had not taken. Anyone may call it.
@@ -277,8 +333,27 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         _escape(holder, it, msg.sender);
     }
 
+    /// Pays the trustee what a proxy holds, opened or not. Its address, as in `Chains.proxyOf`, shows that it has no key.
+    function recoverProxy(uint256 chainId, address target, Holding calldata it) external nonReentrant whenFrozen {
+        require(isTrustee(msg.sender), NotAllowed());
+        _escape(address(uint160(uint256(keccak256(abi.encodePacked("flotilla.proxy", chainId, target))))), it, msg.sender);
+    }
+
+    /// Once true, it stays true: no checkpoint follows, and the one before a dropped one served no more.
+    function _isOverdue() private view returns (bool) {
+        uint256 served = checkpoints[lastCheckpoint].served;
+        return served < queue.length && block.timestamp >= queue[served].time + FREEZE_AFTER;
+    }
+
+    /// Voids all signatures of checkpoints, and drops one that is waiting.
+    function _endRound() private {
+        // Past any round that attesters saw in a block that a reorg then dropped.
+        round += 1 << 64;
+        if (!isPayable(lastCheckpoint)) emit Dropped(lastCheckpoint--);
+    }
+
     function _enqueue(Message memory message) private {
-        require(!isFrozen(), Frozen());
+        require(!_isOverdue(), Frozen());
         uint256 index = queue.length;
         queue.push(Queued(extend(queueHash(index), message), uint64(block.timestamp), uint64(block.number), false));
         emit Enqueued(index, message);
@@ -316,7 +391,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
 
     function _refund(uint256 index, Message calldata message) private {
         require(!queue[index].isRefunded, AlreadyPaid());
-        require(message.chain != EXIT && extend(queueHash(index), message) == queue[index].hash, BadProof());
+        require(message.amount > 0 && extend(queueHash(index), message) == queue[index].hash, BadProof());
         queue[index].isRefunded = true;
         emit Refunded(index);
         _pay(message.token, message.from, message.amount, isTrustee(msg.sender));

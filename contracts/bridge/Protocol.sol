@@ -9,15 +9,17 @@ address constant BRIDGE = address(0xf108);
 address constant COIN = address(0);
 // The `chain` of a message that is an exit.
 uint8 constant EXIT = 0;
+// The `chain` of a message that carries a `Rotation`.
+uint8 constant ROTATION = 255;
 
-/// An item of the portal's queue: a deposit, or an exit.
+/// An item of the portal's queue: a deposit, an exit or a rotation.
 struct Message {
     uint8 chain;
     address token;
     address from;
     address to;
     uint128 amount;
-    /// A token's ABI-encoded symbol and decimals, or an exit's signed transaction.
+    /// A token's ABI-encoded symbol and decimals, an exit's signed transaction, or an ABI-encoded rotation.
     bytes data;
 }
 
@@ -43,6 +45,14 @@ struct Checkpoint {
     bytes32 withdrawalRoot;
 }
 
+/// A change of the keys that the portal trusts. Each of `joining` takes the place of one of `leaving`.
+struct Rotation {
+    address[] leaving;
+    address[] joining;
+    /// The trustee from then on, who may be the same.
+    address trustee;
+}
+
 function extend(bytes32 queueHash, Message memory message) pure returns (bytes32) {
     return keccak256(abi.encode(queueHash, message));
 }
@@ -57,7 +67,7 @@ function creditSlot(uint256 index) pure returns (bytes32) {
     return bytes32(uint256(keccak256(abi.encode(index, 3))) + 3);
 }
 
-/// Five fixed attesters, of which three must sign.
+/// Five attesters, of which three must sign.
 abstract contract Attested {
     mapping(address => bool) public isAttester;
 
@@ -68,6 +78,13 @@ abstract contract Attested {
         for (uint256 i; i < attesters.length; i++) {
             require(attesters[i] != address(0) && !isAttester[attesters[i]], BadAttesters());
             isAttester[attesters[i]] = true;
+        }
+    }
+
+    function _replaceAttesters(Rotation memory rotation) internal {
+        for (uint256 i; i < rotation.leaving.length; i++) {
+            delete isAttester[rotation.leaving[i]];
+            isAttester[rotation.joining[i]] = true;
         }
     }
 

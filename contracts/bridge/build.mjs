@@ -8,6 +8,8 @@ import solc from "solc";
 /** @typedef {{ abi: unknown[], evm: { bytecode: { object: string } } }} Contract */
 /** @typedef {{ errors?: { severity: string, formattedMessage: string }[], contracts: Record<string, Record<string, Contract>> }} Output */
 
+/** As in bridge.json. */
+const VERSION = 3;
 const NAMES = ["Portal", "Bridge", "Wrapped"];
 const [out, packages] = ["out", "node_modules"].map((name) => join(import.meta.dirname, name));
 
@@ -18,7 +20,8 @@ const byPath = (value) => Object.fromEntries(NAMES.map((name) => `bridge/${name}
 
 const settings = {
   evmVersion: "cancun",
-  optimizer: { enabled: true, runs: 1000 },
+  // More runs would take the portal past the 24,576 bytes that Ethereum allows.
+  optimizer: { enabled: true, runs: 200 },
   // A wrapped token's address depends on its code, which a comment must not change.
   metadata: { appendCBOR: false },
   outputSelection: byPath(() => ({ "*": ["abi", "evm.bytecode.object"] })),
@@ -32,7 +35,7 @@ rmSync(out, { recursive: true, force: true });
 mkdirSync(out);
 for (const name of NAMES) {
   const { abi, evm } = contracts[`bridge/${name}.sol`][name];
-  writeFileSync(join(out, `${name}.json`), JSON.stringify({ abi, bytecode: `0x${evm.bytecode.object}` }));
+  writeFileSync(join(out, `${name}.json`), JSON.stringify({ version: VERSION, abi, bytecode: `0x${evm.bytecode.object}` }));
 }
 // The program itself, without the package's launcher.
 const native = readdirSync(join(packages, "@foundry-rs")).find((name) => name.startsWith("anvil-"));

@@ -4,8 +4,6 @@
 
 **Cause.** `recover` took all code that starts with `0xef` for a delegation, and a proxy's starts with `0xeff1`.
 
-**Fix.** It refuses only `0xef01`.
+**Fix.** It refuses only `0xef01`. A proxy that was never opened has no code, so `recoverProxy` derives its address instead, which shows that it has no key.
 
-**Test.** `test_theTrusteeCollectsWhatAProxyHolds`.
-
-**Limit.** A proxy that was never opened has no code, so what it holds is still lost.
+**Test.** `test_theTrusteeCollectsWhatAProxyHolds` and `test_theTrusteeCollectsWhatAnUnopenedProxyHolds`.

@@ -515,7 +515,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)
-- [U4: nothing warned of a freeze, or heeded one](U4-silent-freeze.md)
+- [U4: a freeze voided final payments](U4-silent-freeze.md)
 - [U5: `restore` gave up slots that attesters had signed](U5-restore-gives-up-signed-slots.md)
 - [U6: a token's shortfall fell on whoever came last](U6-token-shortfall.md)
 - [U8: copies of one directory passed as shared](U8-copies-pass-as-shared.md)
@@ -526,6 +526,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U15: a competing transaction can read a timestamp over 15 s old (open)](U15-competitor-reads-an-old-time.md)
 - [U16: `stateRootBlock` can be older than the newest verified slot (open)](U16-state-root-block-is-not-the-newest.md)
 - [U18: the Foundry stand-in took `DELEGATECALL`](U18-delegatecall-in-the-stand-in.md)
+- [U19: attesters could never be replaced](U19-fixed-attesters.md)
 - [U20: nothing watched for a false checkpoint](U20-unwatched-checkpoints.md)
 - [U21: genesis could plant money that nothing backs](U21-unbacked-genesis.md)
 - [U26: anyone with the bytes could run an expired send (fixed in part)](U26-unsigned-expiry.md)

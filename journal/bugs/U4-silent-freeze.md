@@ -1,9 +1,8 @@
-# U4: nothing warned of a freeze, or heeded one
+# U4: a freeze voided final payments
 
 - **Found by:** a model reviewer of the known issues.
-- **Showed:** the network confirmed payments that a freeze made void, with no alert.
-- **Cause:** no program watched the portal.
-- **Fix:** attesters export the last checkpoint's age, and an alert fires when it is three hours late. `bridge guard` pauses the network at a freeze.
-- **Test:** "a freeze pauses the network, and a refund needs no log", in `tests/clients/bridge/ethereum.mjs`. Also `tests/alerts.yml`.
-- **Cost and limits:** payments between the last checkpoint and the freeze are still void. See [the design](../bridge-reads-and-sends.md).
-- **Without the fix:** with the guard blind to a freeze, the test's network never paused. With `FlotillaCheckpointOverdue`, `FlotillaPortalUnwatched` or `FlotillaAttesterBlind` removed, `tests/alerts.yml` failed.
+- **Showed:** with only the relayer down for seven days, the portal froze, and gave the payee of a final 9 ETH nothing.
+- **Cause:** a timer alone froze the portal, and nodes knew nothing of it. A first fix added an alert and `bridge guard`, which paused the network only afterwards.
+- **Fix:** only an unserved message freezes it. Builders refuse payments while checkpoints are late, and attesters post the last checkpoints themselves.
+- **Test:** `Freeze.t.sol`, and in `tests/clients/bridge/ethereum.mjs` "while checkpoints are hours late" and "a relayer that stays dead voids no payment".
+- **Cost and limits:** builders read Ethereum. If no checkpoint can be posted at all, some hours are still void. See [the design](../bridge-keys-and-freezes.md).

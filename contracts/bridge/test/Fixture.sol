@@ -9,7 +9,7 @@ import {TestChains} from "../../testing/TestChains.sol";
 import {Blake3} from "../Blake3.sol";
 import {Bridge} from "../Bridge.sol";
 import {Portal} from "../Portal.sol";
-import {BRIDGE, COIN, Checkpoint, EXIT, Message, Withdrawal, creditSlot} from "../Protocol.sol";
+import {BRIDGE, COIN, Checkpoint, EXIT, Message, ROTATION, Rotation, Withdrawal, creditSlot} from "../Protocol.sol";
 import {StateProof} from "../StateProof.sol";
 import {balanceSlot} from "../Wrapped.sol";
 import {Refuser, Token} from "./Awkward.sol";
@@ -27,9 +27,11 @@ interface MoreCheats is Cheats {
 abstract contract Fixture {
     MoreCheats internal constant vm = MoreCheats(address(VM));
     Bridge internal constant bridge = Bridge(BRIDGE);
-    Portal internal constant portal = Portal(address(0x9047a1));
+    address internal constant PORTAL = address(0x9047a1);
+    Portal internal constant portal = Portal(PORTAL);
     /// Withdrawals go here, unless they name another.
     address internal constant PAYEE = address(0xbeef);
+    address internal constant TRUSTEE = address(0x7005);
     uint256 internal constant RESERVE = 2 ** 128;
     uint256 internal constant GENESIS_COIN = 5 ether;
     uint128 internal constant CAP = 100 ether;
@@ -39,7 +41,7 @@ abstract contract Fixture {
     /// The users, and a contract.
     uint256 internal constant HOLDERS = USERS + 1;
 
-    /// In the order of their addresses.
+    /// The portal's. The first are in the order of their addresses.
     uint256[] internal attesterKeys;
     /// Coin, and then a token for each quirk that the portal takes.
     address[] internal tokens;
@@ -59,7 +61,7 @@ abstract contract Fixture {
             attesters[attesterKeys.length] = vm.addr(key);
             attesterKeys.push(key);
         }
-        createAt(address(portal), "Portal.sol:Portal", abi.encode(this, attesters, 64, DELAY, CAP), GENESIS_COIN);
+        createAt(address(portal), "Portal.sol:Portal", abi.encode(this, attesters, 64, DELAY, CAP, TRUSTEE), GENESIS_COIN);
         createAt(BRIDGE, "Bridge.sol:Bridge", abi.encode(vm.getChainId(), portal, attesters), 0);
         vm.deal(BRIDGE, RESERVE);
         (refuser, pool) = (new Refuser(), address(new Refuser()));
@@ -96,7 +98,15 @@ abstract contract Fixture {
     }
 
     function attest(bytes32 digest) internal view returns (bytes[3] memory) {
-        return [sign(attesterKeys[0], digest), sign(attesterKeys[2], digest), sign(attesterKeys[4], digest)];
+        return signAll([attesterKeys[0], attesterKeys[2], attesterKeys[4]], digest);
+    }
+
+    /// In the order of their addresses.
+    function signAll(uint256[3] memory keys, bytes32 digest) internal pure returns (bytes[3] memory) {
+        for (uint256 i; i < 3; i++) {
+            if (vm.addr(keys[i % 2]) > vm.addr(keys[i % 2 + 1])) (keys[i % 2], keys[i % 2 + 1]) = (keys[i % 2 + 1], keys[i % 2]);
+        }
+        return [sign(keys[0], digest), sign(keys[1], digest), sign(keys[2], digest)];
     }
 
     function digestOf(Checkpoint memory checkpoint) internal view returns (bytes32) {
@@ -123,9 +133,13 @@ abstract contract Fixture {
 
     /// The call that delivers the messages before `end`.
     function delivery(uint256 end) internal view returns (bytes memory) {
+        return delivery(end, [attesterKeys[0], attesterKeys[2], attesterKeys[4]]);
+    }
+
+    function delivery(uint256 end, uint256[3] memory keys) internal view returns (bytes memory) {
         Message[] memory batch = new Message[](end - bridge.delivered());
         for (uint256 i; i < batch.length; i++) batch[i] = messages[end - batch.length + i];
-        return abi.encodeCall(bridge.deliver, (batch, attest(keccak256(abi.encode("flotilla.queue", portal.queueHash(end))))));
+        return abi.encodeCall(bridge.deliver, (batch, signAll(keys, keccak256(abi.encode("flotilla.queue", portal.queueHash(end))))));
     }
 
     function withdraw(uint256 key, uint8 chain, address token, uint256 amount) internal {
@@ -218,13 +232,40 @@ abstract contract Fixture {
         return abi.encodeCall(portal.refundCredit, (index, messages[index], stateRoots, new bytes32[](0)));
     }
 
-    function nominate(uint256 attester, address nominee) internal {
-        vm.prank(vm.addr(attesterKeys[attester]), tx.origin);
-        portal.nominate(nominee);
+    function vetoing(uint256 key, Checkpoint memory checkpoint) internal view returns (bytes memory) {
+        return abi.encodeCall(portal.veto, (sign(key, keccak256(abi.encode("flotilla.veto", portal.id(), portal.round(), checkpoint)))));
+    }
+
+    function replacing(uint256 oldKey, uint256 newKey, address trustee) internal pure returns (Rotation memory it) {
+        it = Rotation(new address[](1), new address[](1), trustee);
+        (it.leaving[0], it.joining[0]) = (vm.addr(oldKey), vm.addr(newKey));
+    }
+
+    function approvalOf(Rotation memory rotation) internal view returns (bytes32) {
+        return keccak256(abi.encode("flotilla.rotation", portal.id(), portal.rotationNonce(), keccak256(abi.encode(rotation))));
+    }
+
+    function announcing(Rotation memory rotation) internal view returns (bytes memory) {
+        return abi.encodeCall(portal.announceRotation, (rotation, attest(approvalOf(rotation))));
+    }
+
+    function messageOf(Rotation memory rotation) internal pure returns (Message memory) {
+        return Message(ROTATION, COIN, address(0), address(0), 0, abi.encode(rotation));
     }
 
     function wait(uint256 time) internal {
         vm.warp(block.timestamp + time);
+    }
+
+    function freeze() internal {
+        exit();
+        wait(7 days);
+    }
+
+    function fails(address target, bytes memory data, bytes4 reason) internal {
+        (bool success, bytes memory output) = target.call(data);
+        require(!success, "it succeeded");
+        Chains.passOn(bytes4(output) == reason, output);
     }
 
     function succeeds(address target, bytes memory data) internal {

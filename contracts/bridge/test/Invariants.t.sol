@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {Portal} from "../Portal.sol";
-import {BRIDGE, COIN, EXIT, Withdrawal} from "../Protocol.sol";
+import {BRIDGE, COIN, Checkpoint, ROTATION, Rotation, Withdrawal} from "../Protocol.sol";
 import {Token} from "./Awkward.sol";
 import {Fixture} from "./Fixture.sol";
 
@@ -16,6 +16,7 @@ contract Invariants is Fixture {
 
     struct Posted {
         uint256 time;
+        Checkpoint checkpoint;
         uint256 delivered;
         uint256 withdrawals;
         /// The credit that its state can prove, if any.
@@ -27,7 +28,6 @@ contract Invariants is Fixture {
         bytes32[] stateRoots;
     }
 
-    address private constant TRUSTEE = address(0x7005);
     /// The key that has an EIP-7702 delegate during deliveries.
     uint256 private constant DELEGATED = 2;
 
@@ -44,20 +44,31 @@ contract Invariants is Fixture {
     mapping(address token => mapping(uint256 day => uint256)) private releasedOn;
     /// What a token has taken from the portal, less what holders have borne.
     mapping(address token => uint256) private missing;
-    bool[5] private votes;
+    address private trustee = TRUSTEE;
+    /// The attesters' keys at the start, and after each rotation that the queue has.
+    uint256[][] private keySets;
+    /// The announced rotation's new key, whose place among the attesters is its remainder by 5.
+    uint256 private joiningKey = 1000;
+    Rotation private announced;
+    uint256 private rotatesAt;
+    uint256 private nextPostAt;
+    /// The key that has vetoed the waiting checkpoint, if any.
+    uint256 private vetoer;
     bool private isGenesisRefunded;
     bool private wasFrozen;
 
     modifier step() {
         _;
         while (sentAt.length < messages.length) sentAt.push(block.timestamp);
-        wasFrozen = wasFrozen || block.timestamp >= last().time + 7 days;
+        wasFrozen = wasFrozen || (isOverdue() && hasWaited(posted.length - 1));
     }
 
     function setUp() public override {
         super.setUp();
         vm.deal(pool, GENESIS_COIN);
-        remember();
+        keySets.push(attesterKeys);
+        Checkpoint memory empty;
+        remember(empty);
     }
 
     function targetContracts() external view returns (address[] memory all) {
@@ -66,10 +77,10 @@ contract Invariants is Fixture {
     }
 
     function targetSelectors() external view returns (Target[] memory all) {
-        bytes4[12] memory steps = [
+        bytes4[13] memory steps = [
             this.stepEnqueue.selector, this.stepDeliver.selector, this.stepCredit.selector, this.stepWithdraw.selector, this.stepPost.selector,
             this.stepClaim.selector, this.stepWait.selector, this.stepPause.selector, this.stepLeave.selector, this.stepRefund.selector,
-            this.stepVote.selector, this.stepRebase.selector
+            this.stepRotate.selector, this.stepVeto.selector, this.stepRebase.selector
         ];
         all = new Target[](1);
         all[0] = Target(address(this), new bytes4[](steps.length));
@@ -77,7 +88,10 @@ contract Invariants is Fixture {
     }
 
     function stepEnqueue(uint256 seed) external step {
-        if (wasFrozen) return;
+        if (isOverdue()) {
+            attempt(address(this), abi.encodeCall(portal.exit, ("")), false);
+            return;
+        }
         if (portal.paused() || draw(seed, "exit", 8) == 0) return exit();
         if (draw(seed, "demand", 6) == 0) return demand(holderOf(draw(seed, "user", HOLDERS)), oldestCredit());
         address to = draw(seed, "refused", 4) == 0 ? address(refuser) : holderOf(draw(seed, "user", HOLDERS));
@@ -94,7 +108,8 @@ contract Invariants is Fixture {
         // It would take a payment, so it stays empty only if its code is not run.
         refuser.setOpen(true);
         vm.etch(vm.addr(DELEGATED), abi.encodePacked(hex"ef0100", address(refuser)));
-        succeeds(BRIDGE, delivery(Math.min(messages.length, bridge.delivered() + 1 + draw(seed, "count", 6))));
+        uint256[] storage keys = keysAfter(bridge.delivered());
+        succeeds(BRIDGE, delivery(Math.min(messages.length, bridge.delivered() + 1 + draw(seed, "count", 6)), [keys[0], keys[2], keys[4]]));
         require(address(refuser).balance == 0, "a delivery ran its recipient's code");
         refuser.setOpen(false);
         vm.etch(vm.addr(DELEGATED), "");
@@ -135,11 +150,21 @@ contract Invariants is Fixture {
         }
     }
 
-    function stepPost() external step {
+    function stepPost(uint256 seed) external step {
         if (hasNoRelayer()) return;
-        bool isOverdue = bridge.delivered() < sentAt.length && block.timestamp >= sentAt[bridge.delivered()] + 1 days;
-        bool isDue = !wasFrozen && !portal.paused() && hasWaited(posted.length - 1) && !isOverdue;
-        if (attempt(address(this), posting(nextCheckpoint()), isDue)) remember();
+        Checkpoint memory next = nextCheckpoint();
+        // An exit is owed.
+        if (draw(seed, "owed", 4) == 0) next.served = last().checkpoint.served;
+        if (!attempt(address(this), posting(next), !isOverdue() && !portal.paused() && block.timestamp >= nextPostAt)) return;
+        (nextPostAt, vetoer) = (block.timestamp + DELAY, 0);
+        remember(next);
+    }
+
+    function stepVeto(uint256 seed) external step {
+        uint256 key = keySets[draw(seed, "set", keySets.length)][draw(seed, "attester", 5)];
+        if (!attempt(PAYEE, vetoing(key, last().checkpoint), !hasWaited(posted.length - 1) && has(attesterKeys, key) && key != vetoer)) return;
+        if (vetoer == 0) vetoer = key;
+        else posted.pop();
     }
 
     function stepClaim(uint256 seed) external step {
@@ -172,6 +197,9 @@ contract Invariants is Fixture {
     function stepWait(uint256 seed) external step {
         (uint256 kind, uint256 day) = (draw(seed, "kind", 24), block.timestamp / 1 days);
         wait(kind == 0 ? 7 days : kind < 4 ? 1 days : kind < 8 ? DELAY - 1 : DELAY);
+        // Up to the last moments before a freeze or a rotation, which chance would seldom find.
+        if (kind == 8 && last().checkpoint.served < sentAt.length) vm.warp(Math.max(block.timestamp, sentAt[last().checkpoint.served] + 7 days - DELAY / 2));
+        if (kind > 20 && rotatesAt > DELAY && last().checkpoint.served == sentAt.length) vm.warp(Math.max(block.timestamp, rotatesAt - DELAY));
         while (day++ < block.timestamp / 1 days) for (uint256 i; i < line.length; i++) release(line[i], day);
     }
 
@@ -182,10 +210,22 @@ contract Invariants is Fixture {
         if (!hasWaited(posted.length - 1)) posted.pop();
     }
 
-    function stepVote(uint256 seed) external step {
-        uint256 attester = draw(seed, "attester", votes.length);
-        votes[attester] = draw(seed, "vote", 4) > 0;
-        nominate(attester, votes[attester] ? TRUSTEE : address(uint160(attester)));
+    function stepRotate(uint256 seed) external step {
+        if (attempt(PAYEE, abi.encodeCall(portal.finishRotation, ()), rotatesAt > 0 && block.timestamp >= rotatesAt)) {
+            (attesterKeys[joiningKey % 5], trustee, rotatesAt) = (joiningKey, announced.trustee, 0);
+            if (!hasWaited(posted.length - 1)) posted.pop();
+            if (isOverdue()) return;
+            messages.push(messageOf(announced));
+            keySets.push(attesterKeys);
+        } else if (rotatesAt == 0 || draw(seed, "another", 16) == 0) {
+            joiningKey += 1 + draw(seed, "place", 5);
+            announced = replacing(attesterKeys[joiningKey % 5], joiningKey, draw(seed, "trustee", 4) > 0 ? TRUSTEE : address(1));
+            attempt(address(this), announcing(announced), true);
+            rotatesAt = block.timestamp + 14 days;
+        } else if (draw(seed, "cancel", 16) == 0) {
+            portal.cancelRotation();
+            rotatesAt = 0;
+        }
     }
 
     function stepRebase(uint256 seed) external step {
@@ -212,7 +252,7 @@ contract Invariants is Fixture {
         uint256 i = messages.length - 1 - draw(seed, "message", Math.min(4, messages.length));
         if (draw(seed, "credit", 2) == 0) i = Math.min(i, last().credit);
         Withdrawal memory debt = Withdrawal(messages[i].token, address(this), messages[i].amount);
-        isDue = wasFrozen && messages[i].chain != EXIT && !isRefunded[i];
+        isDue = wasFrozen && messages[i].amount > 0 && !isRefunded[i];
         if (settle(address(this), refundingCredit(i, last().stateRoots), isDue && i == last().credit, debt)) {
             isRefunded[i] = true;
             last().credits[0] -= debt.amount;
@@ -224,6 +264,16 @@ contract Invariants is Fixture {
         assert(portal.isFrozen() == wasFrozen && portal.lastCheckpoint() == posted.length - 1);
         uint256[] memory owed = debts();
         for (uint256 i; i < tokens.length; i++) assert(balance(tokens[i], address(portal)) + missing[tokens[i]] == owed[i]);
+        checkEachSideCountsOnlyItsPresentAttesters();
+    }
+
+    /// It is no invariant of its own, which would repeat all the runs.
+    function checkEachSideCountsOnlyItsPresentAttesters() private view {
+        uint256[] storage known = keysAfter(bridge.delivered());
+        for (uint256 i; i < 5 * keySets.length; i++) {
+            uint256 key = keySets[i / 5][i % 5];
+            assert(portal.isAttester(vm.addr(key)) == has(attesterKeys, key) && bridge.isAttester(vm.addr(key)) == has(known, key));
+        }
     }
 
     /// By token. Before a freeze, what is owed follows Flotilla's newest state. After it, it follows the last checkpoint.
@@ -288,13 +338,26 @@ contract Invariants is Fixture {
     }
 
     function isTrustee(address account) private view returns (bool) {
-        uint256 count;
-        for (uint256 i; i < votes.length; i++) count += votes[i] ? 1 : 0;
-        return account == TRUSTEE && count >= 3;
+        return account == trustee;
     }
 
-    function remember() private {
+    function isOverdue() private view returns (bool) {
+        return last().checkpoint.served < sentAt.length && block.timestamp >= sentAt[last().checkpoint.served] + 7 days;
+    }
+
+    function keysAfter(uint256 count) private view returns (uint256[] storage) {
+        uint256 rotations;
+        for (uint256 i; i < count; i++) if (messages[i].chain == ROTATION) rotations++;
+        return keySets[rotations];
+    }
+
+    function has(uint256[] storage keys, uint256 key) private view returns (bool found) {
+        for (uint256 i; i < keys.length; i++) found = found || keys[i] == key;
+    }
+
+    function remember(Checkpoint memory checkpoint) private {
         Posted storage it = posted.push();
+        it.checkpoint = checkpoint;
         (it.delivered,, it.withdrawals,) = bridge.summary();
         Portal.Holding[] memory all = holdings();
         (it.time, it.credits, it.stateRoots) = (block.timestamp, credits(), all[0].stateRoots);

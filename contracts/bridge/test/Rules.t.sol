@@ -19,14 +19,7 @@ import {Fixture} from "./Fixture.sol";
 
 /// What each contract refuses. The invariant test makes only well-formed calls.
 contract Rules is Fixture {
-    address private constant PORTAL = address(portal);
     address private immutable user = vm.addr(1);
-
-    function fails(address target, bytes memory data, bytes4 reason) private {
-        (bool success, bytes memory output) = target.call(data);
-        require(!success, "it succeeded");
-        Chains.passOn(bytes4(output) == reason, output);
-    }
 
     /// The user gets 10, and withdraws 4, in checkpoint 1.
     function bridgeAndWithdraw(address token) private {
@@ -134,16 +127,6 @@ contract Rules is Fixture {
         }
     }
 
-    function test_anExitThatIsOwedForADayStopsCheckpoints() external {
-        exit();
-        succeeds(BRIDGE, delivery(1));
-        wait(1 days);
-        Checkpoint memory next = nextCheckpoint();
-        next.served = 0;
-        fails(PORTAL, posting(next), Portal.Overdue.selector);
-        succeeds(PORTAL, posting(nextCheckpoint()));
-    }
-
     function test_aPauseVoidsAWaitingCheckpointAndUnusedSignatures() external {
         bridgeAndWithdraw(COIN);
         bytes memory unused = posting(nextCheckpoint());
@@ -178,7 +161,7 @@ contract Rules is Fixture {
     function test_aFrozenPortalTakesNothingAndPaysOnlyWhatIsProved() external {
         bridgeAndWithdraw(COIN);
         deposit(COIN, 3, 1, user);
-        wait(7 days);
+        freeze();
         fails(PORTAL, abi.encodeCall(portal.deposit, (tokens[1], 1, 1, user)), Portal.Frozen.selector);
         messages[1].amount++;
         fails(PORTAL, refunding(1), Portal.BadProof.selector);
@@ -201,7 +184,7 @@ contract Rules is Fixture {
         succeeds(PORTAL, posting(nextCheckpoint()));
         bytes32[] memory roots = holdings()[0].stateRoots;
         fails(PORTAL, refundingCredit(1, roots), Portal.NotFrozen.selector);
-        wait(7 days);
+        freeze();
         fails(PORTAL, refundingCredit(0, roots), Portal.BadProof.selector);
         messages[1].from = user;
         fails(PORTAL, refundingCredit(1, roots), Portal.BadProof.selector);
@@ -214,7 +197,7 @@ contract Rules is Fixture {
     function test_theGenesisCoinGoesBackIfAPauseDroppedTheOnlyCheckpoint() external {
         succeeds(PORTAL, posting(nextCheckpoint()));
         portal.pause();
-        wait(7 days);
+        freeze();
         portal.refundGenesis();
         fails(PORTAL, abi.encodeCall(portal.refundGenesis, ()), Portal.AlreadyPaid.selector);
         fails(PORTAL, escaping(holdings()[0], 1), Portal.BadProof.selector);
@@ -248,11 +231,30 @@ contract Rules is Fixture {
         Checkpoint memory next = nextCheckpoint();
         next.stateRoots = keccak256(abi.encodePacked(it.stateRoots));
         succeeds(PORTAL, posting(next));
-        wait(7 days);
-        for (uint256 i; i < 3; i++) nominate(i, PAYEE);
-        vm.prank(PAYEE, PAYEE);
+        freeze();
+        vm.prank(TRUSTEE, TRUSTEE);
         portal.recover(address(0xbeef), it, it, code);
-        assert(PAYEE.balance == 1);
+        assert(TRUSTEE.balance == 1);
+    }
+
+    function test_theTrusteeCollectsWhatAnUnopenedProxyHolds() external {
+        uint256 far = Chains.id(2);
+        Portal.Holding[] memory all = holdings();
+        Portal.Holding memory it = Portal.Holding(1, COIN, 3, 0, 0, all[0].stateRoots, all[0].siblings);
+        it.stateRoots[0] = StateProof.rootOfAccount(Chains.proxyOf(far, user), 0, 3, 0, it.siblings);
+        Checkpoint memory next = nextCheckpoint();
+        next.stateRoots = keccak256(abi.encodePacked(it.stateRoots));
+        succeeds(PORTAL, posting(next));
+        bytes memory recovery = abi.encodeCall(portal.recoverProxy, (far, user, it));
+        fails(PORTAL, recovery, Portal.NotFrozen.selector);
+        freeze();
+        fails(PORTAL, recovery, Vault.NotAllowed.selector);
+        vm.startPrank(TRUSTEE, TRUSTEE);
+        fails(PORTAL, abi.encodeCall(portal.recoverProxy, (far + 1, user, it)), Portal.BadProof.selector);
+        fails(PORTAL, abi.encodeCall(portal.recoverProxy, (far, user, all[0])), Portal.BadProof.selector);
+        succeeds(PORTAL, recovery);
+        fails(PORTAL, recovery, Portal.AlreadyPaid.selector);
+        assert(TRUSTEE.balance == 3);
     }
 
     function test_aKeyWithADelegateGetsItsOwnDepositAndACreditThatItDemands() external {
@@ -287,11 +289,10 @@ contract Rules is Fixture {
         vm.prank(pool, user);
         deposit(COIN, 5, 1, user);
         messages[0].from = pool;
-        wait(7 days);
-        for (uint256 i; i < 3; i++) nominate(i, PAYEE);
-        vm.prank(PAYEE, PAYEE);
+        freeze();
+        vm.prank(TRUSTEE, TRUSTEE);
         succeeds(PORTAL, refunding(0));
-        assert(PAYEE.balance == 5);
+        assert(TRUSTEE.balance == 5);
     }
 
     function test_theTrusteeTakesNeitherAKeysBalanceNorTheReserve() external {
@@ -302,9 +303,9 @@ contract Rules is Fixture {
         Checkpoint memory next = nextCheckpoint();
         next.stateRoots = keccak256(abi.encodePacked(reserve.stateRoots));
         succeeds(PORTAL, posting(next));
-        wait(7 days);
-        fails(PORTAL, abi.encodeCall(portal.nominate, (user)), Vault.NotAllowed.selector);
-        for (uint256 i; i < 3; i++) nominate(i, address(this));
+        freeze();
+        fails(PORTAL, abi.encodeCall(portal.recover, (pool, all[USERS], all[USERS], pool.code)), Vault.NotAllowed.selector);
+        vm.startPrank(TRUSTEE, TRUSTEE);
         fails(PORTAL, abi.encodeCall(portal.recover, (BRIDGE, reserve, reserve, BRIDGE.code)), Vault.NotAllowed.selector);
         fails(PORTAL, abi.encodeCall(portal.recover, (user, all[0], all[0], user.code)), Vault.NotAllowed.selector);
         fails(PORTAL, abi.encodeCall(portal.recover, (user, all[0], all[0], pool.code)), Portal.BadProof.selector);
@@ -317,8 +318,8 @@ contract Rules is Fixture {
 
     function test_aTokensProofShowsNoCode() external {
         bridgeAndWithdraw(tokens[1]);
-        wait(7 days);
-        for (uint256 i; i < 3; i++) nominate(i, address(this));
+        freeze();
+        vm.startPrank(TRUSTEE, TRUSTEE);
         Portal.Holding memory it = holdings()[HOLDERS];
         it.codeHash = pool.codehash;
         fails(PORTAL, abi.encodeCall(portal.recover, (user, it, it, pool.code)), Portal.BadProof.selector);
@@ -331,7 +332,7 @@ contract Rules is Fixture {
         Checkpoint memory next = nextCheckpoint();
         (next.delivered, next.served, next.queueHash) = (0, 0, portal.id());
         succeeds(PORTAL, posting(next));
-        wait(7 days);
+        freeze();
         fails(PORTAL, claiming(1, 0), Portal.BadProof.selector);
         fails(PORTAL, escaping(holdings()[HOLDERS], 1), Portal.BadProof.selector);
         succeeds(PORTAL, refunding(0));
@@ -402,7 +403,8 @@ contract Rules is Fixture {
     }
 
     function test_onlyTheOwnerListsAndPausesAndNoCapFalls() external {
-        bytes[5] memory calls = [
+        bytes[6] memory calls = [
+            abi.encodeCall(portal.cancelRotation, ()),
             abi.encodeCall(portal.setClosed, (COIN, true)),
             abi.encodeCall(portal.pause, ()),
             abi.encodeCall(portal.unpause, ()),

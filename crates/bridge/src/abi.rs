@@ -14,13 +14,14 @@ sol! {
         uint64 slot; uint64 delivered; uint64 served; uint64 withdrawals;
         bytes32 record_hash; bytes32 state_roots; bytes32 queue_hash; bytes32 withdrawal_root;
     }
+    struct Rotation { address[] leaving; address[] joining; address trustee; }
     struct Holding {
         uint8 chain; address token; uint256 amount; uint64 nonce; bytes32 code_hash;
         bytes32[] state_roots; bytes32[] siblings;
     }
 
     contract Portal {
-        constructor(address owner, address[5] attesters, uint8 chains, uint256 delay, uint128 daily_cap);
+        constructor(address owner, address[5] attesters, uint8 chains, uint256 delay, uint128 daily_cap, address trustee);
 
         event Enqueued(uint256 indexed index, Message message);
         event PaidShort(address indexed token, uint256 due, uint256 paid);
@@ -34,6 +35,7 @@ sol! {
         error Frozen();
         error NotFrozen();
         error TooEarly();
+        error TooLate();
         error NoQuorum();
         error BadCheckpoint();
         error Overdue(uint256 index);
@@ -43,6 +45,7 @@ sol! {
         error Shortfall();
         error NotAllowed();
         error FailedCall();
+        error OwnableUnauthorizedAccount(address account);
 
         function id() returns (bytes32);
         function genesisCoin() returns (uint256);
@@ -61,6 +64,12 @@ sol! {
         function isFrozen() returns (bool);
         function isTrustee(address account) returns (bool);
         function paid(uint256 index) returns (uint256);
+        function trustee() returns (address);
+        function firstAttesters(uint256 place) returns (address);
+        function vetoedBy(bytes32 digest) returns (address);
+        function rotationNonce() returns (uint256);
+        function rotatesAt() returns (uint64);
+        function announced() returns (bytes);
 
         function deposit(address token, uint128 amount, uint8 chain, address to);
         function exit(bytes transaction);
@@ -73,6 +82,11 @@ sol! {
         function refundGenesis();
         function nominate(address nominee);
         function recover(address holder, Holding it, Holding account, bytes code);
+        function recoverProxy(uint256 chain_id, address target, Holding it);
+        function veto(bytes signature);
+        function announceRotation(Rotation next, bytes[3] approvals);
+        function cancelRotation();
+        function finishRotation();
     }
 
     contract Bridge {
@@ -82,6 +96,7 @@ sol! {
 
         function summary() returns (uint64 delivered, bytes32 queue_hash, uint64 withdrawals, bytes32 withdrawal_root);
         function prove(uint256 index, uint256 count) returns (Withdrawal withdrawal, bytes32[] proof);
+        function isAttester(address signer) returns (bool);
         function wrapped(address token) returns (address);
         function credits(uint256 index) returns (uint8 chain, address token, address from, address to, uint128 amount);
 
@@ -107,6 +122,16 @@ impl Checkpoint {
 
     pub fn digest(&self, portal_id: B256, round: U256) -> B256 {
         keccak256(("flotilla.checkpoint", portal_id, round, self.clone()).abi_encode_params())
+    }
+
+    pub fn veto_digest(&self, portal_id: B256, round: U256) -> B256 {
+        keccak256(("flotilla.veto", portal_id, round, self.clone()).abi_encode_params())
+    }
+}
+
+impl Rotation {
+    pub fn digest(&self, portal_id: B256, nonce: U256) -> B256 {
+        keccak256(("flotilla.rotation", portal_id, nonce, keccak256(self.abi_encode())).abi_encode_params())
     }
 }
 

@@ -6,6 +6,7 @@
 //! | `/record` | That slot, and its record's hash |
 //! | `/message/<hash>` | The message that led to this hash of the queue, after the hash before it, or null |
 //! | `/metrics` | What its [`Watch`] has seen |
+//! | `/veto` | Its signature against the last checkpoint that it vetoed, or null |
 //! | `/queue/<count>` | An [`Attestation`] of the queue's hash after that many finalized messages |
 //! | `/checkpoint/<slot>` | An [`Attestation`] of that slot's checkpoint, for the portal's present round |
 
@@ -57,9 +58,14 @@ impl Attester {
         };
         let watch = Arc::new(Watch::default());
         let (watcher, seen) = (attester.clone(), watch.clone());
-        std::thread::spawn(move || watch.run(&watcher.deployment));
+        std::thread::spawn(move || watch.run(&watcher));
+        let objector = seen.clone();
         Router::new()
             .route("/metrics", get(move || std::future::ready(seen.metrics())))
+            .route(
+                "/veto",
+                get(move || std::future::ready(json!(*objector.verdict.signature.lock()).to_string())),
+            )
             .route("/record", get(|desk, client| answer(desk, client, Self::record)))
             .route(
                 "/message/{hash}",

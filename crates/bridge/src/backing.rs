@@ -1,11 +1,13 @@
 //! Whether a genesis holds only what the portal backs. An attester signs nothing for one that does not.
 
 use crate::{
-    BRIDGE, COIN, Deployment, HOME, Result,
-    abi::{Bridge, Message},
+    BRIDGE, COIN, Deployment, HOME, Result, Version,
+    abi::{Bridge, Message, Portal},
+    quorum::ATTESTERS,
 };
 use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{Address, B256, U256, b256, keccak256};
+use alloy_sol_types::SolValue;
 use flotilla_machine::proxy_of;
 use flotilla_protocol::{
     Key, Params,
@@ -15,9 +17,10 @@ use serde_json::json;
 use std::{collections::HashSet, sync::OnceLock};
 
 /// The bridge's code as each release builds it, with zero for the portal's address.
-const BRIDGE_CODES: [B256; 2] = [
+const BRIDGE_CODES: [B256; 3] = [
     b256!("0xc5f907a2df786b121cd18e7a345374dfb2db96bf9dc9ef7e354822518e45edab"),
     b256!("0xa9186df9ea4cff08f76c2a8cd8537b2e0e90a77e919c0891f4eab9c4afbfa14f"),
+    b256!("0xaa2dcadf0c0eed272b6fc55b7f21b3bc1df559647eb24b0d2c289f2bed5c2533"),
 ];
 const QUEUE_HASH_SLOT: U256 = U256::from_limbs([2, 0, 0, 0]);
 const MAINNET: u64 = 1;
@@ -94,14 +97,9 @@ impl Backing {
             Err(Unbacked::Code(code))?;
         }
         for (slot, word) in &self.bridge.storage {
-            // Both contracts store their attesters alike.
             let is_right = match *slot {
                 QUEUE_HASH_SLOT => B256::from(*word) == deployment.id()?,
-                _ => {
-                    *word == U256::ONE
-                        && *word
-                            == ethereum.request::<U256>("eth_getStorageAt", json!([portal, slot, Latest]))?
-                }
+                _ => *word == U256::ONE && names_first_attester(deployment, *slot)?,
             };
             if !is_right {
                 Err(Unbacked::Storage)?;
@@ -126,6 +124,22 @@ impl Backing {
         }
         Ok(())
     }
+}
+
+/// Whether this is the place, in the bridge's `isAttester`, of an attester that the portal began with.
+fn names_first_attester(deployment: &Deployment, slot: U256) -> Result<bool> {
+    if deployment.config.version < Version::V3 {
+        // Its attesters never change, and both contracts store them alike.
+        let request = json!([deployment.config.portal, slot, Latest]);
+        return Ok(deployment.ethereum.request::<U256>("eth_getStorageAt", request)? == U256::ONE);
+    }
+    for place in 0..ATTESTERS {
+        let attester = deployment.portal(Portal::firstAttestersCall { place: U256::from(place) })?;
+        if keccak256((attester, U256::ZERO).abi_encode()) == B256::from(slot) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn hash_without(code: &[u8], portal: Address) -> B256 {

@@ -23,12 +23,14 @@ pub enum Version {
     /// What 0.4.0 deployed.
     #[default]
     V1 = 1,
+    /// What 0.5.0 deployed.
     V2 = 2,
+    V3 = 3,
 }
 
 impl Version {
     /// What this release deploys.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     fn is_first(&self) -> bool {
         *self == Self::V1
@@ -42,6 +44,7 @@ impl TryFrom<u64> for Version {
         match number {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             _ => Err(crate::Error::UnknownVersion(number)),
         }
     }
@@ -63,7 +66,10 @@ mod tests {
 
     #[test]
     fn each_version_is_written_as_it_was_read() {
-        for (text, version) in [(file(""), Version::V1), (file(r#""version":2,"#), Version::V2)] {
+        for (text, version) in
+            [("", Version::V1), (r#""version":2,"#, Version::V2), (r#""version":3,"#, Version::V3)]
+        {
+            let text = file(text);
             let config: Config = serde_json::from_str(&text).unwrap();
             assert_eq!((config.version, serde_json::to_string(&config).unwrap()), (version, text));
         }
@@ -71,9 +77,9 @@ mod tests {
 
     #[test]
     fn a_later_version_is_refused_by_name() {
-        let refusal = serde_json::from_str::<Config>(&file(r#""version":3,"new":0,"#)).err().unwrap();
+        let refusal = serde_json::from_str::<Config>(&file(r#""version":4,"new":0,"#)).err().unwrap();
         assert!(
-            refusal.to_string().contains("has version 3, and this release knows only 1 to 2"),
+            refusal.to_string().contains("has version 4, and this release knows only 1 to 3"),
             "{refusal}"
         );
     }

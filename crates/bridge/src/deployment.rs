@@ -1,15 +1,15 @@
 //! One portal and its network: deploying it, and reading both sides.
 
 use crate::{
-    BRIDGE, Config, Error, HOME, Key, Network, Node, Result,
+    BRIDGE, Config, Error, HOME, Key, Network, Node, Result, Version,
     abi::{Bridge, Checkpoint, Portal, declaration},
     head::Header,
     rpc::{Receipt, calling},
 };
 use alloy_consensus::TxEip1559;
-use alloy_eips::BlockNumberOrTag;
+use alloy_eips::BlockNumberOrTag::{self, Finalized};
 use alloy_primitives::{Address, B256, Bytes, TxKind, U256, keccak256};
-use alloy_sol_types::{SolCall, SolConstructor};
+use alloy_sol_types::{SolCall, SolConstructor, SolValue};
 use flotilla_protocol::{Chain, Params, RecordHash, Slot};
 use serde::Deserialize;
 use serde_json::json;
@@ -18,6 +18,7 @@ use std::path::PathBuf;
 /// What a portal is deployed with.
 pub struct Terms {
     pub owner: Address,
+    pub trustee: Address,
     pub attesters: [Address; 5],
     pub chains: u8,
     pub delay_s: u64,
@@ -34,10 +35,10 @@ pub fn deploy<T, E: From<Error>>(
     [portal_code, bridge_code]: [Bytes; 2],
     record: impl FnOnce(Address, Bytes) -> Result<T, E>,
 ) -> Result<T, E> {
-    let Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin } = terms;
+    let Terms { owner, trustee, attesters, chains, delay_s, daily_cap, genesis_coin } = terms;
     let ethereum_chain_id = ethereum.request("eth_chainId", json!([]))?;
     let arguments =
-        Portal::constructorCall { owner, attesters, chains, delay: U256::from(delay_s), daily_cap };
+        Portal::constructorCall { owner, attesters, chains, delay: U256::from(delay_s), daily_cap, trustee };
     let input = [&portal_code[..], &arguments.abi_encode()].concat().into();
     let creation = TxEip1559 { to: TxKind::Create, value: genesis_coin, input, ..TxEip1559::default() };
     ethereum.send_then(key, creation, |receipt| {
@@ -97,6 +98,11 @@ impl Deployment {
         self.portal(Portal::isAttesterCall { signer })
     }
 
+    /// Fails if the contracts are older.
+    pub(crate) fn require(&self, version: Version) -> Result<()> {
+        if self.config.version >= version { Ok(()) } else { Err(Error::OldPortal(version)) }
+    }
+
     /// Fails if Ethereum's node is behind.
     pub fn is_frozen(&self) -> Result<bool> {
         self.portal_at(self.ethereum.present()?, Portal::isFrozenCall {})
@@ -117,7 +123,13 @@ impl Deployment {
         self.portal_at(at, Portal::checkpointsCall { number })
     }
 
-    /// The time from which the portal counts to its freeze.
+    /// The number of the newest checkpoint that can no longer be dropped.
+    pub(crate) fn last_payable(&self, at: Header) -> Result<U256> {
+        let last = self.portal_at(at, Portal::lastCheckpointCall {})?;
+        let is_payable = self.portal_at(at, Portal::isPayableCall { number: last })?;
+        Ok(last - U256::from(!is_payable))
+    }
+
     pub(crate) fn last_posted_at(&self, at: Header) -> Result<u64> {
         let number = self.portal_at(at, Portal::lastCheckpointCall {})?;
         self.portal_at(at, Portal::postedAtCall { number })
@@ -138,6 +150,15 @@ impl Deployment {
             queue_hash,
             withdrawal_root,
         })
+    }
+
+    /// Whether this node's history has the checkpoint. `served` is left out, since attesters may excuse different exits.
+    pub(crate) fn has_checkpoint(&self, posted: &Checkpoint) -> Result<bool> {
+        if posted.slot > self.home.slot(Finalized)?.slot.to() {
+            return Err(Error::Unreached(posted.slot));
+        }
+        let own = Checkpoint { served: posted.served, ..self.checkpoint_of(posted.slot)? };
+        Ok(own.abi_encode() == posted.abi_encode())
     }
 
     pub(crate) fn portal<C: SolCall>(&self, call: C) -> Result<C::Return> {

@@ -7,8 +7,10 @@ use crate::{
 use alloy_eips::BlockNumberOrTag::Number;
 use alloy_primitives::{Address, B256, Bytes, U64, U256, eip191_hash_message, keccak256};
 use alloy_sol_types::SolValue;
-use flotilla_protocol::{Chain, Key as StateKey, Slot, Value, codec};
-use flotilla_trie::{Access, Accesses, BucketHasher, Leaf, WITNESS_VERSION, combine};
+use flotilla_protocol::{Chain, Key as StateKey, Shard, Slot, Value, codec};
+use flotilla_trie::{
+    Access, Accesses, BucketHasher, EMPTY_ROOT, Leaf, WITNESS_VERSION, combine, verify, within,
+};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -77,17 +79,28 @@ impl Deployment {
             _ => return Err(Error::ProofFormat),
         };
         let Reply { proof } = self.chain(chain).request("flotilla_getProof", request)?;
-        let [witness] = &proof[..] else { return Err(Error::ProofFormat) };
-        open(witness, key).ok_or(Error::ProofFormat)
+        open(chain, &proof, key).ok_or(Error::ProofFormat)
     }
 }
 
-/// A key's value, and its siblings from the root down, from a whole chain's witness of that key and its account.
-fn open(witness: &[u8], key: StateKey) -> Option<(Value, Vec<B256>)> {
-    let data = witness.strip_prefix(&[WITNESS_VERSION])?;
+/// A key's value, and its siblings from the root down, from each shard's witness of that key and its account.
+fn open(chain: Chain, witnesses: &[Bytes], key: StateKey) -> Option<(Value, Vec<B256>)> {
+    let bits = (0..=u8::BITS as u8).find(|bits| 1 << bits == witnesses.len())?;
+    let (accesses, own) = (proved_with(key), Shard::of(chain, bits, &key.path()));
+    let data = witnesses[usize::from(own.index)].strip_prefix(&[WITNESS_VERSION])?;
     let mut reader = Reader { data, sought: key.path(), ..Reader::default() };
     reader.tags = reader.sized()?;
-    reader.subtree(0, proved_with(key).all())?;
+    reader.subtree(bits.into(), within(accesses.all(), own))?;
+
+    let root = |(shard, witness): (Shard, &Bytes)| Some(verify(shard, witness, &accesses).ok()?.before);
+    let roots: Vec<_> = Shard::all(chain, bits).zip(witnesses).map(root).collect::<Option<_>>()?;
+    for height in 0..bits {
+        let sibling = combine(roots.chunks(1 << height).nth(usize::from(own.index >> height ^ 1))?);
+        // A leaf that is alone in its shard moves up until it has a neighbour.
+        if sibling != EMPTY_ROOT || !reader.siblings.is_empty() {
+            reader.siblings.push(sibling);
+        }
+    }
     reader.siblings.reverse();
     Some((reader.value, reader.siblings))
 }
@@ -157,26 +170,50 @@ impl<'a> Reader<'a> {
 mod tests {
     use super::*;
     use crate::HOME;
-    use flotilla_protocol::Shard;
     use flotilla_trie::{MemoryState, prefix};
+
+    fn key(number: u64) -> StateKey {
+        match number {
+            1 => StateKey::Account(BRIDGE),
+            _ => StateKey::Storage(BRIDGE, U256::from(number)),
+        }
+    }
+
+    fn state(keys: u64) -> MemoryState {
+        MemoryState::from_iter((0..keys).map(|number| (key(number), Value::word(U256::from(number)))))
+    }
+
+    fn witnesses(state: &MemoryState, bits: u8, key: StateKey) -> Vec<Bytes> {
+        Shard::all(HOME, bits).map(|shard| state.witness(shard, &proved_with(key)).into()).collect()
+    }
 
     #[test]
     fn a_witness_gives_the_value_and_the_roots_of_the_neighbouring_subtrees() {
-        let key = |number: u64| match number {
-            1 => StateKey::Account(BRIDGE),
-            _ => StateKey::Storage(BRIDGE, U256::from(number)),
-        };
-        let state =
-            MemoryState::from_iter((0..100).map(|number| (key(number), Value::word(U256::from(number)))));
+        let state = state(100);
         for key in (0..300).map(key) {
-            let witness = state.witness(Shard { chain: HOME, bits: 0, index: 0 }, &proved_with(key));
-            let (value, siblings) = open(&witness, key).unwrap();
+            let mut whole = witnesses(&state, 0, key);
+            let (value, siblings) = open(HOME, &whole, key).unwrap();
             assert!(value == state.get(&key) && siblings.len() > 3);
             for (bits, sibling) in (1..=8).zip(siblings).filter(|_| value != Value::Absent) {
                 let index = prefix(&key.path(), bits) as u8 ^ 1;
                 assert_eq!(sibling, state.shard_root(Shard { chain: HOME, bits, index }));
             }
-            assert!(open(&witness[..witness.len() - 1], key).is_none());
+            whole[0] = whole[0].slice(..whole[0].len() - 1);
+            assert!(open(HOME, &whole, key).is_none());
+        }
+    }
+
+    #[test]
+    fn any_number_of_shards_gives_the_same_proof() {
+        for keys in [2, 3, 7, 40] {
+            let state = state(keys);
+            for key in (1..keys).map(key) {
+                let proof = |bits| open(HOME, &witnesses(&state, bits, key), key).unwrap();
+                for bits in [1, 3, 8] {
+                    assert_eq!(proof(bits), proof(0), "{keys} keys in {bits} bits");
+                }
+                assert!(open(HOME, &witnesses(&state, 2, key)[..3], key).is_none());
+            }
         }
     }
 }

@@ -4,12 +4,10 @@ use crate::{
     Deployment, Result,
     abi::Portal,
     head::Header,
-    quorum::{QUORUM, ask},
+    quorum::{ATTESTERS, QUORUM, ask},
 };
 use alloy_eips::BlockNumberOrTag::Finalized;
 use flotilla_protocol::{FirstBlock, RecordHash, Slot};
-
-const ATTESTERS: usize = 5;
 
 /// The records that the portal pays for, or may come to.
 pub struct Exposure {
@@ -33,7 +31,10 @@ impl Deployment {
         let last = self.last_checkpoint_at(head)?;
         // One that has lost its data has forgotten what it signed. Three signed the checkpoint, so three must have it.
         let have = |least: Slot| answers.iter().filter(|&&(slot, _)| slot >= least).count();
-        let are_all_known = have(1) >= ATTESTERS && have(first.nearest_slot(last.slot)) >= QUORUM;
+        // Around a rotation more are listed, and then five answers may lack one that counts.
+        let are_all_known = self.config.attesters.len() == ATTESTERS
+            && have(1) == ATTESTERS
+            && have(first.nearest_slot(last.slot)) >= QUORUM;
         let attested = std::array::from_fn(|place| answers.get(place).copied());
         let is_open_ended = !are_all_known && !self.is_finally_shut(head)?;
         Ok(Exposure { checkpoint: last.record().map(in_slots), attested, is_open_ended })

@@ -20,7 +20,7 @@ pub(crate) struct Header {
     pub timestamp: U64,
 }
 
-pub(crate) fn unix_time() -> u64 {
+pub fn unix_time() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 

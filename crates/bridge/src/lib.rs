@@ -13,16 +13,19 @@ mod fees;
 mod force;
 mod head;
 mod key;
+mod lateness;
 mod outbox;
 mod owed;
 mod queue;
 mod quorum;
 mod recovery;
 mod relayer;
+mod rotation;
 mod rpc;
 mod send;
 mod turns;
 mod user;
+mod veto;
 mod watch;
 
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
@@ -32,12 +35,15 @@ pub use config::{Config, Version};
 pub use deployment::{Deployment, Terms, deploy};
 pub use exit::highest_base_fee;
 pub use exposure::Exposure;
+pub use head::unix_time;
 pub use key::Key;
+pub use lateness::Leeway;
 pub use relayer::relay;
+pub use rotation::Change;
 pub use rpc::{Network, Node};
 pub use user::Transfer;
 
-use alloy_primitives::TxHash;
+use alloy_primitives::{Address, TxHash};
 use flotilla_protocol::{Chain, Slot};
 
 type Result<T, E = Error> = std::result::Result<T, E>;
@@ -121,8 +127,16 @@ pub enum Error {
         "the portal holds less of this token than it owes, so it has paid {paid} in full settlement of {due}"
     )]
     PaidShort { due: alloy_primitives::U256, paid: alloy_primitives::U256 },
-    #[error("a portal that 0.4.0 deployed cannot do this")]
-    OldPortal,
+    #[error("this needs a portal of version {} or later", *.0 as u64)]
+    OldPortal(Version),
+    #[error("this portal has a trustee, whom `flotilla bridge rotate --trustee` replaces")]
+    NoNominations,
+    #[error("this attester has not reached slot {0}")]
+    Unreached(Slot),
+    #[error("{0} is not one of the portal's attesters")]
+    NotAttester(Address),
+    #[error("{0}")]
+    BadRotation(&'static str),
     #[error(transparent)]
     Unbacked(#[from] backing::Unbacked),
 }

@@ -1,7 +1,7 @@
 //! Reading the portal's queue. The portal stores only its hashes, and nodes may prune the logs that have its messages.
 
 use crate::{
-    Deployment, Error, Result,
+    Deployment, Error, Result, Version,
     abi::{Message, Portal},
     head::Header,
     quorum::ask,
@@ -11,11 +11,13 @@ use alloy_sol_types::{SolEvent, SolValue};
 use serde_json::json;
 use std::{collections::HashMap, fs, ops::Range};
 
-/// The portal counts a message's day even while Ethereum does not finalize, so a long stall would freeze it. After this
-/// long without a checkpoint, depth stands in for finality. See journal/bridge-reads-and-sends.md.
-const LAST_RESORT_S: u64 = 3 * 86_400;
-/// It must leave time to serve a message within its day.
-const DEEP_S: u64 = 12 * 3600;
+/// The portal counts a message's seven days even while Ethereum does not finalize, so a long stall would freeze it. After
+/// this long, depth stands in for finality. See journal/bridge-reads-and-sends.md.
+pub(crate) const DEEP_S: u64 = 4 * 86_400;
+/// An older portal takes no checkpoint once a message has waited for a day, so there it takes this depth, and this long
+/// without a checkpoint.
+const OLD_DEEP_S: u64 = 12 * 3600;
+const OLD_LAST_RESORT_S: u64 = 3 * 86_400;
 
 /// What the queue's hash after a message is the hash of: the hash before it, and the message. So it needs no trust, and
 /// no reorg makes it wrong.
@@ -30,7 +32,12 @@ impl Deployment {
         for index in indexes.start..end {
             let queued = self.portal_at(head, Portal::queueCall { index: U256::from(index) })?;
             let is_settled = queued.block <= finalized
-                || age(queued.time) >= DEEP_S && age(self.last_posted_at(head)?) >= LAST_RESORT_S;
+                || match self.config.version {
+                    Version::V3 => age(queued.time) >= DEEP_S,
+                    _ => {
+                        age(queued.time) >= OLD_DEEP_S && age(self.last_posted_at(head)?) >= OLD_LAST_RESORT_S
+                    }
+                };
             if !is_settled {
                 return Ok((index, head));
             }

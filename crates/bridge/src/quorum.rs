@@ -1,11 +1,15 @@
 //! Asking the attesters. Any two of them may be silent, or say anything.
 
-use crate::{Error, Key, Result, rpc::agent};
+use crate::{
+    Error, Key, Result,
+    rpc::{PATIENCE, agent, retrying},
+};
 use alloy_primitives::{Address, B256, Bytes, Signature};
 use flotilla_protocol::recover_signer;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, sync::mpsc, thread};
 
+pub const ATTESTERS: usize = 5;
 pub const QUORUM: usize = 3;
 
 #[derive(Serialize, Deserialize)]
@@ -22,11 +26,11 @@ impl Attestation {
 }
 
 /// It takes only the form that the contracts take.
-fn signer(signature: &[u8], digest: B256) -> Option<Address> {
+pub fn signer(signature: &[u8], digest: B256) -> Option<Address> {
     recover_signer(&Signature::from_raw(signature).ok()?, digest).filter(|_| matches!(signature[64], 27 | 28))
 }
 
-/// Asks all at once, and gives the replies as they come.
+/// Asks all at once, and gives the replies as they come. A broken connection is tried again.
 pub fn ask<T: DeserializeOwned + Send + 'static>(
     urls: &[String],
     path: &str,
@@ -35,7 +39,8 @@ pub fn ask<T: DeserializeOwned + Send + 'static>(
     for (number, url) in urls.iter().enumerate() {
         let (sender, url) = (sender.clone(), format!("{}/{path}", url.trim_end_matches('/')));
         let get = move || -> Result<T, Box<dyn std::error::Error>> {
-            let text = agent().get(url).call()?.body_mut().with_config().limit(4096).read_to_string()?;
+            let fetch = || agent().get(&url).call()?.body_mut().with_config().limit(4096).read_to_string();
+            let text = retrying(PATIENCE, fetch, |error| matches!(error, ureq::Error::Io(_)))?;
             serde_json::from_str(&text).or(Err(text.into()))
         };
         thread::spawn(move || _ = sender.send(get().map_err(|error| format!("attester {number}: {error}"))));

@@ -1,12 +1,13 @@
-//! Getting back money that could not be delivered, or that no key holds. A portal of 0.4.0 has none of this.
+//! Getting back money that could not be delivered, or that no key holds. A portal of version 1 has none of this.
 
 use crate::{
     BRIDGE, COIN, Deployment, Error, HOME, Key, Result, Version,
     abi::{Message, Portal},
 };
-use alloy_primitives::{Address, U64, U256, keccak256};
+use alloy_primitives::{Address, Bytes, U64, U256, keccak256};
 use alloy_sol_types::SolValue;
-use flotilla_protocol::{Chain, Key as StateKey};
+use flotilla_machine::proxy_of;
+use flotilla_protocol::{Chain, ChainIds, Key as StateKey};
 use serde_json::json;
 
 /// As `creditSlot` in the contracts.
@@ -26,7 +27,7 @@ impl Deployment {
         if credit.as_word().is_zero() {
             return Ok(false);
         }
-        self.check_can_recover()?;
+        self.require(Version::V2)?;
         let (index, message) = (U256::from(index), message.clone());
         let state_roots = self.home.slot(last.slot.into())?.state_roots();
         self.send_to_portal(key, Portal::refundCreditCall { index, message, state_roots, siblings })
@@ -35,14 +36,14 @@ impl Deployment {
 
     /// Gives the amount.
     pub fn refund_genesis(&self, key: &Key) -> Result<U256> {
-        self.check_can_recover()?;
+        self.require(Version::V2)?;
         let amount = self.genesis_coin()?;
         self.send_to_portal(key, Portal::refundGenesisCall {}).map(|_| amount)
     }
 
     /// As [`Self::claim`], but the key gets what the recipient refuses. Also says whether it did refuse.
     pub fn reclaim(&self, key: &Key, index: u64) -> Result<(U256, bool)> {
-        self.check_can_recover()?;
+        self.require(Version::V2)?;
         let (left, receipt) =
             self.claim_by(key, index, |Portal::claimCall { number, index, withdrawal, proof }| {
                 Portal::reclaimCall { number, index, withdrawal, proof }
@@ -50,23 +51,46 @@ impl Deployment {
         Ok((left, receipt.events::<Portal::Redirected>(self.config.portal).next().is_some()))
     }
 
-    /// Says whether the nominee is now the trustee.
+    /// For a portal of version 2. Says whether the nominee is now the trustee.
     pub fn nominate(&self, attester: &Key, nominee: Address) -> Result<bool> {
-        self.check_can_recover()?;
+        if self.config.version > Version::V2 {
+            return Err(Error::NoNominations);
+        }
+        self.require(Version::V2)?;
         self.send_to_portal(attester, Portal::nominateCall { nominee })?;
         self.portal(Portal::isTrusteeCall { account: nominee })
     }
 
     /// Pays the trustee a contract's balance at the last checkpoint, and gives the amount.
     pub fn recover(&self, trustee: &Key, chain: Chain, token: Address, holder: Address) -> Result<U256> {
-        self.check_can_recover()?;
+        self.require(Version::V2)?;
         let (slot, it) = self.last_balance(chain, token, holder)?;
         let (amount, account) = (it.amount, self.holding(chain, slot, COIN, holder)?);
         let code = self.chain(chain).request("eth_getCode", json!([holder, U64::from(slot)]))?;
         self.send_to_portal(trustee, Portal::recoverCall { holder, it, account, code }).map(|_| amount)
     }
 
-    fn check_can_recover(&self) -> Result<()> {
-        if self.config.version >= Version::V2 { Ok(()) } else { Err(Error::OldPortal) }
+    /// The same for the proxy, on `chain`, of `target` on `home`. It need not be opened.
+    pub fn recover_proxy(
+        &self,
+        trustee: &Key,
+        chain: Chain,
+        token: Address,
+        (home, target): (Chain, Address),
+    ) -> Result<U256> {
+        self.require(Version::V3)?;
+        let ids = ChainIds {
+            base: self.home.number("eth_chainId", json!([]))?.saturating_sub(HOME.number().into()),
+        };
+        let (_, it) = self.last_balance(chain, token, proxy_of(home, target, ids))?;
+        let (amount, chain_id) = (it.amount, U256::from(home.id(ids)));
+        self.send_to_portal(trustee, Portal::recoverProxyCall { chain_id, target, it }).map(|_| amount)
+    }
+
+    /// Posts a message that asks for nothing, and gives its index. Unless the network serves it, the portal freezes.
+    pub fn ping(&self, key: &Key) -> Result<U256> {
+        let receipt = self.send_to_portal(key, Portal::exitCall { transaction: Bytes::new() })?;
+        let enqueued = receipt.events::<Portal::Enqueued>(self.config.portal).next();
+        Ok(enqueued.ok_or(Error::NoEffect(receipt.transaction_hash))?.index)
     }
 }

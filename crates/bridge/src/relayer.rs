@@ -3,14 +3,14 @@
 //! Each attempt starts from what both sides show now, so it sends again whatever a reorg has dropped.
 
 use crate::{
-    Deployment, Error, Key, Result,
+    BRIDGE, Deployment, Error, Key, Result,
     abi::{Bridge, Checkpoint, Portal, queue_digest},
     credits::Credits,
     exit,
     quorum::{QUORUM, agree, ask},
 };
 use alloy_eips::BlockNumberOrTag::Latest;
-use alloy_primitives::{B256, Bytes, TxHash};
+use alloy_primitives::{Address, B256, Bytes, TxHash, U256};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::{Slot, TX_GAS_CAP};
 use serde_json::json;
@@ -36,7 +36,7 @@ pub fn relay(deployment: &Deployment, key: &Key) -> ! {
         scope.spawn(move || {
             turns.iter().for_each(|()| _ = did("send exits", relayer.send_exits().map(|()| true)))
         });
-        repeat(|| did("post a checkpoint", relayer.checkpoint(&exits_due)))
+        repeat(|| did("post a checkpoint", relayer.checkpoint(|| _ = exits_due.try_send(()))))
     })
 }
 
@@ -53,9 +53,9 @@ fn did(duty: &str, outcome: Result<bool>) -> bool {
     outcome.inspect_err(|error| tracing::warn!(%error, "cannot {duty}")).unwrap_or(false)
 }
 
-struct Relayer<'a> {
-    deployment: &'a Deployment,
-    key: &'a Key,
+pub(crate) struct Relayer<'a> {
+    pub deployment: &'a Deployment,
+    pub key: &'a Key,
 }
 
 impl Relayer<'_> {
@@ -63,8 +63,8 @@ impl Relayer<'_> {
         &self,
         path: &str,
         digest: impl Fn(&[u8]) -> Option<B256>,
+        is_attester: impl Fn(Address) -> Result<bool>,
     ) -> Result<(Bytes, [Bytes; QUORUM])> {
-        let is_attester = |signer| self.deployment.is_attester(signer);
         agree(ask(&self.deployment.config.attesters, path), digest, is_attester)
     }
 
@@ -72,7 +72,7 @@ impl Relayer<'_> {
         let next = self.deployment.summary(Latest)?.delivered;
         let (end, _) = self.deployment.settled(next..next + BATCH)?;
         if next < end {
-            // A busy builder refuses slow transactions first, and a bridge of 0.4.0 runs recipients' code in a batch.
+            // A busy builder refuses slow transactions first.
             self.deliver_batch(next..end).or_else(|error| match end - next {
                 1 => Err(error),
                 _ => self.deliver_batch(next..next + 1),
@@ -83,21 +83,45 @@ impl Relayer<'_> {
 
     fn deliver_batch(&self, indexes: Range<u64>) -> Result<()> {
         let digest = |hash: &[u8]| hash.try_into().ok().map(queue_digest);
-        let (_, signatures) = self.attested(&format!("queue/{}", indexes.end), digest)?;
+        // The bridge learns of a rotation later than the portal.
+        let is_attester =
+            |signer| self.deployment.home.read(BRIDGE, &Bridge::isAttesterCall { signer }, Latest);
+        let (_, signatures) = self.attested(&format!("queue/{}", indexes.end), digest, is_attester)?;
         let messages = self.deployment.messages(indexes.clone())?;
         self.deployment.send_to_bridge(self.key, Bridge::deliverCall { messages, signatures }, TX_GAS_CAP)?;
         tracing::info!(?indexes, "delivered");
         Ok(())
     }
 
-    fn checkpoint(&self, exits_due: &mpsc::SyncSender<()>) -> Result<bool> {
-        let deployment = self.deployment;
-        if !deployment
-            .portal(Portal::isPayableCall { number: deployment.portal(Portal::lastCheckpointCall {})? })?
-        {
+    /// It is called at a checkpoint's turn, since it would drop one that is in its delay.
+    fn finish_rotation(&self, now: u64) -> Result<bool> {
+        let is_due = self.deployment.rotates_at()?.is_some_and(|due| due <= now);
+        if is_due {
+            self.deployment.finish_rotation(self.key)?;
+            tracing::info!("finished a rotation");
+        }
+        Ok(is_due)
+    }
+
+    /// All that uses the key's nonces on Ethereum. Calls `before` if a checkpoint is due.
+    pub fn checkpoint(&self, before: impl FnOnce()) -> Result<bool> {
+        let (deployment, head) = (self.deployment, self.deployment.ethereum.head()?);
+        let last = deployment.portal_at(head, Portal::lastCheckpointCall {})?;
+        if !deployment.portal_at(head, Portal::isPayableCall { number: last })? {
+            return Ok(did("carry vetoes", deployment.carry_vetoes(self.key).map(|()| false)));
+        }
+        // One that was dropped leaves its time under the next number, and has used up its turn.
+        let (now, dropped_at) = (
+            head.timestamp.to(),
+            deployment.portal_at(head, Portal::postedAtCall { number: last + U256::ONE })?,
+        );
+        if dropped_at > 0 && now < dropped_at + deployment.portal_at(head, Portal::delayCall {})? {
             return Ok(false);
         }
-        _ = exits_due.try_send(());
+        if did("finish a rotation", self.finish_rotation(now)) {
+            return Ok(true);
+        }
+        before();
         let post = self.newest_attested()?;
         let slot = post.next.slot;
         deployment.send_to_portal(self.key, post)?;
@@ -134,7 +158,9 @@ impl Relayer<'_> {
             while count >= QUORUM
                 && let Some(slot) = untried.pop_last()
             {
-                match self.attested(&format!("checkpoint/{slot}"), digest) {
+                match self.attested(&format!("checkpoint/{slot}"), digest, |signer| {
+                    self.deployment.is_attester(signer)
+                }) {
                     Ok((statement, signatures)) => {
                         let next = Checkpoint::abi_decode(&statement).expect("it has a digest");
                         return Ok(Portal::postCall { next, signatures });

@@ -19,7 +19,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a request is tried again.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -192,7 +192,10 @@ fn explain(error: &Value) -> String {
         .and_then(|data| PortalErrors::name_by_selector(*data.first_chunk()?));
     match (name, error["message"].as_str()) {
         (Some(name), _) => format!("it reverts with {name}"),
-        (_, Some(message)) => message.into(),
+        (_, Some(message)) => match error["data"]["reason"].as_str() {
+            Some(reason) => format!("{message} ({reason})"),
+            None => message.into(),
+        },
         _ => error.to_string(),
     }
 }

@@ -103,9 +103,7 @@ impl Deployment {
         index: u64,
         call: impl FnOnce(Portal::claimCall) -> C,
     ) -> Result<(U256, Receipt)> {
-        let last = self.portal(Portal::lastCheckpointCall {})?;
-        let number =
-            if self.portal(Portal::isPayableCall { number: last })? { last } else { last - U256::ONE };
+        let number = self.last_payable(self.ethereum.head()?)?;
         let count = self.portal(Portal::checkpointsCall { number })?.withdrawals;
         if index >= count {
             return Err(Error::NotPayable(index));

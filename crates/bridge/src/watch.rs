@@ -1,13 +1,16 @@
-//! What an attester does unasked: it keeps the queue's messages, and holds the portal's checkpoints to its own history.
+//! What an attester does unasked: it keeps the queue's messages, holds the portal's checkpoints to its own history,
+//! and posts the last ones before a freeze.
 
 use crate::{
-    Deployment, Result,
+    Attester, Deployment, Error, Result, Version,
     abi::{Checkpoint, Portal},
     head::{Header, unix_time},
+    relayer::Relayer,
+    veto::Verdict,
 };
-use alloy_eips::BlockNumberOrTag::Finalized;
+use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{B256, U256};
-use alloy_sol_types::SolValue;
+use serde_json::json;
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     thread,
@@ -26,43 +29,68 @@ pub(crate) struct Watch {
     /// Numbers of checkpoints, or 0.
     differing: AtomicU64,
     ahead: AtomicU64,
+    /// These two are 0 if there is none.
+    unserved_since: AtomicU64,
+    rotates_at: AtomicU64,
+    /// In wei.
+    balance: AtomicU64,
+    pub verdict: Verdict,
 }
 
 impl Watch {
-    pub(crate) fn run(&self, deployment: &Deployment) -> ! {
+    pub(crate) fn run(&self, attester: &Attester) -> ! {
+        let Attester { deployment, key, .. } = attester;
         let (mut kept, mut agreed) = (B256::ZERO, 0);
         thread::scope(|scope| {
             scope.spawn(|| repeat("keep the queue's messages", || keep_messages(deployment, &mut kept)));
-            repeat("check the portal's checkpoints", || self.look(deployment, &mut agreed))
+            if deployment.config.version >= Version::V3 {
+                scope.spawn(|| {
+                    repeat("judge the waiting checkpoint", || attester.judge_waiting(&self.verdict))
+                });
+                // The network has stopped taking payments, and a dead relayer must not void its last ones.
+                let post = || match deployment.is_near_freeze()? {
+                    true => Relayer { deployment, key }.checkpoint(|| ()).map(drop),
+                    false => Ok(()),
+                };
+                scope.spawn(move || repeat("post a checkpoint", post));
+            }
+            repeat("check the portal's checkpoints", || self.look(attester, &mut agreed))
         })
     }
 
     /// A false checkpoint can pay for ever, so `agreed` never passes one.
-    fn look(&self, deployment: &Deployment, agreed: &mut u64) -> Result<()> {
+    fn look(&self, Attester { deployment, key, .. }: &Attester, agreed: &mut u64) -> Result<()> {
         let head = deployment.ethereum.present()?;
         self.delay.store(deployment.portal_at(head, Portal::delayCall {})?, Relaxed);
         self.posted_at.store(deployment.last_posted_at(head)?, Relaxed);
         self.head_time.store(head.timestamp.to(), Relaxed);
+        let unserved_since = deployment.unserved_since(head, deployment.last_payable(head)?)?;
+        self.unserved_since.store(unserved_since.unwrap_or(0), Relaxed);
+        self.rotates_at.store(deployment.rotates_at()?.unwrap_or(0), Relaxed);
+        let balance: U256 = deployment.ethereum.request("eth_getBalance", json!([key.address(), Latest]))?;
+        self.balance.store(balance.saturating_to(), Relaxed);
         let last = deployment.portal_at(head, Portal::lastCheckpointCall {})?.saturating_to();
         let (mut differing, mut ahead) = (0, 0);
         // A pause or a reorg may have replaced the newest that it has compared.
         for number in (*agreed).min(last).max(1)..=last {
             let posted = posted(deployment, head, number)?;
-            if posted.slot > deployment.home.slot(Finalized)?.slot.to() {
-                ahead = number;
-                break;
+            match deployment.has_checkpoint(&posted) {
+                Ok(true) => {
+                    *agreed = number;
+                    continue;
+                }
+                Ok(false) => {
+                    tracing::error!(
+                        number,
+                        slot = posted.slot,
+                        "a checkpoint differs from this attester's history"
+                    );
+                    differing = number;
+                }
+                Err(Error::Unreached(_)) => ahead = number,
+                Err(error) => return Err(error),
             }
-            let own = Checkpoint { served: posted.served, ..deployment.checkpoint_of(posted.slot)? };
-            if own.abi_encode() != posted.abi_encode() {
-                tracing::error!(
-                    number,
-                    slot = posted.slot,
-                    "a checkpoint differs from this attester's history"
-                );
-                differing = number;
-                break;
-            }
-            *agreed = number;
+            break;
         }
         self.differing.store(differing, Relaxed);
         self.ahead.store(ahead, Relaxed);
@@ -72,13 +100,31 @@ impl Watch {
 
     /// In Prometheus's text format.
     pub(crate) fn metrics(&self) -> String {
-        let (now, posted_at) = (unix_time(), self.posted_at.load(Relaxed));
-        let age = now.max(self.head_time.load(Relaxed)).saturating_sub(posted_at);
+        let now = unix_time();
+        let age = |since: &AtomicU64| match since.load(Relaxed) {
+            0 => 0,
+            since => now.max(self.head_time.load(Relaxed)).saturating_sub(since),
+        };
         let gauges = [
             (
                 "checkpoint_age_seconds",
-                "Time since the last checkpoint, or 0 until it is known. At seven days the portal freezes.",
-                if posted_at == 0 { 0 } else { age },
+                "Time since the last checkpoint, or 0 until it is known.",
+                age(&self.posted_at),
+            ),
+            (
+                "unserved_seconds",
+                "The age of the oldest message that no checkpoint serves. At seven days the portal freezes.",
+                age(&self.unserved_since),
+            ),
+            (
+                "rotation_time_seconds",
+                "The Unix time from which the announced rotation can be finished, or 0.",
+                self.rotates_at.load(Relaxed),
+            ),
+            (
+                "attester_balance_wei",
+                "What this attester's key has on Ethereum to pay for vetoes, up to 18 ETH.",
+                self.balance.load(Relaxed),
             ),
             ("checkpoint_delay_seconds", "The least time between checkpoints.", self.delay.load(Relaxed)),
             (

@@ -1,6 +1,7 @@
 //! What a builder knows whether or not it is building: the committed tip, and a warm view. No I/O.
 
 use crate::{
+    Curfew,
     clock::Clock,
     cold::ColdKeys,
     overlap::Overlap,
@@ -16,6 +17,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::watch;
 
 pub struct Head {
     pub params: Params,
@@ -32,6 +34,7 @@ pub struct Head {
     open_frames: Vec<FrameHash>,
     /// The operator's newest.
     pub settings: Option<Settings>,
+    pub curfew: watch::Receiver<Curfew>,
     /// The newest verified slot of the tip's branch.
     pub verified: Slot,
     /// When the tip's slot was seen to open.
@@ -67,6 +70,7 @@ impl Head {
             tip,
             open_frames: Vec::new(),
             settings: None,
+            curfew: watch::channel(Curfew::Off).1,
             verified: 0,
             opened: now,
             clock: Clock::new(Duration::ZERO, now),

@@ -17,6 +17,7 @@ mod chase;
 mod checked;
 mod clock;
 mod cold;
+mod curfew;
 mod digest;
 mod driver;
 mod effect;
@@ -49,6 +50,7 @@ mod testing;
 mod tests;
 mod trial;
 
+pub use curfew::Curfew;
 pub use trial::{TrialCommand, serve_trials};
 
 use crate::{
@@ -105,12 +107,17 @@ pub enum Error {
 ///
 /// This suits a builder that shares its process, as in a test. Otherwise use [`run_with_trials`].
 pub async fn run(node: Node) -> Result<(), Error> {
-    run_with_trials(node, None).await
+    run_tuned(node, None, Tuning::default()).await
 }
 
-/// Like [`run`], but first tries out in a child process whatever may have stopped the previous builder.
-pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Result<(), Error> {
-    run_tuned(node, command, Tuning::default()).await
+/// Like [`run`], but first tries out in a child process whatever may have stopped the previous builder, and
+/// heeds a bridge's curfew.
+pub fn run_with_trials(
+    node: Node,
+    command: Option<TrialCommand>,
+    curfew: watch::Receiver<Curfew>,
+) -> BoxFuture<'static, Result<(), Error>> {
+    Box::pin(serve(node, command, Tuning::default(), curfew))
 }
 
 /// Like [`run_with_trials`], with other values for flow control. Gateways must have the same.
@@ -120,10 +127,15 @@ pub fn run_tuned(
     command: Option<TrialCommand>,
     tuning: Tuning,
 ) -> BoxFuture<'static, Result<(), Error>> {
-    Box::pin(serve(node, command, tuning))
+    Box::pin(serve(node, command, tuning, watch::channel(Curfew::Off).1))
 }
 
-async fn serve(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Result<(), Error> {
+async fn serve(
+    node: Node,
+    command: Option<TrialCommand>,
+    tuning: Tuning,
+    curfew: watch::Receiver<Curfew>,
+) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
     let log = LogClient::of(&node);
     let placement = log.placements();
@@ -135,6 +147,7 @@ async fn serve(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Res
     let mut sequencer =
         Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
     sequencer.tune(tuning);
+    sequencer.heed(curfew);
     if spec.threads >= THREADS_FOR_HELPERS {
         sequencer.start_helpers()?;
     }

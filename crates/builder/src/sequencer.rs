@@ -133,6 +133,10 @@ impl Sequencer {
     }
 
     /// Call it before the first input.
+    pub fn heed(&mut self, curfew: tokio::sync::watch::Receiver<crate::Curfew>) {
+        self.head.curfew = curfew;
+    }
+
     pub fn tune(&mut self, tuning: Tuning) {
         (self.head.tuning, self.head.pace) = (tuning, Pace::new(tuning));
     }

@@ -210,8 +210,15 @@ impl Blueprint<'_> {
             .filter(|node| !node.shards.is_empty())
             .for_each(|node| node.state_slots = origin.state_slots);
         let fault_injection = origin.fault_injection;
-        let mut cluster =
-            Cluster { version: CONFIG_VERSION, params, archives, fault_injection, quotas, nodes };
+        let mut cluster = Cluster {
+            version: CONFIG_VERSION,
+            params,
+            archives,
+            fault_injection,
+            bridge: origin.bridge,
+            quotas,
+            nodes,
+        };
         cluster.validate()?;
 
         let mut genesis = match population {

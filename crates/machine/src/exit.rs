@@ -23,6 +23,7 @@ const FEE_FACTOR: u128 = 100;
 
 sol! {
     function withdraw(address token, uint256 amount, address to);
+    function deliver((uint8, address, address, address, uint128, bytes)[] messages, bytes[3] signatures);
 }
 
 /// One network's exits.
@@ -69,6 +70,14 @@ impl Form {
 /// Whether it is an exit but perhaps for its fee, and so runs only the bridge's code.
 pub fn is_plain_withdrawal(transaction: &Transaction, ids: ChainIds) -> bool {
     Form { ids, max_fee: transaction.envelope.max_fee_per_gas() }.fits(transaction)
+}
+
+/// Whether it only calls the bridge's `deliver`, which runs no other code.
+pub fn is_delivery(transaction: &Transaction) -> bool {
+    let tx = &transaction.envelope;
+    (transaction.home, tx.to()) == (HOME, Some(BRIDGE))
+        && !tx.is_eip7702()
+        && tx.input().starts_with(&deliverCall::SELECTOR)
 }
 
 /// The access list that lets a transaction touch these chains.

@@ -44,6 +44,7 @@ pub fn cluster(params: Params, nodes: Vec<NodeSpec>) -> Cluster {
         params,
         archives: Vec::new(),
         fault_injection: true,
+        bridge: false,
         quotas: Default::default(),
         nodes,
     }

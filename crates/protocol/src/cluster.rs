@@ -21,6 +21,9 @@ pub struct Cluster {
     /// Lets the operator cut nodes off and make builders misbehave. For tests only.
     #[serde(default)]
     pub fault_injection: bool,
+    /// Genesis has a bridge, so a builder needs `bridge.json`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bridge: bool,
     #[serde(default, skip_serializing_if = "crate::Quotas::is_empty")]
     pub quotas: crate::Quotas,
     pub nodes: Vec<NodeSpec>,

@@ -44,7 +44,7 @@ pub enum Overload {
     ColdReads,
     /// It would have to wait for a reorg's redo, which is not moving or is taking too long.
     RedoStalled,
-    /// The operator has paused the network.
+    /// The operator has paused the network, or its bridge's checkpoints are late.
     Paused,
     /// The client has used up its quota on this gateway.
     Quota,

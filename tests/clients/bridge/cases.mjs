@@ -12,13 +12,11 @@ import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { BINARY, COIN, DIR, Refuser, Token, accountOf, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, portal, without } from "./network.mjs";
-import { checkpoint, claim, wait } from "./waits.mjs";
+import { BINARY, COIN, DIR, Refuser, Token, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, newestFollower, ownerKey, paidOnce, portal, without } from "./network.mjs";
+import { checkpoint, claim, takesPayments, wait } from "./waits.mjs";
 
 const ETHER = parseEther("1");
 const first = connect(1, FAUCET);
-const isOld = !("version" in config);
-const needsNewContracts = { skip: isOld && "the contracts of 0.4.0 cannot change" };
 
 /** @param {string} functionName @param {unknown[]} args */
 const callBridge = (functionName, ...args) => first.writeContractSync({ address: bridge.address, abi: bridge.abi, functionName, args });
@@ -88,7 +86,7 @@ test("a delivery that fails is a credit, and blocks nobody", async () => {
   }
 });
 
-test("a key gets its own deposit and a credit that it demands, whatever its delegate does", needsNewContracts, async () => {
+test("a key gets its own deposit and a credit that it demands, whatever its delegate does", async () => {
   for (const chain of [1, 6]) {
     const [{ account, address, flags }, client] = [await newKey(), connect(chain, FAUCET)];
     const { contractAddress } = await client.sendTransactionSync({ data: Refuser.bytecode });
@@ -124,7 +122,7 @@ test("no recipient's code holds up a batch", async () => {
   for (const offset of [1n, 2n, 3n]) assert.equal((await bridge.read("credits", [index + offset]))[4], 9n);
 });
 
-test("a recipient that has code is paid in a transaction of its own", needsNewContracts, async () => {
+test("a recipient that has code is paid in a transaction of its own", async () => {
   for (const chain of [1, 6]) {
     const to = (await connect(chain, FAUCET).sendTransactionSync({ data: "0x60015ff3" })).contractAddress ?? assert.fail();
     const [index, fromBlock] = [await portal.read("queueLength"), await first.getBlockNumber()];
@@ -137,7 +135,7 @@ test("a recipient that has code is paid in a transaction of its own", needsNewCo
   }
 });
 
-test("a credit's recipient gets over 250,000 gas, though its payment declares 64 chains", needsNewContracts, async () => {
+test("a credit's recipient gets over 250,000 gas, though its payment declares 64 chains", async () => {
   for (const chain of [1, 6]) {
     const client = connect(chain, FAUCET);
     // It stores the gas that it gets.
@@ -148,7 +146,7 @@ test("a credit's recipient gets over 250,000 gas, though its payment declares 64
   }
 });
 
-test("an exit that is ignored for a day stops checkpoints until it is served", async () => {
+test("no checkpoint serves an exit that is ignored", async () => {
   const [{ account, flags }, { address: to }] = [await newKey(), await newKey()];
   await flotilla("bridge", "deposit", "--chain", 20, "--amount", ETHER, ...flags);
   await allDelivered();
@@ -173,8 +171,10 @@ test("an exit that is ignored for a day stops checkpoints until it is served", a
     const { statement, signatures } = await eventually(() => attested(`checkpoint/${blockNumber}`));
     const post = portal.abi.find((item) => item.type === "function" && item.name === "post");
     const [checkpoint] = decodeAbiParameters(post?.type === "function" ? post.inputs.slice(0, 1) : [], statement);
-    await assert.rejects(portal.read("post", [checkpoint, signatures]), new RegExp(`Overdue.*\\s+\\(${queue.length - 1}\\)`));
+    await portal.write("post", [checkpoint, signatures]);
+    assert.deepEqual((await portal.read("checkpoints", [await portal.read("lastCheckpoint")])).slice(1, 3), [queue.length, queue.length - 1].map(BigInt));
   });
+  await eventually(takesPayments);
   for (const hash of hashes) await claim(hash, flags);
   assert.equal(await balance(0, COIN, to), before + 2000n);
   await assert.rejects(flotilla("bridge", "claim", hashes[1], ...flags), /AlreadyPaid/);
@@ -200,7 +200,6 @@ test("a signer takes back a withdrawal that its recipient refuses", async () => 
   await allDelivered();
   const hash = await flotilla("bridge", "withdraw", "--chain", 4, "--amount", ETHER / 2n, "--to", to, ...user.flags);
   await assert.rejects(claim(hash, user.flags), /FailedCall/);
-  if (isOld) return assert.rejects(claim(hash, ["--take-back", ...user.flags]), /0.4.0 deployed cannot/);
   await assert.rejects(claim(hash, ["--take-back", ...stranger.flags]), /NotAllowed/);
   const before = await balance(0, COIN, user.address);
   assert.match(`${await claim(hash, ["--take-back", ...user.flags])}`, /refused by its recipient/);
@@ -225,6 +224,15 @@ test("outside test networks, a genesis may have only the coin that its portal ba
   await assert.rejects(plan(501), /add up to 1002 wei, but the portal backs only 1000/);
   await assert.rejects(plan(1, 3), /deployed for --chains 2/);
   await plan(500);
+});
+
+test("a portal outside a local test chain needs a trustee", async (t) => {
+  const [{ file }, dir] = [await newKey(), join(DIR, "../untrusted")];
+  const mainnet = await faultyNode(t, (method) => (method === "eth_chainId" ? "0x1" : assert.fail()));
+  await assert.rejects(flotilla(...deploying(dir, file, mainnet)), /give --trustee/);
+  const trustee = toHex(7, { size: 20 });
+  const address = /** @type {import("viem").Hex} */ (await flotilla(...deploying(dir, file, config.ethereum), "--trustee", trustee));
+  assert.equal(await contract(ethereum, address, portal.abi).read("trustee"), trustee);
 });
 
 test("a command pays once", async (t) => {
@@ -409,6 +417,8 @@ test("when the network ends", async (t) => {
   const credit = await portal.read("queueLength");
   await deposit(COIN, 55n, 9, pool);
   await deposit(token, 44n, 9, pool);
+  const proxy = await contract(connect(9, FAUCET), system.address, system.abi).read("proxyOf", [chainId(4), pool]);
+  await deposit(COIN, 22n, 9, proxy);
   await deposit(COIN, ETHER, 9, delegated.address);
   await deposit(COIN, ETHER, 64, user.address);
   await deposit(token, 500n, 64, user.address);
@@ -481,21 +491,11 @@ test("when the network ends", async (t) => {
     assert.match(await restore([]), /restored to slot/);
   });
 
-  const slots = await Promise.all(config.attesters.map(async (url) => (await fetch(`${url}/slot`)).json()));
-  const newest = new URL(config.attesters[slots.indexOf(Math.max(...slots))]);
-  const follower = ["--gateway", `http://127.0.0.1:${Number(newest.port) + 10}`];
-  /** How much the portal pays for a command, which it must then refuse. @param {import("viem").Hex} asset @param {unknown[]} args */
-  async function paidOnce(asset, ...args) {
-    const before = await balance(0, asset, portal.address);
-    await flotilla("bridge", ...args, ...follower);
-    await assert.rejects(flotilla("bridge", ...args, ...follower), /AlreadyPaid/);
-    return before - (await balance(0, asset, portal.address));
-  }
-
   await t.test("users leave after seven days, with only a follower's help", async () => {
     // It takes a follower some seconds to count as stale.
-    await eventually(async () => (await ask(`${follower[1]}/chain/1`, "eth_blockNumber")).error);
+    await eventually(async () => (await ask(`${await newestFollower()}/chain/1`, "eth_blockNumber")).error);
     const message = await flotilla("bridge", "deposit", "--chain", 3, "--amount", 77, ...user.flags);
+    await flotilla("bridge", "ping", "--dir", join(DIR, "../planned"), "--key", user.file);
     await wait(6);
     await assert.rejects(flotilla("bridge", "refund", message, ...user.flags), /NotFrozen/);
     await wait(1);
@@ -518,31 +518,29 @@ test("when the network ends", async (t) => {
 
   await t.test("a credit is refunded, and a deposit that was paid is not", async () => {
     await assert.rejects(paidOnce(token, "refund", credit + 1n, ...user.flags), /AlreadyPaid/);
-    if (isOld) await assert.rejects(paidOnce(COIN, "refund", credit, ...user.flags), /0.4.0 deployed cannot/);
-    else assert.equal(await paidOnce(COIN, "refund", credit, ...user.flags), 55n);
+    assert.equal(await paidOnce(COIN, "refund", credit, ...user.flags), 55n);
   });
 
-  await t.test("a portal that never had a checkpoint gives its genesis coin back", needsNewContracts, async () => {
+  await t.test("a portal that never had a checkpoint gives its genesis coin back", async () => {
     await assert.rejects(flotilla("bridge", "refund-genesis", ...user.flags), /NotAllowed/);
     const dir = join(DIR, "../planned");
     assert.match(await flotilla("bridge", "refund-genesis", "--dir", dir, "--key", user.file), /^1000 is paid/);
     assert.equal(await balance(0, COIN, JSON.parse(readFileSync(join(dir, "bridge.json"), "utf8")).portal), 0n);
   });
 
-  await t.test("a trustee of three attesters collects what contracts hold, and bears its share of a shortfall", needsNewContracts, async () => {
-    const trustee = await newKey();
+  await t.test("the trustee collects what contracts and unopened proxies hold, and bears its share of a shortfall", async () => {
+    const trustee = await ownerKey();
     /** @param {import("viem").Hex} asset */
     const recover = (asset, holder = pool, chain = 9) => paidOnce(asset, "recover", holder, "--chain", chain, "--token", asset, ...trustee.flags);
-    for (const name of ["attester-0", "attester-2", "attester-4"]) {
-      await assert.rejects(recover(COIN), /NotAllowed/);
-      await anvil("anvil_setBalance", accountOf(name).address, toHex(ETHER));
-      await flotilla("bridge", "nominate", trustee.address, "--dir", DIR, "--key", join(DIR, `bridge/${name}.key`));
-    }
+    await assert.rejects(paidOnce(COIN, "recover", pool, "--chain", 9, ...user.flags), /NotAllowed/);
+    await assert.rejects(recover(COIN, proxy), /NotAllowed/);
+    assert.equal(await paidOnce(COIN, "recover", pool, "--proxy-from", 4, "--chain", 9, ...trustee.flags), 22n);
     await assert.rejects(recover(COIN, delegated.address), /NotAllowed/);
     await assert.rejects(recover(COIN, bridge.address, 1), /NotAllowed/);
     assert.equal(await recover(COIN), 33n);
     await contract(ethereum, token, Token.abi).write("burn", [portal.address, 4n]);
+    const before = await balance(0, token, trustee.address);
     await assert.rejects(recover(token), /paid 40 in full settlement of 44/);
-    assert.equal(await balance(0, token, trustee.address), 40n);
+    assert.equal(await balance(0, token, trustee.address), before + 40n);
   });
 });

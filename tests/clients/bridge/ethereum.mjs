@@ -2,32 +2,29 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { spawn } from "node:child_process";
+import { copyFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { decodeAbiParameters, encodeAbiParameters, keccak256, parseEther, toHex } from "viem";
+import { parseEther, toHex } from "viem";
 import { call } from "../contracts.mjs";
-import { known } from "../known.mjs";
-import { FAUCET, GATEWAY, compile, eventually, rpc } from "../support.mjs";
+import { FAUCET, GATEWAY, compile, connect, eventually, rpc } from "../support.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, portal, without } from "./network.mjs";
+import { forge } from "./forge.mjs";
+import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, ownerKey, portal, without } from "./network.mjs";
 import { PROVIDER, linkTo, provider } from "./provider.mjs";
+import { checkpoint, pass, refusesPayments, takesPayments } from "./waits.mjs";
 
 const HOUR = 3600;
-const [CHECKPOINT] = /** @type {any} */ (portal.abi.find((item) => item.type === "function" && item.name === "post")).inputs;
-const ATTESTERS = [0, 1, 2, 3, 4].map((number) => `attester-${number}`);
 
 const links = await Promise.all([PROVIDER, GATEWAY, ...config.attesters].map(linkTo));
 const [node, gateway, ...attesters] = links.map(({ url }) => url);
-await without([...ATTESTERS, "relayer", "guard"], async () => writeFileSync(join(DIR, "bridge.json"), JSON.stringify({ ...config, ethereum: node, gateway, attesters })));
+await without([...ATTESTERS, "relayer"], async () => writeFileSync(join(DIR, "bridge.json"), JSON.stringify({ ...config, ethereum: node, gateway, attesters })));
 
 afterEach(() => void Object.assign(provider, { failing: 0, lags: () => false, outprices: () => false, stalledAt: Infinity }));
 
 const newestBlock = async () => Number(await anvil("eth_blockNumber"));
-
-/** @param {number} seconds */
-const pass = (seconds) => anvil("evm_increaseTime", seconds).then(() => anvil("evm_mine"));
 
 /** Waits for a new checkpoint that has served so many messages. */
 async function checkpointed(count = 0n) {
@@ -148,21 +145,7 @@ test("a deposit prints the number that it has after a reorg", async () => {
   });
 });
 
-known("N524", "checkpoints go on while a deposit waits a day for finality", async () => {
-  await checkpointed(await portal.read("queueLength"));
-  provider.stalledAt = await newestBlock();
-  await deposit(COIN, 1n, 2, FAUCET.address);
-  let refusal = "";
-  await without(["relayer"], async () => {
-    await pass(25 * HOUR);
-    const { openSlot } = await rpc(1, "flotilla_getStatus");
-    const { statement, signatures } = await eventually(() => attested(`checkpoint/${openSlot}`));
-    await portal.read("post", [decodeAbiParameters([CHECKPOINT], statement)[0], signatures]).catch((error) => (refusal = error.message));
-  });
-  assert.doesNotMatch(refusal, /Overdue/, "N524: the portal takes none");
-});
-
-test("a stall of Ethereum's finality does not freeze the portal", async () => {
+test("checkpoints go on through a stall of Ethereum's finality, which does not freeze the portal", async () => {
   await checkpointed(await portal.read("queueLength"));
   provider.stalledAt = await newestBlock();
   await anvil("anvil_mine", 130);
@@ -172,16 +155,35 @@ test("a stall of Ethereum's finality does not freeze the portal", async () => {
 
   await deposit(COIN, 1n, 2, FAUCET.address);
   const count = await portal.read("queueLength");
-  await without(["relayer"], async () => {
-    await pass(70 * HOUR);
-    assert.match(await (await fetch(`${config.attesters[0]}/queue/${count}`)).text(), /has not finalized/);
-    await eventually(async () => (await metric("checkpoint_age_seconds")) >= 70 * HOUR);
-    await pass(3 * HOUR);
-    await deposit(COIN, 1n, 2, FAUCET.address);
-    assert.equal(await attested(`queue/${count + 1n}`), undefined);
-  });
+  await pass(94 * HOUR);
+  await checkpointed();
+  await checkpointed();
+  assert.match(await (await fetch(`${config.attesters[0]}/queue/${count}`)).text(), /has not finalized/);
+  await eventually(async () => (await metric("unserved_seconds")) >= 94 * HOUR);
+  await deposit(COIN, 1n, 2, FAUCET.address);
+  await pass(3 * HOUR);
   await checkpointed(count);
-  await eventually(async () => (await metric("checkpoint_age_seconds")) < HOUR);
+  assert.equal(await attested(`queue/${count + 1n}`), undefined);
+});
+
+test("while checkpoints are hours late, the network takes only deliveries and withdrawals", async () => {
+  await checkpointed(await portal.read("queueLength"));
+  await eventually(takesPayments);
+  const { address, flags } = await newKey();
+  await without(["relayer"], async () => {
+    await deposit(COIN, parseEther("1"), 2, address);
+    await pass(2 * HOUR);
+    await eventually(async () => (await metric("checkpoint_age_seconds")) >= 2 * HOUR);
+    assert.ok(await takesPayments());
+    await portal.write("pause", []);
+    await pass(2 * HOUR);
+    await eventually(refusesPayments);
+  });
+  await allDelivered();
+  await flotilla("bridge", "withdraw", "--chain", 2, "--amount", 5, ...flags);
+  assert.ok(await refusesPayments());
+  await portal.write("unpause", []);
+  await eventually(takesPayments);
 });
 
 test("attesters sign no checkpoint while the portal is paused", async () => {
@@ -192,19 +194,15 @@ test("attesters sign no checkpoint while the portal is paused", async () => {
   assert.match(reply, /is paused/);
 });
 
-test("an attester reports a false checkpoint, even once true ones follow it", async () => {
+test("an attester reports a false checkpoint that passed its delay, even once true ones follow it", async () => {
   await checkpointed(await portal.read("queueLength"));
-  assert.deepEqual([await metric("differing_checkpoint"), await metric("checkpoint_delay_seconds")], [0, 3]);
+  await eventually(async () => (await metric("differing_checkpoint")) === 0);
+  assert.equal(await metric("checkpoint_delay_seconds"), 3);
   let number = 0;
   await without(["relayer"], async () => {
-    const { openSlot } = await rpc(1, "flotilla_getStatus");
-    const { statement } = await eventually(() => attested(`checkpoint/${openSlot}`));
     await pass(10);
-    const forged = { .../** @type {object} */ (decodeAbiParameters([CHECKPOINT], statement)[0]), withdrawalRoot: toHex(1, { size: 32 }) };
-    const signed = ["flotilla.checkpoint", await portal.read("id"), await portal.read("round"), forged];
-    const hash = keccak256(encodeAbiParameters([...["string", "bytes32", "uint256"].map((type) => ({ type })), CHECKPOINT], signed));
-    const signers = ATTESTERS.slice(0, 3).map(accountOf).sort((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1));
-    await portal.write("post", [forged, await Promise.all(signers.map((signer) => signer.sign({ hash })))]);
+    const post = await forge({ withdrawalRoot: toHex(1, { size: 32 }) });
+    await without(ATTESTERS, () => post().then(() => pass(10)));
     number = Number(await portal.read("lastCheckpoint"));
   });
   await checkpointed();
@@ -213,17 +211,67 @@ test("an attester reports a false checkpoint, even once true ones follow it", as
   assert.ok((await metric("unknown_checkpoint")) === 0 && (await metric("unwatched_seconds")) < HOUR);
 });
 
-test("a freeze pauses the network, and a refund needs no log", async () => {
-  const { flags } = await newKey();
+test("after a rotation the new key counts on both sides, and the old on neither", async () => {
+  const [owner, joining, trustee, leaving] = [await ownerKey(), await newKey(), await newKey(), accountOf("attester-3").address];
+  /** @param {string[]} flags */
+  const rotate = (...flags) => flotilla("bridge", "rotate", "--replace", `${leaving}=${joining.address}`, "--trustee", trustee.address, ...flags);
+  await assert.rejects(rotate(...joining.flags), /is not one of the portal's attesters/);
+  const approve = async () => (await Promise.all([4, 0, 2].map((number) => rotate("--dir", DIR, "--key", join(DIR, `bridge/attester-${number}.key`))))).flatMap((it) => ["--approval", it]);
+  const stale = await approve();
+  await flotilla("bridge", "rotate", "--cancel", ...owner.flags);
+  await assert.rejects(rotate(...stale, ...owner.flags), /needs three attesters' approvals/);
+  const approvals = await approve();
+  await assert.rejects(rotate(...approvals, ...joining.flags), /OwnableUnauthorizedAccount/);
+  await anvil("eth_call", { from: owner.address, to: portal.address, data: await rotate(...approvals, "--print", ...joining.flags) });
+  const due = await rotate(...approvals, ...owner.flags);
+  assert.equal(await rotate(...approvals, ...owner.flags), due);
+  await eventually(async () => (await metric("rotation_time_seconds")) === Number(due));
+  await assert.rejects(flotilla("bridge", "rotate", "--finish", ...joining.flags), /TooEarly/);
+
+  await pass(14 * 24 * HOUR);
+  await eventually(() => bridge.read("isAttester", [joining.address]));
+  for (const side of [portal, bridge]) assert.equal(await side.read("isAttester", [leaving]), false);
+  assert.equal(await portal.read("trustee"), trustee.address);
+  await without(["attester-3"], async () => copyFileSync(joining.file, join(DIR, "bridge/attester-3.key")));
+  await without(ATTESTERS.slice(0, 2), async () => {
+    await deposit(COIN, 1n, 2, FAUCET.address);
+    await checkpointed(await portal.read("queueLength"));
+  });
+});
+
+test("a relayer that stays dead voids no payment", async (t) => {
+  const [payer, payee] = [await newKey(), await newKey()];
+  await deposit(COIN, parseEther("1"), 3, payer.address);
+  await checkpointed(await portal.read("queueLength"));
+  await eventually(takesPayments);
   await without(["relayer"], async () => {
-    const number = await flotilla("bridge", "deposit", "--chain", 2, "--amount", 77, ...flags);
+    const { blockNumber } = await connect(3, payer.account).sendTransactionSync({ to: payee.address, value: 9n });
+    const number = await flotilla("bridge", "deposit", "--chain", 2, "--amount", 77, ...payer.flags);
     await eventually(prune);
     provider.prunedBelow = await newestBlock();
-    assert.equal((await rpc(1, "flotilla_getStatus")).paused, false);
-    await pass(7 * 24 * HOUR);
+    await pass(5 * 24 * HOUR);
+    await eventually(refusesPayments);
+    // Attesters post these, and the network does not take them for a sign of health.
+    await checkpointed();
+    await checkpointed();
+    await eventually(async () => (await checkpoint())[0] >= blockNumber);
+    assert.ok(await refusesPayments());
+
+    await pass(2 * 24 * HOUR);
+    /** @param {unknown[]} args */
+    async function paid(...args) {
+      const before = await balance(0, COIN, portal.address);
+      await flotilla("bridge", ...args);
+      return before - (await balance(0, COIN, portal.address));
+    }
+    // The gateway proves it from eight shards, and the refund needs no log.
+    assert.equal((await rpc(3, "flotilla_getProof", payee.address, [], "finalized")).proof.length, 8);
+    assert.equal(await paid("escape", "--chain", 3, ...payee.flags), 9n);
+    assert.equal(await paid("refund", number, ...payer.flags), 77n);
+    await eventually(() => flotilla("bridge", "withdraw", "--chain", 3, "--amount", 1, ...payer.flags).then(() => false, ({ stderr }) => /paused/.test(stderr)));
+
+    const guard = spawn(BINARY, ["bridge", "guard", "--dir", DIR], { stdio: "ignore" });
+    t.after(() => guard.kill());
     await eventually(async () => (await rpc(1, "flotilla_getStatus")).paused);
-    const before = await balance(0, COIN, portal.address);
-    await flotilla("bridge", "refund", number, ...flags);
-    assert.equal(await balance(0, COIN, portal.address), before - 77n);
   });
 });

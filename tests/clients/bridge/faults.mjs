@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
-import { encodeFunctionData, isAddressEqual, parseEther } from "viem";
+import { encodeFunctionData, isAddressEqual, keccak256, parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, chainId, connect, eventually, reached, rpc } from "../support.mjs";
@@ -72,19 +72,22 @@ const withdrawSome = (tokens) =>
     }),
   );
 
-/** Drops all that it can, and takes the nonce of the first delivery that is not final, so that no redo brings that back. */
+/**
+ * Drops all that it can, and takes the nonce of the first delivery that is not final, so that no redo brings that back.
+ * Gives the hash of what took it, if there was such a delivery.
+ */
 async function reorgFlotilla() {
   const relayer = accountOf("relayer");
-  const [hasDropped] = await eventually(async () => {
+  const [rival] = await eventually(async () => {
     const { sealedSlot, finalSlot } = await rpc(1, "flotilla_getStatus");
     const kept = Math.min(sealedSlot, finalSlot + 1);
     const [nonce, next] = await Promise.all([{ blockNumber: BigInt(kept) }, {}].map((at) => first.getTransactionCount({ address: relayer.address, ...at })));
     const competitor = await relayer.signTransaction({ chainId: chainId(1), nonce, to: relayer.address, gas: 21_000n, maxFeePerGas: 10n ** 9n });
     return reorg(sealedSlot - kept, competitor)
-      .then(() => [nonce < next], () => reorg(0).then(() => [false]))
+      .then(() => [nonce < next && keccak256(competitor)], () => reorg(0).then(() => [false]))
       .catch(() => undefined);
   });
-  if (hasDropped) console.log("a reorg competed with a delivery");
+  return rival;
 }
 
 export async function survivesFaults() {
@@ -111,10 +114,19 @@ export async function survivesFaults() {
         return (await portal.read("queueLength")) < before;
       });
     },
-    async () => {
-      const [before, queued] = [await bridge.read("delivered"), await portal.read("queueLength")];
-      await eventually(async () => before === queued || (await bridge.read("delivered")) > before);
-      await reorgFlotilla();
+    async (load) => {
+      /** @param {() => Promise<unknown>} feed */
+      async function afterDelivery(feed) {
+        const before = await bridge.read("delivered");
+        await feed();
+        const queued = await portal.read("queueLength");
+        await eventually(async () => before === queued || (await bridge.read("delivered")) > before);
+        return reorgFlotilla();
+      }
+      const again = () => afterDelivery(() => load.then(() => deposit(COIN, 1n, 7, users[1].account.address)));
+      const rival = (await afterDelivery(async () => {})) || (await eventually(again));
+      const receipt = await eventually(() => rpc(1, "eth_getTransactionReceipt", rival).catch(() => undefined));
+      assert.equal(receipt.status, "0x1", "no reorg took a delivery's nonce");
     },
     () => reorgFlotilla(),
   ];

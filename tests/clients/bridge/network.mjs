@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { closeSync, existsSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
@@ -19,6 +19,7 @@ import { FAUCET, ask, compileFile, connect, eventually } from "../support.mjs";
 
 export const { FLOTILLA_BINARY: BINARY = "", FLOTILLA_DIR: DIR = "", FLOTILLA_BRIDGE_CONTRACTS: CONTRACTS = "" } = process.env;
 export const COIN = zeroAddress;
+export const ATTESTERS = [0, 1, 2, 3, 4].map((number) => `attester-${number}`);
 /** @param {string[]} path */
 const json = (...path) => JSON.parse(readFileSync(join(...path), "utf8"));
 /** @type {{ portal: Hex, ethereum: string, attesters: string[] }} */
@@ -108,12 +109,28 @@ export async function newKey(key = generatePrivateKey()) {
   const account = privateKeyToAccount(key);
   const file = join(DIR, `${account.address}.key`);
   writeFileSync(file, key);
-  await anvil("anvil_setBalance", account.address, toHex(parseEther("100")));
+  if (account.address !== FAUCET.address) await anvil("anvil_setBalance", account.address, toHex(parseEther("100")));
   return { account, address: account.address, file, flags: ["--dir", DIR, "--key", file] };
 }
 
 /** What the command prints. @param {unknown[]} args */
 export const flotilla = async (...args) => (await promisify(execFile)(BINARY, args.map(String))).stdout.trim();
+
+/** How much the portal pays for a command, which it must then refuse. It asks the newest follower. @param {Hex} asset @param {unknown[]} args */
+export async function paidOnce(asset, ...args) {
+  const [before, command] = [await balance(0, asset, portal.address), ["bridge", ...args, "--gateway", await newestFollower()]];
+  await flotilla(...command);
+  await assert.rejects(flotilla(...command), /AlreadyPaid/);
+  return before - (await balance(0, asset, portal.address));
+}
+
+export async function newestFollower() {
+  const slots = await Promise.all(config.attesters.map(async (url) => (await fetch(`${url}/slot`)).json()));
+  return `http://127.0.0.1:${Number(new URL(config.attesters[slots.indexOf(Math.max(...slots))]).port) + 10}`;
+}
+
+/** The portal's owner, who is also its trustee. */
+export const ownerKey = () => newKey(toHex(FAUCET.getHdKey().privateKey ?? assert.fail()));
 
 /** @type {{ name: string, pid: number, command: string[] }[]} */
 const processes = json(DIR, "bridge/processes.json");
@@ -127,7 +144,9 @@ export async function without(names, run, flags = []) {
     await run();
   } finally {
     for (const victim of victims) {
-      const child = spawn(BINARY, [...victim.command.slice(1), ...flags], { stdio: "ignore", env: { FLOTILLA_PARENT: `${process.pid}` } });
+      const log = openSync(join(DIR, `logs/${victim.name}.log`), "a");
+      const child = spawn(BINARY, [...victim.command.slice(1), ...flags], { stdio: ["ignore", log, log], env: { FLOTILLA_PARENT: `${process.pid}` } });
+      closeSync(log);
       child.unref();
       victim.pid = child.pid ?? assert.fail();
     }

@@ -2,14 +2,20 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { eventually } from "../support.mjs";
+import { FAUCET, connect, eventually } from "../support.mjs";
 import { anvil, flotilla, portal } from "./network.mjs";
 
+/** @param {number} seconds */
+export const pass = (seconds) => anvil("evm_increaseTime", seconds).then(() => anvil("evm_mine"));
+
 /** @param {number} days */
-export async function wait(days) {
-  await anvil("evm_increaseTime", days * 86_400);
-  await anvil("evm_mine");
-}
+export const wait = (days) => pass(days * 86_400);
+
+/** Tries one. Anything but a receipt or the refusal `paused` fails. */
+export const refusesPayments = () =>
+  connect(1, FAUCET).sendTransactionSync({ to: FAUCET.address }).then(() => false, (error) => (assert.equal(error.walk().data?.reason, "paused", error), true));
+
+export const takesPayments = async () => !(await refusesPayments());
 
 export const checkpoint = async () => portal.read("checkpoints", [await portal.read("lastCheckpoint")]);
 

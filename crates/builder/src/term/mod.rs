@@ -11,6 +11,7 @@ mod redo;
 mod time;
 
 use crate::{
+    Curfew,
     admission::Admission,
     budget::Budget,
     chase::Chase,
@@ -23,7 +24,7 @@ use crate::{
 };
 use alloy_primitives::{B256, TxHash};
 use flotilla_machine::exit;
-use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv};
+use flotilla_protocol::{ChainIds, Epoch, Overload, Refusal, SlotEnv};
 use pressure::Gauge;
 use redo::Redoing;
 use std::time::{Duration, Instant};
@@ -75,6 +76,8 @@ struct Run {
 struct Room {
     closed: bool,
     slot_gas_limit: u64,
+    curfew: Curfew,
+    ids: ChainIds,
 }
 
 impl Run {
@@ -169,12 +172,16 @@ impl Term {
         Room {
             closed: self.is_closed(head),
             slot_gas_limit: head.params.settings(head.settings).slot_gas_limit,
+            curfew: *head.curfew.borrow(),
+            ids: head.params.chain_ids,
         }
     }
 
-    fn consider(&mut self, pending: Pending, Room { closed, slot_gas_limit }: Room) {
+    fn consider(&mut self, pending: Pending, Room { closed, slot_gas_limit, curfew, ids }: Room) {
         let checked = if u64::from(pending.gas_limit) > slot_gas_limit {
             Err(Refusal::Invalid("exceeds block gas limit".into()))
+        } else if curfew.bars(&pending.transaction, ids) && self.pool.fit(&pending) != Fit::Occupied {
+            Err(Overload::Paused.retry_in(SHED_RETRY))
         } else {
             self.admission.check(&pending, &self.pool, closed)
         };

@@ -1,4 +1,4 @@
-//! `up --bridge`: an anvil with a portal, five attesters, a relayer and a guard, each in a process of its own.
+//! `up --bridge`: an anvil with a portal, five attesters and a relayer, each in a process of its own.
 
 use crate::{
     cluster_dir::ClusterDir,
@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_primitives::{B256, U64, U256};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_bridge::{Config, Deployment, Key, Network, Node, Terms, Version};
+use flotilla_bridge::{Config, Deployment, Key, Network, Node, Terms};
 use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
 use serde_json::json;
 use std::{
@@ -40,7 +40,7 @@ fn own(dir: &ClusterDir, name: &str) -> PathBuf {
 
 impl LocalBridge {
     /// Starts the anvil, and deploys a portal unless it has one. Call it on the main thread.
-    pub async fn start(dir: &ClusterDir, port: u16, chains: u8) -> Result<Self> {
+    pub async fn start(dir: &ClusterDir, port: u16, chains: u8, delay_s: Option<u64>) -> Result<Self> {
         let has_portal = super::config_file(dir).exists();
         ensure!(
             own(dir, "relayer.key").exists() || !has_portal && !dir.holds_cluster(),
@@ -53,20 +53,15 @@ impl LocalBridge {
                 && TcpListener::bind((LOOPBACK, port + offset)).is_ok();
             ensure!(is_free, "the bridge cannot listen on port {port} + {offset}; choose another --port");
         }
-        super::built()?;
+        let version = super::built_version()?;
         let mut it = Self { dir: dir.clone(), port, processes: Processes::new(dir.clone()), _lock: lock };
         it.spawn("anvil", &["anvil", "--port", &(port + ANVIL_PORT).to_string()])?;
         let anvil = Node::new(Network::Ethereum, it.ethereum());
         it.until(|| anvil.request::<U64>("eth_chainId", json!([])).is_ok()).await?;
 
         let attesters = ATTESTER_PORTS.map(|offset| it.url(offset)).into();
-        let place = |portal| Config {
-            version: Version::NEWEST,
-            portal,
-            ethereum: it.ethereum(),
-            gateway: it.url(0),
-            attesters,
-        };
+        let place =
+            |portal| Config { version, portal, ethereum: it.ethereum(), gateway: it.url(0), attesters };
         if has_portal {
             let Config { version, portal, .. } = super::config(dir)?;
             let config = Config { version, ..place(portal) };
@@ -75,11 +70,13 @@ impl LocalBridge {
         } else {
             let relayer = it.new_key("relayer")?;
             let attesters = (0..5).map(|number| Ok(it.new_key(&format!("attester-{number}"))?.address()));
+            let owner = flotilla_load::dev_accounts()[0].address;
             let terms = Terms {
-                owner: flotilla_load::dev_accounts()[0].address,
+                owner,
+                trustee: owner,
                 attesters: attesters.collect::<Result<Vec<_>>>()?.as_slice().try_into()?,
                 chains,
-                delay_s: DELAY_S,
+                delay_s: delay_s.unwrap_or(DELAY_S),
                 daily_cap: 1000 * ETHER,
                 genesis_coin: U256::from(ETHER),
             };
@@ -87,8 +84,9 @@ impl LocalBridge {
                 &own(dir, "alloc.json"),
                 &json!({relayer.address().to_string(): {"balance": terms.genesis_coin}}),
             )?;
-            anvil
-                .request::<()>("anvil_setBalance", json!([relayer.address(), U256::from(10_000 * ETHER)]))?;
+            for payer in terms.attesters.into_iter().chain([relayer.address()]) {
+                anvil.request::<()>("anvil_setBalance", json!([payer, U256::from(10_000 * ETHER)]))?;
+            }
             super::deploy(dir, &anvil, &relayer, terms, place)?;
         }
         Ok(it)
@@ -103,7 +101,7 @@ impl LocalBridge {
         self.url(ANVIL_PORT)
     }
 
-    /// Starts the attesters, the relayer and the guard, and lists them in `bridge/processes.json`.
+    /// Starts the attesters and the relayer, and lists them in `bridge/processes.json`.
     pub async fn serve(&mut self) -> Result<()> {
         let (mut listed, ports) = (Vec::new(), ATTESTER_PORTS.map(|offset| self.port + offset));
         for (number, port) in ports.into_iter().enumerate() {
@@ -115,7 +113,6 @@ impl LocalBridge {
         }
         self.until(|| ports.iter().all(|port| TcpStream::connect((LOOPBACK, *port)).is_ok())).await?;
         listed.push(self.spawn("relayer", &["relay", &self.key_flag("relayer")])?);
-        listed.push(self.spawn("guard", &["guard"])?);
         files::write_json(&own(&self.dir, "processes.json"), &listed)
     }
 

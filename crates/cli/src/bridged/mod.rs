@@ -7,12 +7,15 @@
 //! | `outbox/` | the commands' transactions whose outcome is not known yet |
 //! | `bridge/` | the keys, data and processes of [`up --bridge`](local) |
 
+pub mod curfew;
 pub mod local;
 
 use crate::{cluster_dir::ClusterDir, files, well_known};
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Context, Result, anyhow, ensure};
-use flotilla_bridge::{BRIDGE, Backing, Config, Deployment, Exposure, HOME, Key, Node, RESERVE, Terms};
+use flotilla_bridge::{
+    BRIDGE, Backing, Config, Deployment, Exposure, HOME, Key, Node, RESERVE, Terms, Version,
+};
 use flotilla_protocol::{
     Params,
     genesis::{Genesis, GenesisAccount},
@@ -66,6 +69,18 @@ fn built() -> Result<PathBuf> {
         contracts.display()
     );
     Ok(out)
+}
+
+/// Of the contracts that are built.
+pub fn built_version() -> Result<Version> {
+    #[derive(serde::Deserialize)]
+    struct Artifact {
+        version: Version,
+    }
+    let artifact: Result<Artifact> = files::read_json(&built()?.join("Portal.json"));
+    Ok(artifact
+        .context("the bridge's contracts are not this release's: run `npm ci` in its contracts/bridge")?
+        .version)
 }
 
 /// Deploys a portal, and writes its files. `place` gives the config for its address.

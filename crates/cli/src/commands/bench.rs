@@ -64,6 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
         dir: dir.clone(),
         port: Some(port),
         vouch_time: false,
+        bridge_delay_s: None,
         origin,
         size: args.size,
     })

@@ -1,6 +1,7 @@
 //! `flotilla bridge`: deploying, running and using a bridge to Ethereum.
 
 mod recovery;
+mod rotate;
 
 use crate::{
     bridged::{self, read_hex},
@@ -9,11 +10,12 @@ use crate::{
     local::{self, LOOPBACK},
     operator::Operator,
 };
-use alloy_primitives::{Address, TxHash, U256};
+use alloy_primitives::{Address, TxHash, U64, U256};
 use anyhow::{Context, Result, ensure};
 use flotilla_bridge::{Attester, Backing, COIN, Config, Deployment, Key, Network, Node, Terms, Version};
 use flotilla_follower::{Follower, Scope, Store};
 use flotilla_protocol::{Chain, MAX_CHAINS};
+use serde_json::json;
 use std::{
     net::{IpAddr, SocketAddr},
     path::PathBuf,
@@ -23,6 +25,8 @@ use std::{
 };
 
 const GUARD_INTERVAL: Duration = Duration::from_secs(3);
+/// Of anvil and Hardhat's node.
+const TEST_CHAIN_ID: u64 = 31_337;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -32,7 +36,9 @@ pub enum Args {
     Attest(Attest),
     /// Carry deposits and checkpoints across. Anyone may
     Relay(Signer),
-    /// Pause the network if the portal freezes, since all that it confirms is then void. This needs the operator's key
+    /// Replace up to two attesters, or the trustee. Three attesters approve, and then the owner gives 14 days' notice
+    Rotate(rotate::Args),
+    /// Record a freeze as the operator's pause. Builders refuse all sends then anyway. This needs the operator's key
     Guard {
         #[command(flatten)]
         dir: ClusterDir,
@@ -43,7 +49,7 @@ pub enum Args {
     Withdraw {
         #[command(flatten)]
         transfer: Transfer,
-        /// Post it on Ethereum, so that checkpoints stop if the network ignores it. This also needs DIR/config.toml
+        /// Post it on Ethereum, so that the portal freezes if the network ignores it. This also needs DIR/config.toml
         #[arg(long)]
         force: bool,
     },
@@ -121,12 +127,15 @@ pub struct Transfer {
 pub struct Deploy {
     #[command(flatten)]
     signer: Signer,
-    /// Give five. They can never change
+    /// Give five
     #[arg(long, value_name = "ADDRESS=URL", required = true, value_parser = attester)]
     attester: Vec<(Address, String)>,
     /// Who may list tokens, raise caps and pause
     #[arg(long, value_name = "ADDRESS")]
     owner: Address,
+    /// Who collects what contracts hold if the portal freezes. Only a local test chain needs none
+    #[arg(long, value_name = "ADDRESS")]
+    trustee: Option<Address>,
     /// The most ETH that withdrawals take in one day
     #[arg(long, value_name = "WEI")]
     daily_cap: u128,
@@ -207,6 +216,7 @@ fn dispatch(args: Args) -> Result<()> {
             super::node::start_logging();
             flotilla_bridge::relay(&deployment, &key)
         }
+        Args::Rotate(args) => rotate::run(args)?,
         Args::Guard { dir } => guard(&dir)?,
         Args::Deposit(transfer) => {
             let (deployment, key) = transfer.asset.signer.open()?;
@@ -291,17 +301,35 @@ fn claim(hash: TxHash, take_back: bool, signer: &Signer) -> Result<()> {
 }
 
 fn deploy(
-    Deploy { signer, attester, owner, daily_cap, genesis_coin, delay_s, chains }: Deploy,
+    Deploy { signer, attester, owner, trustee, daily_cap, genesis_coin, delay_s, chains }: Deploy,
 ) -> Result<()> {
     let (ethereum, gateway) = signer.ethereum.zip(signer.gateway).context("give --ethereum and --gateway")?;
     let (addresses, urls): (Vec<_>, Vec<_>) = attester.into_iter().unzip();
     let attesters = addresses.as_slice().try_into().ok().context("give --attester five times")?;
-    let terms = Terms { owner, attesters, chains, delay_s, daily_cap, genesis_coin };
     let node = Node::new(Network::Ethereum, ethereum.clone()).with_outbox(Some(bridged::outbox(&signer.dir)));
+    let is_test_chain =
+        || anyhow::Ok(node.request::<U64>("eth_chainId", json!([]))? == U64::from(TEST_CHAIN_ID));
+    ensure!(
+        trustee.is_some() || is_test_chain()?,
+        "give --trustee. If the portal ever freezes, only the trustee can collect what pools, vaults and smart accounts hold"
+    );
+    let terms = Terms {
+        owner,
+        trustee: trustee.unwrap_or(owner),
+        attesters,
+        chains,
+        delay_s,
+        daily_cap,
+        genesis_coin,
+    };
+    ensure!(
+        bridged::built_version()? == Version::NEWEST,
+        "the contracts that are built are not this release's"
+    );
     let place = |portal| Config { version: Version::NEWEST, portal, ethereum, gateway, attesters: urls };
     println!("{}", bridged::deploy(&signer.dir, &node, &read_hex(&signer.key)?, terms, place)?);
     eprintln!(
-        "That is the portal. It freezes for good unless it gets its first checkpoint within seven days."
+        "That is the portal. Anyone can freeze it for good by posting a message that no checkpoint serves within seven days."
     );
     Ok(())
 }

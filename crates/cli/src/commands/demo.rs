@@ -39,9 +39,15 @@ pub async fn run(Args { port }: Args) -> Result<()> {
 
     println!("1. Starting {} chains, with every node in its own process", workload.chains);
     let started = Instant::now();
-    let (mut local, cluster) =
-        up::start(up::Args { dir: dir.clone(), port, vouch_time: false, origin, size: up::Size::default() })
-            .await?;
+    let (mut local, cluster) = up::start(up::Args {
+        dir: dir.clone(),
+        port,
+        vouch_time: false,
+        bridge_delay_s: None,
+        origin,
+        size: up::Size::default(),
+    })
+    .await?;
     let demo = async {
         local.ready().await?;
         println!("   {} nodes are ready after {:.1?}\n", cluster.nodes.len(), started.elapsed());

@@ -143,7 +143,8 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
         Role::Builder => {
             // This is the running binary even after an upgrade has replaced its file.
             let trials = TrialCommand { program: "/proc/self/exe".into(), args: vec!["trial".into()] };
-            flotilla_builder::run_with_trials(node, Some(trials)).await?;
+            let curfew = crate::bridged::curfew::watch(dir, &node.data_dir)?;
+            flotilla_builder::run_with_trials(node, Some(trials), curfew).await?;
         }
         Role::Verifier => flotilla_verifier::run(node).await?,
         Role::Gateway => {

@@ -38,6 +38,9 @@ pub struct Args {
     pub vouch_time: bool,
     #[command(flatten)]
     pub origin: Origin,
+    /// How long a new portal's checkpoints wait before they pay [default: 3]
+    #[arg(long, value_name = "S", requires = "bridge", value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub bridge_delay_s: Option<u64>,
     #[command(flatten, next_help_heading = "Nodes of a new cluster")]
     pub size: Size,
 }
@@ -109,16 +112,18 @@ pub async fn run(mut args: Args) -> Result<()> {
 }
 
 /// The portal comes first, because the genesis names it.
-async fn start_bridge(Args { dir, port, origin, .. }: &mut Args) -> Result<LocalBridge> {
+async fn start_bridge(Args { dir, port, origin, bridge_delay_s, .. }: &mut Args) -> Result<LocalBridge> {
     let last_port = if dir.holds_cluster() { layout::first_port(&dir.cluster()?.nodes) } else { None };
     let port = port.or(last_port).unwrap_or(DEFAULT_PORT);
-    let bridge = LocalBridge::start(dir, port, origin.blueprint()?.chains).await?;
+    let bridge = LocalBridge::start(dir, port, origin.blueprint()?.chains, *bridge_delay_s).await?;
     origin.alloc.push(bridge.alloc());
     Ok(bridge)
 }
 
 /// Creates the cluster unless the directory has one, and starts the nodes that are not revoked.
-pub async fn start(Args { dir, port, vouch_time, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
+pub async fn start(
+    Args { dir, port, vouch_time, origin, size, .. }: Args,
+) -> Result<(LocalCluster, Cluster)> {
     let (resumes, mut start_lock) = (dir.holds_cluster(), None);
     if !resumes {
         let state_slots = origin.state_slots.or((!origin.has_users()).then_some(DEVELOPMENT_STATE_SLOTS));

@@ -163,6 +163,7 @@ mod tests {
             params,
             archives: Vec::new(),
             fault_injection: false,
+            bridge: false,
             quotas: Default::default(),
             nodes,
         }

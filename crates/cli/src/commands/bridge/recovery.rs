@@ -1,14 +1,17 @@
-//! The commands for money that no user's key can claim.
+//! The commands for a network that has ended, and for money that no user's key can claim.
 
 use super::{Asset, Signer};
 use alloy_primitives::Address;
 use anyhow::Result;
+use flotilla_protocol::Chain;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
+    /// Post an empty message, which freezes the portal unless the network serves it within seven days
+    Ping(Signer),
     /// Have a portal that froze before its first checkpoint give the genesis coin back to its deployer
     RefundGenesis(Signer),
-    /// Vote, with an attester's key, for the trustee, who collects what contracts hold after a freeze
+    /// Vote, with an attester's key, for the trustee of a portal that 0.5.0 deployed
     Nominate {
         /// The zero address takes the vote back
         nominee: Address,
@@ -19,6 +22,9 @@ pub enum Args {
     Recover {
         /// Its address on Flotilla
         contract: Address,
+        /// Take the balance of its proxy on --chain instead, opened or not. Give the chain that it is on
+        #[arg(long, value_name = "N")]
+        proxy_from: Option<Chain>,
         #[command(flatten)]
         asset: Asset,
     },
@@ -26,6 +32,13 @@ pub enum Args {
 
 pub fn run(args: Args) -> Result<()> {
     match args {
+        Args::Ping(signer) => {
+            let (deployment, key) = signer.open()?;
+            println!("{}", deployment.ping(&key)?);
+            eprintln!(
+                "That is its message's number. The portal freezes unless a checkpoint serves it within seven days."
+            );
+        }
         Args::RefundGenesis(signer) => {
             let (deployment, key) = signer.open()?;
             println!("{} is paid to the portal's deployer", deployment.refund_genesis(&key)?);
@@ -37,9 +50,13 @@ pub fn run(args: Args) -> Result<()> {
                 false => println!("the vote is cast, and a trustee needs three"),
             }
         }
-        Args::Recover { contract, asset: Asset { signer, chain, token } } => {
+        Args::Recover { contract, proxy_from, asset: Asset { signer, chain, token } } => {
             let (deployment, key) = signer.open()?;
-            println!("{} is paid to {}", deployment.recover(&key, chain, token, contract)?, key.address());
+            let amount = match proxy_from {
+                Some(home) => deployment.recover_proxy(&key, chain, token, (home, contract))?,
+                None => deployment.recover(&key, chain, token, contract)?,
+            };
+            println!("{amount} is paid to {}", key.address());
         }
     }
     Ok(())

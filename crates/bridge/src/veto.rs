@@ -1,0 +1,107 @@
+//! Stopping a false checkpoint. An attester signs against one that it cannot confirm, and two signatures drop it.
+
+use crate::{
+    Attester, Deployment, Key, Result,
+    abi::{Checkpoint, Portal},
+    head::Header,
+    quorum::{ask, signer},
+};
+use alloy_primitives::{B256, Bytes, U256};
+use parking_lot::Mutex;
+use std::time::{Duration, Instant};
+
+/// An attester gets half of the delay to catch up with a checkpoint, and at least this.
+const LEAST_PATIENCE_S: u64 = 30;
+/// A relayer waits no longer for silent attesters, since it asks again.
+const ASKING: Duration = Duration::from_secs(1);
+
+/// The checkpoint that is in its delay.
+struct Waiting {
+    number: U256,
+    checkpoint: Checkpoint,
+    /// What a veto signs.
+    digest: B256,
+}
+
+/// What an attester makes of the waiting checkpoint.
+#[derive(Default)]
+pub(crate) struct Verdict {
+    /// The digest of the last that it confirmed.
+    confirmed: Mutex<B256>,
+    /// Its last veto, which anyone may carry.
+    pub signature: Mutex<Option<Bytes>>,
+}
+
+impl Attester {
+    /// A forger would name a slot that nobody has, so a checkpoint that stays in doubt is vetoed too.
+    pub(crate) fn judge_waiting(&self, verdict: &Verdict) -> Result<()> {
+        let (deployment, head) = (&self.deployment, self.deployment.ethereum.head()?);
+        let waiting = deployment.waiting(head)?.filter(|it| it.digest != *verdict.confirmed.lock());
+        let Some(Waiting { number, checkpoint, digest }) = waiting else { return Ok(()) };
+        let age = head.timestamp.to::<u64>().saturating_sub(deployment.last_posted_at(head)?);
+        let patience = LEAST_PATIENCE_S.max(deployment.portal_at(head, Portal::delayCall {})? / 2);
+        let before = deployment.portal_at(head, Portal::checkpointsCall { number: number - U256::ONE })?;
+        let cause = match self.confirms(&checkpoint, before.delivered) {
+            Ok(true) => {
+                *verdict.confirmed.lock() = digest;
+                return Ok(());
+            }
+            Ok(false) => "it differs from this attester's history".into(),
+            Err(doubt) if age >= patience => doubt.to_string(),
+            Err(_) => return Ok(()),
+        };
+        let signature = Bytes::from(self.key.sign(digest).as_bytes());
+        if verdict.signature.lock().replace(signature.clone()).as_ref() != Some(&signature) {
+            tracing::error!(%number, slot = checkpoint.slot, cause, "vetoing a checkpoint");
+        }
+        deployment.send_veto(&self.key, signature)
+    }
+
+    fn confirms(&self, checkpoint: &Checkpoint, delivered_before: u64) -> Result<bool> {
+        if !self.deployment.has_checkpoint(checkpoint)? {
+            return Ok(false);
+        }
+        self.backing.check(&self.deployment)?;
+        let messages = self.deployment.messages(delivered_before..checkpoint.delivered)?;
+        self.backing.check_tokens(&self.deployment, &messages).map(|()| true)
+    }
+}
+
+impl Deployment {
+    /// For attesters that cannot pay for their own. Those of an older portal have none.
+    pub(crate) fn carry_vetoes(&self, key: &Key) -> Result<()> {
+        let (replies, until) =
+            (ask::<Option<Bytes>>(&self.config.attesters, "veto"), Instant::now() + ASKING);
+        while let Ok(reply) = replies.recv_timeout(until.saturating_duration_since(Instant::now())) {
+            if let Ok(Some(signature)) = reply {
+                self.send_veto(key, signature)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Unless it would not count.
+    fn send_veto(&self, key: &Key, signature: Bytes) -> Result<()> {
+        let head = self.ethereum.head()?;
+        let Some(Waiting { digest, .. }) = self.waiting(head)? else { return Ok(()) };
+        if let Some(signer) = signer(&signature, digest)
+            && self.portal_at(head, Portal::isAttesterCall { signer })?
+            && self.portal_at(head, Portal::vetoedByCall { digest })? != signer
+        {
+            self.send_to_portal(key, Portal::vetoCall { signature })?;
+            tracing::warn!(%signer, "posted a veto");
+        }
+        Ok(())
+    }
+
+    fn waiting(&self, at: Header) -> Result<Option<Waiting>> {
+        let number = self.portal_at(at, Portal::lastCheckpointCall {})?;
+        if self.portal_at(at, Portal::isPayableCall { number })? {
+            return Ok(None);
+        }
+        let checkpoint = self.portal_at(at, Portal::checkpointsCall { number })?;
+        let digest = checkpoint
+            .veto_digest(self.portal_at(at, Portal::idCall {})?, self.portal_at(at, Portal::roundCall {})?);
+        Ok(Some(Waiting { number, checkpoint, digest }))
+    }
+}

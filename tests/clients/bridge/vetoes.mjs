@@ -1,0 +1,63 @@
+// The portal has the default delay, and a thief has the keys of the first three attesters.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseEther, toHex } from "viem";
+import { eventually } from "../support.mjs";
+import { forge } from "./forge.mjs";
+import { ATTESTERS, accountOf, anvil, config, ethereum, portal, without } from "./network.mjs";
+import { pass } from "./waits.mjs";
+
+const DELAY = 3600;
+const FALSE_ROOT = { withdrawalRoot: toHex(1, { size: 32 }) };
+
+const last = () => portal.read("lastCheckpoint");
+
+/** Posts a false checkpoint. Gives a function that waits until it is dropped. @param {object} change */
+async function forged(change) {
+  await pass(DELAY);
+  const before = await last();
+  await (await forge(change))();
+  return async () => void (await eventually(async () => (await last()) === before));
+}
+
+await eventually(last);
+
+test("two honest attesters drop a false checkpoint by themselves", () =>
+  without(["relayer", ...ATTESTERS.slice(0, 3)], async () => (await forged(FALSE_ROOT))()));
+
+test("and one of a slot that they lack, after half of its delay", () =>
+  without(["relayer"], async () => {
+    const before = await last();
+    const isDropped = await forged({ slot: 2n ** 63n });
+    await pass(DELAY / 2 - 600);
+    await sleep(4000);
+    assert.equal(await last(), before + 1n);
+    await pass(600);
+    await isDropped();
+  }));
+
+test("a relayer carries the vetoes of attesters that have no ETH", async () => {
+  for (const name of ATTESTERS) await anvil("anvil_setBalance", accountOf(name).address, "0x0");
+  let isDropped = async () => {};
+  await without(["relayer"], async () => {
+    const veto = async () => (await fetch(`${config.attesters[4]}/veto`)).json();
+    const [before, earlier] = [await last(), await veto()];
+    isDropped = await forged(FALSE_ROOT);
+    await eventually(async () => (await veto()) !== earlier);
+    assert.equal(await last(), before + 1n);
+  });
+  await isDropped();
+  for (const name of ATTESTERS) await anvil("anvil_setBalance", accountOf(name).address, toHex(parseEther("1")));
+});
+
+test("a true checkpoint follows, and nobody vetoes it", async () => {
+  const [before, fromBlock] = [await last(), (await ethereum.getBlockNumber()) + 1n];
+  await pass(DELAY);
+  await eventually(async () => (await last()) > before);
+  await pass(DELAY - 600);
+  await sleep(4000);
+  assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
+});
