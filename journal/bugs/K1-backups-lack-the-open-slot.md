@@ -8,3 +8,5 @@
 - **Left:** statuses come twice a second, so backups that lack only the last half second pass, as do those that lack only receipts which were given while every chain node was down or cut off. So do backups of every disk (`known_k1_old_disks_…`), which nothing can tell from a power cut.
 - **Test:** `voters_from_backups_that_lack_only_the_open_slots_receipts_wait_for_a_vouch`. Without the fix the log served.
 - **Cost:** each chain node syncs one sector for each status that has news, or about three times a second.
+
+Since 0.6.0 builders, verifiers and gateways [keep bookmarks too](../witnesses.md), and voters from copies wait for them all. The last half second, and a network that goes back whole, are limits that the manual states.

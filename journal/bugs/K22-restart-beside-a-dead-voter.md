@@ -1,4 +1,4 @@
-# K22: with three voters, a restart while another is down stops the log (open)
+# K22: with three voters, a restart while another is down stops the log (fixed unless the machine reboots)
 
 **Found by** reading.
 
@@ -8,3 +8,5 @@
 It needs something that a backup cannot take back, which is the third voter or the operator's `vouch`. Even a leader that has kept running cannot know that the other two elected nobody meanwhile.
 
 **Test.** `known_k22_two_voters_of_three_serve_after_one_of_them_crashes`. A voter that was stopped by SIGTERM now rejoins.
+
+**Fix in 0.6.0.** A backup cannot take back the machine's memory either. The voter [keeps its last synced place there](../witnesses.md), so it rejoins after a crash of its process. The test is now `two_voters_of_three_serve_after_one_of_them_crashes`. After a crash of the machine the argument above stands, and `a_bare_quorum_waits_if_a_disk_may_be_old` guards it.

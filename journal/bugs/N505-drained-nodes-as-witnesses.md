@@ -15,3 +15,5 @@ A log that has verified no slot since genesis or a restore needs no such witness
 **Old holders too.** They may have been replaced while dead, and come back with disks as old as the backups. So voters in doubt ask every node for its [roster](../roster.md), and wait for any chain node that their log has not recorded. The test is `voters_and_holders_from_backups_wait_for_a_chain_node_that_only_a_verifier_remembers`.
 
 **Still open.** That shows nothing if the backups are from before rules 5, or already list the new holders as spares, or if no node in reach has a newer roster. It also takes a network with no archive, whose new holders are all down.
+
+**Closed in 0.6.0.** An archive that was briefly down was enough to lose final payments too. Voters now [know that their disks are copies](../witnesses.md), and then wait for every role's bookmark. The tests are `each_other_role_holds_back_voters_and_chain_nodes_from_backups` and `voters_and_holders_from_backups_wait_though_no_other_node_runs`.

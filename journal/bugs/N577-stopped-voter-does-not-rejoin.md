@@ -13,3 +13,5 @@
 **Tests.** `a_voter_that_comes_back_takes_the_place_of_one_that_was_stopped_meanwhile` failed in 15 of 24 seeds without the fix. `a_farewell_does_not_answer_for_a_voter_that_has_run_since` guards the other side.
 
 **Cost.** None on the path of a send.
+
+**The other half, in 0.6.0.** The [place in the machine's memory](../witnesses.md) needs no keeper. `known_n577_…` became `a_stopped_voter_rejoins_though_another_has_crashed_meanwhile`, in which the stopped voter's machine no longer loses power. If it does reboot while its keeper dies, it still waits (K22).

@@ -17,3 +17,5 @@
 **Cost.** About 40 bytes in each Raft append.
 
 **Limits.** A model tester of the fix found no fork, unless the leader or either of the two processes ran 0.4.0. If every other voter restarts while the old process lives, none remembers its number, and only the machines' clocks order the two starts. Two processes that are both restarted automatically take turns.
+
+**Since 0.6.0** a warned peer syncs the incarnations and its bar before it answers, so a slow clock no longer matters. The test is `nor_once_its_peers_have_restarted_and_the_other_has_a_slow_clock`. A start costs one more sync at the voter and one at each peer, and a peer whose disk hangs counts as silent.

@@ -21,7 +21,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K19: clients can take a gateway past its 1 GiB (now a stated size)](K19-gateway-memory.md)
 - [K20: the archive grows for ever (open)](K20-growth.md)
 - [K21: a failing disk killed a chain node with SIGBUS](K21-sigbus.md)
-- [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
+- [K22: with three voters, a restart while another is down stops the log (fixed unless the machine reboots)](K22-restart-beside-a-dead-voter.md)
 - [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
@@ -505,6 +505,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N695: after a takeover, a redo of calls that steer each other's keys is three or four times as slow](N695-trial-slows-a-steered-redo.md)
 - [N696: the first fix of N673 called a live exit dead](N696-live-exit-called-dead.md)
 - [N697: `up` vouched for a clock that was a day behind](N697-up-vouches-for-a-slow-clock.md)
+- [N712: a restarted voter could vote within the lease that it had given](N712-vote-within-a-lease.md)
 - [N698: `withdraw --force` succeeded for an exit that was no longer owed](N698-passed-over-exit-called-posted.md)
 - [N699: a cursor from a future block gave earlier logs](N699-future-cursor-falls.md)
 - [N700: the package took a proxy's own error for a refusal](N700-proxy-error-taken-for-refusal.md)
@@ -533,7 +534,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U29: a high base fee let anyone freeze the portal](U29-base-fee-bars-exits.md)
 - [U30: an honest reorg left an exit owed](U30-reorg-fails-an-exit.md)
 - [U31: archiving did not resume when a hung mount was replaced](U31-hung-mount.md)
-- [U32: after a full stop, one silent chain node holds the log (open)](U32-silent-holder-holds-the-log.md)
+- [U32: after a full stop, one silent chain node held the log](U32-silent-holder-holds-the-log.md)
 - [U33: 256 missing records hid all older ones](U33-records-behind-a-gap.md)
 - [U36: `bridge.json` had no version](U36-bridge-json-version.md)
 - [U36: `revoked.json` and `voters.json` named no format](U36-files-without-a-version.md)

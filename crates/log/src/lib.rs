@@ -13,10 +13,12 @@ pub mod roster;
 pub mod testing;
 pub mod time;
 
+mod bookmark;
 mod members;
 mod witnesses;
 
 pub use body::MAX_FRAME_BYTES;
+pub use bookmark::keep_bookmark;
 pub use client::{
     AppendError, Appender, Change, ChangeError, Confirmed, Follower, LogClient, LogError, OtherHistory,
     RecordReader, Select,

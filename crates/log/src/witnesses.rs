@@ -4,7 +4,7 @@
 //! own word excuses one.
 
 use crate::messages::{Progress, Reach};
-use flotilla_net::Roster;
+use flotilla_net::{Revocations, Roster};
 use flotilla_protocol::{Holder, Placement, cluster::Role};
 use std::collections::BTreeSet;
 
@@ -25,7 +25,7 @@ impl Reach {
 
     /// A restore has dealt with the unsealed frames of earlier histories.
     pub fn lacks_events(&self, node: &Progress) -> bool {
-        self.has_served() && self.index.is_some_and(|index| node.bookmark > (self.branch, index))
+        self.has_served() && node.bookmark > (self.branch, self.index)
     }
 
     /// `None` if there are none, or there may be others.
@@ -37,8 +37,16 @@ impl Reach {
             builders.partition(|name| self.retired.contains(name));
         // With no record, nothing shows who has replaced a retired one.
         let is_whole = (self.enrolled.is_some() || retired.is_empty())
-            && self.builder.as_ref().map_or(!self.has_builder, |active| names.contains(active));
+            && self.builder.as_ref().is_none_or(|active| names.contains(active));
         (is_whole && !names.is_empty()).then_some(names)
+    }
+
+    /// The builders, verifiers and gateways that have run and may still.
+    pub fn bookmark_keepers(&self, roster: &Roster, revoked: &Revocations) -> BTreeSet<String> {
+        let heard_of = roster.hints().entries.into_iter().map(|(name, entry)| (name, entry.role));
+        let all = heard_of.chain(self.enrolled.clone().unwrap_or_default());
+        let keepers = all.filter(|(_, role)| !matches!(role, Role::Log | Role::Chain)).map(|(name, _)| name);
+        keepers.filter(|name| !self.retired.contains(name) && revoked.least(name) == 0).collect()
     }
 
     /// Every chain node, with the shards that the log gives it, and those in the config unless that is the older.

@@ -157,13 +157,12 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         .route_operator(move |Probe| {
             let cpu_time = crate::health::cpu_time();
             let memory_bytes = memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64);
-            ready(Health {
-                ready: readiness.get(),
-                reason: readiness.reason(),
-                cpu_time,
-                memory_bytes,
-                pid: std::process::id(),
-            })
+            let readiness = readiness.clone();
+            async move {
+                let answer = readiness.ask().await;
+                let (ready, reason) = (answer.is_ok(), answer.err().flatten());
+                Health { ready, reason, cpu_time, memory_bytes, pid: std::process::id() }
+            }
         })
         .route_operator(move |Isolate { duration }| {
             if allowed {

@@ -63,6 +63,7 @@ impl Member {
 
     pub fn cut_power(&self) {
         self.host.cut_power();
+        _ = fs::remove_file(memory(&self.spec));
     }
 
     pub async fn stop(&self) {
@@ -139,10 +140,12 @@ impl World {
             let _context = runtime.enter();
             let net = network(&cluster, &spec.name)?;
             let node = Node { ready, ..Node::new(spec, &cluster, data_dir, net) };
+            let log = LogClient::of(&node);
             runtime.block_on(async {
                 let stopped = tokio::select! {
                     biased;
                     stopped = run_role(node.clone(), genesis, tuning) => stopped,
+                    never = flotilla_log::keep_bookmark(&node, &log) => match never {},
                     why = flotilla_log::attend(&node, Release::this(), |_| async {}) => Err(why.into()),
                 };
                 if !may_stop.load(Relaxed) {
@@ -174,6 +177,11 @@ impl World {
     }
 }
 
+/// Stands for a file on a tmpfs.
+fn memory(node: &NodeSpec) -> PathBuf {
+    format!("{}.memory", node.name).into()
+}
+
 type Tunings = (server::Tuning, flotilla_lanes::Tuning, u64);
 
 fn network(cluster: &Cluster, name: &str) -> Result<Network> {
@@ -187,7 +195,8 @@ async fn run_role(
 ) -> Result<()> {
     match node.spec.role {
         Role::Log => {
-            let host = server::Host { tuning, ..server::Host::of(&node).await? };
+            let host =
+                server::Host { tuning, ..server::Host::with_memory(&node, &memory(&node.spec)).await? };
             server::run_on(&node, host, |router| node.serve(router)).await?;
         }
         Role::Chain => flotilla_chain::run_tuned(node, genesis, index_slots).await?,

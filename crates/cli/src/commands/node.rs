@@ -91,6 +91,7 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
                 bail!("the `params` in config.toml differ from those of {}: copy theirs", voters.join(" and "))
             }
             dismissal = flotilla_log::attend(&node, release, keep) => Err(dismissal.into()),
+            never = flotilla_log::keep_bookmark(&node, &log) => match never {},
             stopped = run_role(node.clone(), &dir) => stopped,
         }
     });

@@ -42,11 +42,12 @@ pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
     disks::watch(node)?;
     let (ready, scraped) = (node.ready.clone(), recorder.clone());
     let readiness = move || async move {
-        if ready.get() {
-            (StatusCode::OK, "ready\n".to_owned())
-        } else {
-            let reason = ready.reason().map_or_else(String::new, |reason| format!(": {reason}"));
-            (StatusCode::SERVICE_UNAVAILABLE, format!("not ready{reason}\n"))
+        match ready.ask().await {
+            Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+            Err(reason) => {
+                let reason = reason.map_or_else(String::new, |reason| format!(": {reason}"));
+                (StatusCode::SERVICE_UNAVAILABLE, format!("not ready{reason}\n"))
+            }
         }
     };
     let routes = Router::new()

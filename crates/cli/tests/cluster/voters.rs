@@ -11,18 +11,20 @@ use serde_json::Value;
 use std::fs;
 
 #[test]
-fn after_a_full_stop_the_log_waits_for_every_chain_node_or_the_operators_word() {
+fn after_a_full_stop_the_log_waits_for_a_holder_of_each_shard_or_the_operators_word() {
     let mut cluster = Cluster::up(&["--slot-ms", "400"]);
     cluster.gateway(0).send(&trade(0, 0, 1));
     assert!(cluster.stop());
-    let others = cluster.nodes().into_iter().filter(|node| node.name != "chain-1");
-    let _running = Vec::from_iter(others.map(|node| Restarted::once_stopped(&node)));
+    let (holders, others): (Vec<_>, Vec<_>) =
+        cluster.nodes().into_iter().partition(|node| node.name.starts_with("chain-"));
+    let mut running = Vec::from_iter(others.iter().map(Restarted::once_stopped));
     until("a voter says what it waits for", || {
         let status = cluster.command(&["status"]).output().unwrap();
         assert!(!status.status.success(), "the log serves");
-        String::from_utf8(status.stderr).unwrap().contains("waits for chain-1.").then_some(())
+        String::from_utf8(status.stderr).unwrap().contains("waits for chain-0, chain-1").then_some(())
     });
     exits(0, &mut cluster.command(&["vouch"]));
+    running.extend(holders.iter().filter(|node| node.name != "chain-1").map(Restarted::once_stopped));
     let gateway = cluster.gateway(0);
     let is_ready = |node: &Value| node["state"] == "ready" || node["name"] == "chain-1";
     until("the rest are ready", || cluster.status()["nodes"].as_array()?.iter().all(is_ready).then_some(()));

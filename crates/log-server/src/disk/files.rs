@@ -1,6 +1,7 @@
 //! The real disk.
 
-use super::{Disk, Io};
+use super::{Disk, Io, Mark, memory::Memory, stamp};
+use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_probe::{Bug, is_planted};
 use std::{
@@ -17,7 +18,10 @@ use std::{
 const LOCK_ATTEMPTS: usize = 250;
 
 /// A directory, locked for as long as this or any operation on it lasts.
-pub struct FileDisk(Arc<Directory>);
+pub struct FileDisk {
+    directory: Arc<Directory>,
+    memory: Option<Memory>,
+}
 
 struct Directory {
     path: PathBuf,
@@ -33,7 +37,13 @@ impl FileDisk {
         let handle = File::open(path)?;
         for _ in 0..LOCK_ATTEMPTS {
             match handle.try_lock() {
-                Ok(()) => return Ok(Self(Directory { path: path.into(), handle }.into())),
+                Ok(()) => {
+                    stamp::check(path, &handle)?;
+                    return Ok(Self {
+                        directory: Directory { path: path.into(), handle }.into(),
+                        memory: None,
+                    });
+                }
                 Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(20)).await,
                 Err(TryLockError::Error(error)) => return Err(error),
             }
@@ -41,12 +51,20 @@ impl FileDisk {
         Err(io::Error::other(format!("another process is using {}", path.display())))
     }
 
+    /// It [remembers](Disk::remember) in this file, if that opens.
+    pub fn with_memory(self, file: &Path) -> Self {
+        let warn = |error: &io::Error| {
+            tracing::warn!(%error, ?file, "after a crash, this node will be unable to show that its disk is the newest");
+        };
+        Self { memory: Memory::open(file).inspect_err(warn).ok(), ..self }
+    }
+
     fn run<T: Send + 'static>(
         &self,
         file: String,
         job: impl FnOnce(&Path, &File) -> io::Result<T> + Send + 'static,
     ) -> Io<T> {
-        let directory = self.0.clone();
+        let directory = self.directory.clone();
         let blocking = move || {
             let path = directory.path.join(file);
             let named =
@@ -123,5 +141,17 @@ impl Disk for FileDisk {
             let volume = rustix::fs::fstatvfs(directory)?;
             Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
         })
+    }
+
+    fn stamp(&self) -> Io<B256> {
+        self.run(String::new(), stamp::get)
+    }
+
+    fn remember(&self, mark: Mark) {
+        self.memory.iter().for_each(|memory| memory.write(mark));
+    }
+
+    fn recall(&self) -> Option<Mark> {
+        self.memory.as_ref()?.read()
     }
 }

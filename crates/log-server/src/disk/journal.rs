@@ -43,7 +43,7 @@ pub(crate) struct Label {
 }
 
 /// Where a record's data is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Place {
     pub segment: u64,
     offset: u64,
@@ -52,6 +52,11 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// A later record's are greater.
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.segment) << 64 | u128::from(self.offset)).to_be_bytes()
+    }
+
     fn end(&self) -> u64 {
         self.offset + u64::from(self.length)
     }

@@ -4,11 +4,15 @@ mod files;
 pub(crate) mod journal;
 #[cfg(test)]
 mod journal_tests;
+mod memory;
+mod stamp;
 mod watched;
 
 pub use files::FileDisk;
+pub use memory::{Mark, memory_of};
 pub(crate) use watched::{Hangs, Watched};
 
+use alloy_primitives::B256;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use std::{io, ops::Range};
@@ -32,4 +36,14 @@ pub trait Disk: Send + Sync + 'static {
     fn truncate(&self, file: String, length: u64) -> Io<()>;
     fn remove(&self, file: String) -> Io<()>;
     fn free_bytes(&self) -> Io<u64>;
+    /// The same for as long as the files are those that the node wrote, and another in any copy of them.
+    /// A disk that cannot tell passes for a copy.
+    fn stamp(&self) -> Io<B256> {
+        Box::pin(std::future::ready(Ok(B256::from(rand::random::<[u8; 32]>()))))
+    }
+    /// Leaves this in the machine's memory, where it lasts until a reboot.
+    fn remember(&self, _: Mark) {}
+    fn recall(&self) -> Option<Mark> {
+        None
+    }
 }

@@ -1,6 +1,7 @@
 //! Tells when a disk hangs, which no error does.
 
-use super::{Disk, Io};
+use super::{Disk, Io, Mark};
+use alloy_primitives::B256;
 use bytes::Bytes;
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
@@ -84,5 +85,17 @@ impl Disk for Watched {
 
     fn free_bytes(&self) -> Io<u64> {
         self.hangs.time(self.disk.free_bytes())
+    }
+
+    fn stamp(&self) -> Io<B256> {
+        self.hangs.time(self.disk.stamp())
+    }
+
+    fn remember(&self, mark: Mark) {
+        self.disk.remember(mark);
+    }
+
+    fn recall(&self) -> Option<Mark> {
+        self.disk.recall()
     }
 }

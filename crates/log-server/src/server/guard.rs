@@ -1,9 +1,12 @@
 //! Keeps a log that may have gone back from serving.
 //!
 //! Rejoining protects a voter whose disk is empty or old, but not a log in which a quorum's are. So a
-//! [doubt](super::trust) is cleared only once the archive and every chain node that has shards have said what they have,
-//! running followers have had time to say what they saw, and the voters' newest log has all of it. The voter stops if
-//! the log is behind, however late it learns that.
+//! [doubt](super::trust) is cleared only once witnesses have said what they have, all other nodes have had time to say
+//! what they saw, and the voters' newest log has all of it. The voter stops if the log is behind, however late it
+//! learns that.
+//!
+//! If the voters' disks are [intact](super::raft::Evidence), one holder of each shard is witness enough. Otherwise the
+//! same hand may have set back any other disk, so every voter, archive, holder, builder, verifier and gateway must answer.
 //!
 //! An old log and an old config name old witnesses. One that has left, or has given its shards away, shows nothing.
 
@@ -11,19 +14,19 @@ use super::{
     Archive, ArchiveError, Error,
     config_age::ConfigAge,
     ownership::{Witnesses, ends_of},
-    raft::{LogId, is_empty},
-    reach::GetHeld,
+    raft::is_empty,
+    reach::{GetHeld, Held},
     revocations::forgotten,
     trust::Doubts,
     voter::Voter,
 };
 use flotilla_log::{
     ledger::Ledger,
-    messages::{Cursor, GetProgress, GetReach, NotLeader, Progress, Reach},
+    messages::{GetProgress, GetReach, NotLeader, Progress, Reach},
     roster::swap_hints,
 };
 use flotilla_net::{Node, Revocations, control::ListRevoked};
-use flotilla_protocol::{Holder, RecordHash, RecordHeader, Shard, Slot};
+use flotilla_protocol::{Holder, LogIndex, RecordHash, RecordHeader, Shard, Slot};
 use futures::{
     FutureExt,
     future::{join, join_all, select_ok, try_join, try_join4},
@@ -73,9 +76,11 @@ pub(super) struct Guard<'a> {
     pub has_started: bool,
     config_age: ConfigAge,
     /// By name, the voters' newest entries, as heard since the last doubt was raised.
-    lasts: Mutex<BTreeMap<String, Option<LogId>>>,
+    lasts: Mutex<BTreeMap<String, Held>>,
     /// On the operator's word, the last comparison left out a voter that may have newer entries.
     has_passed_over: AtomicBool,
+    /// The last comparison was with the log of voters whose disks are intact.
+    is_intact: AtomicBool,
 }
 
 impl<'a> Guard<'a> {
@@ -89,6 +94,7 @@ impl<'a> Guard<'a> {
             config_age: ConfigAge::new(host.disk.clone(), &node.net.roster.first_placement()),
             lasts: Mutex::default(),
             has_passed_over: false.into(),
+            is_intact: false.into(),
         }
     }
 
@@ -215,10 +221,10 @@ impl<'a> Guard<'a> {
         select_ok(self.voter.rejoin.candidates().into_iter().map(ask)).await.ok().map(|(reach, _)| reach)
     }
 
-    /// The newest log of a quorum, unless a silent voter may have a newer one and the operator has not vouched.
+    /// The newest log of a quorum, unless a silent voter may have newer commits and the operator has not vouched.
     async fn ask_voters(&self, GetReach { slots, followers }: &GetReach) -> Option<Reach> {
         let request = GetHeld(GetReach { slots: slots.clone(), followers: followers.clone() });
-        let peers = self.voter.rejoin.voters();
+        let (members, peers) = (self.voter.rejoin.configuration(), self.voter.rejoin.voters());
         let answers = join_all(peers.iter().map(|peer| peer.call(&request, REPLAY_TIMEOUT))).await;
         let (mut lasts, mut logs, mut silent) = (self.lasts.lock(), Vec::new(), Vec::new());
         for (peer, answer) in peers.iter().zip(answers) {
@@ -231,11 +237,14 @@ impl<'a> Guard<'a> {
             }
         }
         let is_quorum = logs.len() > silent.len();
-        let (newest, reach) = logs.into_iter().max_by_key(|(last, reach)| (*last, reach.is_trusted))?;
-        let is_covered = |name: &&str| lasts.get(*name).is_some_and(|last| *last <= newest);
-        let is_whole = silent.iter().all(is_covered);
+        let (newest, reach) = logs.into_iter().max_by_key(|(held, reach)| (held.last, reach.is_trusted))?;
+        let covered = |name: &str| lasts.get(name).filter(|held| held.last <= newest.last);
+        let is_intact =
+            members.is_intact(peers.iter().filter_map(|peer| Some(covered(peer.name())?.evidence)));
+        let is_whole = is_intact || silent.iter().all(|name| covered(name).is_some());
         if is_quorum && (is_whole || self.voter.trust.get().vouched) {
             self.has_passed_over.store(!is_whole, Relaxed);
+            self.is_intact.store(is_intact, Relaxed);
             return Some(reach);
         }
         self.voter.trust.wait_for(&silent.join(", "));
@@ -253,7 +262,7 @@ impl<'a> Guard<'a> {
         loop {
             let (heard, is_in_doubt) = (news.borrow_and_update().clone(), self.is_in_doubt());
             let has_listened = started.elapsed() > HEARING;
-            let mut unlisted = trust.chain_nodes();
+            let mut unlisted = trust.told();
             unlisted.retain(|name, _| !heard.chain_nodes.contains_key(name));
             let all = heard.chain_nodes.values().chain(unlisted.values());
             let request = GetReach {
@@ -261,7 +270,8 @@ impl<'a> Guard<'a> {
                 followers: if is_in_doubt { trust.followers() } else { BTreeMap::new() },
             };
             let reach = self.reach(&request).await;
-            let has_passed_over = self.has_passed_over.load(Relaxed);
+            let (has_passed_over, is_intact) =
+                (self.has_passed_over.load(Relaxed), self.is_intact.load(Relaxed));
             if let Some((slot, name)) =
                 heard.chain_nodes.iter().map(|(name, it)| (it.newest_final.0, name)).max()
             {
@@ -270,12 +280,16 @@ impl<'a> Guard<'a> {
             if let Some(loss) = &reach.loss {
                 trust.lose(loss.clone());
             } else if is_in_doubt {
-                let mut missing = Self::missing(holders, &heard, &reach);
+                let mut missing = Self::missing(holders, &heard, &reach, is_intact);
                 unlisted.retain(|name, _| !reach.retired.contains(name));
                 missing.extend(self.silent_newcomers(&reach, &heard, &unlisted).await);
                 for (name, progress) in &unlisted {
                     check_covers(&reach, progress.newest_final.0, name)?;
                     missing.extend(Self::objection(name, progress, &reach));
+                }
+                if !is_intact && self.has_chain_nodes && reach.has_served() {
+                    let keepers = reach.bookmark_keepers(&self.node.net.roster, &self.node.net.revoked.get());
+                    missing.extend(keepers.into_iter().filter(|name| !unlisted.contains_key(name)));
                 }
                 if reach.sealed.is_none() {
                     missing.extend(forgotten(self.voter, self.node, &heard.revocations).await);
@@ -298,7 +312,10 @@ impl<'a> Guard<'a> {
                     let all = heard.chain_nodes.values().chain(unlisted.values());
                     let ahead = all.filter(|node| reach.lacks_sealed(node) || reach.lacks_events(node));
                     let lost_branch = ahead.map(|node| node.sealed.0.max(node.bookmark.0)).max();
-                    let may_have_lost = has_passed_over || is_emptied && is_vouched || lost_branch.is_some();
+                    let may_have_lost = has_passed_over
+                        || is_emptied && is_vouched
+                        || lost_branch.is_some()
+                        || !is_intact && reach.has_served() && !missing.is_empty();
                     // Another voter's clearing may have come meanwhile, and a leader may serve already.
                     let branch = (doubts.iter().max_by_key(|doubt| doubt.branch_after(0)))
                         .filter(|_| may_have_lost && self.is_in_doubt() && !reach.is_new)
@@ -315,9 +332,15 @@ impl<'a> Guard<'a> {
     }
 
     /// Those that may have slots which the log lacks.
-    fn missing(holders: &[Holder], heard: &Heard, reach: &Reach) -> Vec<String> {
+    fn missing(holders: &[Holder], heard: &Heard, reach: &Reach, is_intact: bool) -> Vec<String> {
+        let has_state =
+            |holder: &&Holder| heard.chain_nodes.get(&holder.name).is_some_and(|it| !it.is_bare());
+        let witnessed = Vec::from_iter(holders.iter().filter(has_state).flat_map(|it| &it.shards).copied());
+        let is_excused = |shards: &[Shard]| is_intact && shards.iter().all(|it| it.is_covered_by(&witnessed));
         let mut missing = Vec::from_iter(match &heard.archive {
             Some(Ok(())) => None,
+            // Nothing is written there until it has been compared.
+            Some(Err(_)) if is_intact && !witnessed.is_empty() => None,
             Some(Err(error)) => Some(format!("the archive ({error})")),
             None => Some("the archive".into()),
         });
@@ -328,13 +351,13 @@ impl<'a> Guard<'a> {
         let may_have_moved = reach.finalized > 0 && holders.iter().any(is_bare);
         for Holder { name, shards, .. } in holders {
             match heard.chain_nodes.get(name) {
-                None if shards.is_empty() && !may_have_moved => {}
+                None if shards.is_empty() && !may_have_moved || is_excused(shards) => {}
                 None => missing.push(name.clone()),
                 Some(progress) => missing.extend(Self::objection(name, progress, reach)),
             }
         }
         // Until a slot is verified, the holders may have yet to build their shards.
-        if reach.has_served() && reach.has_verified.unwrap_or(reach.finalized > 0) {
+        if reach.has_served() && reach.has_verified {
             missing
                 .extend(unwitnessed(holders, is_bare).map(|shard| format!("a chain node that has {shard}")));
         }
@@ -353,7 +376,7 @@ impl<'a> Guard<'a> {
         let peers = Vec::from_iter(names.iter().filter_map(|name| Some(net.peer(&net.roster.get(name)?))));
         let answers = join_all(peers.iter().map(|peer| peer.call(&GetProgress, ASK_TIMEOUT))).await;
         for (peer, answer) in peers.iter().zip(answers) {
-            answer.into_iter().for_each(|progress| self.voter.trust.hear_chain_node(peer.name(), progress));
+            answer.into_iter().for_each(|progress| self.voter.trust.hear_progress(peer.name(), progress));
         }
         names
     }
@@ -361,7 +384,7 @@ impl<'a> Guard<'a> {
     /// Whether a voter has started and found too few disks empty, and that is still so. No log fills during a doubt.
     fn has_disks_back(&self, doubts: &Doubts) -> bool {
         let members = self.voter.rejoin.configuration();
-        let full = self.lasts.lock().values().filter(|last| !is_empty(**last)).count();
+        let full = self.lasts.lock().values().filter(|held| !is_empty(held.last)).count();
         doubts.iter().any(|doubt| !doubt.emptied)
             && members.voters.len().saturating_sub(full) < members.quorum()
     }
@@ -377,7 +400,7 @@ impl<'a> Guard<'a> {
         None
     }
 
-    /// What the log lacks, by this chain node's disk.
+    /// What the log lacks, by this node's disk.
     fn objection(name: &str, progress: &Progress, reach: &Reach) -> Option<String> {
         if reach.lacks_sealed(progress) {
             return Some(format!(
@@ -532,13 +555,12 @@ fn check_covers(reach: &Reach, slot: Slot, holder: &str) -> Result<(), Error> {
 }
 
 /// What to tell the operator of a follower that is not on the history of this up-to-date ledger.
-pub(super) fn loss(ledger: &Ledger, follower: &str, seen: Cursor) -> String {
+pub(super) fn loss(ledger: &Ledger, follower: &str, seen: LogIndex) -> String {
     format!(
         "the log has gone back, because most voters' disks are empty or old: it lacks events that {follower} was \
-         given, up to number {}. It is at number {}, in slot {}, and receipts that it lacks are void. Stop every \
+         given, up to number {seen}. It is at number {}, in slot {}, and receipts that it lacks are void. Stop every \
          node. Then put the newest disks back and move the other voters' directories aside, or start all as they \
          are, and vouch if they ask, to give those receipts up",
-        seen.index,
         ledger.index(),
         ledger.sealed_slot() + 1,
     )

@@ -38,14 +38,14 @@ pub use flotilla_archive::{Archive, ArchiveError, S3Keys};
 
 pub use time::CLOCK_TOLERANCE;
 
-use crate::disk::{Disk, FileDisk, Hangs, Watched};
+use crate::disk::{Disk, FileDisk, Hangs, Watched, memory_of};
 use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{FINALITY_DEPTH, FrameHash, Slot, codec::DecodeError};
 use futures::future::BoxFuture;
 use keeper::Keeper;
 use routes::Shelves;
-use std::{io, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 use store::Store;
 use tokio::{sync::mpsc, task::JoinSet};
 use voter::Voter;
@@ -155,11 +155,16 @@ pub struct Host {
 impl Host {
     /// The node's data directory and the cluster's archive.
     pub async fn of(node: &Node) -> Result<Self, Error> {
+        Self::with_memory(node, &memory_of(&node.data_dir)?).await
+    }
+
+    /// The same with another file for [what a reboot forgets](Disk::remember).
+    pub async fn with_memory(node: &Node, memory: &Path) -> Result<Self, Error> {
         Ok(Self {
             archive: Archive::listed(&node.cluster.archives, &node.cluster.params)?,
             has_chain_nodes: true,
             has_started: false,
-            disk: Arc::new(FileDisk::open(&offline::folder(&node.data_dir)).await?),
+            disk: Arc::new(FileDisk::open(&offline::folder(&node.data_dir)).await?.with_memory(memory)),
             tuning: Tuning::default(),
         })
     }

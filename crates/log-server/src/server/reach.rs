@@ -6,7 +6,7 @@
 use super::{
     feed::Feed,
     guard::loss,
-    raft::{LogId, Replay},
+    raft::{Evidence, LogId, Replay},
     store::Store,
     voter::Voter,
 };
@@ -21,15 +21,18 @@ use std::collections::BTreeMap;
 /// Any voter answers with its newest entry, and how far the log goes with that. `None` if it cannot read its log.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetHeld(pub GetReach);
-request!(GetHeld, "log.held", Option<(Option<LogId>, Reach)>);
+request!(GetHeld, "log.held", Option<(Held, Reach)>);
 
-pub(super) async fn of_held(
-    voter: &Voter,
-    store: &Store,
-    request: GetHeld,
-) -> Option<(Option<LogId>, Reach)> {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Held {
+    pub last: Option<LogId>,
+    pub evidence: Evidence,
+}
+
+pub(super) async fn of_held(voter: &Voter, store: &Store, request: GetHeld) -> Option<(Held, Reach)> {
+    let evidence = voter.rejoin.evidence();
     let Replay { last, feed, finals } = &*voter.wal.replay().ok()?;
-    Some((*last, of_feed(voter, feed, finals, store, request.0).await))
+    Some((Held { last: *last, evidence }, of_feed(voter, feed, finals, store, request.0).await))
 }
 
 /// Answers [`GetReach`].
@@ -67,17 +70,16 @@ async fn of_feed(
         branch: status.branch,
         sealed: (!feed.read(Ledger::awaits_branch)).then_some(status.sealed),
         first_branch: feed.read(|ledger| ledger.history().branch),
-        index: Some(status.index),
+        index: status.index,
         finalized: status.finalized,
         archived: status.archived,
         anchor,
         branches: feed.read(|ledger| ledger.final_branches().clone()),
         records,
-        loss: furthest.map(|(name, seen)| feed.read(|ledger| loss(ledger, &name, seen))),
+        loss: furthest.map(|(name, seen)| feed.read(|ledger| loss(ledger, &name, seen.index))),
         is_new: status.lease.epoch == 0,
-        has_builder: status.lease.holder.is_some(),
         builder: status.lease.holder.clone(),
-        has_verified: Some(status.verified > status.restored_through()),
+        has_verified: status.verified > status.restored_through(),
         is_trusted,
         placement,
         enrolled: feed.read(|ledger| {

@@ -92,8 +92,8 @@ pub(super) struct Trust {
     belief: watch::Sender<Belief>,
     /// By name, how far the followers had come that have looked for a leader since this voter was last sure.
     followers: Mutex<BTreeMap<String, Cursor>>,
-    /// By name, what starting chain nodes have said of their disks in that time.
-    chain_nodes: Mutex<BTreeMap<String, Progress>>,
+    /// By name, what nodes have said of their disks in that time.
+    told: Mutex<BTreeMap<String, Progress>>,
 }
 
 impl Trust {
@@ -113,7 +113,7 @@ impl Trust {
                 (belief.vouched, belief.waits_for) = (false, None);
                 belief.heard_for.clear();
                 self.followers.lock().clear();
-                self.chain_nodes.lock().clear();
+                self.told.lock().clear();
             }
             *belief != old
         });
@@ -184,14 +184,14 @@ impl Trust {
         }
     }
 
-    pub fn hear_chain_node(&self, name: &str, progress: Progress) {
+    pub fn hear_progress(&self, name: &str, progress: Progress) {
         if !self.get().is_sure() {
-            self.chain_nodes.lock().insert(name.into(), progress);
+            self.told.lock().insert(name.into(), progress);
         }
     }
 
-    pub fn chain_nodes(&self) -> BTreeMap<String, Progress> {
-        self.chain_nodes.lock().clone()
+    pub fn told(&self) -> BTreeMap<String, Progress> {
+        self.told.lock().clone()
     }
 
     pub fn followers(&self) -> BTreeMap<String, Cursor> {

@@ -7,7 +7,7 @@ use super::{
     guard::Guard,
     leases::Leases,
     presence::Presence,
-    raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Succession, Wal},
+    raft::{self, Custody, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Succession, Wal},
     reports::Reports,
     store::Store,
     time::{self, Timekeeper},
@@ -24,7 +24,10 @@ use flotilla_net::{
     health::{Contest, RoundTrip, Stalls},
 };
 use flotilla_protocol::{Placement, cluster::Role};
-use futures::{FutureExt, future::try_join5};
+use futures::{
+    FutureExt,
+    future::{try_join, try_join5},
+};
 use openraft::{
     Instant as _, ReadPolicy, TokioInstant, async_runtime::WatchReceiver,
     raft::linearizable_read::LinearizerOption,
@@ -101,7 +104,9 @@ impl Voter {
         let machine = Machine::new(wal.clone(), store, &genesis, node.net.version.clone())?;
         machine.feed.read(|ledger| node.net.revoked.add(ledger.revocations()));
         let trust = Arc::<Trust>::default();
-        let incarnations = Arc::new(raft::Incarnations::new(node.spec.name.clone(), node.net.clock.now()));
+        let custody = Custody::open(host.disk.clone(), wal.clone()).await?;
+        let incarnations =
+            Arc::new(raft::Incarnations::new(node.spec.name.clone(), node.net.clock.now()).resumed(&wal));
         let voter = Arc::new(Self {
             name: node.spec.name.clone(),
             links: raft::Voters::new(
@@ -117,6 +122,7 @@ impl Voter {
                 node.spec.name.clone(),
                 log.0.contacts.clone(),
                 wal.clone(),
+                custody,
                 trust.clone(),
                 incarnations,
             ),
@@ -158,7 +164,7 @@ impl Voter {
             raft::allow_elections(id, raft, &self.wal, &self.rejoin, &self.succession).await;
             Ok(())
         };
-        let guard = Guard::new(&node, &self, &host).run();
+        let guard = try_join(Guard::new(&node, &self, &host).run(), self.adopt_disk());
         let share = self.rejoin.share_clearings().map(Ok);
         let hand_over = raft::hand_over_when_beaten(&self, raft).map(Ok);
         tokio::select! {
@@ -171,6 +177,15 @@ impl Voter {
             never = self.stalls.measure() => match never {},
             never = self.ready.on_stop(self.leave(raft)) => match never {},
         }
+    }
+
+    /// A vouch that may have given entries up counts only once its branch is in the log.
+    async fn adopt_disk(&self) -> Result<(), Error> {
+        _ = self.trust.watch().wait_for(|belief| belief.is_sure()).await;
+        while self.unsettled().values().any(|branch| *branch > 0) {
+            tokio::time::sleep(CHECK_LEAD).await;
+        }
+        Ok(self.rejoin.custody.adopt().await?)
     }
 
     async fn leave(&self, raft: &Raft) {

@@ -1,13 +1,17 @@
 //! A disk that takes its time, and on power loss keeps a random part of what was being written.
 
 use crate::dice::Dice;
+use alloy_primitives::B256;
 use bytes::Bytes;
-use flotilla_log_server::disk::{Disk, Io};
+use flotilla_log_server::disk::{Disk, Io, Mark};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 pub type Files = BTreeMap<String, Vec<u8>>;
+
+/// Files that are put back with this one are a snapshot of the volume, and without it a copy.
+pub const STAMP: &str = "stamp";
 
 #[derive(Default)]
 pub struct Platter {
@@ -21,11 +25,13 @@ pub struct Platter {
     /// Every write takes this much more.
     pub lag_ms: u64,
     pub nearly_full: bool,
+    /// Its machine's.
+    pub memory: Option<Mark>,
 }
 
 impl Platter {
     pub fn lose_power(&mut self, dice: &Dice) {
-        self.boot += 1;
+        (self.boot, self.memory) = (self.boot + 1, None);
         for (file, (offset, mut bytes)) in std::mem::take(&mut self.writing) {
             if dice.chance(0.5) {
                 bytes.truncate(dice.index(bytes.len() + 1));
@@ -126,5 +132,23 @@ impl Disk for SimDisk {
 
     fn free_bytes(&self) -> Io<u64> {
         self.after(0, |disk| Some(if disk.nearly_full { 0 } else { u64::MAX }))
+    }
+
+    fn stamp(&self) -> Io<B256> {
+        self.after_exactly(0, |disk| {
+            let stamp = disk.files.entry(STAMP.into()).or_insert_with(|| rand::random::<[u8; 32]>().into());
+            Some(B256::from_slice(stamp))
+        })
+    }
+
+    fn remember(&self, mark: Mark) {
+        let mut platter = self.platter.lock();
+        if platter.boot == self.boot {
+            platter.memory = Some(mark);
+        }
+    }
+
+    fn recall(&self) -> Option<Mark> {
+        self.platter.lock().memory
     }
 }

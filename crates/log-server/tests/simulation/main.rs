@@ -15,6 +15,7 @@ mod handover;
 mod members;
 mod network;
 mod oracle;
+mod power;
 mod pushes;
 mod rejoin;
 mod repair;

@@ -1,17 +1,17 @@
 //! Scripted races in which one of five voters rejoins without hearing from the leader.
 
 use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
-use flotilla_log::{LogClient, LogError, ledger::Change};
+use flotilla_log::{LogClient, LogError, ledger::Change, messages::GetUptime};
 use flotilla_net::Caller;
 use flotilla_protocol::{Lease, cluster::Role};
 use std::time::Duration;
 use tokio::{
     task::JoinHandle,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 /// Cuts every other link between log nodes.
-fn connect_only(world: &World, links: &[(&Name, &Name)]) {
+pub fn connect_only(world: &World, links: &[(&Name, &Name)]) {
     let pairs = world.disks.keys().flat_map(|from| world.disks.keys().map(move |to| (from, to)));
     let cut = pairs
         .filter(|&(from, to)| from != to && !links.contains(&(from, to)) && !links.contains(&(to, from)));
@@ -92,7 +92,7 @@ fn empty(world: &mut World, voters: &[Name]) {
     }
 }
 
-async fn assert_waits(world: &World, voter: &Name, why: &str) {
+pub async fn assert_waits(world: &World, voter: &Name, why: &str) {
     sleep(Duration::from_secs(10)).await;
     assert_eq!(world.operator.status().await, Err(LogError::Unavailable));
     let reason = world.ready[voter].reason().unwrap();
@@ -222,7 +222,7 @@ fn a_bare_quorum_serves_again_after_each_of_its_voters_is_stopped_and_started() 
     });
 }
 
-/// This is why a voter that crashed must wait: the one that is behind sees the same if the disk is the newest.
+/// This is why a voter whose machine crashed must wait: the one that is behind sees the same if the disk is the newest.
 #[test]
 fn an_old_disk_waits_for_the_voter_that_has_its_entries_though_it_once_stopped_in_good_order() {
     for_seeds(seeds(0..12), async |dice| {
@@ -246,7 +246,7 @@ fn an_old_disk_waits_for_the_voter_that_has_its_entries_though_it_once_stopped_i
     });
 }
 
-async fn more_receipts(world: &World) {
+pub async fn more_receipts(world: &World) {
     let receipts = world.oracle.lock().receipts.len();
     world.wait_for("new receipts", |_| world.oracle.lock().receipts.len() > receipts + 10).await;
 }
@@ -308,6 +308,15 @@ async fn commits(world: &World, builder: &str, side: &[Name], epoch: u64) -> boo
 
 #[test]
 fn a_voters_old_process_makes_no_quorum_once_another_has_rejoined_with_its_key() {
+    replace_a_running_voter(false);
+}
+
+#[test]
+fn nor_once_its_peers_have_restarted_and_the_other_has_a_slow_clock() {
+    replace_a_running_voter(true);
+}
+
+fn replace_a_running_voter(peers_restart: bool) {
     for_seeds(seeds(0..48), async |dice| {
         let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
         world.oracle.lock().careful = true;
@@ -319,9 +328,15 @@ fn a_voters_old_process_makes_no_quorum_once_another_has_rejoined_with_its_key()
         let mut others = Vec::from_iter(world.disks.keys().cloned());
         others.sort_by_cached_key(|_| dice.below(1000));
         let old = others.remove(0);
-        if dice.chance(0.5) {
+        if dice.chance(0.5) || peers_restart {
             let links = others.iter().flat_map(|it| [(it.clone(), old.clone()), (old.clone(), it.clone())]);
             world.net.weather.lock().cuts.extend(links);
+        }
+        if peers_restart {
+            others.iter().for_each(|name| world.kill(name));
+            others.iter().for_each(|name| world.start(name));
+            sleep(Duration::from_secs(5)).await;
+            world.clock_skew = -600;
         }
         let new = world.start_twin(&old);
         let (with_old, with_new) = others.split_at(others.len() / 2);
@@ -342,9 +357,8 @@ fn a_voters_old_process_makes_no_quorum_once_another_has_rejoined_with_its_key()
 }
 
 #[test]
-#[should_panic(expected = "K22:")]
-fn known_k22_two_voters_of_three_serve_after_one_of_them_crashes() {
-    crate::simulate(0, async |dice| {
+fn two_voters_of_three_serve_after_one_of_them_crashes() {
+    for_seeds(seeds(0..8), async |dice| {
         let mut world = World::new(dice, 3, 0);
         world.oracle.lock().careful = true;
         let leader = world.wait_for("a final slot", |status| status.finalized > 0).await.leader;
@@ -352,17 +366,19 @@ fn known_k22_two_voters_of_three_serve_after_one_of_them_crashes() {
         world.cut_power(&followers[0]);
         sleep(Duration::from_secs(5)).await;
         world.wait_for("two voters", |_| true).await;
-        world.cut_power(&followers[1]);
-        world.start(&followers[1]);
-        sleep(Duration::from_secs(30)).await;
-        assert!(world.operator.status().await.is_ok(), "K22: the log waits for the third voter");
+        for crashed in [&followers[1], &leader.into(), &followers[1]] {
+            world.kill(crashed);
+            world.start(crashed);
+            sleep(Duration::from_secs(1)).await;
+            more_receipts(&world).await;
+        }
+        world.settle().await;
     });
 }
 
 /// Only one of the two keeps the farewell, so each is tried.
 #[test]
-#[should_panic(expected = "N577:")]
-fn known_n577_a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
+fn a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
     let serves = ["log-0", "log-1"].map(|crashed| {
         crate::simulate(0, async |dice| {
             let mut world = World::new(dice, 3, 0);
@@ -375,7 +391,8 @@ fn known_n577_a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
                 .lock()
                 .slow
                 .insert(("log-1".into(), stopped.clone()), Duration::from_millis(20));
-            world.stop(&stopped).await;
+            world.ready[&stopped].stop().await;
+            world.kill(&stopped);
             more_receipts(&world).await;
             world.cut_power(&crashed);
             world.start(&stopped);
@@ -383,6 +400,33 @@ fn known_n577_a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
             world.operator.status().await.is_ok()
         })
     });
-    assert!(serves.contains(&true), "the farewell counts for nothing");
-    assert_eq!(serves, [true; 2], "N577: the log waits for the voter that kept the farewell");
+    assert_eq!(serves, [true; 2], "the log waits for the voter that kept the farewell");
+}
+
+/// The leader's lease lasts 225 ms from its last heartbeat, of which it sends one every 50 ms or a little more.
+#[test]
+fn a_voter_that_restarts_elects_nobody_within_the_lease_that_it_gave() {
+    for_seeds(seeds(0..40), async |dice| {
+        let mut world = World::new(dice.clone(), 3, 0);
+        let leader = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+        // The rival's log must not fall behind.
+        let clients = Vec::from_iter(world.names().into_iter().filter(|name| !name.starts_with("log")));
+        clients.iter().for_each(|name| world.cut_power(name));
+        sleep(Duration::from_secs(5)).await;
+        let others = Vec::from_iter(world.disks.keys().filter(|name| **name != leader).cloned());
+        let [restarted, rival] = &others[..] else { unreachable!() };
+        connect_only(&world, &[(&leader, restarted), (restarted, rival)]);
+        sleep(Duration::from_secs(1) + dice.millis(500)).await;
+
+        world.net.weather.lock().muted = Some((leader, "raft.append"));
+        let muted = Instant::now();
+        world.kill(restarted);
+        world.start(restarted);
+        let rival = world.net.connect(Caller::operator()).peer(world.cluster.node(rival).unwrap());
+        while muted.elapsed() < Duration::from_millis(140) {
+            let leads = matches!(rival.call(&GetUptime, Duration::from_secs(1)).await, Ok(Ok(_)));
+            assert!(!leads, "another leads after {:?}", muted.elapsed());
+            sleep(Duration::from_millis(1)).await;
+        }
+    });
 }

@@ -230,25 +230,42 @@ fn a_far_node_drops_no_fetch_that_outlasts_its_reports() {
         assert!(!missed.is_subset(&world.stored_on(&far)));
         world.net.weather.lock().thin.insert(far.clone(), Duration::from_secs(2));
         refill_from_afar(&mut world, &far).await;
-        assert!(missed.is_subset(&world.stored_on(&far)));
+        // A body that its builder died sending was never committed.
+        let is_committed =
+            |id: &String| world.oracle.lock().receipts.contains(format!("transaction {id}").as_bytes());
+        assert!(!missed.difference(&world.stored_on(&far)).any(is_committed));
         Some(())
     });
     assert!(runs.iter().any(Option::is_some));
 }
 
 #[test]
-#[should_panic(expected = "N361:")]
-fn known_n361_a_node_is_not_ready_while_a_short_cut_makes_it_miss_bodies() {
+fn a_node_is_not_ready_while_a_short_cut_makes_it_miss_bodies() {
     let runs = for_seeds(0..12, async |dice| {
-        let world = calm_world(dice, 0).await?;
+        let world = calm_world(dice.clone(), 0).await?;
         let leader = world.wait_for("the leader", |_| true).await.leader;
         let absent = world.disks.keys().find(|name| ***name != *leader).unwrap();
         world.ready[absent].wait().await;
+        for _ in 0..100 {
+            assert_eq!(world.ready[absent].ask().await, Ok(()));
+            sleep(Duration::from_millis(50)).await;
+        }
         cut(&world, |name| name == absent, |name| name != absent);
         sleep(Duration::from_secs(2)).await;
-        Some(world.ready[absent].get() && !world.stored_on(&leader).is_subset(&world.stored_on(absent)))
+        let missed = world.stored_on(&leader);
+        let is_wrong =
+            async || world.ready[absent].ask().await.is_ok() && !missed.is_subset(&world.stored_on(absent));
+        if dice.chance(0.5) {
+            assert!(!is_wrong().await, "it is ready during the cut");
+        }
+        world.calm();
+        for _ in 0..100 {
+            assert!(!is_wrong().await, "it is ready without them");
+            sleep(Duration::from_millis(50)).await;
+        }
+        Some(())
     });
-    assert!(!runs.contains(&Some(true)), "N361: it is ready without them");
+    assert!(runs.iter().any(Option::is_some));
 }
 
 #[test]

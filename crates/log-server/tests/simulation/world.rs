@@ -48,6 +48,8 @@ pub struct World {
     pub ready: BTreeMap<Name, Ready>,
     /// Those that never start again.
     pub gone: BTreeSet<Name>,
+    /// How many seconds ahead the wall clock is, for nodes started from now on.
+    pub clock_skew: i64,
     replaced: Arc<Mutex<BTreeSet<Name>>>,
     tuning: Tuning,
     running: BTreeMap<Name, JoinHandle<()>>,
@@ -82,6 +84,7 @@ impl World {
             running: BTreeMap::new(),
             ready: BTreeMap::new(),
             gone: BTreeSet::new(),
+            clock_skew: 0,
             replaced: Arc::default(),
             archive,
             cluster,
@@ -106,6 +109,7 @@ impl World {
         }
         let spec = self.cluster.node(name.trim_end_matches(TWIN)).expect("a node").clone();
         let net = self.net.connect_on(name.clone(), Caller::node(&spec));
+        net.clock.skew(self.clock_skew);
         let log = LogClient::new(&net, self.cluster.clone());
         let actor = Actor { name: name.clone(), log, oracle: self.oracle.clone(), dice: self.dice.clone() };
         let host = self.disks.get(name).map(|platter| Host {
@@ -166,6 +170,13 @@ impl World {
         if let Some(platter) = self.disks.get(name) {
             platter.lock().lose_power(&self.dice);
         }
+    }
+
+    /// Ends only the process.
+    pub fn kill(&mut self, name: &Name) {
+        let memory = self.disks[name].lock().memory;
+        self.cut_power(name);
+        self.disks[name].lock().memory = memory;
     }
 
     pub fn backups(&self) -> BTreeMap<Name, Files> {

@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 
 const RESTORED_POLL: Duration = Duration::from_millis(250);
 /// Well within the time for which a voter in doubt listens.
-const TELL_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const TELL_INTERVAL: Duration = Duration::from_millis(250);
 const TELL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A node that learns this must stop, since all that it keeps may be of a history that was given up.
@@ -38,7 +38,7 @@ impl LogClient {
         persist(compare).await
     }
 
-    /// For a starting chain node, until the log serves. Voters that have gone back may not know to ask it.
+    /// For a node that finds no leader, until the log serves. Voters that have gone back may not know to ask it.
     pub async fn tell_progress(&self, progress: Progress) -> Infallible {
         let (contacts, mut calls) = (&self.0.contacts, JoinSet::new());
         loop {

@@ -31,6 +31,7 @@ pub use confirmed::Confirmed;
 pub use contacts::Contacts;
 pub use follower::{Follower, Select};
 pub use lineage::OtherHistory;
+pub(crate) use lineage::TELL_INTERVAL;
 pub use read::ask_for_body;
 pub use reconfigure::ChangeError;
 pub use records::RecordReader;

@@ -25,8 +25,7 @@ pub struct Reach {
     pub branch: flotilla_protocol::Branch,
     /// `None` in a restored log that has yet to serve, since the restore decided what becomes of sealed slots.
     pub sealed: Option<Slot>,
-    /// The lowest on which the log's history seals, or 0 if that is not known. 0.4.0 does not say.
-    #[serde(default)]
+    /// The lowest on which the log's history seals, or 0 if that is not known.
     pub first_branch: flotilla_protocol::Branch,
     pub finalized: Slot,
     /// Of those asked for, the newest final slot and the oldest that is not archived, the ones that the leader has.
@@ -39,41 +38,39 @@ pub struct Reach {
     /// That of the oldest final slot that is not archived, if the voter has it, or else of the newest final one.
     pub anchor: Arc<flotilla_protocol::RecordHeader>,
     pub branches: crate::ledger::FinalBranches,
-    /// One holds an epoch now.
-    pub has_builder: bool,
     /// The leader has found nobody ahead of the log, and serves.
     pub is_trusted: bool,
     pub retired: BTreeSet<String>,
     pub placement: Option<Arc<Placement>>,
-    /// The one that holds an epoch now. 0.4.0 does not say.
-    #[serde(default)]
+    /// The one that holds an epoch now.
     pub builder: Option<String>,
-    /// Whether a slot has been verified since genesis or the last restore, which takes every shard. 0.4.0 does not say.
-    #[serde(default)]
-    pub has_verified: Option<bool>,
+    /// Whether a slot has been verified since genesis or the last restore, which takes every shard.
+    pub has_verified: bool,
     /// The role of each node on the roster, once the log has recorded that.
-    #[serde(default)]
     pub enrolled: Option<BTreeMap<String, Role>>,
-    /// As in its [status](crate::Status::index). 0.4.0 does not say.
-    #[serde(default)]
-    pub index: Option<LogIndex>,
+    /// As in its [status](crate::Status::index).
+    pub index: LogIndex,
 }
 
-/// How far a chain node's disk has come.
+/// How far a node's disk has come. Only a chain node has more than a bookmark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     /// Its newest final record, whose slot is 0 if it is empty.
     pub newest_final: (Slot, RecordHash),
     /// The branch and slot of the last record that it saw sealed. Within one history, this pair only rises.
     pub sealed: (flotilla_protocol::Branch, Slot),
-    /// Tells a store at genesis from an empty one. 0.4.0 does not say.
-    #[serde(default)]
+    /// Tells a store at genesis from an empty one.
     pub has_shards: bool,
-    /// The branch and index of the last [status](crate::Status) that it stored, which counts the open slot's frames. This
-    /// pair only rises too. 0.4.0 keeps none.
-    #[serde(default)]
-    pub bookmark: (flotilla_protocol::Branch, LogIndex),
+    pub bookmark: Bookmark,
 }
+
+/// The branch and index of a [status](crate::Status), which counts the open slot's frames. This pair only rises.
+pub type Bookmark = (flotilla_protocol::Branch, LogIndex);
+
+/// Gives the log's bookmark. A leader whose log is short of the caller's stops serving instead.
+#[derive(Serialize, Deserialize)]
+pub struct SwapBookmarks(pub Bookmark);
+request!(SwapBookmarks, "log.bookmark", Result<Bookmark, NotLeader>);
 
 impl Progress {
     /// Such a node follows no records, so it cannot show that the log has them all.
@@ -103,7 +100,7 @@ pub struct Vouch;
 request!(Vouch, "log.vouch", ());
 
 /// The operator answers [`GetProgress`] from the disk of a chain node that cannot run. It counts for one start.
-/// A chain node answers for itself unasked, since voters with old disks may not know of it. 0.4.0 refuses that.
+/// Any node answers for itself unasked, since voters with old disks may not know of it.
 #[derive(Serialize, Deserialize)]
 pub struct AnswerFor(pub String, pub Progress);
 request!(AnswerFor, "log.answer_for", ());

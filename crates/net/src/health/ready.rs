@@ -1,7 +1,10 @@
 //! A node is ready when all its named conditions hold. Each has one owner.
 
-use std::collections::BTreeMap;
-use tokio::sync::watch;
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use tokio::{sync::watch, time::timeout};
+
+/// It outlasts an election, and leaves a probe with a limit of one second its answer.
+const CONFIRM_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// By name, why each condition does not hold.
 type Conditions = BTreeMap<&'static str, Option<String>>;
@@ -10,8 +13,17 @@ type Conditions = BTreeMap<&'static str, Option<String>>;
 #[derive(Clone, Debug, Default)]
 pub struct Ready {
     conditions: watch::Sender<Conditions>,
+    questions: watch::Sender<Questions>,
     /// Each receiver is a drain that a stop waits for.
     pub(super) is_stopping: watch::Sender<bool>,
+}
+
+#[derive(Debug, Default)]
+struct Questions {
+    asked: u64,
+    confirmed: u64,
+    /// Why the node is not ready if a question goes unconfirmed. `None` if none needs to be confirmed.
+    otherwise: Option<String>,
 }
 
 /// It stops holding when it is dropped.
@@ -58,6 +70,35 @@ impl Ready {
         let conditions = self.conditions.borrow();
         let unmet = conditions.iter().filter_map(|(name, why)| Some(format!("[{name}] {}", why.as_ref()?)));
         unmet.reduce(|all, next| format!("{all}; {next}"))
+    }
+
+    /// Makes [`Self::ask`] wait for a `check` that begins after the question. Questions share checks.
+    pub async fn confirm_by<F: Future>(
+        &self,
+        name: &str,
+        otherwise: &str,
+        check: impl Fn() -> F,
+    ) -> Infallible {
+        self.questions.send_modify(|it| it.otherwise = Some(format!("[{name}] {otherwise}")));
+        loop {
+            _ = self.questions.subscribe().wait_for(|it| it.asked > it.confirmed).await;
+            let asked = self.questions.borrow().asked;
+            check().await;
+            self.questions.send_modify(|it| it.confirmed = asked);
+        }
+    }
+
+    /// For whoever acts on the answer, as by stopping another node. An error has the reason, if there is one.
+    pub async fn ask(&self) -> Result<(), Option<String>> {
+        let otherwise = self.questions.borrow().otherwise.clone();
+        if self.get() && otherwise.is_some() {
+            self.questions.send_modify(|it| it.asked += 1);
+            let (own, mut questions) = (self.questions.borrow().asked, self.questions.subscribe());
+            if timeout(CONFIRM_TIMEOUT, questions.wait_for(|it| it.confirmed >= own)).await.is_err() {
+                return Err(self.reason().or(otherwise));
+            }
+        }
+        if self.get() { Ok(()) } else { Err(self.reason()) }
     }
 
     pub async fn wait(&self) {

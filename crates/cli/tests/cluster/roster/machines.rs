@@ -6,6 +6,7 @@ use crate::{
 };
 use alloy_primitives::U64;
 use flotilla_load::{dev_accounts, run::Http};
+use flotilla_log_server::disk::memory_of;
 use flotilla_protocol::cluster::{Cluster as Config, NodeSpec, Role};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -48,11 +49,19 @@ impl Machines {
 
     /// `ARCHIVE` among the flags of `plan` stands for an empty directory.
     pub fn stopped(flags: &str) -> Self {
+        Self::with_more("", flags)
+    }
+
+    /// These roles, each followed by a space, get a machine too.
+    pub fn with_more(roles: &str, flags: &str) -> Self {
         let mut all = Self { running: BTreeMap::new(), operator: Cluster::stopped(), hosts: 10, payments: 0 };
         let archive = all.home("store");
         fs::create_dir_all(&archive).unwrap();
         let flags = flags.replace("ARCHIVE", &format!("file://{}", archive.display()));
-        all.plan(ROLES, &format!("{GENESIS} --port={} {flags}", all.operator.ports.first));
+        all.plan(
+            &format!("{roles}{ROLES}"),
+            &format!("{GENESIS} --port={} {flags}", all.operator.ports.first),
+        );
         all
     }
 
@@ -185,6 +194,9 @@ impl Machines {
     pub fn cut_power(&mut self) {
         self.running.values_mut().for_each(|node| node.0.kill().unwrap());
         self.running.clear();
+        for name in self.names() {
+            _ = fs::remove_file(memory_of(&self.home(&name).join("data").join(&name)).unwrap());
+        }
     }
 
     /// Leaves it stopped.

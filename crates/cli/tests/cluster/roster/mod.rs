@@ -1,6 +1,7 @@
 //! Changes to a running network whose machines keep their first configs.
 
 mod machines;
+mod power;
 mod seeded;
 
 use crate::{
@@ -181,18 +182,12 @@ fn back_to_before_a_move(survivors: &[&str]) -> Machines {
 
 #[test]
 fn voters_and_holders_from_backups_wait_for_a_chain_node_that_only_a_verifier_remembers() {
-    back_to_before_a_move(&["verifier-0"]).await_trouble("log-0", "waits for chain-2.");
+    back_to_before_a_move(&["verifier-0"]).await_trouble("log-0", "waits for chain-2");
 }
 
 #[test]
-#[should_panic(expected = "N505:")]
-fn known_n505_voters_and_holders_from_backups_wait_though_no_other_node_runs() {
-    let network = back_to_before_a_move(&[]);
-    for _ in 0..20 {
-        let status = network.operator.command(&["status"]).output().unwrap().status;
-        assert!(!status.success(), "N505: the log serves from the backups");
-        sleep(Duration::from_secs(1));
-    }
+fn voters_and_holders_from_backups_wait_though_no_other_node_runs() {
+    back_to_before_a_move(&[]).await_trouble("log-0", "builder-0, builder-1, gateway-0");
 }
 
 #[test]
@@ -227,7 +222,7 @@ fn voters_from_backups_that_lack_only_the_open_slots_receipts_wait_for_a_vouch()
     assert_ne!(network.operator.status()["branch"], 0);
 }
 
-/// So a twin's answer cannot excuse a silent holder.
+/// So a twin's answer excuses a silent holder only if the voters' disks are intact.
 #[test]
 fn voters_and_one_holder_from_backups_wait_for_its_twin() {
     let mut network = Machines::up("");
@@ -238,20 +233,7 @@ fn voters_and_one_holder_from_backups_wait_for_its_twin() {
     network.serves();
     network.cut_power();
     old.iter().for_each(|name| network.start_from_backup(name));
-    network.await_trouble("log-0", "waits for chain-1.");
-}
-
-#[test]
-#[should_panic(expected = "U32:")]
-fn known_u32_the_log_serves_after_a_power_cut_that_one_holder_does_not_survive() {
-    let mut network = Machines::up("");
-    network.cut_power();
-    network.names().iter().filter(|name| *name != "chain-1").for_each(|name| network.start(name));
-    until("the log serves", || {
-        let Some(trouble) = network.trouble("log-0") else { return Some(()) };
-        assert!(!trouble.contains("waits for chain-1."), "U32: {trouble}");
-        None
-    });
+    network.await_trouble("log-0", "waits for chain-1");
 }
 
 #[test]

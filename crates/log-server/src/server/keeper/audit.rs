@@ -58,6 +58,7 @@ impl Keeper {
     pub(super) async fn audit_while_present(&self) -> Result<(), Error> {
         loop {
             let silence = Silence::new(None);
+            self.contact.lock().is_unchecked = false;
             tokio::select! {
                 biased;
                 () = self.absence(&silence) => drop(self.refill.send_replace(Refill::Unknown)),
@@ -77,10 +78,12 @@ impl Keeper {
         {
             if heard.elapsed() >= usual + REPORT_INTERVAL {
                 silence.send_modify(|since| *since = since.or(Some(finalized)));
+                self.contact.lock().is_unchecked = true;
             }
             // It includes the round trip. It rises slowly, so that one silence does not hide the next.
             usual = heard.elapsed().min(usual + REPORT_INTERVAL / 4);
             (heard, finalized) = (Instant::now(), duties.finalized);
+            self.contact.lock().due = heard + usual + REPORT_INTERVAL;
         }
     }
 
@@ -108,7 +111,9 @@ impl Keeper {
     async fn has_missed_frames(&self, silence: &Silence) -> bool {
         let Some(slot) = silence.send_replace(None) else { return false };
         let duties = self.last_duties().await;
-        timeout(STORE_TIMEOUT, self.has_share_after(slot, &duties)).await != Ok(Ok(true))
+        let has_share = timeout(STORE_TIMEOUT, self.has_share_after(slot, &duties)).await == Ok(Ok(true));
+        self.contact.lock().is_unchecked = silence.borrow().is_some();
+        !has_share
     }
 
     /// Whether this node has all that it should of the frames after a final slot.

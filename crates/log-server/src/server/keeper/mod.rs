@@ -15,12 +15,16 @@ use flotilla_log::{
 use flotilla_net::Node;
 use flotilla_protocol::Slot;
 use futures::future::try_join5;
-use readiness::Refill;
+use parking_lot::Mutex;
+use readiness::{Contact, Refill};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// Also how long a copy that is on its way has to arrive before it is fetched.
@@ -36,6 +40,7 @@ pub(super) struct Keeper {
     /// Each frame of the final slots up to this one is on this node, or confirmed by all that should have it.
     audited: watch::Sender<Slot>,
     refill: watch::Sender<Refill>,
+    contact: Mutex<Contact>,
 }
 
 impl Keeper {
@@ -49,6 +54,7 @@ impl Keeper {
             hangs,
             audited: watch::Sender::new(0),
             refill: watch::Sender::new(Refill::Unknown),
+            contact: Contact { due: Instant::now(), is_unchecked: false }.into(),
         }
     }
 

@@ -1,12 +1,17 @@
 //! A node is ready once its audits have covered all that was committed before it started, or before it came back
 //! from being counted as dead. Then another may go. It stays so only while it keeps up with the leader.
+//!
+//! A node cannot know what it is missing while it is cut off. So whoever asks whether it is ready makes it ask the leader.
 
 use super::{Keeper, REPORT_INTERVAL};
 use crate::server::presence::STORE_TIMEOUT;
-use flotilla_log::ledger::{Ledger, Status, StoreAddress};
+use flotilla_log::{
+    ledger::{Ledger, Status, StoreAddress},
+    messages::GetUptime,
+};
 use flotilla_net::health::{Condition, UNSERVED};
 use flotilla_protocol::{Slot, cluster::Role};
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// What a node that has started, or come back, must still make sure of.
@@ -16,6 +21,14 @@ pub(super) enum Refill {
     Unfinal { frames: usize },
     Final { through: Slot },
     Done,
+}
+
+/// How it has heard from the leader.
+pub(super) struct Contact {
+    /// A later answer to its next report ends a silence.
+    pub due: Instant,
+    /// It has yet to look for the frames that it missed in one.
+    pub is_unchecked: bool,
 }
 
 impl Keeper {
@@ -39,6 +52,18 @@ impl Keeper {
             never = self.watch_own_state(others) => never,
             never = self.log.watch_lag(&lag, |status| self.reach(status)) => never,
             never = self.watch_peers(&peers) => never,
+            never = self.node.ready.confirm_by("leader", "it has not just heard from the log's leader", || self.await_contact()) => never,
+        }
+    }
+
+    /// Returns once the leader has answered, and no silence may have hidden a frame.
+    async fn await_contact(&self) {
+        let is_whole = || {
+            let Contact { due, is_unchecked } = *self.contact.lock();
+            Instant::now() < due && !is_unchecked && matches!(*self.refill.borrow(), Refill::Done)
+        };
+        while self.log.0.leader.call(&GetUptime, Duration::ZERO).await.is_err() || !is_whole() {
+            sleep(REPORT_INTERVAL / 5).await;
         }
     }
 

@@ -41,7 +41,6 @@ pub(super) struct Append {
     /// The append before it had no answer yet.
     is_behind_another: bool,
     /// No earlier process of the voter may answer.
-    #[serde(default)]
     to: Option<Incarnation>,
 }
 request!(Append, "raft.append", Option<Answer>);

@@ -7,7 +7,7 @@
 //! Until it comes back, its farewell also answers for it when another voter starts. That one's own farewell may have
 //! been kept by the voter that has stopped, or be from before a change of voters.
 //!
-//! After a crash there is no such proof. An old copy of the disk would look the same to every voter that is up.
+//! This proof outlasts a reboot. After a crash there is only the voter's own [evidence](super::evidence).
 
 use super::{
     LogId, Vote,
@@ -36,9 +36,7 @@ pub(super) struct Farewell {
 pub(super) struct Leave {
     pub farewell: Farewell,
     pub ticket: u64,
-    /// 0.4.0 leaves none, so its farewell answers for it to nobody else.
-    #[serde(default)]
-    pub warnings: Option<Warnings>,
+    pub warnings: Warnings,
 }
 request!(Leave, "raft.leave", bool);
 
@@ -57,8 +55,6 @@ pub(super) struct Kept {
     pub farewell: Option<Farewell>,
     /// The first start since then.
     claimed_by: Option<Boot>,
-    #[serde(skip)]
-    has_warnings: bool,
 }
 
 /// By name.
@@ -81,15 +77,14 @@ impl Farewells {
     /// Those that answer for their voters.
     pub fn stopped(&self) -> BTreeMap<String, Farewell> {
         let all = self.0.lock();
-        let unclaimed = all.iter().filter(|(_, kept)| kept.has_warnings && kept.claimed_by.is_none());
+        let unclaimed = all.iter().filter(|(_, kept)| kept.claimed_by.is_none());
         unclaimed.filter_map(|(name, kept)| Some((name.clone(), kept.farewell.clone()?))).collect()
     }
 
-    pub fn keep(&self, name: &str, Leave { farewell, ticket, warnings }: Leave) -> bool {
+    pub fn keep(&self, name: &str, Leave { farewell, ticket, .. }: Leave) -> bool {
         self.with(name, |kept| {
             if kept.ticket == ticket {
-                (kept.farewell, kept.claimed_by, kept.has_warnings) =
-                    (Some(farewell), None, warnings.is_some());
+                (kept.farewell, kept.claimed_by) = (Some(farewell), None);
             }
             kept.ticket == ticket
         })
@@ -120,7 +115,7 @@ mod tests {
             keepers: vec![],
         };
         let ticket = farewells.of("a").ticket;
-        let warnings = || Some(Warnings { barred: None, incarnations: Known::default() });
+        let warnings = || Warnings { barred: None, incarnations: Known::default() };
         let leave =
             || farewells.keep("a", Leave { farewell: farewell.clone(), ticket, warnings: warnings() });
         assert!(leave() && farewells.stopped().contains_key("a"));

@@ -4,9 +4,10 @@
 //! the two could then make a quorum. So every start is numbered above all that its peers know of, and is announced to a
 //! majority that leaves the voter out. Any quorum with the earlier process has one of those peers, whose standing names
 //! the later one. A candidate or a starting voter reads the standings of its whole quorum before it counts any. A leader
-//! is told or barred, and names in each append the process that may answer it.
+//! is told or barred, and names in each append the process that may answer it. A peer syncs what it is told before it
+//! answers, so the order of starts needs no clock. That also shows up a disk which has missed a start of its own voter.
 
-use super::standing::Boot;
+use super::{Wal, standing::Boot, wal::Notes};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::watch;
@@ -21,15 +22,17 @@ pub(super) struct Incarnation {
 /// What one process knows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Known {
-    /// `None` until it has heard its peers, and in 0.4.0.
+    /// `None` until it has heard its peers.
     pub own: Option<Incarnation>,
+    /// The last that took part from its disk.
+    resumes: Option<Incarnation>,
     /// By name.
     newest: BTreeMap<String, Incarnation>,
 }
 
 pub(in crate::server) struct Incarnations {
     name: String,
-    /// The least number that this process takes. That puts it above an earlier start that no peer remembers.
+    /// The least number that this process takes. That puts it above an abandoned start that only silent peers heard of.
     started_at: u64,
     known: watch::Sender<Known>,
 }
@@ -37,6 +40,23 @@ pub(in crate::server) struct Incarnations {
 impl Incarnations {
     pub fn new(name: String, wall_clock: Duration) -> Self {
         Self { name, started_at: wall_clock.as_micros() as u64, known: watch::Sender::default() }
+    }
+
+    /// With what its disk has.
+    pub fn resumed(self, wal: &Wal) -> Self {
+        let Notes { own, newest, .. } = wal.notes();
+        self.known.send_replace(Known { own: None, resumes: own, newest });
+        self
+    }
+
+    pub(super) fn add_to(&self, notes: &mut Notes) {
+        let known = self.known();
+        (notes.own, notes.newest) = (known.own.or(notes.own), known.newest);
+    }
+
+    /// Whether a process that knows this has the disk of its voter's last start, as far as this one has heard.
+    pub(super) fn is_unbroken(&self, name: &str, process: &Known) -> bool {
+        self.newest(name).is_none_or(|newest| [process.own, process.resumes].contains(&Some(newest)))
     }
 
     pub(super) fn known(&self) -> Known {

@@ -91,7 +91,7 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let (voter, asked) = (voter.clone(), voter.clone());
     let router = router.route_role(Role::Log, move |caller, GetStanding| {
         let voter = asked.clone();
-        async move { voter.rejoin.standing(&caller.name, None).await }
+        async move { voter.rejoin.standing(&caller.name).await }
     });
     router.route_if(is_peer(&voter), move |caller, request: Warn| {
         let voter = voter.clone();

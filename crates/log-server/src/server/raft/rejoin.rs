@@ -6,8 +6,9 @@
 //! for election or vote for a log that is older. Peers answer while they are starting too, so a whole cluster
 //! can restart.
 //!
-//! Only a peer that is *sure* counts towards "enough", since one that has just started may have forgotten as much.
-//! With too few of those, the voter waits for every peer, and raises a [doubt](crate::server::trust) with them all.
+//! Only a peer that is *sure* counts towards "enough", since one that has just started may have forgotten as much. The
+//! voter itself counts if it can prove that its disk is the newest. With too few of those, it waits for enough peers
+//! whose disks are [intact](super::evidence), or for all, and raises a [doubt](crate::server::trust) with them.
 //!
 //! "Enough" may leave out the leader, which could still be counting a forgotten acknowledgement towards a quorum. So
 //! the peers that did answer are first made to *bar* any leader that did not. It may also leave out a candidate that
@@ -18,7 +19,7 @@
 //! that is no member waits until a member calls on it.
 
 use super::{
-    Configuration, LogId, MAX_ENTRIES_SENT, Raft, Vote, Wal,
+    Configuration, Custody, Evidence, LEAD_EXPIRY, LogId, MAX_ENTRIES_SENT, Raft, Vote, Wal,
     farewell::{Farewell, Farewells, Leave, Warnings},
     incarnation::Incarnations,
     standing::{Boot, GetEntries, GetStanding, LeaderId, Standing, Warn},
@@ -36,15 +37,16 @@ use flotilla_log::{
 use flotilla_net::Peer;
 use futures::{
     StreamExt,
-    future::{join_all, ready, try_join_all},
+    future::{join_all, ready},
     stream::FuturesUnordered,
 };
 use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
+    io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{
             AtomicBool,
             Ordering::{Relaxed, SeqCst},
@@ -60,6 +62,8 @@ use tokio::{
 /// How long to wait for all peers before settling for enough. Settling may cost an election.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(1500);
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_millis(500);
+/// The answer waits for a sync. If that takes longer, a later try finds it done.
+const WARN_TIMEOUT: Duration = WAIT_FOR_ALL;
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// Named in a vote that was never cast. Such votes spread, and a leader that hears a higher one for itself stays in
 /// office with no term to lead.
@@ -79,7 +83,10 @@ pub(in crate::server) struct Rejoin {
     /// It has passed on its warnings, so it could not pass on a later one.
     has_left: AtomicBool,
     wal: Wal,
+    pub custody: Custody,
     trust: Arc<Trust>,
+    /// From then on, no earlier process of this voter can give a leader a lease.
+    prepared: OnceLock<Instant>,
     floor: Mutex<Option<LogId>>,
     /// Held for reading while Raft handles a message, so that none is half done when the bar rises.
     barred: RwLock<Option<LeaderId>>,
@@ -90,6 +97,7 @@ impl Rejoin {
         name: String,
         contacts: Arc<Contacts>,
         wal: Wal,
+        custody: Custody,
         trust: Arc<Trust>,
         incarnations: Arc<Incarnations>,
     ) -> Self {
@@ -103,10 +111,12 @@ impl Rejoin {
             farewells: Farewells::default(),
             incarnations,
             has_left: false.into(),
+            barred: wal.notes().barred.into(),
             wal,
+            custody,
             trust,
+            prepared: OnceLock::new(),
             floor: Mutex::default(),
-            barred: RwLock::default(),
         }
     }
 
@@ -145,12 +155,40 @@ impl Rejoin {
         self.called.notify_one();
     }
 
-    pub(super) async fn heed(&self, caller: &str, Warn { boot, bar, doubt, incarnations }: Warn) -> Standing {
+    pub(super) async fn heed(
+        &self,
+        caller: &str,
+        Warn { boot, bar, doubt, incarnations }: Warn,
+    ) -> Option<Standing> {
         self.incarnations.learn(&incarnations);
         self.wake();
         doubt.into_iter().for_each(|doubt| self.trust.raise(doubt));
         self.farewells.note_start(caller, boot);
-        self.standing(caller, bar).await
+        self.keep_warnings(bar).await.ok()?;
+        Some(self.standing(caller).await)
+    }
+
+    /// Raises the bar, and makes it and the incarnations durable.
+    async fn keep_warnings(&self, bar: Option<LeaderId>) -> io::Result<()> {
+        let barred = self.raise_bar(bar).await;
+        let noting = self.wal.note(|notes| {
+            notes.barred = notes.barred.max(barred);
+            self.incarnations.add_to(notes);
+        });
+        noting.await
+    }
+
+    fn own_evidence(&self) -> Evidence {
+        match (self.has_left.load(SeqCst), self.trust.get().is_sure()) {
+            (true, _) => Evidence::Suspect,
+            (_, true) => Evidence::Proven,
+            _ => self.custody.evidence(),
+        }
+    }
+
+    /// It counts for nothing until the voter has heard its peers, who may know that its disk is old.
+    pub fn evidence(&self) -> Evidence {
+        if self.prepared.get().is_some() { self.own_evidence() } else { Evidence::Suspect }
     }
 
     fn warning(&self, bar: Option<LeaderId>, doubt: Option<Doubt>) -> Warn {
@@ -159,18 +197,14 @@ impl Rejoin {
 
     /// Says whether it keeps the caller's farewell.
     pub(super) async fn see_off(&self, caller: &str, leave: Leave) -> bool {
-        if let Some(Warnings { barred, incarnations }) = &leave.warnings {
-            self.incarnations.learn(incarnations);
-            self.raise_bar(*barred).await;
-            if !self.incarnations.counts(caller, incarnations.own) {
-                return false;
-            }
-        }
-        self.farewells.keep(caller, leave)
+        let Warnings { barred, incarnations } = &leave.warnings;
+        self.incarnations.learn(incarnations);
+        self.raise_bar(*barred).await;
+        self.incarnations.counts(caller, incarnations.own) && self.farewells.keep(caller, leave)
     }
 
-    pub(super) async fn standing(&self, caller: &str, bar: Option<LeaderId>) -> Standing {
-        let barred = self.raise_bar(bar).await;
+    pub(super) async fn standing(&self, caller: &str) -> Standing {
+        let (barred, evidence) = (self.raise_bar(None).await, self.own_evidence());
         let (configuration, vote) = (self.wal.configuration(), self.wal.standing().0);
         let (floor, belief) = (*self.floor.lock(), self.trust.get());
         let (is_sure, cleared) = (belief.is_sure() && !self.has_left.load(SeqCst), belief.cleared.clone());
@@ -181,6 +215,7 @@ impl Rejoin {
             floor,
             barred,
             is_sure,
+            evidence,
             cleared,
             kept: self.farewells.of(caller),
             stopped: self.farewells.stopped(),
@@ -235,13 +270,14 @@ impl Rejoin {
         }
     }
 
+    /// A leader may hold a lease from this voter's last process, which no disk shows.
     pub(super) fn may_vote_for(&self, log: Option<LogId>) -> bool {
-        log >= *self.floor.lock()
+        self.prepared.get().is_some_and(|at| at.elapsed() >= LEAD_EXPIRY) && log >= *self.floor.lock()
     }
 
     /// Gives this node's id, once it is a member and Raft may start.
     pub async fn prepare(&self) -> Result<u64, Error> {
-        let (id, survey) = self.survey(|| self.incarnations.claim(self.boot)).await?;
+        let (id, survey) = self.survey(true).await?;
         survey.cleared().for_each(|cleared| self.trust.clear(cleared));
         self.doubt_unless_sure(&survey).await;
         *self.floor.lock() = survey.floor();
@@ -254,7 +290,15 @@ impl Rejoin {
         if !survey.is_sure() {
             self.extend_log(&survey).await?;
         }
+        self.prepared.get_or_init(Instant::now);
         Ok(id)
+    }
+
+    /// Makes this process its voter's newest. Its disk then looks unbroken, so what is known against it is stored first.
+    async fn claim(&self) -> io::Result<()> {
+        self.custody.drop_unconfirmed().await?;
+        self.incarnations.claim(self.boot);
+        self.keep_warnings(None).await
     }
 
     /// Stops Raft, and leaves a [farewell](super::farewell) with the first peers to answer. `None` if too few do.
@@ -283,7 +327,7 @@ impl Rejoin {
         let farewell =
             &Farewell { boot: self.boot, standing, members: members.since, cleared: belief.cleared, keepers };
         let tell = |(peer, ticket): (Peer, u64)| async move {
-            let leave = Leave { farewell: farewell.clone(), ticket, warnings: Some(warnings.clone()) };
+            let leave = Leave { farewell: farewell.clone(), ticket, warnings: warnings.clone() };
             peer.call(&leave, ASK_TIMEOUT).await == Ok(true)
         };
         (!join_all(peers.into_iter().map(tell)).await.contains(&false)).then_some(())
@@ -321,7 +365,7 @@ impl Rejoin {
         let lower_floor = async {
             loop {
                 sleep(10 * RETRY_PAUSE).await;
-                let (_, survey) = self.survey(|| ()).await?;
+                let (_, survey) = self.survey(false).await?;
                 let fresh = survey.floor();
                 if fresh < *self.floor.lock() {
                     self.doubt_unless_sure(&survey).await;
@@ -330,7 +374,7 @@ impl Rejoin {
             }
         };
         let reached = async {
-            while !self.may_vote_for(self.wal.standing().1) {
+            while self.wal.standing().1 < *self.floor.lock() {
                 sleep(RETRY_PAUSE).await;
             }
         };
@@ -352,7 +396,7 @@ impl Rejoin {
         self.trust.raise(doubt);
         let request = &self.warning(None, Some(doubt));
         let tell = |peer: Peer| async move {
-            while peer.call(request, ASK_TIMEOUT).await.is_err() && !self.trust.get().vouched {
+            while !matches!(peer.call(request, ASK_TIMEOUT).await, Ok(Some(_))) && !self.trust.get().vouched {
                 self.trust.wait_for(peer.name());
                 sleep(RETRY_PAUSE).await;
             }
@@ -362,7 +406,7 @@ impl Rejoin {
     }
 
     /// Waits until this node is a member and has enough answers. Gives its id too.
-    async fn survey(&self, before_warning: impl Fn()) -> Result<(u64, Survey), Error> {
+    async fn survey(&self, claims: bool) -> Result<(u64, Survey), Error> {
         loop {
             if !self.takes_part() {
                 sleep(10 * RETRY_PAUSE).await;
@@ -383,11 +427,11 @@ impl Rejoin {
                 if !silent.is_empty() {
                     self.trust.wait_for(&silent.join(", "));
                 }
-            } else if let Some(survey) = self.bar_silent(first, &before_warning).await.filter(is_enough)
+            } else if let Some(survey) = self.bar_silent(first, claims).await?.filter(is_enough)
                 && let Some(id) = survey.configuration.member(&self.name)
             {
-                // Bars are kept in memory only, so a voter that restarts takes them back from its peers.
-                self.raise_bar(survey.answers.values().map(|peer| peer.barred).max().flatten()).await;
+                // Its own disk may have forgotten them.
+                self.keep_warnings(survey.answers.values().map(|peer| peer.barred).max().flatten()).await?;
                 self.heard.lock().clone_from(&survey.configuration);
                 return Ok((id, survey));
             }
@@ -421,11 +465,19 @@ impl Rejoin {
         Ok((self.survey_of(newest, answers), successors))
     }
 
-    /// Leaves out the answers of processes that have been replaced.
+    /// Leaves out the answers of processes that have been replaced, and suspects disks that have missed a start.
     fn survey_of(&self, configuration: Configuration, mut answers: Answers) -> Survey {
         answers.values().for_each(|peer| self.incarnations.learn(&peer.incarnations));
         answers.retain(|name, peer| self.incarnations.counts(name, peer.incarnations.own));
-        Survey::new(&self.name, self.wal.standing(), configuration, answers)
+        for (name, peer) in &mut answers {
+            if !self.incarnations.is_unbroken(name, &peer.incarnations) {
+                peer.evidence = Evidence::Suspect;
+            }
+        }
+        if !self.incarnations.is_unbroken(&self.name, &self.incarnations.known()) {
+            self.custody.suspect();
+        }
+        Survey::new(&self.name, self.wal.standing(), self.custody.evidence(), configuration, answers)
     }
 
     /// An empty log has the config's voters, who may have handed their votes to others that the roster names.
@@ -439,19 +491,22 @@ impl Rejoin {
 
     /// Has the same peers bar each silent voter from any term in which it may have been elected, and gives their
     /// answers as of then. A quorum held the vote for such a term, so the highest vote among them is no lower.
-    async fn bar_silent(&self, mut survey: Survey, before_warning: impl Fn()) -> Option<Survey> {
+    /// A peer whose disk hangs gives no answer to this, and is silent from then on.
+    async fn bar_silent(&self, mut survey: Survey, claims: bool) -> io::Result<Option<Survey>> {
         loop {
-            before_warning();
+            if claims {
+                self.claim().await?;
+            }
             let warning = &self.warning(bar_for(&survey), None);
             let ask_again = |peer: Peer| async move {
-                peer.call(warning, ASK_TIMEOUT).await.map(|answer| (peer.name().into(), answer))
+                Some((peer.name().into(), peer.call(warning, WARN_TIMEOUT).await.ok()??))
             };
             let (peers, _): (Vec<_>, Vec<_>) = self.peers_of(&survey).into_iter().unzip();
-            let answers = try_join_all(peers.into_iter().map(ask_again)).await.ok()?;
-            survey = self.survey_of(survey.configuration, answers.into_iter().collect());
+            let answers = join_all(peers.into_iter().map(ask_again)).await;
+            survey = self.survey_of(survey.configuration, answers.into_iter().flatten().collect());
             // A silent voter that was elected meanwhile has not heard of this start.
             if bar_for(&survey) <= warning.bar {
-                return self.incarnations.is_current().then_some(survey);
+                return Ok(self.incarnations.is_current().then_some(survey));
             }
         }
     }

@@ -26,6 +26,7 @@ impl Channel for Running {
             floor: None,
             barred: None,
             is_sure: true,
+            evidence: super::Evidence::Proven,
             kept: Default::default(),
             stopped: [].into(),
             incarnations: Default::default(),

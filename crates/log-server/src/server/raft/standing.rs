@@ -1,7 +1,7 @@
 //! What a [starting](super::rejoin) member asks of its peers.
 
 use super::{
-    Configuration, Entry, LogId, Types, Vote,
+    Configuration, Entry, Evidence, LogId, Types, Vote,
     farewell::{Farewell, Kept},
     incarnation::Known,
 };
@@ -21,16 +21,16 @@ pub(super) type Boot = u64;
 pub(super) struct GetStanding;
 request!(GetStanding, "raft.standing", Standing);
 
+/// The peer answers once its disk has the bar and the incarnations, and with `None` if that has failed.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Warn {
     pub boot: Boot,
     /// Before answering, stop taking messages from this leader and all earlier ones.
     pub bar: Option<LeaderId>,
     pub doubt: Option<Doubt>,
-    #[serde(default)]
     pub incarnations: Known,
 }
-request!(Warn, "raft.warn", Standing);
+request!(Warn, "raft.warn", Option<Standing>);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Standing {
@@ -40,13 +40,12 @@ pub(super) struct Standing {
     pub floor: Option<LogId>,
     pub barred: Option<LeaderId>,
     pub is_sure: bool,
+    pub evidence: Evidence,
     pub cleared: Clearings,
     /// For the caller.
     pub kept: Kept,
     /// The farewells of voters that it has not heard start since, by name.
-    #[serde(default)]
     pub stopped: BTreeMap<String, Farewell>,
-    #[serde(default)]
     pub incarnations: Known,
 }
 

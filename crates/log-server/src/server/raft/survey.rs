@@ -5,7 +5,7 @@
 //! on what the member may have forgotten.
 
 use super::{
-    Configuration, LogId, Vote,
+    Configuration, Evidence, LogId, Vote,
     farewell::Farewell,
     standing::{LeaderId, Standing},
 };
@@ -24,13 +24,15 @@ pub(super) struct Survey {
     /// Those of other voters, which answer for them.
     stopped: Vec<Farewell>,
     votes: bool,
+    evidence: Evidence,
 }
 
 impl Survey {
-    /// The member's disk has this `standing`.
+    /// The member's disk has this `standing` and `evidence`.
     pub fn new(
         name: &str,
         standing: (Vote, Option<LogId>),
+        evidence: Evidence,
         mut configuration: Configuration,
         mut answers: Answers,
     ) -> Self {
@@ -42,8 +44,8 @@ impl Survey {
                 && farewell.keepers.iter().all(|keeper| kept_by(keeper) == Some(farewell))
         };
         let farewell = answers.keys().filter_map(kept_by).find(holds).cloned();
-        let mut survey =
-            Self { votes: configuration.votes(name), configuration, answers, farewell, stopped: vec![] };
+        let votes = configuration.votes(name);
+        let mut survey = Self { votes, evidence, configuration, answers, farewell, stopped: vec![] };
         if !survey.is_sure() {
             let others = survey.configuration.addresses().filter(|(_, voter)| voter.name != name);
             // An entry that no running voter has would be a floor that none can reach.
@@ -81,21 +83,32 @@ impl Survey {
 
     /// Whether every quorum has a member that is known to have forgotten nothing.
     pub fn is_sure(&self) -> bool {
+        // A lone voter has nothing to rejoin, so each of its starts is the log's.
+        let is_proven = self.votes && self.evidence == Evidence::Proven && !self.answers.is_empty();
         self.answers.values().filter(|peer| peer.is_sure).count()
-            + usize::from(self.farewell.is_some())
+            + usize::from(self.farewell.is_some() || is_proven)
             + self.stopped.len()
             >= self.configuration.quorum()
     }
 
-    /// Enough that are sure or, for a voter, all. On the operator's word, any quorum will do.
-    pub fn is_enough(&self, is_vouched: bool) -> bool {
-        let is_quorum = self.answers.len() + 1 >= self.configuration.quorum();
-        self.is_sure() || self.votes && (self.is_complete() || is_vouched && is_quorum)
+    fn is_intact(&self) -> bool {
+        self.votes
+            && self
+                .configuration
+                .is_intact(self.answers.values().map(|peer| peer.evidence).chain([self.evidence]))
     }
 
-    /// A peer that is itself catching up stands in with its floor for peers that did not answer.
+    /// Enough that are sure or, for a voter, enough with intact disks, or all. On the operator's word, any quorum will do.
+    pub fn is_enough(&self, is_vouched: bool) -> bool {
+        let is_quorum = self.answers.len() + 1 >= self.configuration.quorum();
+        self.is_sure() || self.is_intact() || self.votes && (self.is_complete() || is_vouched && is_quorum)
+    }
+
+    /// A peer that is itself catching up stands in with its floor for peers that did not answer. Among intact
+    /// disks none needs to, and voters that all start would hold each other to an entry that only a dead one has.
     pub fn floor(&self) -> Option<LogId> {
-        let floor_of = |peer: &Standing| peer.last().max(peer.floor.filter(|_| !self.is_complete()));
+        let has_stand_ins = !self.is_complete() && (self.is_sure() || !self.is_intact());
+        let floor_of = |peer: &Standing| peer.last().max(peer.floor.filter(|_| has_stand_ins));
         let stopped = self.stopped.iter().map(|farewell| farewell.standing.1);
         self.answers.values().map(floor_of).chain(stopped).max().flatten()
     }

@@ -3,7 +3,10 @@
 //! Each snapshot is written as a checkpoint of the whole state at the start of a new segment. Once that is
 //! synced, older segments are deleted. Recovery starts at the last checkpoint.
 
-use super::{Configuration, Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote};
+use super::{
+    Configuration, Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote,
+    incarnation::Incarnation, standing::LeaderId,
+};
 use crate::{
     disk::{
         Disk,
@@ -11,6 +14,7 @@ use crate::{
     },
     server::{Error, Halt, feed::Feed},
 };
+use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, join};
 use flotilla_probe::{Bug, is_planted};
@@ -23,7 +27,7 @@ use openraft::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc, time::Duration};
-use tokio::time::Instant;
+use tokio::{sync::mpsc::Permit, time::Instant};
 
 #[derive(Serialize, Deserialize)]
 enum Change {
@@ -31,7 +35,23 @@ enum Change {
     Append(Vec<Entry>),
     /// Drops the entries from this index on.
     Truncate(u64),
+    /// Releases before 0.6.0 wrote these.
     Checkpoint(Box<State>),
+    Notes(Notes),
+    NotedCheckpoint(Box<State>, Notes),
+}
+
+/// What a voter keeps beside Raft's own state.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Notes {
+    /// The last process that took part from this disk.
+    pub own: Option<Incarnation>,
+    /// By name, the newest process that it has been told of.
+    pub newest: BTreeMap<String, Incarnation>,
+    pub barred: Option<LeaderId>,
+    /// These two are its [`Custody`](super::Custody)'s.
+    pub stamp: Option<B256>,
+    pub token: Option<[u8; 16]>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +62,8 @@ struct State {
     entries: BTreeMap<u64, Entry>,
     #[serde(skip)]
     stores: Stores,
+    #[serde(skip)]
+    notes: Notes,
 }
 
 /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it. A restored one comes after
@@ -70,7 +92,8 @@ impl State {
     fn first(ledger: &Ledger) -> Self {
         let Snapshot { meta, snapshot } = first_snapshot(ledger);
         let (vote, purged) = (Vote::new(ledger.first_term(), 0), meta.last_log_id);
-        Self { vote, snapshot: (meta, snapshot), purged, entries: BTreeMap::new(), stores: Stores::default() }
+        let (entries, stores, notes) = Default::default();
+        Self { vote, snapshot: (meta, snapshot), purged, entries, stores, notes }
     }
 
     fn apply(&mut self, change: Change) {
@@ -81,6 +104,8 @@ impl State {
             }
             Change::Truncate(index) => drop(self.entries.split_off(&index)),
             Change::Checkpoint(state) => *self = *state,
+            Change::Notes(notes) => self.notes = notes,
+            Change::NotedCheckpoint(state, notes) => *self = Self { notes, ..*state },
         }
     }
 
@@ -94,7 +119,14 @@ impl State {
     fn compacted(&self) -> Self {
         let entries = self.after_snapshot().map(|entry| (entry.log_id.index, entry.clone())).collect();
         let (snapshot, stores) = (self.snapshot.clone(), self.stores.clone());
-        Self { vote: self.vote, purged: snapshot.0.last_log_id, snapshot, entries, stores }
+        Self {
+            vote: self.vote,
+            purged: snapshot.0.last_log_id,
+            snapshot,
+            entries,
+            stores,
+            notes: self.notes.clone(),
+        }
     }
 
     fn configuration(&self) -> Configuration {
@@ -134,6 +166,8 @@ pub(in crate::server) struct Wal {
     /// Kept until the next checkpoint.
     replay: Arc<Mutex<Option<Arc<Replay>>>>,
     syncs: Arc<Mutex<Syncs>>,
+    /// The newest record that the disk had.
+    opened_at: Place,
 }
 
 #[derive(Default)]
@@ -142,6 +176,9 @@ struct Syncs {
     last: Duration,
     /// When each change that is not durable yet began, oldest first.
     pending: std::collections::VecDeque<Instant>,
+    /// As the disk has them.
+    notes: Notes,
+    after_each: Option<Box<dyn Fn(Place) + Send>>,
 }
 
 impl Wal {
@@ -159,8 +196,9 @@ impl Wal {
                 && stored.params() == first.params()
                 && stored.stores() != first.stores();
         state.stores = stores_of(&stored);
-        let wal =
-            Self { journal, state: Arc::new(state.into()), replay: Arc::default(), syncs: Arc::default() };
+        let syncs = Arc::new(Syncs { notes: state.notes.clone(), ..Syncs::default() }.into());
+        let opened_at = records.last().map(|(_, place)| *place).unwrap_or_default();
+        let wal = Self { journal, state: Arc::new(state.into()), replay: Arc::default(), syncs, opened_at };
         if is_new {
             wal.checkpoint(first_snapshot(first)).await?;
         }
@@ -192,6 +230,52 @@ impl Wal {
 
     pub fn configuration(&self) -> Configuration {
         self.state.lock().configuration()
+    }
+
+    pub(super) fn opened_at(&self) -> Place {
+        self.opened_at
+    }
+
+    /// `act` gets the place of each record that is durable, before its writer hears of that.
+    pub(super) fn after_each_sync(&self, act: impl Fn(Place) + Send + 'static) {
+        self.syncs.lock().after_each = Some(Box::new(act));
+    }
+
+    pub(super) fn notes(&self) -> Notes {
+        self.state.lock().notes.clone()
+    }
+
+    /// Returns once the edited notes are durable, which they may be already.
+    pub(super) async fn note(&self, edit: impl FnOnce(&mut Notes)) -> io::Result<()> {
+        let turn = self.journal.reserve().await?;
+        let durable = {
+            let mut state = self.state.lock();
+            let mut notes = state.notes.clone();
+            edit(&mut notes);
+            if notes == state.notes && notes == self.syncs.lock().notes {
+                return Ok(());
+            }
+            state.notes = notes.clone();
+            let data = codec::encode(&Change::Notes(notes.clone())).into();
+            let (Write { label, data, done, .. }, durable) = Write::new(Label::default(), data);
+            let syncs = self.syncs.clone();
+            let done = Box::new(move |place| {
+                syncs.lock().notes = notes;
+                done(place);
+            });
+            self.send(turn, Write { label, data, new_segment: false, done });
+            durable
+        };
+        durable.await.map(drop)
+    }
+
+    fn send(&self, turn: Permit<'_, Write>, write: Write) {
+        let (syncs, done) = (self.syncs.clone(), write.done);
+        let done = Box::new(move |place| {
+            syncs.lock().after_each.iter().for_each(|act| act(place));
+            done(place);
+        });
+        turn.send(Write { done, ..write });
     }
 
     /// How long the last change took to become durable.
@@ -232,9 +316,10 @@ impl Wal {
             if meta.last_log_id >= state.snapshot.0.last_log_id {
                 (state.snapshot, state.stores) = ((meta, snapshot), stores);
             }
-            let checkpoint = codec::encode(&Change::Checkpoint(state.compacted().into()));
+            let checkpoint =
+                codec::encode(&Change::NotedCheckpoint(state.compacted().into(), state.notes.clone()));
             let (write, durable) = Write::new(Label::default(), checkpoint.into());
-            turn.send(Write { new_segment: true, ..write });
+            self.send(turn, Write { new_segment: true, ..write });
             durable
         };
         match self.journal.remove_before(durable.await?.segment).await {
@@ -257,7 +342,7 @@ impl Wal {
         let mut state = self.state.lock();
         state.apply(change);
         self.syncs.lock().pending.push_back(began);
-        turn.send(Write { label: Label::default(), data, new_segment: false, done });
+        self.send(turn, Write { label: Label::default(), data, new_segment: false, done });
         Ok(())
     }
 
@@ -291,7 +376,8 @@ impl RaftLogStorage<Types> for Wal {
     }
 
     /// That a vote has won need not last, since the vote itself shuts out all lower ones. Raft does nothing else meanwhile,
-    /// so storing that would cost an election two more syncs.
+    /// so storing that would cost an election two more syncs. Raft would renew the leader's lease by it after a restart,
+    /// which [`Rejoin`](super::Rejoin) does whatever the disk has.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         if vote.committed && self.standing().0 == (Vote { committed: false, ..*vote }) {
             self.state.lock().vote = *vote;
@@ -346,6 +432,7 @@ mod tests {
             snapshot: (SnapshotMeta { last_log_id: Some(id(6)), last_membership }, vec![0xee].into()),
             purged: Some(id(5)),
             stores: Stores::default(),
+            notes: Notes::default(),
             entries: [(7, entries[0].clone())].into(),
         };
         let changes = [

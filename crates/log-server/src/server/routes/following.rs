@@ -137,7 +137,7 @@ impl Pusher {
         voter.confirm_lead().await?;
         let notices = voter.feed.news(after, with_frames);
         if matches!(notices, Err(Gap::OtherHistory)) {
-            voter.trust.lose(voter.feed.read(|ledger| guard::loss(ledger, &self.caller.name, after)));
+            voter.trust.lose(voter.feed.read(|ledger| guard::loss(ledger, &self.caller.name, after.index)));
         }
         Ok(notices)
     }

@@ -1,8 +1,11 @@
 //! Tells how far the log's history goes, and takes the operator's word on it.
 
-use super::{Routes, Shelves};
-use crate::server::{Voter, reach};
-use flotilla_log::messages::*;
+use super::{Routes, Shelves, leader::begin_history};
+use crate::server::{Voter, guard, reach};
+use flotilla_log::{
+    ledger::{HistoryId, Ledger},
+    messages::*,
+};
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
@@ -16,14 +19,17 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
         })
         .0;
     let trust = voter.trust.clone();
-    let may_answer = |caller: &Caller| matches!(caller.role, None | Some(Role::Chain));
-    let router = router.route_if(may_answer, move |caller: Caller, AnswerFor(name, progress)| {
-        match caller.is_operator() {
-            true => trust.hear_for(name, progress),
-            false => trust.hear_chain_node(&caller.name, progress),
-        }
-        std::future::ready(())
-    });
+    let router = router.route_if(
+        |_| true,
+        move |caller: Caller, AnswerFor(name, progress)| {
+            match caller.is_operator() {
+                true => trust.hear_for(name, progress),
+                false => trust.hear_progress(&caller.name, progress),
+            }
+            std::future::ready(())
+        },
+    );
+    let router = Routes(router, voter.clone()).add(None, swap_bookmarks).0;
     Routes(router, Arc::new((voter, shelves)))
         .add(Some(Role::Log), |node, _, request| async move {
             reach::of_leader(&node.0, &node.1.store, request).await
@@ -32,4 +38,28 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
             reach::of_held(&node.0, &node.1.store, request).await
         })
         .0
+}
+
+async fn swap_bookmarks(
+    voter: Arc<Voter>,
+    caller: Caller,
+    SwapBookmarks(seen): SwapBookmarks,
+) -> Result<Bookmark, NotLeader> {
+    let bookmark = |ledger: &Ledger| {
+        let status = ledger.status(String::new());
+        (status.branch, status.index)
+    };
+    begin_history(&voter).await?;
+    voter.confirm_lead().await?;
+    let known = voter.feed.read(bookmark);
+    // A log that has never restarted cannot have gone back. The node is then from before a second genesis.
+    if seen <= known || voter.feed.read(|ledger| ledger.history().parent == HistoryId::default()) {
+        return Ok(known);
+    }
+    let newest = voter.read_confirmed(bookmark).await?;
+    if seen <= newest {
+        return Ok(newest);
+    }
+    voter.trust.lose(voter.feed.read(|ledger| guard::loss(ledger, &caller.name, seen.1)));
+    Err(NotLeader)
 }
