@@ -2,7 +2,7 @@
 """Builds a stand-in for the next release from a changed copy of the source, and prints the program's path.
 
 It has newer rules and a command that only they allow. Each request, and Raft's snapshot, has a field that this release
-lacks. To be quick, it shares this build's libraries, and leaves the project's own crates unoptimised.
+lacks. To be quick, it shares this build's libraries, and optimises only the crates that execute transactions.
 """
 
 import fcntl
@@ -32,6 +32,7 @@ CHANGES: dict[str, tuple[str, str]] = {
         }""",
     ),
 }
+OPTIMISED = ["engine", "machine", "protocol", "signatures", "trie", "verifier"]
 ANSWERS = ["Ledger", "News", "Work", "Duties", "Refused"]
 
 
@@ -70,6 +71,7 @@ def main() -> None:
         if not (ROOT / path.relative_to(COPY)).exists():
             path.unlink()
     settings = [f"--config=profile.dev.{it}" for it in ["opt-level=0", "debug=false", "incremental=false"]]
+    settings += [f"--config=profile.dev.package.flotilla-{it}.opt-level=1" for it in OPTIMISED]
     build = ["cargo", "build", "--offline", "--workspace", "--example=flotilla-next", f"--target-dir={TARGET}"]
     # Cargo sets these for a test. Some libraries would be built again on seeing them.
     env = {key: it for key, it in os.environ.items() if not key.startswith(("CARGO_PKG", "CARGO_MANIFEST", "OUT_DIR"))}

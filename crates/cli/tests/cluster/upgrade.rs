@@ -172,6 +172,44 @@ fn restore(release: &Release) {
     exits(0, &mut cluster.command(&["check", "--records-only"]));
 }
 
+/// A restore leaves such a redo, of the open slot.
+#[test]
+fn a_redo_of_an_old_releases_frames_ends_under_the_newest_rules() {
+    RELEASES.iter().for_each(redo);
+}
+
+fn redo(release: &Release) {
+    let mut cluster = Cluster::stopped();
+    let dir = cluster.dir.path().to_owned();
+    unpack(release, &dir);
+    settle_in(&dir);
+    fs::remove_dir_all(dir.join("data/log-2")).unwrap();
+    exits(0, &mut cluster.command(&["restore", "--force"]));
+    cluster.resume(&["--vouch-time"]);
+    let (gateway, branch) = (cluster.gateway(0), cluster.status()["branch"].take());
+
+    let (answers, mut redone) = (read_json(&dir.join("answers.json")), 0);
+    for old in answers.as_array().unwrap().iter().filter(|old| old["method"] == "eth_getTransactionReceipt") {
+        let ask = |method| gateway.call(HOME, method, old["params"].clone());
+        let is_final = |status: &Value| status["state"] == "final";
+        until("it is final", || Some(ask("flotilla_getTransactionStatus")).filter(is_final));
+        if old["chain"] != json!(HOME) {
+            continue;
+        }
+        let (old, new) = (&old["result"], ask("eth_getTransactionReceipt"));
+        let is_redone = new["blockHash"] != old["blockHash"];
+        redone += usize::from(is_redone);
+        // Earlier rules had other results, and their redos kept no slot's number.
+        if release.rules >= Rules::V4 || !is_redone {
+            let kept = ["blockNumber", "transactionIndex", "status", "gasUsed"];
+            assert_eq!(kept.map(|field| &new[field]), kept.map(|field| &old[field]), "{old}");
+        }
+    }
+    assert!(redone >= 3, "only {redone} were redone");
+    assert_eq!(cluster.status()["branch"], branch, "a slot of the redo was rejected");
+    exits(0, &mut cluster.command(&["check", "--records-only"]));
+}
+
 #[test]
 fn the_version_is_the_changelogs_newest() {
     let mut headings =
