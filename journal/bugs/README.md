@@ -513,6 +513,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N705: the package misread numbers that were given as text](N705-package-misreads-numbers.md)
 - [N713: a revoked receipt could arrive after its reorg was acknowledged](N713-revoked-receipt-after-its-reorg.md)
 - [N714: the package ignored `Retry-After`](N714-package-ignores-retry-after.md)
+- [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)

@@ -75,9 +75,10 @@ test("a gateway is not ready while it is cut off from only the builder, or only 
 });
 
 test("no revoked receipt comes after its reorg was acknowledged, though the gateway hears the log late", { skip }, async (t) => {
-  const ready = await behindProxies(t, () => false, (name) => (name.startsWith("log") ? 300 : 0));
+  const ready = await behindProxies(t, () => false, (name) => (name.startsWith("log") ? 500 : 0));
   await eventually(async () => (await ready()) === 200);
-  // Each try sends until the reorg is acknowledged, and needs a receipt that the reorg overtook.
+  // Each round sends until the reorg is acknowledged. It counts if the reorg overtook a receipt.
+  let rounds = 0;
   await eventually(async () => {
     const [{ sign }, sends] = [await newUser(1), /** @type {Promise<any>[]} */ ([])];
     let acknowledged = Infinity;
@@ -91,6 +92,6 @@ test("no revoked receipt comes after its reorg was acknowledged, though the gate
     const standing = await Promise.all(late.map(({ transactionHash }) => rpc(1, "eth_getTransactionReceipt", transactionHash)));
     assert.deepEqual(late, standing);
     const statuses = await Promise.all(late.map(({ transactionHash }) => rpc(1, "flotilla_getTransactionStatus", transactionHash)));
-    return statuses.some(({ revisions }) => revisions > 0);
+    return statuses.some(({ revisions }) => revisions > 0) && ++rounds === 3;
   });
 });
