@@ -5,7 +5,10 @@
 //! No record is hashed or stored in this encoding: that is [`flotilla_protocol::codec`]'s job.
 
 use bytes::Bytes;
-use flotilla_protocol::codec::DecodeError;
+use flotilla_protocol::{
+    codec::DecodeError,
+    meter::{self, Work},
+};
 use postbag::cfg::{Full, Version};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -18,6 +21,7 @@ pub fn encode<T: Serialize + ?Sized>(message: &T) -> Bytes {
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    meter::count(Work::DecodedBytes, bytes.len());
     postbag::from_slice(FORMAT, bytes).map_err(DecodeError::malformed)
 }
 

@@ -4,6 +4,7 @@
 //! and nothing else. Messages between nodes have a tagged encoding instead. Fixed types that they carry in numbers
 //! serialise as tuples, or are [`packed`], which spares them the tags.
 
+use crate::meter::{self, Work};
 use alloy_primitives::B256;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -41,6 +42,7 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    meter::count(Work::DecodedBytes, bytes.len());
     match postcard::take_from_bytes(strip_version(bytes)?).map_err(DecodeError::malformed)? {
         (value, []) => Ok(value),
         (_, rest) => Err(DecodeError::Trailing(rest.len())),
@@ -62,6 +64,7 @@ pub fn digest<T: Serialize + ?Sized>(domain: &str, value: &T) -> B256 {
 }
 
 pub fn hash_bytes(bytes: &[u8]) -> B256 {
+    meter::count(Work::HashedBytes, bytes.len());
     B256::new(blake3::hash(bytes).into())
 }
 

@@ -1,5 +1,6 @@
 //! Keccak-256 of many messages at once. With four in the lanes of a vector, each costs a quarter as much.
 
+use crate::meter::{self, Work};
 use alloy_primitives::B256;
 use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
 
@@ -41,6 +42,7 @@ impl KeccakBatch {
             return Vec::new();
         }
         let mut hashes = vec![B256::ZERO; self.ends.len()];
+        meter::count(Work::HashedBytes, self.messages.len());
         let (blocks, _) = self.messages.as_chunks();
         Keccak::new().with_backend(Sponges { blocks, ends: &self.ends, hashes: &mut hashes });
         self.messages.clear();

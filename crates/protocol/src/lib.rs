@@ -8,6 +8,7 @@
 pub mod cluster;
 pub mod codec;
 pub mod genesis;
+pub mod meter;
 pub mod rpc;
 pub mod weight;
 

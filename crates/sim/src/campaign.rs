@@ -1,9 +1,11 @@
 //! The command line: runs many seeds side by side, and sums up.
 
 use super::{
+    costs,
     known::Bug,
     nemesis, os, planted,
     run::{self, Summary},
+    scenario::Scenario,
 };
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
@@ -12,6 +14,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     os::unix::process::CommandExt,
+    path::PathBuf,
     process::{Command, Output},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
@@ -20,6 +23,7 @@ use std::{
 /// Holds the seed, in the process that simulates it.
 const SEED_VARIABLE: &str = "FLOTILLA_SIM_SEED";
 const BUG_VARIABLE: &str = "FLOTILLA_SIM_BUG";
+const COSTS_VARIABLE: &str = "FLOTILLA_SIM_COSTS";
 const PLANT_VARIABLE: &str = "FLOTILLA_SIM_PLANT";
 /// The paths of nodes that some hundred seeds must reach.
 const PATHS: [&str; 2] = ["split upload", "overlap"];
@@ -50,6 +54,12 @@ struct Args {
     /// Fail unless the seeds reach every fault and every marked path
     #[arg(long)]
     reach_all: bool,
+    /// Run the main workload with no fault instead, and compare each role's median costs with those in this file
+    #[arg(long, value_name = "FILE")]
+    costs: Option<PathBuf>,
+    /// Write them to that file
+    #[arg(long, requires = "costs")]
+    record: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>> {
@@ -63,10 +73,23 @@ pub fn main() -> Result<()> {
     if let Ok(seed) = std::env::var(SEED_VARIABLE) {
         let provoked = std::env::var(BUG_VARIABLE).ok().and_then(|bug| Bug::from_str(&bug, false).ok());
         let planted = std::env::var(PLANT_VARIABLE).ok().map(|bug| planted::named(&bug)).transpose()?;
-        run::simulate(seed.parse()?, provoked, planted);
+        let seed = seed.parse()?;
+        let scenario = match provoked {
+            Some(bug) => Scenario::provoking(bug, seed),
+            None if std::env::var_os(COSTS_VARIABLE).is_some() => Scenario::calm(seed),
+            None => Scenario::draw(seed),
+        };
+        run::simulate(seed, scenario, planted);
     }
-    let Args { seeds, seconds, jobs, provoke, plant, until, reach_all } = Args::parse();
+    let Args { seeds, seconds, jobs, provoke, plant, until, reach_all, costs, record } = Args::parse();
     rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build_global()?;
+    if let Some(file) = costs {
+        ensure!(!seeds.is_empty(), "no seed was run");
+        let runs: Vec<_> = seeds.into_par_iter().map(count_costs).collect::<Result<_>>()?;
+        let costs = costs::median(&runs);
+        println!("{}", costs::table(&costs));
+        return if record { costs::record(&costs, &file) } else { costs::compare(&costs, &file) };
+    }
     let (started, is_alone) = (Instant::now(), seeds.clone().nth(1).is_none());
     let is_found = AtomicBool::new(false);
     let goes_on = |_: &u64| {
@@ -74,7 +97,7 @@ pub fn main() -> Result<()> {
             && seconds.is_none_or(|seconds| started.elapsed() < Duration::from_secs(seconds))
     };
     let run = |seed| {
-        let summary = run_seed(seed, provoke, plant, is_alone)?;
+        let summary = run_seed(seed, provoke, plant, false, is_alone)?;
         is_found.fetch_or(until.as_ref().is_some_and(|kind| summary.failures.contains_key(kind)), Relaxed);
         if is_alone || !summary.failures.is_empty() || !summary.known.is_empty() {
             println!("seed {seed}: {summary}");
@@ -101,10 +124,18 @@ pub fn main() -> Result<()> {
     Ok(())
 }
 
+fn count_costs(seed: u64) -> Result<costs::Costs> {
+    let summary = run_seed(seed, None, None, true, false)?;
+    let has_refused = summary.reached.iter().any(|it| it.starts_with("refused"));
+    ensure!(summary.failures.is_empty() && !has_refused, "seed {seed} was not calm: {summary}");
+    Ok(summary.costs)
+}
+
 fn run_seed(
     seed: u64,
     provoked: Option<Bug>,
     planted: Option<flotilla_probe::Bug>,
+    counts_costs: bool,
     shows_transcript: bool,
 ) -> Result<Summary> {
     let dir = tempfile::Builder::new().prefix("flotilla-sim-").tempdir_in(SCRATCH)?;
@@ -114,6 +145,7 @@ fn run_seed(
     command.env("RAYON_NUM_THREADS", "2").env("TMPDIR", dir.path());
     command.envs(provoked.map(|bug| (BUG_VARIABLE, bug.to_string())));
     command.envs(planted.map(|bug| (PLANT_VARIABLE, format!("{bug:?}"))));
+    command.envs(counts_costs.then_some((COSTS_VARIABLE, "1")));
     os::prepare_child(&mut command);
     let Output { status, stdout, stderr } = command.output().context("cannot start a simulation")?;
     let transcript = String::from_utf8_lossy(&stderr);

@@ -8,6 +8,7 @@
 #[path = "."]
 mod simulation {
     pub mod campaign;
+    mod costs;
     mod invariants;
     mod known;
     mod nemesis;

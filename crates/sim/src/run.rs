@@ -1,8 +1,9 @@
 //! One seed's run: start the cluster, load it under faults, wait for it to recover, and judge it.
 
 use super::{
+    costs::{self, Costs},
     invariants,
-    known::{Bug, Circumstances},
+    known::Circumstances,
     nemesis::Nemesis,
     oracle,
     os::{self, Hardware},
@@ -54,6 +55,7 @@ pub struct Summary {
     pub seconds: u64,
     pub sent: u64,
     pub digest: u64,
+    pub costs: Costs,
 }
 
 impl fmt::Display for Summary {
@@ -66,8 +68,7 @@ impl fmt::Display for Summary {
 }
 
 /// Writes the [`Summary`] to standard output, and ends the process.
-pub fn simulate(seed: u64, provoked: Option<Bug>, planted: Option<flotilla_probe::Bug>) -> ! {
-    let scenario = provoked.map_or_else(|| Scenario::draw(seed), |bug| Scenario::provoking(bug, seed));
+pub fn simulate(seed: u64, scenario: Scenario, planted: Option<flotilla_probe::Bug>) -> ! {
     os::boot(seed, scenario.wake, "clients", CLIENTS);
     let probes = Probes { on_step: oracle::on_step, planted, shrinkage: scenario.shrinkage };
     assert!(flotilla_probe::install(probes), "the simulation needs debug assertions");
@@ -110,6 +111,8 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     tokio::spawn(invariants::bound_effort());
     invariants::recovered(world).await.map_err(|lag| anyhow!("the cluster did not start: {lag}"))?;
 
+    let offered = scenario.workload.phases.iter().map(|phase| phase.transactions()).sum();
+    flotilla_protocol::meter::switch(scenario.counts_costs);
     let traffic = Traffic::new(scenario.workload, world.population.clone())?;
     let mut options = Options::new(world.cluster.gateway_urls(), HISTORY.into());
     options.start_at = Some(SystemTime::now() + LEAD_TIME);
@@ -122,14 +125,15 @@ async fn run(scenario: Scenario) -> Result<Summary> {
         let Some(random) = scenario.operator else { return Ok(Vec::new()) };
         Ok(super::operator::run(world, origin, random).await)
     };
-    let (faults, costs, changes) = tokio::try_join!(faults, load, changes)?;
+    let (faults, usage, changes) = tokio::try_join!(faults, load, changes)?;
     let file = history::file_of(HISTORY.as_ref(), 0);
     Writer::reopen(&file)?.0.write(&faults)?;
 
     let mut summary = Summary::default();
     summary.failures.extend(invariants::recovered(world).await.err().map(|lag| ("stuck".into(), lag)));
+    summary.costs = costs::finish(world, offered);
     let findings = tokio::task::spawn_blocking(|| check(world)).await??;
-    let report = Report::new(&file, &costs)?;
+    let report = Report::new(&file, &usage)?;
     eprintln!("{findings}\n{}", serde_json::json!([report.sent, report.refusals, report.outcome_ms]));
 
     summary.sent = report.sent;

@@ -52,6 +52,7 @@ pub struct Scenario {
     /// Divides the sizes from which nodes split bodies and overlap their work.
     pub shrinkage: usize,
     pub wake: Duration,
+    pub counts_costs: bool,
     pub random: Random,
 }
 
@@ -71,6 +72,53 @@ impl Scenario {
             changes: None,
             ambushes: None,
             ..Self::draw_with(seed, |_| Some(Role::Builder))
+        }
+    }
+
+    /// One slot of the main workload on a usual cluster, with no fault.
+    pub fn calm(seed: u64) -> Self {
+        let mut workload =
+            Workload::parse(include_str!("../../../workloads/tidewater.toml")).expect("it is valid");
+        let params = Params { chains: workload.chains, ..Params::default() };
+        (workload.seed, workload.users) = (seed, 50_000);
+        (workload.phases[0].rate, workload.phases[0].seconds) = (10_000.0, params.slot_ms as f64 / 1e3);
+        let mut holders = specs(Role::Chain, 2);
+        let shards = Vec::from_iter(params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)));
+        holders.iter_mut().for_each(|holder| holder.shards = shards.clone());
+        let others = [Role::Builder, Role::Verifier, Role::Gateway].map(|role| specs(role, 2)).concat();
+        let hardware = Hardware {
+            cores: 8,
+            work_ns: WORK_NS,
+            latency: Duration::from_micros(300),
+            bytes_per_second: 1_000_000_000,
+            sync: Duration::from_millis(1),
+            clock_error_ms: 0,
+        };
+        let equip = |node: NodeSpec| {
+            let rpc_port = node.rpc_port.map(|_| 8545);
+            (
+                NodeSpec { port: 9000, metrics_port: 9001, rpc_port, threads: 4, cache_mib: 256, ..node },
+                hardware.clone(),
+            )
+        };
+        Self {
+            params,
+            nodes: [specs(Role::Log, 5), holders, others].concat().into_iter().map(equip).collect(),
+            log_tuning: Tuning { reserve_bytes: 1, ..Tuning::default() },
+            flow_tuning: Default::default(),
+            has_archive: true,
+            index_slots: flotilla_chain::INDEX_SLOTS,
+            operator: None,
+            changes: None,
+            workload,
+            bottleneck: None,
+            script: Some(&[]),
+            ambushes: None,
+            loses_names: false,
+            shrinkage: 1,
+            wake: Duration::from_micros(50),
+            counts_costs: true,
+            random: Random::seed_from_u64(seed),
         }
     }
 
@@ -124,6 +172,7 @@ impl Scenario {
             wake: Duration::from_micros(pick(random, &[5, 50, 500])),
             random: random.clone(),
             script: None,
+            counts_costs: false,
             changes: seed.is_multiple_of(3).then(|| Random::seed_from_u64(seed.rotate_left(48))),
             bottleneck,
             params,

@@ -3,7 +3,11 @@
 use crate::node::{EMPTY_ROOT, Kind, LEAF_FLAG, Leaf, split};
 use alloy_primitives::B256;
 use blake3::{IncrementCounter, platform::Platform};
-use flotilla_protocol::{Key, codec::hash_bytes};
+use flotilla_protocol::{
+    Key,
+    codec::hash_bytes,
+    meter::{self, Work},
+};
 
 /// BLAKE3's initial state, and its flags for a message of one block.
 const IV: [u32; 8] =
@@ -15,6 +19,7 @@ const FULL_PLAN: usize = 4096;
 
 /// The BLAKE3 hash of each block.
 fn hash_blocks(blocks: &[[u8; 64]]) -> Vec<[u8; 32]> {
+    meter::count(Work::HashedBytes, size_of_val(blocks));
     let inputs: Vec<_> = blocks.iter().collect();
     let mut hashes = vec![[0; 32]; blocks.len()];
     let out = hashes.as_flattened_mut();
@@ -48,6 +53,7 @@ fn pad(value: &[u8], block: &mut [u8; 64]) {
 /// What a leaf commits to. A long value gains a byte, so that it cannot be taken for a padded one.
 pub(crate) fn value_hash(value: &[u8]) -> B256 {
     if value.len() > SHORT_VALUE {
+        meter::count(Work::HashedBytes, value.len());
         return B256::new(blake3::Hasher::new().update(value).update(&[0]).finalize().into());
     }
     let mut block = [0; 64];

@@ -1,6 +1,10 @@
 //! A part's outermost layer: its version, and one zstd frame.
 
-use crate::{MAX_PART_BYTES, PART_VERSION, codec::DecodeError};
+use crate::{
+    MAX_PART_BYTES, PART_VERSION,
+    codec::DecodeError,
+    meter::{self, Work},
+};
 use std::cell::RefCell;
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -24,6 +28,7 @@ pub(crate) fn decompress(stored: &[u8]) -> Result<Vec<u8>, DecodeError> {
         [] => return Err(DecodeError::malformed("empty")),
     };
     let size = content_size(compressed)?;
+    meter::count(Work::DecodedBytes, size);
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).map_err(DecodeError::malformed)
 }
 

@@ -5,8 +5,11 @@
 //! that allocates nothing, such as a loop in the EVM, is free.
 
 use super::{Host, Kernel, Nanos, heap, kernel, scheduler};
+use flotilla_protocol::meter::{self, Counts, Work};
+use libc::c_void;
 use std::{
     alloc::{GlobalAlloc, Layout, System},
+    hint::black_box,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -30,10 +33,39 @@ pub fn charge_bytes(bytes: usize) {
     charge(1 + (bytes.min(MOST_BYTES_CHARGED) / BYTES_PER_UNIT) as u64);
 }
 
-/// What `act` allocates costs no time. It must not switch threads.
+fn charge_allocation(bytes: usize) {
+    meter::count(Work::Allocations, 1);
+    charge_bytes(bytes);
+}
+
+/// What a host has done while the meter was on.
+pub fn work_of(host: Host) -> Counts {
+    kernel(|kernel| kernel.machines[host.0].work)
+}
+
+/// Counts copies, which take no time. The C library's checked form is the same code under another name.
+macro_rules! counted {
+    ($name:ident, $checked:ident) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(to: *mut c_void, from: *const c_void, bytes: usize) -> *mut c_void {
+            unsafe extern "C" {
+                fn $checked(to: *mut c_void, from: *const c_void, bytes: usize, room: usize) -> *mut c_void;
+            }
+            meter::count(Work::CopiedBytes, bytes);
+            // SAFETY: the caller's promises are the same. With a known room, the compiler would call this function.
+            unsafe { $checked(to, from, bytes, black_box(usize::MAX)) }
+        }
+    };
+}
+
+counted!(memcpy, __memcpy_chk);
+counted!(memmove, __memmove_chk);
+
+/// What `act` allocates costs no time, and nothing that it does is counted. It must not switch threads.
 pub fn unmetered<T>(act: impl FnOnce() -> T) -> T {
-    let before = WORK.load(Relaxed);
+    let (before, was_on) = (WORK.load(Relaxed), meter::switch(false));
     let outcome = act();
+    meter::switch(was_on);
     WORK.store(before, Relaxed);
     outcome
 }
@@ -46,17 +78,17 @@ static ALLOCATOR: Metered = Metered;
 // SAFETY: each block goes back to the allocator that gave it.
 unsafe impl GlobalAlloc for Metered {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        charge_bytes(layout.size());
+        charge_allocation(layout.size());
         if heap::has_started() { heap::take(layout, false) } else { unsafe { System.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        charge_bytes(layout.size());
+        charge_allocation(layout.size());
         if heap::has_started() { heap::take(layout, true) } else { unsafe { System.alloc_zeroed(layout) } }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        charge_bytes(size);
+        charge_allocation(size);
         if !heap::has_started() {
             return unsafe { System.realloc(pointer, layout, size) };
         }
@@ -98,6 +130,13 @@ impl Host {
 }
 
 impl Kernel {
+    /// Gives the running thread's host what has been counted since the last switch.
+    pub(super) fn book_work(&mut self) {
+        let host = self.current_host();
+        let counts = meter::take().into_iter().flatten();
+        self.machines[host.0].work.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+    }
+
     /// The time for which the running thread has computed and not yet waited.
     pub(super) fn debt(&mut self) -> Nanos {
         let added = WORK.load(Relaxed) * self.hardware().work_ns;

@@ -19,7 +19,7 @@ mod scheduler;
 mod syscalls;
 mod tcp;
 
-pub use cpu::unmetered;
+pub use cpu::{unmetered, work_of};
 pub use image::{Image, Restore};
 pub use interpose::{exit, prepare_child};
 
@@ -70,6 +70,7 @@ struct Machine {
     link_free: Nanos,
     /// See [`take_effort`].
     effort: u64,
+    work: flotilla_protocol::meter::Counts,
     process: usize,
     has_power: bool,
 }
@@ -198,6 +199,7 @@ impl Kernel {
             cores_free,
             link_free: 0,
             effort: 0,
+            work: Default::default(),
             process,
             has_power: true,
         });

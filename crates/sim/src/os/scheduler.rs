@@ -94,6 +94,7 @@ impl Kernel {
     /// Moves time on until some thread can run. Gives `None` if that is the current one.
     fn next_turn(&mut self) -> Option<Switch> {
         self.debt();
+        self.book_work();
         let next = loop {
             let ((at, _), event) = self.events.pop_first().expect("every thread waits for ever");
             self.now = at;

@@ -7,6 +7,7 @@ use super::{
     interpose::{Arguments, real},
     kernel, scheduler,
 };
+use flotilla_protocol::meter::{self, Work};
 use libc::*;
 use rand::Rng;
 use std::{
@@ -58,7 +59,10 @@ pub unsafe fn simulate(number: c_long, arguments: Arguments) -> Answer {
         SYS_eventfd2 => return Ok(kernel(|kernel| kernel.open(Kind::Event))),
         SYS_epoll_create1 => return Ok(kernel(|kernel| kernel.open(Kind::Epoll(Default::default())))),
         SYS_poll => return descriptors::poll(unsafe { from_raw_parts_mut(a as *mut pollfd, b) }, millis(c)),
-        SYS_fsync | SYS_fdatasync => return disk::sync(a as c_int),
+        SYS_fsync | SYS_fdatasync => {
+            meter::count(Work::Syncs, 1);
+            return disk::sync(a as c_int);
+        }
         SYS_pwrite64 => {
             disk::overwrite(a as c_int, d as u64, c as u64);
             return unsafe { real(number, arguments) };

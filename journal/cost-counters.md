@@ -1,0 +1,27 @@
+# Costs that noise cannot move
+
+## The problem
+
+Identical runs differ by 15% in CPU, so gains of a few percent could not be seen, and some were lost again unnoticed.
+
+## The choice
+
+The [simulation](simulation.md) already runs all five real roles on one thread, and owns their allocator and system calls. So one calm scenario counts their work, and books it to the running host at each switch.
+It replaces `memcpy` and `memmove` too. Hashing, decoding and messages have a line each in the product, which a release compiles to nothing.
+
+| Option | Why not |
+|---|---|
+| A harness for each stage, on a recorded slot | Five harnesses, each tied to code that is about to be replaced. None would see the messages, tasks and queues between stages, where most of the cost is. |
+| Instructions, under Callgrind | It had not finished a verifier's replay of 2,000 transactions in 60 s. The engine keeps its own such test. |
+| Counters in `bench` | Batches follow the machine's speed, so the counts would too. |
+
+## What was seen
+
+Seven seeds, at optimisation level 1. Six agreed within 1.5% in nearly every count. Chain nodes' messages ranged from 0.197 to 0.220, and their sent bytes and allocations by 5% and 2%.
+Seed 0 had a quarter fewer messages from chain nodes, and 12% more hashing and copying in builders. That was not explained. So the test takes the median of three seeds.
+
+## What it cannot see
+
+- Time: cache misses, waits for locks, and computing that allocates, copies and hashes nothing, such as the EVM's.
+- Single Keccak hashes, which go straight to the library, and copies that the compiler inlines.
+- The load is a quarter of the peak and lasts one slot, so frames are small and the log's idle work weighs too much. Compare figures with each other, and not with a real cluster's.
