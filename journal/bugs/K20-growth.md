@@ -1,9 +1,7 @@
-# K20: the archive grows for ever (open)
+# K20: the archive grew for ever (fixed in part)
 
-**Found by** reading the journal.
-
-**Cause.** Records are kept by design. But so are old snapshots, and index runs that were merged into larger ones.
-
-**Not built.** A chunk may be named by any copy's manifest or any snapshot, and chain nodes cannot delete objects, so that a faulty one destroys nothing. Removal needs a collector that hears from them all.
-
-**Test.** `known_k20_the_archive_keeps_no_run_that_was_merged`.
+- **Found by:** reading the journal.
+- **Cause:** records are kept by design. But so were old snapshots, and index runs that had been merged into larger ones.
+- **Fix:** `archive prune`, which [Pruning the archive](../pruning.md) explains.
+- **Tests:** `pruning_leaves_no_run_that_was_merged`, `pruning_needs_every_nodes_word_and_keeps_what_nodes_and_genesis_need`, `what_a_node_takes_on_while_the_archive_is_pruned_stays_readable`.
+- **Left:** nothing runs it by itself, and a network with no archive still keeps everything.

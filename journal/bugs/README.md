@@ -19,7 +19,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K17 and K27: a redo has no bound in time (open)](K17-redo-has-no-bound.md)
 - [K18: a valid slot could need more memory than a verifier has](K18-verifier-memory.md)
 - [K19: clients can take a gateway past its 1 GiB (now a stated size)](K19-gateway-memory.md)
-- [K20: the archive grows for ever (open)](K20-growth.md)
+- [K20: the archive grew for ever (fixed in part)](K20-growth.md)
 - [K21: a failing disk killed a chain node with SIGBUS](K21-sigbus.md)
 - [K22: with three voters, a restart while another is down stops the log (fixed unless the machine reboots)](K22-restart-beside-a-dead-voter.md)
 - [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)

@@ -10,8 +10,8 @@
 //! | `<genesis hash>/salvage/` | what runs of `flotilla restore` leave for each other |
 //! | `<genesis hash>/tokens/` | each log node's last [`Token`], in a directory |
 //!
-//! A write succeeds once every archive has it, and a read needs any one. No bytes are removed or replaced until their
-//! copy has been read back. Those that cannot be read get another name.
+//! A write succeeds once every archive has it, and a read needs any one. Only pruning removes bytes, or replaces them, before
+//! their copy has been read back. Those that cannot be read get another name.
 
 mod anchor;
 mod error;
@@ -19,6 +19,7 @@ mod init;
 mod location;
 mod objects;
 mod record;
+mod removal;
 mod salvage;
 mod store;
 mod survey;
@@ -27,7 +28,8 @@ mod token;
 pub use error::{ArchiveError, Finding};
 pub use init::{init, init_directory};
 pub use location::{Location, S3Keys, check_distinct};
-pub use objects::{ObjectScrub, ObjectState, object_names};
+pub use objects::{ObjectScrub, ObjectState, object_names, readable_names};
+pub use removal::retired_name;
 pub use token::Token;
 
 use flotilla_protocol::{Params, RecordHeader, cluster::Cluster};

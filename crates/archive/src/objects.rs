@@ -7,6 +7,7 @@ use crate::{
     Archive, ArchiveError, HEDGE_DELAY,
     error::optional,
     hash_name,
+    removal::retired_name,
     store::{Existing, Store},
 };
 use bytes::Bytes;
@@ -22,9 +23,14 @@ const SCRUBBED: [&str; 2] = ["shards", "salvage"];
 /// How many names it holds at once.
 const PAGE: usize = 10_000;
 
-/// Where an object may be, in order.
+/// Where an object may be written, in order.
 pub fn object_names(name: &str) -> impl Iterator<Item = String> {
     iter::once(name.into()).chain((1..=SPARE_NAMES).map(move |spare| format!("spare-{spare}/{name}")))
+}
+
+/// Where it may be read, in order.
+pub fn readable_names(name: &str) -> impl Iterator<Item = String> {
+    object_names(name).chain([retired_name(name)])
 }
 
 /// What a name holds, from best to worst.
@@ -37,7 +43,7 @@ pub enum ObjectState {
 
 impl Archive {
     /// Each piece of the name is escaped, so none leads out of the folder.
-    fn object(&self, name: &str) -> Path {
+    pub(crate) fn object(&self, name: &str) -> Path {
         name.split('/').fold(self.folder.clone().join("shards"), Path::join)
     }
 
@@ -84,7 +90,7 @@ impl Archive {
         is_whole: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<Bytes>, ArchiveError> {
         let mut failure = None;
-        for name in object_names(name) {
+        for name in readable_names(name) {
             for copy in self.copies() {
                 match copy.get_object(&name, None).await {
                     Ok(Some(bytes)) if is_whole(&bytes) => return Ok(Some(bytes)),

@@ -16,7 +16,7 @@ use crate::{
     budget::Budget,
     error::{Error, Result},
     files::StoreDir,
-    index::{Manifest, Recent, Table},
+    index::{Chunk, Manifest, Recent, Table},
     ledger::block::Rows,
     state::Grid,
 };
@@ -245,6 +245,15 @@ impl History {
             Arc::make_mut(manifest).is_unproved = manifest.through > 0;
         }
         Ok(())
+    }
+
+    /// Those of every manifest, and of every rebuild.
+    pub fn chunks(&self) -> Result<Vec<Chunk>> {
+        let mut chunks = Vec::from_iter(self.manifests.lock().values().flat_map(|it| it.chunks()).copied());
+        for row in self.head.prefix(DRAFT_KEY) {
+            chunks.extend(decode::<Manifest>(&row.value()?)?.chunks());
+        }
+        Ok(chunks)
     }
 
     /// Whether some of a shard's index is known to need a rebuild.

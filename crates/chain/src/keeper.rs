@@ -5,6 +5,7 @@
 use crate::{
     Ledger, Settings,
     archivist::Archivist,
+    census::Askers,
     error::{Error, Failure, Result},
     in_thread,
     index::Suspect,
@@ -47,6 +48,7 @@ pub struct Keeper {
     pub suspect: Suspect,
     pub vetter: Vetter,
     pub offers: Offers,
+    pub askers: Askers,
     pub seen: crate::bookmark::Seen,
 }
 
@@ -60,7 +62,7 @@ impl Keeper {
     /// Works until the ledger must change.
     pub async fn next_change(&self) -> Result<Change> {
         self.sweep().await?;
-        let mut archivist = Archivist::new(self);
+        let (mut archivist, tenure) = (Archivist::new(self), rand::random());
         loop {
             let (placement, stored) = (self.placements.borrow().clone(), self.stored());
             let duties = placement.duties(&self.node.spec.name, stored.slot + 1);
@@ -84,6 +86,7 @@ impl Keeper {
             if shards != stored.shards && self.placements.borrow().version == placement.version {
                 return Ok(Change::Hold(shards));
             }
+            self.askers.answer(&stored.history, tenure).await?;
             drop(stored);
             let pause = archivist.tend(&placement).await?;
             _ = timeout(pause, self.newer_than(&placement)).await;

@@ -24,6 +24,7 @@ mod archivist;
 mod blocks;
 mod bookmark;
 mod budget;
+mod census;
 mod database;
 mod error;
 mod files;
@@ -38,6 +39,7 @@ mod leftovers;
 mod legacy;
 mod os;
 mod proof;
+mod prune;
 mod readiness;
 mod recall;
 mod records;
@@ -50,11 +52,13 @@ mod transfer;
 mod window;
 mod witnesses;
 
+pub use census::{Census, CensusError};
 pub use database::{check_table_lists, open_despite_tear};
 pub use error::Error;
 pub use label::check_network;
 pub use ledger::Ledger;
 pub use legacy::{Unheaded, describe, rehead};
+pub use prune::{PruneError, Pruned, prune};
 pub use salvage::{ChainDisk, Soundness, StoredSlot, check_snapshot};
 pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources};
 pub use stored::Stored;
@@ -117,7 +121,8 @@ async fn start(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> 
     let vetter = flotilla_view::Vetter::new(log.clone());
     let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone(), vetter.clone());
     let (stores, offers) = (published.clone(), intake::Offers::default());
-    let router = offers.clone().add_route(router);
+    let askers = census::Askers::default();
+    let router = askers.clone().add_route(offers.clone().add_route(router));
     let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));
     let unarchived_lag =
         node.cluster.archives.is_empty().then_some(node.cluster.params.max_unfinal_slots as usize);
@@ -155,6 +160,7 @@ async fn start(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> 
         suspect,
         vetter,
         offers,
+        askers,
         seen,
     };
     let stopped = tokio::select! {

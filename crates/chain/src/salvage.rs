@@ -117,18 +117,27 @@ pub enum Soundness {
     Useless,
 }
 
+/// `None` if it is absent or damaged.
+pub(crate) async fn read_snapshot(
+    archive: &Archive,
+    shard: Shard,
+    name: &str,
+) -> Result<Option<Snapshot>, ArchiveError> {
+    let object = format!("{}/{name}", snapshot_folder(shard));
+    match whole(archive, object.clone()).await?.map(|bytes| Snapshot::decode(shard, &bytes)) {
+        Some(Err(cause @ DecodeError::Version(_))) => Err(ArchiveError::OtherFormat { object, cause }),
+        read => Ok(read.and_then(Result::ok)),
+    }
+}
+
+async fn whole(archive: &Archive, name: String) -> Result<Option<bytes::Bytes>, ArchiveError> {
+    archive.whole_object(&name, |bytes| snapshot::is_named_by(&name, bytes)).await
+}
+
 /// Reads every object of a snapshot.
 pub async fn check_snapshot(archive: &Archive, shard: Shard, name: &str) -> Result<Soundness, ArchiveError> {
-    let get =
-        async |name: String| archive.whole_object(&name, |bytes| snapshot::is_named_by(&name, bytes)).await;
-    let object = format!("{}/{name}", snapshot_folder(shard));
-    let snapshot = match get(object.clone()).await?.map(|bytes| Snapshot::decode(shard, &bytes)) {
-        Some(Ok(snapshot)) => snapshot,
-        Some(Err(cause @ DecodeError::Version(_))) => {
-            return Err(ArchiveError::OtherFormat { object, cause });
-        }
-        _ => return Ok(Soundness::Useless),
-    };
+    let Some(snapshot) = read_snapshot(archive, shard, name).await? else { return Ok(Soundness::Useless) };
+    let get = |name| whole(archive, name);
     let is_there = async |object: Option<_>| object.is_some();
     if !stream::iter(snapshot.state_objects()).map(get).buffered(OBJECTS_AT_ONCE).try_all(is_there).await? {
         return Ok(Soundness::Useless);

@@ -27,6 +27,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+pub const SNAPSHOTS: &str = "snapshots";
 /// A slice has up to twice this much, unless someone has crowded it.
 const SLICE_BYTES: u64 = 1 << 20;
 const OBJECT_BYTES: usize = 8 << 20;
@@ -53,7 +54,15 @@ pub struct Snapshot {
 
 /// Where a shard's snapshots are, among the chain nodes' objects in the archive.
 pub fn snapshot_folder(shard: Shard) -> String {
-    format!("snapshots/{}-{}-{}", shard.chain, shard.bits, shard.index)
+    format!("{SNAPSHOTS}/{}-{}-{}", shard.chain, shard.bits, shard.index)
+}
+
+/// By the last part of its folder's name.
+pub fn shard_of_folder(name: &str) -> Option<Shard> {
+    let numbers: Option<Vec<u8>> = name.split('-').map(|number| number.parse().ok()).collect();
+    let [chain, bits, index] = numbers?[..] else { return None };
+    let shard = Shard { chain: flotilla_protocol::Chain::new(chain)?, bits, index };
+    (snapshot_folder(shard) == format!("{SNAPSHOTS}/{name}")).then_some(shard)
 }
 
 /// The shards whose snapshots have this one's state: itself, and then those that it may have been split from.

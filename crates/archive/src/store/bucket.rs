@@ -224,7 +224,7 @@ impl Bucket {
 
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
         self.check_id().await?;
-        Ok(self.client.delete(path).await?)
+        self.find(path, self.client.delete(path)).await
     }
 
     pub async fn list(&self, folder: &Path) -> Result<Entries, ArchiveError> {

@@ -344,8 +344,7 @@ async fn once_the_archive_is_lost_only_the_hashes_that_it_had_are_in_doubt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "K20:")]
-async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
+async fn pruning_leaves_no_run_that_was_merged() {
     let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
@@ -366,5 +365,9 @@ async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
         history.set_manifest(shard, archiver.extend(shard, slot).await.unwrap().unwrap()).unwrap();
     }
     assert_eq!(history.manifest(shard).chunks().count(), 1);
-    assert_eq!(log.list_objects("index").await.unwrap().len(), 1, "K20: chunks that nothing names stay");
+    let objects = history.chunks().unwrap().iter().map(|chunk| chunk.object()).collect();
+    let census = crate::Census { objects, ..Default::default() };
+    let pruned = crate::prune(cluster.archive.as_ref().unwrap(), async || Ok(census.clone()), false).await;
+    assert_eq!(pruned.unwrap(), crate::Pruned { snapshots: 0, objects: 4 });
+    assert_eq!(log.list_objects("index").await.unwrap().len(), 1);
 }

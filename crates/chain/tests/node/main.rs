@@ -7,6 +7,7 @@ mod index;
 mod large;
 mod moves;
 mod progress;
+mod prune;
 mod spare;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,8 +1,9 @@
-//! `flotilla archive init`: gives an archive its id, and puts that in the config.
+//! `flotilla archive`: gives an archive its id, or prunes it.
 
-use crate::{archives, cluster_dir::ClusterDir};
-use anyhow::{Context, Result};
-use flotilla_archive::{Location, S3Keys, init};
+use crate::{archives, cluster_dir::ClusterDir, operator::Operator};
+use anyhow::{Context, Result, ensure};
+use flotilla_archive::{Archive, Location, S3Keys, init};
+use flotilla_chain::{Census, Pruned};
 use flotilla_protocol::cluster::Cluster;
 use std::path::PathBuf;
 
@@ -22,9 +23,39 @@ enum Action {
         #[arg(long)]
         dir: Option<PathBuf>,
     },
+    /// Delete old snapshots and merged runs of the index, while every chain node runs. Records are never deleted
+    Prune {
+        /// One of the cluster's archives. If it has two, both are pruned, since each is mended from the other
+        url: String,
+        #[command(flatten)]
+        dir: ClusterDir,
+        /// Only count what would be deleted
+        #[arg(long)]
+        dry_run: bool,
+    },
 }
 
-pub async fn run(Args { action: Action::Init { url, dir } }: Args) -> Result<()> {
+pub async fn run(Args { action }: Args) -> Result<()> {
+    match action {
+        Action::Init { url, dir } => identify(url, dir).await,
+        Action::Prune { url, dir, dry_run } => prune(&Location::parse(&url)?, &dir, dry_run).await,
+    }
+}
+
+async fn prune(location: &Location, dir: &ClusterDir, is_dry_run: bool) -> Result<()> {
+    let operator = Operator::open(dir)?;
+    let is_own =
+        Location::parse_all(&operator.cluster.archives)?.iter().any(|own| own.is_same_place(location));
+    ensure!(is_own, "config.toml does not name the archive {}", location.name);
+    let (archive, log) = (Archive::of(&operator.cluster)?.expect("it names one"), operator.log());
+    let census = async || Census::take(&log, &operator.net).await;
+    let Pruned { snapshots, objects } = flotilla_chain::prune(&archive, census, is_dry_run).await?;
+    let verb = if is_dry_run { "would delete" } else { "deleted" };
+    println!("{verb} {snapshots} snapshots and {objects} objects of state and index in {archive}");
+    Ok(())
+}
+
+async fn identify(url: String, dir: Option<PathBuf>) -> Result<()> {
     let location = Location::parse(&url)?;
     let dir = dir.as_deref().map(ClusterDir::new).transpose()?;
     let cluster = dir.as_ref().map(ClusterDir::cluster).transpose()?;

@@ -3,7 +3,7 @@
 use super::{LogClient, LogError, stores::Store};
 use crate::messages::{CheckObject, GetObject, HasRecord, ListObjects, PutObject, Source, StoreError};
 use bytes::Bytes;
-use flotilla_archive::{ObjectState, object_names};
+use flotilla_archive::{ObjectState, object_names, readable_names};
 use flotilla_protocol::{Slot, codec, rpc::Request};
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -52,7 +52,7 @@ impl LogClient {
         is_whole: impl Fn(&[u8]) -> bool,
     ) -> Result<Bytes, LogError> {
         let mut failure = LogError::ObjectLost(name.into());
-        for name in object_names(name) {
+        for name in readable_names(name) {
             for source in [Source::Any, Source::First, Source::Second] {
                 let request = GetObject { name: name.clone(), range: range.clone(), source };
                 match find(&self.in_turn(&name), &request, Option::is_some).await {

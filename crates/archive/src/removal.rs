@@ -1,0 +1,43 @@
+//! What pruning does to chain nodes' objects.
+//!
+//! An object is named by its contents, so a writer may count on one that it finds there. It is therefore *retired*
+//! before it is deleted: readers still find it, and writers do not.
+
+use crate::{Archive, ArchiveError, error::optional, store::Existing};
+use std::collections::BTreeSet;
+
+/// Of an object or a folder.
+pub fn retired_name(name: &str) -> String {
+    format!("spare-retired/{name}")
+}
+
+impl Archive {
+    /// The objects and folders directly in a folder. Every archive must answer.
+    pub async fn all_in(&self, folder: &str) -> Result<BTreeSet<String>, ArchiveError> {
+        let folder = self.object(folder);
+        let lists = self.on_each(|store| store.list(&folder)).await?;
+        Ok(lists.into_iter().flat_map(|found| [found.objects, found.folders]).flatten().collect())
+    }
+
+    /// It stays in an archive whose disk cannot read it, or which has other bytes under its retired name.
+    pub async fn retire_object(&self, name: &str) -> Result<(), ArchiveError> {
+        let (path, retired) = (&self.object(name), &self.object(&retired_name(name)));
+        let moves = self.on_each(|store| async move {
+            let bytes = match store.read_whole(path).await {
+                Err(error) if error.needs_mending() => return Ok(()),
+                bytes => bytes?,
+            };
+            store.write(retired, bytes.clone().into(), Existing::Keep).await?;
+            if store.read_whole(retired).await? == bytes {
+                optional(store.delete(path).await)?;
+            }
+            Ok(())
+        });
+        moves.await.map(drop)
+    }
+
+    pub async fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
+        let path = &self.object(name);
+        self.on_each(|store| async move { optional(store.delete(path).await) }).await.map(drop)
+    }
+}

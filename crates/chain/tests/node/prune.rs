@@ -1,0 +1,85 @@
+//! Pruning an archive that nodes are using.
+
+use super::*;
+use flotilla_chain::{Census, CensusError, PruneError, Pruned, prune};
+use std::cell::Cell;
+
+impl Rig {
+    async fn with_old_snapshots() -> Self {
+        let mut rig = Self::with(None, Some(4)).await;
+        for name in ["whole", "left", "right"] {
+            rig.start(name, GENESIS).await;
+        }
+        let has_many = async |rig: &Rig| all_shards().into_iter().all(|shard| rig.snapshots(shard).len() > 3);
+        rig.advance_until("each shard has old snapshots", has_many).await;
+        rig
+    }
+
+    async fn census(&self) -> Result<Census, CensusError> {
+        Census::take(&self.log.operator(), &self.log.nodes.operator()).await
+    }
+
+    async fn prune(&self, is_dry_run: bool) -> Result<Pruned, PruneError> {
+        prune(self.log.archive.as_ref().unwrap(), async || self.census().await, is_dry_run).await
+    }
+
+    /// With no other copy to ask, and no genesis.
+    async fn expect_everything_from_a_snapshot(&mut self) {
+        self.place(&[("left", &[]), ("right", &[])], true).await;
+        self.stop("left").await;
+        self.stop("right").await;
+        self.wipe("whole").await;
+        self.start("whole", Filled(0)).await;
+        self.advance(2).await;
+        self.expect_everything().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_needs_every_nodes_word_and_keeps_what_nodes_and_genesis_need() {
+    let mut rig = Rig::with_old_snapshots().await;
+    let (shard, mut before) = (all_shards()[0], rig.snapshots(all_shards()[0]));
+    before.sort();
+    let name = before[0].file_name().unwrap().to_str().unwrap();
+    let of_genesis = before[0].with_file_name(format!("{:012}{}", 0, &name[12..]));
+    fs::rename(&before[0], &of_genesis).unwrap();
+
+    rig.stop("left").await;
+    assert!(
+        matches!(rig.prune(false).await, Err(PruneError::Census(CensusError::Silent(name))) if name == "left")
+    );
+    rig.start("left", GENESIS).await;
+    let foreseen = rig.prune(true).await.unwrap();
+    assert!(before[1..].iter().all(|path| path.exists()) && foreseen.objects > 0);
+
+    let pruned = rig.prune(false).await.unwrap();
+    assert!(pruned.snapshots >= all_shards().len() && pruned.objects > 0, "{pruned:?}");
+    assert!(!before[1].exists() && rig.snapshots(shard).len() >= 3);
+    let (archive, name) =
+        (rig.log.archive.as_ref().unwrap(), of_genesis.file_name().unwrap().to_str().unwrap());
+    let soundness = flotilla_chain::check_snapshot(archive, shard, name).await.unwrap();
+    assert_eq!(soundness, flotilla_chain::Soundness::Whole);
+    rig.expect_everything().await;
+    rig.expect_everything_from_a_snapshot().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_node_takes_on_while_the_archive_is_pruned_stays_readable() {
+    let rig = Rig::with_old_snapshots().await;
+    let archive = rig.log.archive.as_ref().unwrap();
+    let (name, bytes) = ("index/late", bytes::Bytes::from("rows"));
+    archive.put_object(name, bytes.clone()).await.unwrap();
+    // The node names it from the second census on, or else is seen to have restarted.
+    for (is_named, is_disturbed, stays) in [(true, false, true), (false, true, true), (false, false, false)] {
+        let taken = Cell::new(0);
+        let census = async || {
+            let (mut census, number) = (rig.census().await?, taken.replace(taken.get() + 1));
+            census.objects.extend((is_named && number > 0).then(|| name.into()));
+            census.tenures.extend(is_disturbed.then_some(number));
+            Ok(census)
+        };
+        assert_eq!(prune(archive, census, false).await.is_err(), is_disturbed);
+        let found = rig.log.client("whole").get_object(name, None, |_| true).await.ok();
+        assert_eq!(found, stays.then(|| bytes.clone()));
+    }
+}
