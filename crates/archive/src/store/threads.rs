@@ -1,10 +1,14 @@
-//! Bounds the blocking threads that one archive takes, since the node's own disk needs the same pool of 512.
+//! Bounds the threads that one archive takes.
+//!
+//! A call to a mount may never return. So each mount has a pool of its own, and one that hangs takes nothing from the
+//! node's disk or from the mount that replaces it.
 
 use super::mounts::Mounts;
 use crate::ArchiveError;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
+    runtime::{Builder, Handle, Runtime},
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, timeout},
 };
@@ -13,28 +17,28 @@ const USUAL_THREADS: usize = 32;
 /// A call may never return, though later ones would. So while all threads are taken, more are allowed, ever more
 /// slowly. These last for six hours.
 const EXTRA_THREADS: u32 = 96;
-/// A new mount finds this many threads free, for as long as the reserve lasts.
-const NEW_MOUNTS_THREADS: usize = 8;
-const RESERVED_THREADS: usize = 96;
 const TURN_WAIT: Duration = Duration::from_secs(5);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Threads {
-    turns: Arc<Semaphore>,
-    /// How many extra threads are allowed, and when the next may be.
-    extra: Mutex<(u32, Option<Instant>)>,
-    reserve: Semaphore,
+    pool: Mutex<Arc<Pool>>,
     /// `None` for a bucket.
     mounts: Option<Arc<Mounts>>,
     replaced: Notify,
 }
 
+struct Pool {
+    turns: Arc<Semaphore>,
+    /// How many extra threads are allowed, and when the next may be.
+    extra: Mutex<(u32, Option<Instant>)>,
+    /// Only its blocking threads are used. A bucket's calls always end, so they use the node's.
+    runtime: Option<Runtime>,
+}
+
 impl Threads {
     pub fn new(mounts: Option<Mounts>) -> Self {
         Self {
-            turns: Semaphore::new(USUAL_THREADS).into(),
-            extra: Mutex::default(),
-            reserve: Semaphore::new(RESERVED_THREADS),
+            pool: Pool::new(mounts.is_some()).into(),
             mounts: mounts.map(Arc::new),
             replaced: Notify::new(),
         }
@@ -46,12 +50,14 @@ impl Threads {
         call: impl FnOnce() -> Result<T, ArchiveError> + Send + 'static,
     ) -> Result<T, ArchiveError> {
         let calling = async {
-            let (turn, mounts) = (self.turn().await.ok_or(ArchiveError::Silent)?, self.mounts.clone());
+            let pool = self.pool();
+            let (turn, mounts) = (pool.turn().await.ok_or(ArchiveError::Silent)?, self.mounts.clone());
             let call = move || {
                 mounts.inspect(|mounts| mounts.resolve());
                 (call(), turn).0
             };
-            tokio::task::spawn_blocking(call).await?
+            let threads = pool.runtime.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
+            threads.spawn_blocking(call).await?
         };
         tokio::select! {
             biased;
@@ -61,6 +67,10 @@ impl Threads {
         }
     }
 
+    fn pool(&self) -> Arc<Pool> {
+        self.pool.lock().clone()
+    }
+
     /// Ends when it has found a new mount.
     async fn watch_mounts(&self) {
         let Some(mounts) = &self.mounts else { return std::future::pending().await };
@@ -68,9 +78,16 @@ impl Threads {
         while !mounts.have_changed() {
             sleep(WATCH_INTERVAL).await;
         }
-        let lacking = NEW_MOUNTS_THREADS.saturating_sub(self.turns.available_permits());
+        *self.pool.lock() = Pool::new(true);
         self.replaced.notify_waiters();
-        self.turns.add_permits(self.reserve.forget_permits(lacking));
+    }
+}
+
+impl Pool {
+    fn new(is_for_mount: bool) -> Arc<Self> {
+        let runtime = || Builder::new_current_thread().build().expect("it has no driver that could fail");
+        let turns = Semaphore::new(USUAL_THREADS).into();
+        Arc::new(Self { turns, extra: Mutex::default(), runtime: is_for_mount.then(runtime) })
     }
 
     async fn turn(&self) -> Option<OwnedSemaphorePermit> {
@@ -87,6 +104,12 @@ impl Threads {
     }
 }
 
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -95,7 +118,7 @@ mod tests {
     async fn calls_that_never_return_take_few_threads_and_leave_the_next_mount_a_turn() {
         let (threads, start, mut hung) = (Threads::new(None), Instant::now(), Vec::new());
         while start.elapsed() < Duration::from_hours(24) {
-            hung.extend(threads.turn().await.map(|turn| (turn, start.elapsed().as_secs())));
+            hung.extend(threads.pool().turn().await.map(|turn| (turn, start.elapsed().as_secs())));
         }
         assert_eq!(hung.len(), 128);
         assert!(hung.iter().any(|(_, second)| (3600..3900).contains(second)));
@@ -103,14 +126,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_new_mount_serves_within_a_second_however_long_the_last_ones_hung() {
-        assert_eq!(mounts_that_serve(8).await, 8);
+        assert_eq!(mounts_that_serve(30).await, 30);
     }
 
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "U31: only 12 ")]
-    async fn known_u31_so_does_the_thirteenth() {
-        let served = mounts_that_serve(13).await;
-        assert!(served == 13, "U31: only {served} new mounts got a thread");
+    #[test]
+    fn a_call_that_hangs_takes_none_of_the_nodes_threads() {
+        let node = Builder::new_current_thread().max_blocking_threads(1).enable_time().build().unwrap();
+        let (threads, (_never, hung)) =
+            (Threads::new(Some(Mounts::new("/absent".into(), "/".into()))), std::sync::mpsc::channel::<()>());
+        node.block_on(async {
+            assert!(timeout(Duration::from_millis(10), threads.run(move || Ok(hung.recv()))).await.is_err());
+            assert!(timeout(Duration::from_secs(30), tokio::task::spawn_blocking(|| ())).await.is_ok());
+        });
     }
 
     /// Each takes the place of one that has hung for hours.
@@ -125,17 +152,17 @@ mod tests {
         for id in 2..2 + count {
             let start = Instant::now();
             while start.elapsed() < Duration::from_hours(7) {
-                std::mem::forget(threads.turn().await);
+                std::mem::forget(threads.pool().turn().await);
             }
             mount(id, 100 + id);
             assert!(timeout(TURN_WAIT / 2, threads.run(|| Ok(()))).await.is_err(), "another mount counted");
             mount(id + 1, 100 + id);
             let start = Instant::now();
             _ = threads.run(|| Ok(())).await;
+            assert_eq!(start.elapsed(), WATCH_INTERVAL);
             if threads.run(|| Ok(())).await.is_err() {
                 return id - 2;
             }
-            assert_eq!(start.elapsed(), WATCH_INTERVAL);
         }
         count
     }
