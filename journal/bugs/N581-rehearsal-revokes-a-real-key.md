@@ -4,8 +4,10 @@
 
 **Cause.** A network's first authority had no tag, so revocations named its keys as any other network's did.
 
-**Fix.** Every new authority has a tag. `roster.json` names its network too. Two networks that 0.4.0 planned still share their names until one replaces its authority.
+**Fix.** Every new authority has a tag. `roster.json` names its network too.
 
-**Test.** `one_networks_revocations_touch_no_key_of_another`.
+Two networks that 0.4.0 planned still share their names, so a node's list now names its network's genesis. An older list gets the network of the roster beside it. With no roster, as 0.4.0 left a directory, nothing shows whose it is. It is then taken for the node's own, since dropping it would let a revoked key in until the log answers.
+
+**Test.** `one_networks_revocations_touch_no_key_of_another`, `a_nodes_list_counts_only_in_the_network_that_it_or_its_roster_names`.
 
 **Cost:** a new network's certificates have one more name, and its revocations are listed as `<name>@<tag>`. Those of a replaced authority already were. Not timed.

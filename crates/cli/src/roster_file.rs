@@ -30,6 +30,11 @@ fn network(node: &Node) -> B256 {
     RecordHeader::genesis(&node.cluster.params).hash()
 }
 
+/// That of the node which last kept a roster there.
+pub fn network_in(data_dir: &std::path::Path) -> Option<B256> {
+    Some(files::read_json::<Kept>(&data_dir.join(FILE)).ok()?.network)
+}
+
 /// The node can do without a file that is damaged, or in another format.
 pub fn load(node: &Node) {
     let path = node.data_dir.join(FILE);

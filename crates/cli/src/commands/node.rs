@@ -3,7 +3,7 @@
 use crate::{
     cluster_dir::{ClusterDir, REVOCATIONS_FILE},
     files, local, monitor, node_lock,
-    revocations_file::{contents, read_revocations},
+    revocations_file::{contents, migrate, remembered},
     roster_file,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -73,9 +73,11 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         tracing::info!(name, role = %spec.role, version = release.version, rules = %release.rules, "starting");
         let net = dir.network(&name)?;
         let revocations_file = data_dir.join(REVOCATIONS_FILE);
-        net.revoked.add(&read_revocations(&revocations_file)?);
+        let network = flotilla_protocol::RecordHeader::genesis(&cluster.params).hash();
+        migrate(&data_dir, network)?;
+        net.revoked.add(&remembered(&data_dir, network)?);
         // So that the node honours them from its next start on, before the log answers.
-        let keep = |revoked: Revocations| files::keep_json(revocations_file.clone(), contents(revoked));
+        let keep = |revoked: Revocations| files::keep_json(revocations_file.clone(), contents(revoked).of(network));
         let node = Node::new(spec, &cluster, data_dir, net);
         roster_file::load(&node);
         let terminations = signal(SignalKind::terminate())?;

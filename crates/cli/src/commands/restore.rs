@@ -2,13 +2,14 @@
 
 use crate::{
     archives, bridged,
-    cluster_dir::{ClusterDir, REVOCATIONS_FILE},
+    cluster_dir::ClusterDir,
     files, local, node_lock,
-    revocations_file::read_revocations,
+    revocations_file::{self, read_revocations},
 };
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_archive::Archive;
 use flotilla_protocol::{
+    RecordHeader,
     cluster::{Cluster, NodeSpec},
     codec,
 };
@@ -85,9 +86,10 @@ pub async fn run(
         println!("{disk}");
         disks.push(disk);
     }
+    let network = RecordHeader::genesis(&cluster.params).hash();
     let mut remembered = vec![(None, read_revocations(&dir.revocations_file())?)];
     for node in on_this_machine(&dir, &cluster).into_iter().chain(named) {
-        remembered.push((Some(node), read_revocations(&data_of(node).join(REVOCATIONS_FILE))?));
+        remembered.push((Some(node), revocations_file::remembered(&data_of(node), network)?));
     }
 
     let cluster = archives::upgraded_config(&dir).await?;
