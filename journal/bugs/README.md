@@ -337,7 +337,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N508: the manual's clean-up broke later restores](N508-tidying-breaks-restore.md)
 - [N509: an unfilled archive looked complete](N509-unfilled-archive-looks-complete.md)
 - [N510: a replaced lone archive never got a snapshot](N510-replaced-archive-gets-no-snapshot.md)
-- [N511: a restore's gap used up nonces (fixed in part)](N511-restore-burns-nonces.md)
+- [N511: a restore's gap used up nonces](N511-restore-burns-nonces.md)
 - [N512: a second restore ignored a disk that came back](N512-second-restore-ignores-a-disk.md)
 - [N513: `restore` kept a seal that was never committed](N513-restore-keeps-uncommitted-seal.md)
 - [N514: a forced restore undid a pause and a change of fees](N514-forced-restore-undoes-pause.md)
@@ -488,7 +488,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N678: a builder whose machine was suspended ran new transactions at an old time](N678-suspended-builder-runs-at-an-old-time.md)
 - [N679: reorgs in quick succession hold sends past 10 s (open)](N679-reorg-storm-holds-sends.md)
 - [N680: the move to rules 5 did not wait for a node that was added under 0.4.0 (fixed in part)](N680-move-forgets-old-added-node.md)
-- [N681: `restore` took what a moved node had left behind for its disk (fixed in part)](N681-restore-takes-leftover-data.md)
+- [N681: `restore` took what a moved node had left behind for its disk](N681-restore-takes-leftover-data.md)
 - [N682: viem with a `nonceManager` reported payments that were not made](N682-nonce-manager-reports-unpaid.md)
 - [N683: during a redo, `cast send --sync` got the receipt of the payment before](N683-latest-nonce-in-a-redo.md)
 - [N684: A payment got its receipt 20 s after its expiry (fixed in part)](N684-payment-lands-after-its-expiry.md)
@@ -511,7 +511,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N700: the package took a proxy's own error for a refusal](N700-proxy-error-taken-for-refusal.md)
 - [N701: a cursor from `latest` gave older logs that no reorg had touched](N701-latest-cursor-gives-older-logs.md)
 - [N705: the package misread numbers that were given as text](N705-package-misreads-numbers.md)
+- [N710: a chain node ignored a lowered `cache_mib`](N710-lowered-cache-is-ignored.md)
 - [N713: a revoked receipt could arrive after its reorg was acknowledged](N713-revoked-receipt-after-its-reorg.md)
+- [N714: records in Glacier counted as unmended, and deletes needed `DeleteObjects`](N714-archive-services.md)
 - [N714: the package ignored `Retry-After`](N714-package-ignores-retry-after.md)
 - [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
@@ -527,6 +529,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U13: the deposit watcher missed coin that a contract sent within one chain](U13-watcher-misses-contracts-coin.md)
 - [U15: a competing transaction can read a timestamp over 15 s old (open)](U15-competitor-reads-an-old-time.md)
 - [U16: `stateRootBlock` can be older than the newest verified slot (open)](U16-state-root-block-is-not-the-newest.md)
+- [U17: a final transaction gave `null` if its row was lost and its record moved](U17-old-index-rows-unchecked.md)
 - [U18: the Foundry stand-in took `DELEGATECALL`](U18-delegatecall-in-the-stand-in.md)
 - [U19: attesters could never be replaced](U19-fixed-attesters.md)
 - [U20: nothing watched for a false checkpoint](U20-unwatched-checkpoints.md)
