@@ -62,3 +62,24 @@ fn a_send_that_comes_late_is_refused_unless_a_fault_has_made_a_refusal_late_too(
         );
     }
 }
+
+#[test]
+fn only_a_failed_entry_that_no_redo_was_owed_gets_a_turn_and_it_uses_no_nonce_unless_it_runs() {
+    let [owed, planted, unfunded] = [0, 2, PAYEE].map(|user| sign(user, 0, address(6), 1));
+    let mut bench = idle();
+    bench.abandon(&[frame_of(&[&owed, &planted, &unfunded].map(|it| (it.clone(), 0)))]);
+    let sources = Vec::from_iter(
+        bench.start.as_ref().unwrap().sources().map(|it| Source::new(it, |hash| bench.body(hash))),
+    );
+    let mut chunk = Chunk::of(&sources, ChainIds::TEST);
+    chunk.pardon(&chunk.failed.values().flatten().filter(|it| it.hash != owed.hash).copied().collect());
+    bench.handle(Input::Run(RunNews::Redo(chunk)));
+    bench.finish(&[]);
+    assert!(
+        bench
+            .results
+            .iter()
+            .map(|it| (it.context.hash, it.gas_used))
+            .eq([(owed.hash, 0), (planted.hash, 21_000)])
+    );
+}
