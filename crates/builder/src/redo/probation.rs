@@ -43,12 +43,11 @@ struct Trial {
 
 pub(super) enum Verdict {
     /// With the keys that the child lacked: those that the first of the rest waits for, and all.
+    /// The former are left out if it ran ahead.
     Cleared {
         count: usize,
         blocked_on: Vec<ChainKey>,
         missing: Vec<ChainKey>,
-        /// Whether the one that waits was the redo's next when it ran.
-        had_turn: bool,
         /// The child's CPU time so far for the one that waits.
         took: Duration,
     },
@@ -124,13 +123,14 @@ impl Probation {
         let finding = self.finding.take()?;
         let Trial { slot, places, is_ahead } = self.on_trial.take()?;
         match finding {
-            Finding::Survived { finished: count, blocked_on, missing, took } => {
+            Finding::Survived { finished: count, mut blocked_on, missing, took } => {
                 if let Some(last) = places.get(..count)?.last() {
                     self.cleared = (slot, last + 1);
                 }
+                blocked_on.retain(|_| !is_ahead);
                 metrics::counter!("flotilla_builder_suspects_total").increment(count as u64);
                 self.asked.extend(&missing);
-                Some(Verdict::Cleared { count, blocked_on, missing, had_turn: count == 0 && !is_ahead, took })
+                Some(Verdict::Cleared { count, blocked_on, missing, took })
             }
             // It is not fetched, so that the engine misses a cold key, and that counts as a wait.
             Finding::Asks(key) => {

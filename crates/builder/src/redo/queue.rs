@@ -178,11 +178,9 @@ impl RedoQueue {
         if let Some(verdict) = self.probation.verdict() {
             let has_cleared = matches!(verdict, Verdict::Cleared { count: 1.., .. });
             self.apply_verdict(verdict, &mut setting);
-            // To run ahead before its keys have come would only keep the child from running when they have.
-            let can_run =
-                |next: usize| !self.items[next].cost.missing.iter().any(|key| setting.cold.is_wanted(key));
-            let trial = (self.next_suspect(setting.slot))
-                .filter(|next| has_cleared && *next > 0 && can_run(*next))
+            let next = self.items.iter().position(|item| self.probation.holds(item, setting.slot.slot));
+            let trial = next
+                .filter(|next| has_cleared && *next > 0)
                 .and_then(|next| self.ask_child(next, &mut setting));
             if trial.is_some() || self.blocked_on().iter().any(|key| setting.cold.is_wanted(key)) {
                 return Progress { trial, ..Progress::default() };
@@ -215,11 +213,6 @@ impl RedoQueue {
         })
     }
 
-    /// The first item that the child has yet to clear.
-    fn next_suspect(&self, slot: &SlotEnv) -> Option<usize> {
-        self.items.iter().position(|item| self.probation.holds(item, slot.slot))
-    }
-
     fn ask_child(&mut self, skip: usize, setting: &mut Setting) -> Option<Attempt> {
         let offer = Vec::from_iter(self.items.range(skip..).take(self.offer(skip, setting.end).count()));
         self.probation.attempt((&offer, skip > 0), setting.slot, setting.view, setting.owed.as_deref_mut()?)
@@ -228,14 +221,9 @@ impl RedoQueue {
     /// A suspect's runs and waits for keys cost it what they would in the builder, which is all that bounds a trial.
     fn apply_verdict(&mut self, verdict: Verdict, setting: &mut Setting) {
         match verdict {
-            Verdict::Cleared { count, blocked_on, missing, had_turn, took } => {
+            Verdict::Cleared { count, blocked_on, missing, took } => {
                 self.resize_offers(count, !blocked_on.is_empty());
-                if !had_turn {
-                    // It waits at no cost, since only a run at its turn shows that it needs them.
-                    if let Some(next) = self.next_suspect(setting.slot) {
-                        self.items[next].cost.missing = blocked_on;
-                    }
-                } else if !blocked_on.is_empty() {
+                if count == 0 && !blocked_on.is_empty() {
                     let item = &mut self.items[0];
                     let for_time = item.cost.charge_time(took);
                     // The builder might not have waited, since the keys that the view lacks may be wrong guesses.

@@ -113,9 +113,8 @@ impl Term {
 
     pub fn redo_tried(&mut self, finding: Finding) {
         if let Some(redo) = &mut self.run.redo {
-            // A walk may ask for thousands of keys in turn, and so may calls that steer each other.
-            redo.retry_at
-                .take_if(|_| matches!(finding, Finding::Asks(_) | Finding::Survived { finished: 1.., .. }));
+            // A walk may ask for thousands of keys in turn.
+            redo.retry_at.take_if(|_| matches!(finding, Finding::Asks(_)));
             redo.queue.tried(finding);
         }
     }
