@@ -22,6 +22,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Each network has its own chain ids](chain-ids.md)
 - [The seal fixes what a block shows](sealed-blocks.md)
 - [Crossings fail safely](safe-crossings.md)
+- [Importing a chain in bounded memory](import.md)
 - [Coin logs](coin-logs.md)
 - [Revert data in receipts](revert-reasons.md)
 

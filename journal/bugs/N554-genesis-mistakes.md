@@ -10,6 +10,6 @@
 
 **Tests.** Four in `alloc/tests.rs`, from `storage_that_could_be_decimal_is_refused_unless_a_root_confirms_it` on.
 
-**Second fix.** At first only anvil's ten accounts were known to be public, and a model tester funded Besu's. `alloc/published.txt` now lists 104: twenty from each of four well-known mnemonics, the keys 1 to 20, and four single keys. `only_a_test_network_funds_public_keys` covers it.
+**Second fix.** At first only anvil's ten accounts were known to be public, and a model tester funded Besu's. `crates/import/src/published.txt` now lists 104: twenty from each of four well-known mnemonics, the keys 1 to 20, and four single keys. `only_a_test_network_funds_public_keys` covers it.
 
 **Limits.** No list is complete. Networks that exist are not checked again.

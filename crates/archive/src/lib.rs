@@ -15,6 +15,7 @@
 
 mod anchor;
 mod error;
+mod folder;
 mod init;
 mod location;
 mod objects;
@@ -26,10 +27,12 @@ mod survey;
 mod token;
 
 pub use error::{ArchiveError, Finding};
+pub use folder::Folder;
 pub use init::{init, init_directory};
 pub use location::{Location, S3Keys, check_distinct};
 pub use objects::{ObjectScrub, ObjectState, object_names, readable_names};
 pub use removal::retired_name;
+pub use store::Entries;
 pub use token::Token;
 
 use flotilla_protocol::{Params, RecordHeader, cluster::Cluster};

@@ -43,6 +43,8 @@ pub enum Error {
     Unsplit(Shard, Slot),
     #[error("the log's events are out of order at slot {0}")]
     OutOfOrder(Slot),
+    #[error("cannot read the genesis: {0}")]
+    Genesis(flotilla_protocol::genesis::Unreadable),
     #[error("the node is stopping")]
     Stopping,
     #[error("a worker thread panicked")]

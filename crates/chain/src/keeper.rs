@@ -16,7 +16,7 @@ use crate::{
 };
 use flotilla_log::LogClient;
 use flotilla_net::Node;
-use flotilla_protocol::{Placement, Shard, genesis::GenesisState, rpc::shard::GetHolding};
+use flotilla_protocol::{Placement, Shard, rpc::shard::GetHolding};
 use flotilla_view::Vetter;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
@@ -42,7 +42,9 @@ pub struct Keeper {
     pub node: Node,
     pub log: LogClient,
     pub settings: Settings,
-    pub genesis: Arc<dyn GenesisState>,
+    pub genesis: Arc<dyn crate::genesis::Source>,
+    /// Why the genesis could not be read at the last try.
+    pub genesis_trouble: watch::Sender<Option<String>>,
     pub placements: watch::Receiver<Arc<Placement>>,
     pub published: Published,
     pub suspect: Suspect,

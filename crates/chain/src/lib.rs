@@ -61,6 +61,7 @@ pub use legacy::{Unheaded, describe, rehead};
 pub use prune::{PruneError, Pruned, prune};
 pub use salvage::{ChainDisk, Soundness, StoredSlot, check_snapshot};
 pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources};
+pub use state::leaves;
 pub use stored::Stored;
 pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
 
@@ -69,7 +70,7 @@ use error::Result;
 use files::StoreDir;
 use flotilla_log::{GetFinalHeader, GetFinalSlot, GetProgress, LogClient, Progress};
 use flotilla_net::{Node, Router};
-use flotilla_protocol::{Shard, cluster::NodeSpec, genesis::GenesisState};
+use flotilla_protocol::{Shard, cluster::NodeSpec};
 use futures::future::BoxFuture;
 use keeper::{Change, Keeper};
 use service::Service;
@@ -93,7 +94,7 @@ const DEFAULT_BLOCKS_MIB: u64 = 2048;
 const LAST_WORD: Duration = Duration::from_secs(5);
 
 /// Runs a chain node. Returns only on a fatal error.
-pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
+pub async fn run(node: Node, genesis: impl genesis::Source) -> Result<()> {
     run_tuned(node, genesis, INDEX_SLOTS).await
 }
 
@@ -101,13 +102,13 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
 /// It is boxed so that this crate compiles it, and its callers do not.
 pub fn run_tuned(
     node: Node,
-    genesis: Arc<dyn GenesisState>,
+    genesis: impl genesis::Source,
     index_slots: u64,
 ) -> BoxFuture<'static, Result<()>> {
     Box::pin(start(node, genesis, index_slots))
 }
 
-async fn start(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> Result<()> {
+async fn start(node: Node, genesis: impl genesis::Source, index_slots: u64) -> Result<()> {
     let (publisher, published) = watch::channel(None);
     let newest: service::Published = published.clone();
     let (failures, mut failed) = mpsc::channel(1);
@@ -150,11 +151,13 @@ async fn start(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> 
         let router = router.route(move |GetProgress| std::future::ready(all()));
         router.route(move |GetFinalSlot| std::future::ready(of_final().newest_final))
     };
+    let genesis_trouble = watch::Sender::new(None);
     let keeper = Keeper {
         node: node.clone(),
         log: log.clone(),
         settings,
-        genesis,
+        genesis: Arc::new(genesis),
+        genesis_trouble,
         placements,
         published,
         suspect,
@@ -202,7 +205,7 @@ async fn work(keeper: Keeper, disk: Progress, publisher: follow::Publisher) -> R
     tokio::select! {
         stopped = serve(ledger, &keeper, publisher, caught_up, applied) => stopped,
         never = bookmark::keep(&keeper.seen, StoreDir::of(&keeper.node.data_dir)) => match never {},
-        never = readiness::report(&keeper.node, &keeper.log, keeper.placements.clone(), keeper.published.clone(), progress, sealed) => match never {},
+        never = readiness::report(&keeper.node, &keeper.log, keeper.genesis_trouble.subscribe(), keeper.placements.clone(), keeper.published.clone(), progress, sealed) => match never {},
     }
 }
 

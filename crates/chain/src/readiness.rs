@@ -24,6 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub async fn report(
     node: &Node,
     log: &LogClient,
+    genesis_trouble: watch::Receiver<Option<String>>,
     placements: watch::Receiver<Arc<Placement>>,
     published: Published,
     caught_up: watch::Receiver<bool>,
@@ -34,7 +35,7 @@ pub async fn report(
     tokio::select! {
         biased;
         never = watch_lag(&lag, log, &published, caught_up.clone(), &applied) => never,
-        never = watch_shards(&shards, node, placements, published.clone(), caught_up) => never,
+        never = watch_shards(&shards, node, genesis_trouble, placements, published.clone(), caught_up) => never,
         never = watch_callers(&callable, node, log) => never,
     }
 }
@@ -86,6 +87,7 @@ async fn index_is_proved(published: &Published) {
 async fn watch_shards(
     condition: &Condition,
     node: &Node,
+    mut genesis_trouble: watch::Receiver<Option<String>>,
     mut placements: watch::Receiver<Arc<Placement>>,
     mut published: Published,
     mut caught_up: watch::Receiver<bool>,
@@ -95,9 +97,11 @@ async fn watch_shards(
         let placement = placements.borrow_and_update().clone();
         let (holder, is_caught_up) = (placement.holder(&node.spec.name), *caught_up.borrow_and_update());
         let (served, target) = holder.map_or((&[][..], &[][..]), |holder| (&holder.shards, &holder.target));
+        let why =
+            genesis_trouble.borrow_and_update().as_ref().map_or(String::new(), |why| format!(": {why}"));
         match held.as_ref().map(|held| (held, served.iter().find(|shard| !held.contains(shard)))) {
             None => condition.fail("its store is not open"),
-            Some((_, Some(shard))) => condition.fail(&format!("it does not have {shard} yet")),
+            Some((_, Some(shard))) => condition.fail(&format!("it does not have {shard} yet{why}")),
             Some((held, None)) if held.is_empty() => {
                 condition.check(target.is_empty(), "its first are on their way")
             }
@@ -105,6 +109,7 @@ async fn watch_shards(
         }
         tokio::select! {
             Ok(()) = placements.changed() => {}
+            Ok(()) = genesis_trouble.changed() => {}
             Ok(()) = published.changed() => {}
             Ok(()) = caught_up.changed() => {}
             else => std::future::pending().await,

@@ -14,7 +14,7 @@
 //! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes, and which voters have seen the network run |
 
 use crate::{
-    files,
+    files, genesis_file, imported,
     local::LOOPBACK,
     revocations_file::{contents, read_revocations},
 };
@@ -23,12 +23,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
 use flotilla_net::{Authority, Caller, Identity, Network, OPERATOR, Revocations};
 use flotilla_protocol::{
+    ChainSet, MAX_CHAINS,
     cluster::{CONFIG_VERSION, Cluster},
     codec,
-    genesis::{GENESIS_VERSION, Genesis, GenesisState},
+    genesis::{GENESIS_VERSION, Genesis, GenesisState, Unreadable},
 };
 use serde::Deserialize;
 use std::{
+    fs::File,
+    io::BufReader,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -174,7 +177,13 @@ impl ClusterDir {
     }
 
     fn genesis_hash(&self) -> Result<B256> {
-        let hash = |path: PathBuf| files::read(&path).map(|bytes| codec::hash_bytes(&bytes));
+        let hash = |path: PathBuf| {
+            let hashed =
+                File::open(&path).and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()));
+            hashed
+                .map(|hash| B256::new(hash.into()))
+                .with_context(|| format!("cannot read {}", path.display()))
+        };
         Ok(codec::digest("genesis", &(hash(self.genesis_file())?, hash(self.population_file())?)))
     }
 
@@ -303,9 +312,14 @@ impl ClusterDir {
     }
 
     pub fn genesis(&self) -> Result<Genesis> {
+        self.genesis_of(ChainSet::first(MAX_CHAINS))
+    }
+
+    fn genesis_of(&self, chains: ChainSet) -> Result<Genesis> {
         self.check_genesis()?;
         let path = self.genesis_file();
-        let genesis: Genesis = files::read_json(&path)?;
+        let read = File::open(&path).and_then(|file| Ok(genesis_file::read(BufReader::new(file), chains)?));
+        let genesis = read.with_context(|| path.display().to_string())?;
         check_version(&path, genesis.version, GENESIS_VERSION)?;
         genesis.validate().with_context(|| path.display().to_string())?;
         Ok(genesis)
@@ -318,17 +332,19 @@ impl ClusterDir {
         Ok(population)
     }
 
-    /// All of slot 0: the listed accounts and the population.
-    pub fn genesis_state(&self) -> Result<Arc<dyn GenesisState>> {
-        self.boxed_genesis_state().map(Arc::from)
+    /// All of slot 0 on these chains: the listed accounts, the population and what was imported.
+    pub fn genesis_state(&self, chains: ChainSet) -> Result<Box<dyn GenesisState>> {
+        imported::whole_state(self.genesis_of(chains)?, self.population()?, self.cluster()?.state.as_deref())
     }
+}
 
-    pub fn boxed_genesis_state(&self) -> Result<Box<dyn GenesisState>> {
-        let genesis = self.genesis()?;
-        Ok(match self.population()? {
-            Some(population) => Box::new(population.state(genesis)),
-            None => Box::new(genesis),
-        })
+/// A chain node's way to its genesis. It asks from a thread of its own.
+pub struct GenesisSource(pub ClusterDir, pub tokio::runtime::Handle);
+
+impl flotilla_chain::genesis::Source for GenesisSource {
+    fn load(&self, chains: ChainSet) -> Result<Arc<dyn GenesisState>, Unreadable> {
+        let _runtime = self.1.enter();
+        Ok(self.0.genesis_state(chains).map_err(|error| crate::explain(&error))?.into())
     }
 }
 

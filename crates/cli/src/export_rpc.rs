@@ -1,5 +1,6 @@
 //! What a public gateway gives: an export, or the genesis and the records for a follower.
 
+use crate::imported;
 use alloy_primitives::{B256, Bytes, U64};
 use anyhow::{Context, Result, ensure};
 use flotilla_check::Gateways;
@@ -123,11 +124,17 @@ impl Gateway {
         Self(self.0.numbered_from(params.first_block))
     }
 
-    pub fn genesis(&self) -> Result<Box<dyn GenesisState>> {
-        let Network { genesis, population } = self.network()?;
-        let Some(population) = population else { return Ok(Box::new(genesis)) };
-        population.validate()?;
-        Ok(Box::new(population.state(genesis)))
+    /// `state` is the URL of any imported chains.
+    pub fn genesis(&self, chains: ChainSet, state: Option<&str>) -> Result<Box<dyn GenesisState>> {
+        let (genesis, population) = self.genesis_of(chains)?;
+        imported::whole_state(genesis, population, state)
+    }
+
+    fn genesis_of(&self, chains: ChainSet) -> Result<(Genesis, Option<Population>)> {
+        let Network { mut genesis, population, .. } = self.network()?;
+        genesis.imported.retain(|chain, _| chains.contains(*chain));
+        population.iter().try_for_each(Population::validate)?;
+        Ok((genesis, population))
     }
 
     fn genesis_bytes(&self, offset: usize, length: usize) -> Result<GenesisBytes> {
@@ -198,7 +205,12 @@ impl Gateway {
     fn rebuild(&self, record: &Record, chains: ChainSet, ids: ChainIds) -> Result<Witnesses> {
         let slot = record.header.slot();
         eprintln!("rebuilding the witnesses from genesis and {} records", slot - 1);
-        let genesis = self.genesis()?;
+        let (genesis, population) = self.genesis_of(chains)?;
+        ensure!(
+            genesis.imported.is_empty(),
+            "an imported chain's witnesses cannot be rebuilt; `flotilla follow --state` verifies all its slots"
+        );
+        let genesis = imported::listed_state(genesis, population);
         let start = |chain| {
             let mut keys = Vec::new();
             genesis.produce_all(chain, &mut |key, value| keys.push((key, value)));

@@ -14,6 +14,8 @@ mod export_dir;
 mod export_rpc;
 mod files;
 mod gateway_url;
+mod genesis_file;
+mod imported;
 mod layout;
 mod local;
 mod memory;
@@ -43,6 +45,8 @@ enum Command {
     Up(up::Args),
     /// Lay a cluster out over a list of machines
     Plan(plan::Args),
+    /// Turn another chain's state dump into what `plan --state` starts from
+    Import(import::Args),
     /// Give an archive its id
     Archive(archive::Args),
     /// Run one node of a cluster
@@ -102,6 +106,7 @@ fn main() {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => block_on(up::run(args)),
         Command::Plan(args) => block_on(plan::run(args)),
+        Command::Import(args) => block_on(import::run(args)),
         Command::Archive(args) => block_on(archive::run(args)),
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),

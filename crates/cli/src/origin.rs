@@ -4,7 +4,7 @@ use crate::{
     alloc::{self, Height},
     bridged,
     cluster_dir::ClusterDir,
-    files, well_known,
+    files, imported, well_known,
 };
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::{
@@ -40,6 +40,9 @@ pub struct Origin {
     /// Accounts to start with, as geth's `alloc` or a genesis file that has one. Without CHAIN=, on every chain
     #[arg(long, value_name = "[CHAIN=]FILE")]
     pub alloc: Vec<String>,
+    /// Start from the chains that `flotilla import` put there, at a block above the highest of theirs
+    #[arg(long, value_name = "URL")]
+    pub state: Option<String>,
     /// The number of the genesis blocks. Contracts from another chain need it to be above that chain's height [default: 0, or just above the height that a dump names]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=FirstBlock::MAX))]
     pub first_block: Option<u64>,
@@ -99,6 +102,10 @@ pub struct Blueprint<'a> {
 
 impl Origin {
     pub fn blueprint(&self) -> Result<Blueprint<'_>> {
+        ensure!(
+            self.state.is_none() || !self.bridge,
+            "--bridge cannot be used with --state: attesters cannot check that a portal backs imported coin and tokens"
+        );
         let population = self.population()?;
         let chains =
             population.as_ref().map_or(self.chains.unwrap_or(MAX_CHAINS), |population| population.chains);
@@ -112,6 +119,11 @@ impl Origin {
 
     /// Refuses flags that ask for another network than the one that exists.
     pub fn check_matches(&self, dir: &ClusterDir, cluster: &Cluster) -> Result<()> {
+        ensure!(
+            self.state.is_none() || self.state == cluster.state,
+            "{} was not made with this --state; use another directory, or edit `state` in its config.toml if that has moved",
+            dir.path().display()
+        );
         let users = dir.population()?.map_or(0, |population| population.users);
         let flags = [
             ("--chains", self.chains.map(u64::from), cluster.params.chains.into()),
@@ -214,6 +226,7 @@ impl Blueprint<'_> {
             version: CONFIG_VERSION,
             params,
             archives,
+            state: origin.state.clone(),
             fault_injection,
             bridge: origin.bridge,
             quotas,
@@ -231,6 +244,7 @@ impl Blueprint<'_> {
             None => Genesis::default(),
         };
         well_known::add_defaults(&mut genesis)?;
+        let defaults = genesis.alloc.clone();
         for path in &origin.keyless {
             well_known::deploy(&mut genesis, &cluster.params, path)
                 .with_context(|| format!("--keyless {}", path.display()))?;
@@ -242,12 +256,18 @@ impl Blueprint<'_> {
                 alloc::add(&mut genesis, argument, &cluster.params, self.is_test_network())?,
             ));
         }
+        if let Some(url) = &origin.state {
+            heights.extend(
+                imported::add(&mut genesis, url, &defaults, &cluster.params, self.is_test_network())
+                    .context("--state")?,
+            );
+        }
         cluster.params.first_block = self.first_block(&heights)?;
         if origin.bridge {
             bridged::add_to(&mut genesis, dir, &cluster.params, self.is_test_network())
                 .context("--bridge")?;
         }
-        genesis.check_supply(cluster.params.all_chains()).context("--alloc")?;
+        genesis.check_supply(cluster.params.all_chains())?;
         dir.create(cluster, &genesis, population.as_ref())
     }
 }

@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use std::{cell::RefCell, time::Duration};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this, a voter's reason to wait is printed even where there is no bar to show it.
+/// After this, a voter's or chain node's reason to wait is printed even where there is no bar to show it.
 const QUIET: Duration = Duration::from_secs(10);
 
 pub struct Startup {
@@ -39,7 +39,7 @@ impl Startup {
         };
         let share = ready as f64 / states.len() as f64;
         let reason = self.operator.reason(node, state).await;
-        if self.bar.is_hidden() && self.bar.elapsed() > QUIET && node.voter {
+        if self.bar.is_hidden() && self.bar.elapsed() > QUIET && (node.voter || node.role == Role::Chain) {
             let is_news = |reason: &&String| self.told.replace(reason.to_string()) != **reason;
             reason
                 .iter()

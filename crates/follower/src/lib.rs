@@ -48,6 +48,8 @@ pub enum Error {
     Rules(#[from] flotilla_protocol::UnknownRules),
     #[error("the gateway is of another network or history: its record of slot {0} differs")]
     OtherHistory(Slot),
+    #[error("cannot read the genesis: {0}")]
+    Genesis(Unavailable),
     #[error("another follower is using this directory")]
     InUse,
     #[error(transparent)]

@@ -31,7 +31,7 @@ use alloy_primitives::{Address, B256};
 use fjall::{Guard, Keyspace, Slice};
 use flotilla_gateway::{FinalHeader, History, HistoryError, Listing};
 use flotilla_protocol::{
-    Chain, ChainSet, Key, Record, RecordHash, RecordHeader, Slot, Totals, Value, codec,
+    Chain, ChainSet, Key, Record, RecordHash, RecordHeader, Shard, Slot, Totals, Value, codec,
     genesis::GenesisState,
     rpc::shard::{Location, Sighting, Sought, StoredPart},
 };
@@ -237,6 +237,23 @@ impl Store {
             });
             self.databases.commit(rows)
         })?;
+        for chain in self.scope.chains.iter() {
+            let Some(imported) =
+                genesis.imported(Shard { chain, bits: 0, index: 0 }).map_err(Error::Genesis)?
+            else {
+                continue;
+            };
+            imported.pieces.par_bridge().try_for_each(|piece| {
+                let piece = piece.map_err(Error::Genesis)?;
+                let leaves = flotilla_chain::leaves::decode(&piece).ok_or(Error::DamagedState(chain))?;
+                self.databases.commit(
+                    leaves
+                        .iter()
+                        .flat_map(|leaf| self.state_rows(chain, 0, leaf.path, leaf.value))
+                        .collect::<Vec<_>>(),
+                )
+            })?;
+        }
         // One mark stands for all those batches, so none may be left in a journal, which could lose it alone.
         self.versions.rotate_memtable_and_wait()?;
         let header = FinalHeader { record: RecordHeader::genesis(&self.scope.params).into(), roots: None };

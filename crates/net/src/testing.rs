@@ -43,6 +43,7 @@ pub fn cluster(params: Params, nodes: Vec<NodeSpec>) -> Cluster {
         version: CONFIG_VERSION,
         params,
         archives: Vec::new(),
+        state: None,
         fault_injection: true,
         bridge: false,
         quotas: Default::default(),

@@ -18,6 +18,9 @@ pub struct Cluster {
     /// Where final records go: `file://` or `s3://` URLs that every log node can reach, each with its archive's id.
     #[serde(rename = "archive", default, with = "one_or_many", skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<String>,
+    /// Where `flotilla import` put the chains that the genesis names: a URL that every chain node can read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<String>,
     /// Lets the operator cut nodes off and make builders misbehave. For tests only.
     #[serde(default)]
     pub fault_injection: bool,

@@ -1,9 +1,9 @@
 //! The state of slot 0.
 
-use crate::{Account, Chain, ChainSet, Key, SYSTEM_ADDRESS, Value};
+use crate::{Account, Chain, ChainSet, Key, SYSTEM_ADDRESS, Shard, Value};
 use alloy_primitives::{Address, B256, Bytes, U256, address, bytes, keccak256};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The version of a genesis file.
 pub const GENESIS_VERSION: u32 = 1;
@@ -40,6 +40,22 @@ pub trait GenesisState: Send + Sync {
     fn filler(&self, _: Chain) -> Option<Filler> {
         None
     }
+
+    /// The rest of an imported chain's state, which no chunk has. Only its code can be in both.
+    fn imported(&self, _: Shard) -> Result<Option<ImportedLeaves>, Unreadable> {
+        Ok(None)
+    }
+}
+
+/// Why a genesis cannot be had for now. It never means that a key is absent.
+pub type Unreadable = Box<dyn std::error::Error + Send + Sync>;
+
+/// One shard's imported leaves. Their keys are not kept, only their paths.
+pub struct ImportedLeaves {
+    pub count: u64,
+    pub bytes: u64,
+    /// Lists of encoded leaves, all in order of path. It blocks.
+    pub pieces: Box<dyn Iterator<Item = Result<bytes::Bytes, Unreadable>> + Send>,
 }
 
 /// Storage slots `0..slots` of one contract. A shard sorts these by number, without writing them out twice.
@@ -71,6 +87,23 @@ pub struct Genesis {
     /// Accounts by chain number. They replace accounts of `alloc` that have the same address.
     #[serde(default)]
     pub chain_alloc: BTreeMap<Chain, Alloc>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub imported: BTreeMap<Chain, ImportedChain>,
+}
+
+/// Another chain's state, which a chain starts with besides its listed accounts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct ImportedChain {
+    pub block: u64,
+    /// Ethereum's root of that state, before any account was left out.
+    pub state_root: B256,
+    /// The hash of the list of its objects' hashes.
+    pub manifest: B256,
+    pub supply: U256,
+    pub left_out: Vec<Address>,
+    /// It has its own accounts at these addresses, so the listed ones are not on this chain.
+    pub replaces: BTreeSet<Address>,
 }
 
 /// Geth's `alloc`.
@@ -99,7 +132,12 @@ impl GenesisAccount {
 
 impl Default for Genesis {
     fn default() -> Self {
-        Self { version: GENESIS_VERSION, alloc: Alloc::new(), chain_alloc: BTreeMap::new() }
+        Self {
+            version: GENESIS_VERSION,
+            alloc: Alloc::new(),
+            chain_alloc: BTreeMap::new(),
+            imported: BTreeMap::new(),
+        }
     }
 }
 
@@ -108,21 +146,29 @@ impl Default for Genesis {
 #[error("account {0} has `storage` but neither `code` nor a `nonce`")]
 pub struct OrphanStorage(pub Address);
 
-/// The listed accounts of all chains together must have less than this. The other half of a balance's range is left
+/// The listed and imported accounts of all chains together must have less than this. The other half of a balance's range is left
 /// for generated accounts. Coins are only moved or burned, so no balance can then overflow.
-const MAX_SUPPLY: U256 = U256::ONE.wrapping_shl(255);
+pub const MAX_SUPPLY: U256 = U256::ONE.wrapping_shl(255);
 
-/// Names the account with the largest balance.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the balances on all chains add up to 2^255 wei or more, so one could overflow: lower that of {0}")]
-pub struct ExcessSupply(pub Address);
+pub struct ExcessSupply(pub Richest);
+
+/// What has the largest balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Richest {
+    #[error("{0}")]
+    Account(Address),
+    #[error("chain {0}'s import")]
+    Import(Chain),
+}
 
 impl Genesis {
     pub fn check_supply(&self, chains: ChainSet) -> Result<(), ExcessSupply> {
-        let balances = || {
-            let on_chains = chains.iter().flat_map(|chain| self.listed(chain));
-            on_chains.map(|(address, account)| (account.balance, *address))
-        };
+        let listed = || chains.iter().flat_map(|chain| self.listed(chain));
+        let listed = || listed().map(|(address, account)| (account.balance, Richest::Account(*address)));
+        let balances =
+            || listed().chain(self.imported.iter().map(|(chain, it)| (it.supply, Richest::Import(*chain))));
         let supply = balances().fold(U256::ZERO, |sum, (balance, _)| sum.saturating_add(balance));
         balances()
             .max()
@@ -130,11 +176,15 @@ impl Genesis {
             .map_or(Ok(()), |(_, richest)| Err(ExcessSupply(richest)))
     }
 
-    fn listed(&self, chain: Chain) -> impl Iterator<Item = (&Address, &GenesisAccount)> {
+    fn is_replaced(&self, chain: Chain, address: &Address) -> bool {
+        self.imported.get(&chain).is_some_and(|imported| imported.replaces.contains(address))
+    }
+
+    pub fn listed(&self, chain: Chain) -> impl Iterator<Item = (&Address, &GenesisAccount)> {
         let own = self.chain_alloc.get(&chain);
         let shared =
             self.alloc.iter().filter(move |(address, _)| own.is_none_or(|own| !own.contains_key(*address)));
-        shared.chain(own.into_iter().flatten())
+        shared.chain(own.into_iter().flatten()).filter(move |(address, _)| !self.is_replaced(chain, address))
     }
 
     pub fn validate(&self) -> Result<(), OrphanStorage> {
@@ -149,6 +199,7 @@ impl Genesis {
         let factory = GenesisAccount::contract(CREATE2_FACTORY_CODE);
         let system = GenesisAccount::contract(SYSTEM_CODE);
         let mut accounts = BTreeMap::from([(&CREATE2_FACTORY, &factory)]);
+        accounts.retain(|address, _| !self.is_replaced(chain, address));
         accounts.extend(self.listed(chain));
         accounts.insert(&SYSTEM_ADDRESS, &system);
 
@@ -174,5 +225,15 @@ impl GenesisState for Genesis {
 
     fn produce(&self, chain: Chain, _: usize, sink: &mut dyn FnMut(Key, Value)) {
         self.state(chain).into_iter().for_each(|(key, value)| sink(key, value));
+    }
+
+    fn imported(&self, Shard { chain, .. }: Shard) -> Result<Option<ImportedLeaves>, Unreadable> {
+        if self.imported.contains_key(&chain) {
+            return Err(format!(
+                "chain {chain}'s genesis was imported, and this does not read imported state"
+            )
+            .into());
+        }
+        Ok(None)
     }
 }

@@ -105,7 +105,7 @@ impl Bucket {
     }
 
     pub async fn check_id(&self) -> Result<(), ArchiveError> {
-        let Some(identity) = &self.identity else { return Ok(()) };
+        let Some(identity) = self.identity.as_ref().filter(|it| it.is_required) else { return Ok(()) };
         let checked = identity.check(self.read_id().await?);
         self.had_id.store(checked.is_ok(), Relaxed);
         checked

@@ -238,7 +238,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let [point, away] = ["archive", "away"].map(|name| dir.path().join(name));
         fs::create_dir(&point).unwrap();
-        let identity = Identity { name: String::new(), id: Some(init(&point, "1").unwrap()) };
+        let identity =
+            Identity { is_required: true, name: String::new(), id: Some(init(&point, "1").unwrap()) };
         let (from, to) = (point.clone(), away.clone());
         let unmount_and_write = move |root: &File, path: &str| {
             fs::rename(&from, to).and_then(|()| fs::create_dir(from))?;

@@ -35,11 +35,12 @@ enum Kind {
 struct Identity {
     name: String,
     id: Option<String>,
+    is_required: bool,
 }
 
 impl Identity {
     fn check(&self, found: Option<String>) -> Result<(), ArchiveError> {
-        let matches = found.is_some() && found == self.id;
+        let matches = !self.is_required || found.is_some() && found == self.id;
         matches.then_some(()).ok_or_else(|| ArchiveError::WrongId(self.name.clone()))
     }
 }
@@ -85,7 +86,15 @@ macro_rules! call {
 
 impl Store {
     pub fn open(location: &Location, keys: Option<&S3Keys>) -> Result<Self, ArchiveError> {
-        let identity = Identity { name: location.name.clone(), id: location.id.clone() };
+        Self::open_as(location, keys, true)
+    }
+
+    pub fn open_without_id(location: &Location, keys: Option<&S3Keys>) -> Result<Self, ArchiveError> {
+        Self::open_as(location, keys, false)
+    }
+
+    fn open_as(location: &Location, keys: Option<&S3Keys>, is_required: bool) -> Result<Self, ArchiveError> {
+        let identity = Identity { name: location.name.clone(), id: location.id.clone(), is_required };
         let kind = match &location.place {
             Place::Directory(path) => Kind::Directory(Directory::new(path.clone(), identity)),
             Place::Bucket(address) => {

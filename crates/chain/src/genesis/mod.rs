@@ -3,22 +3,45 @@
 //! Keys come in any order. They are dealt by path into partitions, which spill to files. Each partition is
 //! then sorted alone and added to its tablet's table.
 
+mod imported;
 mod progress;
 mod sorter;
 
 use crate::{
     Settings,
-    error::Result,
+    error::{Error, Result},
     files::StoreDir,
     history::{Head, History},
     state::Size,
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{RecordHash, Shard, genesis::GenesisState};
+use flotilla_protocol::{
+    ChainSet, RecordHash, Shard,
+    genesis::{GenesisState, Unreadable},
+};
+use imported::Imported;
 use progress::Progress;
 use rayon::prelude::*;
 use sorter::Sorter;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Gives a node its genesis. It is asked only when no other node or snapshot has a shard.
+pub trait Source: Send + Sync + 'static {
+    /// What it gives need only be right for these chains. It blocks.
+    fn load(&self, chains: ChainSet) -> Result<Arc<dyn GenesisState>, Unreadable>;
+}
+
+impl Source for Arc<dyn GenesisState> {
+    fn load(&self, _: ChainSet) -> Result<Self, Unreadable> {
+        Ok(self.clone())
+    }
+}
+
+impl<G: GenesisState + 'static> Source for Arc<G> {
+    fn load(&self, _: ChainSet) -> Result<Arc<dyn GenesisState>, Unreadable> {
+        Ok(self.clone())
+    }
+}
 
 /// Gives the node a store that holds `genesis`, whose record is `record`. A crash leaves it with none.
 pub fn build(settings: &Settings, genesis: &dyn GenesisState, record: RecordHash) -> Result<()> {
@@ -40,6 +63,8 @@ pub(crate) fn write_tables(
     genesis: &dyn GenesisState,
 ) -> Result<BTreeMap<Shard, B256>> {
     let tablets = settings.tablets();
+    let import = |&tablet| Ok((tablet, Imported::new(genesis.imported(tablet).map_err(Error::Genesis)?)));
+    let imports: Vec<_> = tablets.iter().map(import).collect::<Result<_>>()?;
     let chains: Vec<_> = tablets.chunk_by(|a, b| a.chain == b.chain).collect();
     let all_chunks: usize = chains.iter().map(|tablets| genesis.chunks(tablets[0].chain)).sum();
     let progress = Progress::new(2 * all_chunks);
@@ -60,11 +85,14 @@ pub(crate) fn write_tables(
     let pool = settings.pool();
     let sorters: BTreeMap<_, _> = pool.install(|| chains.into_par_iter().map(deal).collect::<Result<_>>())?;
 
-    let total: Size = tablets.iter().map(|&tablet| sorters[&tablet.chain].size(tablet)).sum();
+    let total: Size =
+        imports.iter().map(|(tablet, imported)| sorters[&tablet.chain].size(*tablet, imported)).sum();
     let budget = settings.budget.adding(total.bytes);
     let report = |keys| progress.advance(all_chunks as f64 * keys as f64 / total.leaves.max(1) as f64, keys);
-    let write = |&tablet: &Shard| Ok((tablet, sorters[&tablet.chain].write_table(tablet, budget, report)?));
-    let roots = pool.install(|| tablets.par_iter().with_max_len(1).map(write).collect::<Result<_>>())?;
+    let write = |(tablet, imported): (Shard, _)| {
+        Ok((tablet, sorters[&tablet.chain].write_table(tablet, imported, budget, report)?))
+    };
+    let roots = pool.install(|| imports.into_par_iter().with_max_len(1).map(write).collect::<Result<_>>())?;
 
     progress.finish();
     Ok(roots)

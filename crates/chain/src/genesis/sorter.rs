@@ -1,5 +1,6 @@
 //! Sorts one chain's genesis by path, keeping only what falls in some of its tablets.
 
+use super::imported::{Imported, merge};
 use crate::{
     budget::Budget,
     error::{At, Error, Result},
@@ -113,17 +114,24 @@ impl<'a> Sorter<'a> {
         self.partitions[(lead >> 32) as usize].get((lead as u32 >> (32 - PARTITION_LEVELS)) as usize)
     }
 
-    /// How much has been dealt to a tablet.
-    pub fn size(&self, tablet: Shard) -> Size {
+    /// How much a tablet will have.
+    pub fn size(&self, tablet: Shard, imported: &Imported) -> Size {
         let leaves =
             self.partitions[usize::from(tablet.index)].iter().map(|partition| partition.lock().keys()).sum();
-        Size { leaves, bytes: leaves * USUAL_LEAF_BYTES }
+        [Size { leaves, bytes: leaves * USUAL_LEAF_BYTES }, imported.size()].into_iter().sum()
     }
 
     /// Returns the tablet's root. `report` hears of the keys as they are written.
-    pub fn write_table(&self, tablet: Shard, budget: Budget, report: impl Fn(u64)) -> Result<B256> {
+    pub fn write_table(
+        &self,
+        tablet: Shard,
+        mut imported: Imported,
+        budget: Budget,
+        report: impl Fn(u64),
+    ) -> Result<B256> {
         let partitions = &self.partitions[usize::from(tablet.index)];
-        let mut writer = TableWriter::create(self.dir.table(tablet), tablet, self.size(tablet), 0, budget)?;
+        let mut writer =
+            TableWriter::create(self.dir.table(tablet), tablet, self.size(tablet, &imported), 0, budget)?;
         writer.refine(PARTITION_LEVELS);
         let slices = writer.slices();
         for (number, partition) in partitions.iter().enumerate() {
@@ -146,7 +154,14 @@ impl<'a> Sorter<'a> {
                 (redeemed, tickets) = tickets.split_at(
                     tickets.partition_point(|ticket| (ticket >> (64 - slices.levels)) as usize == slice),
                 );
-                self.write_slice(&mut writer, these, redeemed)?;
+                let fetched = imported.take(slices, slice)?;
+                if fetched.is_empty() {
+                    self.write_slice(&mut writer, these, redeemed)?;
+                    continue;
+                }
+                let fetched = leaves::decode(&fetched).ok_or(Error::BadLeaves(tablet))?;
+                report(fetched.len() as u64);
+                self.write_slice(&mut writer, &merge(these, fetched), redeemed)?;
             }
             report(partition.keys());
         }

@@ -24,12 +24,18 @@ pub fn encode<'a>(leaves: impl IntoIterator<Item = Leaf<'a>>) -> Vec<u8> {
 /// Adds the leaves in `bytes` to `leaves`. `None` if they are malformed.
 pub fn decode_into<'a>(mut bytes: &'a [u8], leaves: &mut Vec<Leaf<'a>>) -> Option<()> {
     while !bytes.is_empty() {
-        let path = <&B256>::try_from(bytes.split_off(..32)?).ok()?;
-        let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-        leaves.push(Leaf { path, value });
+        let (leaf, rest) = split_first(bytes)?;
+        leaves.push(leaf);
         bytes = rest;
     }
     Some(())
+}
+
+#[inline]
+pub fn split_first(mut bytes: &[u8]) -> Option<(Leaf<'_>, &[u8])> {
+    let path = <&B256>::try_from(bytes.split_off(..32)?).ok()?;
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    Some((Leaf { path, value }, rest))
 }
 
 pub fn decode(bytes: &[u8]) -> Option<Vec<Leaf<'_>>> {

@@ -126,6 +126,8 @@ impl<'a> Job<'a> {
             pieces.push(self.build_genesis(from_genesis).await?);
         }
 
+        self.keeper.genesis_trouble.send_replace(None);
+
         pieces.sort_by_key(|piece| std::cmp::Reverse(piece.final_slot()));
         let mut joiner = pieces.pop().expect("some shard was missing");
         while let Some(later) = pieces.pop() {
@@ -222,15 +224,26 @@ impl<'a> Job<'a> {
         splits.map(|split| split.through).max().unwrap_or(0) + 1
     }
 
-    async fn build_genesis(&self, shards: Vec<Shard>) -> Result<Ledger> {
-        let (settings, dir, state) = (
+    async fn build_genesis(&self, shards: Vec<Shard>) -> Result<Ledger, Failure> {
+        let (settings, dir, source) = (
             Settings { shards: shards.clone(), ..self.settings.clone() },
             self.dir.clone(),
             self.keeper.genesis.clone(),
         );
-        let roots = in_thread(move || genesis::write_tables(&settings, &dir, &*state)).await?;
+        let write = move || {
+            let state = source.load(settings.shards.iter().map(|shard| shard.chain).collect());
+            genesis::write_tables(&settings, &dir, &*state.map_err(Error::Genesis)?)
+        };
+        // The node goes on serving its other shards, and may yet get these from another copy.
+        let roots = match in_thread(write).await {
+            Err(unread @ Error::Genesis(_)) => {
+                self.keeper.genesis_trouble.send_replace(Some(unread.to_string()));
+                return Err(Failure::Unusable(unread.to_string()));
+            }
+            roots => roots?,
+        };
         let record = RecordHeader::genesis(&self.keeper.node.cluster.params).hash();
-        self.open(Head { slot: 0, record, roots, shards: self.made_of(&shards) }).await
+        Ok(self.open(Head { slot: 0, record, roots, shards: self.made_of(&shards) }).await?)
     }
 
     /// Gets some shards as of `slot`. Each comes with the manifest of its archived index.

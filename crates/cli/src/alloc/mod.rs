@@ -7,13 +7,16 @@ use alloy_consensus::{
 };
 use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use flotilla_machine::{COIN_LOG_ADDRESS, proxy};
+use flotilla_import::{
+    checks::{Forbidden, check_code, published},
+    fields::{Balance, HexWord, Holder, holds_accounts, is_ambiguous},
+};
 use flotilla_protocol::{
-    Chain, ChainIds, Params, SYSTEM_ADDRESS,
+    Chain, Params, SYSTEM_ADDRESS,
     genesis::{Alloc, Genesis, GenesisAccount},
 };
 use serde::{Deserialize, de::IgnoredAny};
-use serde_json::{Value, value::RawValue};
+use serde_json::value::RawValue;
 use std::{collections::BTreeMap, path::Path};
 
 /// A misspelt key is refused, since the account would silently lose that field.
@@ -39,62 +42,6 @@ struct Listed {
     _path: IgnoredAny,
 }
 
-/// Hex with `0x`, or else decimal.
-#[derive(Default, Deserialize)]
-#[serde(try_from = "Value")]
-struct Balance(U256);
-
-impl TryFrom<Value> for Balance {
-    type Error = String;
-
-    fn try_from(value: Value) -> Result<Self, String> {
-        let Value::String(text) = &value else {
-            let advice =
-                "unless it is a whole number below 2^64, write the wei in quotes, as decimal or 0x hex";
-            return value
-                .as_u64()
-                .map(|wei| Self(U256::from(wei)))
-                .ok_or(format!("{value} is no exact balance: {advice}"));
-        };
-        let (digits, radix) = text.strip_prefix("0x").map_or((text.as_str(), 10), |hex| (hex, 16));
-        let has_digits = digits.starts_with(|first: char| first.is_digit(radix));
-        let wei = U256::from_str_radix(digits, radix.into()).ok().filter(|_| has_digits);
-        wei.map(Self).ok_or(format!("{value} is not a decimal or 0x hex number below 2^256"))
-    }
-}
-
-/// Storage is hex with or without `0x`, as in geth.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "String")]
-struct HexWord(U256);
-
-impl TryFrom<String> for HexWord {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let word = U256::from_str_radix(text.strip_prefix("0x").unwrap_or(&text), 16);
-        word.map(Self).map_err(|_| format!("{text:?} is not hex of at most 32 bytes"))
-    }
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "String")]
-struct Holder(Address);
-
-impl TryFrom<String> for Holder {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let address: Address = text.parse().map_err(|_| format!("{text:?} is not an address"))?;
-        let digits = &text[text.len() - 40..];
-        let has_checksum = digits.contains(char::is_uppercase) && digits.contains(char::is_lowercase);
-        if has_checksum && !address.to_string().ends_with(digits) {
-            return Err(format!("{text} has a wrong checksum, so it may be mistyped"));
-        }
-        Ok(Self(address))
-    }
-}
-
 /// An account's storage, as it is written.
 #[derive(Deserialize)]
 struct Spelt {
@@ -102,10 +49,9 @@ struct Spelt {
 }
 
 impl Spelt {
-    /// A word that would be another number in decimal. One of 64 digits is plainly hex.
     fn ambiguous(&self) -> Option<&String> {
         let mut words = self.storage.iter().flatten().flat_map(|(slot, word)| [slot, word]);
-        words.find(|word| word.len() != 64 && word.parse::<f64>().is_ok_and(|it| it >= 10.0))
+        words.find(|word| is_ambiguous(word))
     }
 }
 
@@ -174,7 +120,7 @@ pub fn add(genesis: &mut Genesis, argument: &str, params: &Params, is_test_netwo
         parse(&files::read_json::<Box<RawValue>>(Path::new(path))?).with_context(|| path.to_owned())?;
     listed
         .iter()
-        .try_for_each(|(&address, account)| check_code(address, &account.code, params.chain_ids))
+        .try_for_each(|(&address, account)| check_code(address, &account.code, Some(params.chain_ids)))
         .with_context(|| path.to_owned())?;
     if !is_test_network {
         let funded =
@@ -184,23 +130,6 @@ pub fn add(genesis: &mut Genesis, argument: &str, params: &Params, is_test_netwo
     accounts.extend(listed);
     genesis.validate().with_context(|| path.to_owned())?;
     Ok(height)
-}
-
-/// Refuses code that would pass for the machine's own work. No transaction can deploy such code.
-pub fn check_code(address: Address, code: &[u8], ids: ChainIds) -> Result<()> {
-    ensure!(address != COIN_LOG_ADDRESS || code.is_empty(), "code at {address} could forge coin logs");
-    let own_address = proxy::parse(code, ids).map(|(chain, target)| proxy::proxy_of(chain, target, ids));
-    ensure!(
-        !code.starts_with(&proxy::CODE_PREFIX) || own_address == Some(address),
-        "{address} has a proxy's code, but is not that proxy's address on this network"
-    );
-    Ok(())
-}
-
-/// The addresses whose keys come with development tools.
-pub fn published() -> impl Iterator<Item = Address> {
-    let lines = include_str!("published.txt").lines().filter(|line| !line.starts_with('#'));
-    lines.map(|line| line.parse().expect("each line is an address"))
 }
 
 pub fn refuse_published(funded: impl Iterator<Item = Address>, remedy: &str) -> Result<()> {
@@ -245,17 +174,13 @@ fn parse(file: &RawValue) -> Result<(Alloc, Height)> {
         by_chain.iter().flatten().all(|(_, accounts)| accounts.is_empty()),
         "`chainAlloc` is not read: remove it, and give each chain's accounts as CHAIN=FILE"
     );
-    let is_misspelt =
-        |key: &str| ["alloc", "accounts"].iter().any(|it| key != *it && key.eq_ignore_ascii_case(it));
-    let holds_accounts =
-        |key: &str| key.starts_with("0x") || key.parse::<Address>().is_ok() || is_misspelt(key);
     if let Some(stray) = top.keys().find(|key| alloc.is_some() && holds_accounts(key)) {
         bail!("{stray} is beside `alloc` or `accounts`, not under it");
     }
     let accounts = alloc.unwrap_or(file).get();
     ensure!(accounts.starts_with('{'), SHAPE);
     let account = |(Holder(address), fields): (Holder, &RawValue)| {
-        ensure!(address != SYSTEM_ADDRESS, "{SYSTEM_ADDRESS} is the system contract's address");
+        ensure!(address != SYSTEM_ADDRESS, Forbidden::System);
         let listed: Listed =
             serde_path_to_error::deserialize(fields).map_err(|error| anyhow!("{address}.{error}"))?;
         // A dump's `root` shows that its words were read rightly.

@@ -2,7 +2,8 @@ use super::*;
 use alloy_consensus::EMPTY_ROOT_HASH;
 use alloy_primitives::b256;
 use flotilla_load::dev_accounts;
-use serde_json::json;
+use flotilla_machine::{COIN_LOG_ADDRESS, proxy};
+use serde_json::{Value, json};
 
 const HOLDER: Address = Address::repeat_byte(0x11);
 /// Ethereum's root of storage that has only 0x2a in slot 1.

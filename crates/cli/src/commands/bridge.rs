@@ -343,7 +343,7 @@ async fn attest(Attest { signer, data_dir, port, follower_port, host, excuse }: 
     let scope = Scope { chains: params.all_chains(), params: params.clone() };
     let store = Arc::new(Store::open(&data_dir.join("follower"), || anyhow::Ok(scope.clone()))?);
     ensure!(store.scope == scope, "{} follows another network, or only some chains", data_dir.display());
-    let follower = Follower::resume(store.clone(), || signer.dir.boxed_genesis_state())?;
+    let follower = Follower::resume(store.clone(), || signer.dir.genesis_state(store.scope.chains))?;
 
     let gateway =
         Gateway::new(std::mem::replace(&mut config.gateway, format!("http://{}", reads.local_addr()?)));

@@ -1,11 +1,15 @@
 //! `flotilla check`: judges a client history, and the final records, against the promises.
 
 use super::load::number_of;
-use crate::{cluster_dir::ClusterDir, files, operator::Operator};
+use crate::{cluster_dir::ClusterDir, files, imported, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_check::{ColdFormula, Evidence, Findings, Gateways, Method, RecordReader, Share};
+use flotilla_import::InMemory;
 use flotilla_load::population::PopulationState;
-use flotilla_protocol::{Chain, Key, Value, genesis::GenesisState};
+use flotilla_protocol::{
+    Chain, Key, Value,
+    genesis::{Genesis, GenesisState},
+};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::{
     path::PathBuf,
@@ -41,7 +45,7 @@ pub struct Args {
     /// reports, which must be beside it as share-I.json
     #[arg(long, value_name = "I/N", value_parser = share, default_value = "0/1")]
     share: Share,
-    /// With more cold keys than this in genesis, look them up by formula and skip the state roots
+    /// With more cold keys than this in genesis, look them up by formula and skip the state roots. More imported keys than this are refused
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_COLD_KEYS)]
     max_cold_keys: u64,
     /// Also write the findings here, as JSON
@@ -134,15 +138,33 @@ impl Args {
 
     /// The genesis state to hold in memory, and the formula for any that is left out.
     fn genesis(&self) -> Result<(Arc<dyn GenesisState>, Option<ColdFormula>)> {
-        match self.dir.population()? {
+        let (genesis, population) = (self.dir.genesis()?, self.dir.population()?);
+        let imported = (!genesis.imported.is_empty()).then(|| self.imported(&genesis)).transpose()?;
+        let (state, filler): (Arc<dyn GenesisState>, _) = match population {
             Some(population) if population.cold_keys * u64::from(population.chains) > self.max_cold_keys => {
-                let state = Arc::new(WithoutCold(population.state(self.dir.genesis()?)));
-                let whole = state.clone();
-                let cold = move |chain, key: &Key| whole.0.filler_value(chain, key).unwrap_or_default();
-                Ok((state, Some(Arc::new(cold))))
+                let state = Arc::new(WithoutCold(population.state(genesis)));
+                (state.clone(), Some(state))
             }
-            _ => Ok((self.dir.genesis_state()?, None)),
+            population => (imported::listed_state(genesis, population).into(), None),
+        };
+        if imported.is_none() && filler.is_none() {
+            return Ok((state, None));
         }
+        let cold = move |chain, key: &Key| {
+            let filled = filler.as_ref().and_then(|filler| filler.0.filler_value(chain, key));
+            filled.or_else(|| imported.as_ref()?.get(chain, key)).unwrap_or_default()
+        };
+        Ok((state, Some(Arc::new(cold))))
+    }
+
+    fn imported(&self, genesis: &Genesis) -> Result<InMemory> {
+        let state = imported::with_imports(genesis.clone(), None, self.dir.cluster()?.state.as_deref())?;
+        let keys = state.imported_keys();
+        ensure!(
+            keys <= self.max_cold_keys,
+            "the check holds imported state in memory, at about 80 bytes a key: raise --max-cold-keys to {keys} if that fits"
+        );
+        Ok(state.into_memory()?)
     }
 }
 

@@ -28,6 +28,9 @@ pub struct Args {
     /// Follow only these chains, as in 7,12 [default: all]
     #[arg(long, value_name = "N,N", value_delimiter = ',')]
     chains: Vec<Chain>,
+    /// Where `flotilla import` put the state of chains that were imported. Only the first start reads it
+    #[arg(long, value_name = "URL")]
+    state: Option<String>,
 }
 
 fn open(Args { gateway, dir, chains, .. }: &Args) -> Result<Store> {
@@ -49,7 +52,8 @@ pub async fn run(args: Args) -> Result<()> {
     super::node::start_logging();
     let listener = listen(SocketAddr::new(args.host, args.port)).await?;
     let (store, gateway) = (Arc::new(open(&args)?), Gateway::new(args.gateway));
-    let follower = Follower::resume(store.clone(), || gateway.genesis())?;
+    let follower =
+        Follower::resume(store.clone(), || gateway.genesis(store.scope.chains, args.state.as_deref()))?;
     serve(listener, store, follower, gateway).await
 }
 

@@ -7,6 +7,7 @@ pub mod check;
 pub mod demo;
 pub mod export;
 pub mod follow;
+pub mod import;
 pub mod load;
 pub mod mark;
 pub mod node;

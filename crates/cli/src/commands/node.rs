@@ -1,7 +1,7 @@
 //! `flotilla node`: runs one role until it fails or is stopped.
 
 use crate::{
-    cluster_dir::{ClusterDir, REVOCATIONS_FILE},
+    cluster_dir::{ClusterDir, GenesisSource, REVOCATIONS_FILE},
     files, local, monitor, node_lock,
     revocations_file::{contents, migrate, remembered},
     roster_file,
@@ -142,7 +142,10 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
             }
             run_on(&node, host, |router| node.serve(router)).await?;
         }
-        Role::Chain => flotilla_chain::run(node, dir.genesis_state()?).await?,
+        Role::Chain => {
+            dir.check_genesis()?;
+            flotilla_chain::run(node, GenesisSource(dir.clone(), tokio::runtime::Handle::current())).await?;
+        }
         Role::Builder => {
             // This is the running binary even after an upgrade has replaced its file.
             let trials = TrialCommand { program: "/proc/self/exe".into(), args: vec!["trial".into()] };

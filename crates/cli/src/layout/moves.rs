@@ -162,6 +162,7 @@ mod tests {
             version: 1,
             params,
             archives: Vec::new(),
+            state: None,
             fault_injection: false,
             bridge: false,
             quotas: Default::default(),

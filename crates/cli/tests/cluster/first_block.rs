@@ -133,7 +133,15 @@ fn a_load_with_a_reorg_passes_its_check_at_any_height() {
         fs::read_to_string(EVERY_KIND).unwrap() + "[[fault]]\nat = 2\nkind = 'reorg'\ndepth = 2\n",
     )
     .unwrap();
-    exits(0, cluster.command(&["load", "--rate", "50", "--seconds", "4"]).arg(&workload));
+    exits(
+        0,
+        cluster
+            .command(&["load", "--rate", "50", "--seconds", "4"])
+            .arg(&workload)
+            .arg("--report")
+            .arg(&findings),
+    );
+    assert_eq!(read_json(&findings)["unfinal"], 0);
     exits(0, cluster.command(&["check"]).arg("--report").arg(&findings));
     assert!(read_json(&findings)["compared"]["receipts"].as_u64() > Some(0));
 }

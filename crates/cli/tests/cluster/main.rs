@@ -15,6 +15,7 @@ mod first_block;
 mod gateways;
 mod harness;
 mod health;
+mod import;
 mod index;
 mod keys;
 mod load;

@@ -9,8 +9,8 @@ use super::{NATIVE_GRANT, Population, User, Users, users::SplitMix};
 use crate::{contracts::Contract, workload::Pool};
 use alloy_primitives::{U256, keccak256};
 use flotilla_protocol::{
-    Account, Chain, Key, Value,
-    genesis::{Filler, Genesis, GenesisState},
+    Account, Chain, Key, Shard, Value,
+    genesis::{Filler, Genesis, GenesisState, ImportedLeaves, Unreadable},
 };
 use std::sync::OnceLock;
 
@@ -104,6 +104,10 @@ impl GenesisState for PopulationState {
             None if chunk == 0 => self.listed.produce(chain, 0, sink),
             None => self.produce_users(chain, chunk - 1, sink),
         }
+    }
+
+    fn imported(&self, shard: Shard) -> Result<Option<ImportedLeaves>, Unreadable> {
+        self.listed.imported(shard)
     }
 
     fn filler(&self, chain: Chain) -> Option<Filler> {

@@ -1,0 +1,39 @@
+//! Named bytes at an archive's kind of URL, which belong to no network and need no id.
+//!
+//! So an absence here may be a mount that is missing. It suits objects that their readers know by hash.
+
+use crate::{
+    ArchiveError, Entries, Location, S3Keys,
+    store::{Existing, Store},
+};
+use bytes::Bytes;
+
+pub struct Folder(Store);
+
+impl Folder {
+    /// Contacts nothing.
+    pub fn open(url: &str, keys: Option<S3Keys>) -> Result<Self, ArchiveError> {
+        Store::open_without_id(&Location::parse(url)?, keys.as_ref()).map(Self)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Bytes, ArchiveError> {
+        self.0.read_whole(&name.into()).await
+    }
+
+    /// It durably takes the place of any object with that name.
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.0.write(&name.into(), bytes.into(), Existing::Replace).await
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<(), ArchiveError> {
+        self.0.delete(&name.into()).await
+    }
+
+    pub async fn list(&self, folder: &str) -> Result<Entries, ArchiveError> {
+        self.0.list(&folder.into()).await
+    }
+}

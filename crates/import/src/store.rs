@@ -1,0 +1,165 @@
+//! The imported chains at one URL.
+
+use crate::{Error, Manifest, Result, manifest::Piece};
+use alloy_primitives::B256;
+use backon::{ExponentialBuilder, Retryable};
+use bytes::Bytes;
+use flotilla_archive::{ArchiveError, Entries, Folder, S3Keys};
+use flotilla_protocol::{Chain, codec};
+use futures::{
+    StreamExt, TryFutureExt,
+    executor::{block_on, block_on_stream},
+    future::BoxFuture,
+    stream,
+};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{runtime::Handle, task::coop::unconstrained, time::sleep};
+
+const TOP: &str = "imported";
+const NEWEST: &str = "newest";
+const UNFINISHED: &str = "unfinished";
+/// Each reader or writer has this many objects on their way.
+pub const OBJECTS_AT_ONCE: usize = 4;
+/// An hour's work outlasts a store's restart: these retries take about half a minute.
+const RETRIES: ExponentialBuilder =
+    ExponentialBuilder::new().with_min_delay(Duration::from_millis(250)).with_max_times(7);
+
+pub type Started<T> = BoxFuture<'static, Result<T>>;
+
+#[derive(Clone)]
+pub struct Store {
+    folder: Arc<Folder>,
+    runtime: Handle,
+}
+
+fn name_of(chain: Chain, object: &str) -> String {
+    format!("{TOP}/{chain}/{object}")
+}
+
+fn leaves_name(chain: Chain, hash: B256) -> String {
+    name_of(chain, &format!("leaves/{hash:x}"))
+}
+
+fn manifest_name(chain: Chain, hash: B256) -> String {
+    name_of(chain, &format!("manifests/{hash:x}"))
+}
+
+fn may_pass(error: &ArchiveError) -> bool {
+    matches!(error, ArchiveError::Store(_) | ArchiveError::Silent | ArchiveError::BadSector(_))
+}
+
+impl Store {
+    /// Contacts nothing.
+    pub fn open(url: &str, keys: Option<S3Keys>) -> Result<Self> {
+        Ok(Self { folder: Folder::open(url, keys)?.into(), runtime: Handle::current() })
+    }
+
+    /// The work begins at once, and any thread may wait for it.
+    fn start<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Started<T> {
+        // A caller that blocks inside the runtime never yields to it, so its budget of polls would not be renewed.
+        let task = unconstrained(self.runtime.spawn(work));
+        Box::pin(async { task.await.map_err(ArchiveError::from)? })
+    }
+
+    fn lost(&self, object: String, fault: &'static str) -> Error {
+        Error::Lost { object, fault, store: self.folder.name().into() }
+    }
+
+    fn get(&self, name: String, hash: B256) -> Started<Bytes> {
+        let this = self.clone();
+        self.start(async move {
+            match (|| this.folder.get(&name)).retry(RETRIES).sleep(sleep).when(may_pass).await {
+                Ok(bytes) if codec::hash_bytes(&bytes) == hash => Ok(bytes),
+                Ok(_) => Err(this.lost(name, "damaged")),
+                Err(error) if error.is_not_found() => Err(this.lost(name, "missing")),
+                Err(error) => Err(error.into()),
+            }
+        })
+    }
+
+    fn put(&self, name: String, bytes: Bytes) -> Started<()> {
+        let folder = self.folder.clone();
+        self.start(async move {
+            Ok((|| folder.put(&name, bytes.clone())).retry(RETRIES).sleep(sleep).when(may_pass).await?)
+        })
+    }
+
+    fn once<T: Send + 'static, F>(&self, call: impl FnOnce(Arc<Folder>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, ArchiveError>> + Send + 'static,
+    {
+        block_on(self.start(call(self.folder.clone()).err_into()))
+    }
+
+    fn list(&self, name: String) -> Result<Entries> {
+        self.once(async move |folder| folder.list(&name).await)
+    }
+
+    /// Marks the chain, so that no network is planned without it. Says whether it was marked already.
+    pub(crate) fn begin(&self, chain: Chain) -> Result<bool> {
+        let was_begun = self.list(format!("{TOP}/{chain}"))?.objects.iter().any(|name| name == UNFINISHED);
+        block_on(self.put(name_of(chain, UNFINISHED), "\n".into())).map(|()| was_begun)
+    }
+
+    pub(crate) fn unmark(&self, chain: Chain) -> Result<()> {
+        self.once(async move |folder| folder.delete(&name_of(chain, UNFINISHED)).await)
+    }
+
+    pub(crate) fn put_leaves(&self, chain: Chain, bytes: Bytes) -> (B256, Started<()>) {
+        let hash = codec::hash_bytes(&bytes);
+        (hash, self.put(leaves_name(chain, hash), bytes))
+    }
+
+    /// All its leaves must be stored. Gives its hash.
+    pub(crate) fn finish(&self, chain: Chain, manifest: &Manifest) -> Result<B256> {
+        let bytes = codec::encode(manifest);
+        let hash = codec::hash_bytes(&bytes);
+        block_on(self.put(manifest_name(chain, hash), bytes.into()))?;
+        block_on(self.put(name_of(chain, NEWEST), format!("{hash}\n").into()))?;
+        self.unmark(chain).map(|()| hash)
+    }
+
+    pub fn manifest(&self, chain: Chain, hash: B256) -> Result<Manifest> {
+        Ok(codec::decode(&block_on(self.get(manifest_name(chain, hash), hash))?)?)
+    }
+
+    /// Each chain's newest import, with its hash. Fails unless all have finished and have all their objects.
+    pub fn newest(&self) -> Result<BTreeMap<Chain, (B256, Manifest)>> {
+        let mut chains = BTreeMap::new();
+        for chain in self.list(TOP.into())?.folders.iter().filter_map(|name| name.parse::<Chain>().ok()) {
+            let Entries { objects, folders } = self.list(format!("{TOP}/{chain}"))?;
+            if objects.is_empty() && folders.is_empty() {
+                continue;
+            }
+            if objects.iter().any(|name| name == UNFINISHED) || !objects.iter().any(|name| name == NEWEST) {
+                return Err(Error::Unfinished(chain));
+            }
+            let text = self.once(async move |folder| folder.get(&name_of(chain, NEWEST)).await)?;
+            let hash = String::from_utf8_lossy(&text).trim().parse();
+            let hash = hash.map_err(|_| self.lost(name_of(chain, NEWEST), "damaged"))?;
+            let manifest = self.manifest(chain, hash)?;
+            let stored = HashSet::<String>::from_iter(self.list(name_of(chain, "leaves"))?.objects);
+            let mut pieces = manifest.parts.iter().flat_map(|part| &part.pieces);
+            if let Some(lost) = pieces.find(|piece| !stored.contains(&format!("{:x}", piece.hash))) {
+                return Err(self.lost(leaves_name(chain, lost.hash), "missing"));
+            }
+            chains.insert(chain, (hash, manifest));
+        }
+        if chains.is_empty() { Err(Error::Empty(self.folder.name().into())) } else { Ok(chains) }
+    }
+
+    /// Each is checked against its hash. Nothing is fetched before the first is asked for.
+    pub(crate) fn leaves(
+        &self,
+        chain: Chain,
+        pieces: Vec<Piece>,
+    ) -> impl Iterator<Item = Result<Bytes>> + Send + use<> {
+        let this = self.clone();
+        let get = move |Piece { hash, .. }| this.get(leaves_name(chain, hash), hash);
+        block_on_stream(stream::iter(pieces).map(get).buffered(OBJECTS_AT_ONCE))
+    }
+}
