@@ -25,7 +25,7 @@ The portal grew to 25,393 bytes, past Ethereum's 24,576. It now has 200 optimize
 
 ## What an attester vetoes
 
-A first design vetoed only what differed from its history. A forger would just name a slot that nobody has, so doubt counts too, after half of the delay. The price is that two attesters which are each that far behind hold up checkpoints. `served` is not compared: honest attesters can differ on it, since they judge an exit at different slots.
+A first design vetoed only what differed from its history. A forger would just name a slot that nobody has, so doubt counts too, after half of the delay. The price is that two attesters which are each that far behind hold up checkpoints. A true checkpoint of an old slot is vetoed too, or three keys could keep the network open while a freeze came to void days of it. `served` is not compared: honest attesters can differ on it, since they judge an exit at different slots.
 
 ## Stopping the network
 

@@ -516,6 +516,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N714: records in Glacier counted as unmended, and deletes needed `DeleteObjects`](N714-archive-services.md)
 - [N714: the package ignored `Retry-After`](N714-package-ignores-retry-after.md)
 - [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)
+- [N795: true checkpoints of old slots kept the network open](N795-old-slots-renew-the-lease.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)

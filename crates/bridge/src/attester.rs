@@ -34,7 +34,7 @@ use serde_json::json;
 use std::{net::IpAddr, sync::Arc};
 
 /// Checkpoints are far apart, so a relayer that could post an old slot could hold withdrawals up.
-const RECENT_MS: u64 = 600_000;
+pub(crate) const RECENT_S: u64 = 600;
 const THREADS: usize = 4;
 
 pub struct Attester {
@@ -88,6 +88,15 @@ impl Attester {
         Ok(self.record()?.0)
     }
 
+    /// In seconds, from the slot's end to the start of the newest. So an outage alone makes no slot old.
+    pub(crate) fn age(&self, slot: Slot) -> Result<u64> {
+        let newest = self.deployment.home.header(Finalized)?;
+        if slot >= newest.number.to() {
+            return Ok(0);
+        }
+        Ok(newest.timestamp.saturating_sub(self.deployment.home.header((slot + 1).into())?.timestamp).to())
+    }
+
     fn record(&self) -> Result<(Slot, B256)> {
         self.deployment.home.slot(Finalized).map(|record| (record.slot.to(), record.hash))
     }
@@ -101,7 +110,7 @@ impl Attester {
     fn checkpoint(&self, progress: &mut Progress, slot: Slot) -> Result<Attestation> {
         let deployment = &self.deployment;
         self.backing.check(deployment)?;
-        if self.newest()?.saturating_sub(slot) > RECENT_MS.div_ceil(self.params.slot_ms) {
+        if self.age(slot)? > RECENT_S {
             return Err(Error::OldSlot(slot));
         }
         let (mut checkpoint, head) = (deployment.checkpoint_of(slot)?, deployment.ethereum.head()?);

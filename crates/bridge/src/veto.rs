@@ -3,6 +3,7 @@
 use crate::{
     Attester, Deployment, Key, Result,
     abi::{Checkpoint, Portal},
+    attester::RECENT_S,
     head::Header,
     quorum::{ask, signer},
 };
@@ -39,15 +40,15 @@ impl Attester {
         let waiting = deployment.waiting(head)?.filter(|it| it.digest != *verdict.confirmed.lock());
         let Some(Waiting { number, checkpoint, digest }) = waiting else { return Ok(()) };
         let age = head.timestamp.to::<u64>().saturating_sub(deployment.last_posted_at(head)?);
-        let patience = LEAST_PATIENCE_S.max(deployment.portal_at(head, Portal::delayCall {})? / 2);
+        let delay = deployment.portal_at(head, Portal::delayCall {})?;
         let before = deployment.portal_at(head, Portal::checkpointsCall { number: number - U256::ONE })?;
-        let cause = match self.confirms(&checkpoint, before.delivered) {
-            Ok(true) => {
+        let cause = match self.objection(&checkpoint, before.delivered, delay) {
+            Ok(None) => {
                 *verdict.confirmed.lock() = digest;
                 return Ok(());
             }
-            Ok(false) => "it differs from this attester's history".into(),
-            Err(doubt) if age >= patience => doubt.to_string(),
+            Ok(Some(objection)) => objection.into(),
+            Err(doubt) if age >= LEAST_PATIENCE_S.max(delay / 2) => doubt.to_string(),
             Err(_) => return Ok(()),
         };
         let signature = Bytes::from(self.key.sign(digest).as_bytes());
@@ -57,13 +58,23 @@ impl Attester {
         deployment.send_veto(&self.key, signature)
     }
 
-    fn confirms(&self, checkpoint: &Checkpoint, delivered_before: u64) -> Result<bool> {
+    fn objection(
+        &self,
+        checkpoint: &Checkpoint,
+        delivered_before: u64,
+        delay: u64,
+    ) -> Result<Option<&'static str>> {
         if !self.deployment.has_checkpoint(checkpoint)? {
-            return Ok(false);
+            return Ok(Some("it differs from this attester's history"));
+        }
+        // True checkpoints of old slots would keep the network taking payments that a freeze then voids. An honest one
+        // may wait a delay to be posted, and another to be seen here.
+        if self.age(checkpoint.slot)? > RECENT_S + 2 * delay {
+            return Ok(Some("its slot is old"));
         }
         self.backing.check(&self.deployment)?;
         let messages = self.deployment.messages(delivered_before..checkpoint.delivered)?;
-        self.backing.check_tokens(&self.deployment, &messages).map(|()| true)
+        self.backing.check_tokens(&self.deployment, &messages).map(|()| None)
     }
 }
 

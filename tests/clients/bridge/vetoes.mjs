@@ -2,15 +2,17 @@
 // @ts-check
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { parseEther, toHex } from "viem";
-import { eventually } from "../support.mjs";
+import { concat, keccak256, parseEther, toHex } from "viem";
+import { eventually, rpc } from "../support.mjs";
 import { forge } from "./forge.mjs";
-import { ATTESTERS, accountOf, anvil, config, ethereum, portal, without } from "./network.mjs";
+import { ATTESTERS, DIR, accountOf, anvil, config, ethereum, portal, without } from "./network.mjs";
 import { pass } from "./waits.mjs";
 
 const DELAY = 3600;
+const FIRST_BLOCK = 20_000_000n;
 const FALSE_ROOT = { withdrawalRoot: toHex(1, { size: 32 }) };
 
 const last = () => portal.read("lastCheckpoint");
@@ -23,7 +25,23 @@ async function forged(change) {
   return async () => void (await eventually(async () => (await last()) === before));
 }
 
-await eventually(last);
+test("attesters drop a true checkpoint of an old slot", () =>
+  without(["relayer"], async () => {
+    // This drops any that the relayer has posted.
+    for (const name of ["pause", "unpause"]) await portal.write(name, []);
+    await eventually(async () => (await (await fetch(`${config.attesters[4]}/slot`)).json()) > FIRST_BLOCK + 1n);
+    assert.match(await (await fetch(`${config.attesters[4]}/checkpoint/${FIRST_BLOCK}`)).text(), /too old/);
+    // Genesis and the slot after it have the timestamp 0.
+    const { hash: recordHash, blocks } = await rpc(1, "flotilla_getSlot", toHex(FIRST_BLOCK));
+    const stateRoots = keccak256(concat(blocks.map((/** @type {any} */ block) => block.stateRoot)));
+    await (await forged({ slot: FIRST_BLOCK, recordHash, stateRoots, queueHash: await portal.read("id") }))();
+    assert.ok(ATTESTERS.some((name) => readFileSync(`${DIR}/logs/${name}.log`, "utf8").includes("its slot is old")));
+  }));
+
+test("the relayer posts a true one instead", async () => {
+  await pass(DELAY);
+  await eventually(last);
+});
 
 test("two honest attesters drop a false checkpoint by themselves", () =>
   without(["relayer", ...ATTESTERS.slice(0, 3)], async () => (await forged(FALSE_ROOT))()));

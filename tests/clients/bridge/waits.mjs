@@ -11,9 +11,12 @@ export const pass = (seconds) => anvil("evm_increaseTime", seconds).then(() => a
 /** @param {number} days */
 export const wait = (days) => pass(days * 86_400);
 
-/** Tries one. Anything but a receipt or the refusal `paused` fails. */
-export const refusesPayments = () =>
-  connect(1, FAUCET).sendTransactionSync({ to: FAUCET.address }).then(() => false, (error) => (assert.equal(error.walk().data?.reason, "paused", error), true));
+/** Tries one, and gives "paid" or the reason for its refusal. @returns {Promise<string>} */
+const payment = () =>
+  connect(1, FAUCET).sendTransactionSync({ to: FAUCET.address }).then(() => "paid", (error) => error.walk().data?.reason ?? Promise.reject(error));
+
+/** A refusal for load says nothing, so it tries again. */
+export const refusesPayments = async () => (await eventually(() => payment().then((it) => ["paid", "paused"].includes(it) && it))) === "paused";
 
 export const takesPayments = async () => !(await refusesPayments());
 
