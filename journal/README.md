@@ -17,6 +17,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Messages that can evolve](tagged-messages.md)
 - [The interfaces between the send path, the builder and the log](interfaces.md)
 - [Changing the execution rules of a running network](execution-rules.md)
+- [One cutover to rules 6](cutover.md)
 - [Whose clock sets the timestamp](timestamps.md). Partly superseded by the next entry.
 - [The voters count the time](network-time.md)
 - [Each network has its own chain ids](chain-ids.md)

@@ -16,7 +16,7 @@ Under rules 4 the leader goes by its own copy, since 0.4.0 could not read the en
 
 ## Whose address wins
 
-Each entry has the addresses that its node has left. A config's address gives way only if it is one of those. Attempts then alternate, since the node may have moved back.
+Each entry has the addresses that its node has left. A config's address gives way only if it is one of those. Attempts then alternated, since the node may have moved back, until [N707](bugs/N707-old-address-dialled.md).
 
 | Option | Why it lost |
 |---|---|

@@ -18,3 +18,5 @@
 **Cost.** A second redo reads up to one more slot's frames for their keys.
 
 **Without the fix.** With the log handing on sources as under rules 4, the ledger's test found no redone frame. With the builder skipping sources that have no places, the other failed because the write passed the redo.
+
+**Closed** by [the cutover](../cutover.md): no older node takes part, and nothing is built under older rules.

@@ -17,3 +17,5 @@ Sending the bytes once more would also reach only a gateway, but a refused send 
 **Limit.** A follower of 0.4.0 does not mark its replies.
 
 **Cost:** one more read before a drop is reported, and it searches every chain. `resend` through followers alone never reports a drop.
+
+**Closed** by [the cutover](../cutover.md): no older node takes part, and nothing is built under older rules.

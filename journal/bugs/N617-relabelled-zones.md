@@ -11,3 +11,5 @@
 **Cost.** Each relabelled or moved node starts one more audit of the unarchived history on every log node. It stays unready while the only nodes with room outside its zone are alive and cannot fetch.
 
 **Rejected by reasoning.** A new audit alone leaves a time in which all are ready and the copies are not made. Making every node unready at such a change leaves the moment before they hear of it.
+
+**Closed** by [the cutover](../cutover.md): no older node takes part, and nothing is built under older rules.

@@ -17,3 +17,5 @@ The network's version is the newest of the open slot's rules and the marks, so i
 **Cost.** New transactions that land in a redone slot get its old rules too.
 
 **Left.** A network that is held at rules 4 keeps the old behaviour, since 0.4.0's voters must reach the same state.
+
+**Closed** by [the cutover](../cutover.md): no older node takes part, and nothing is built under older rules.

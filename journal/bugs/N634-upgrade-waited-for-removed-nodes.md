@@ -13,3 +13,5 @@
 **Rejected by reasoning.** Counting every such node as retired would shut out those with reissued keys.
 
 **Cost:** the move to rules 5 can leave behind a node that is down, as described above. The leader also looks each node up among the revocations. No format changes. Not timed.
+
+**Closed** by [the cutover](../cutover.md): no older node takes part, and nothing is built under older rules.

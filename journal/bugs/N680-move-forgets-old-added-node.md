@@ -8,3 +8,5 @@
 - **Left:** a leader that is elected while the node is down does not know of it (`known_n680_…`).
 - **Test:** `a_stopped_node_that_never_enrolled_holds_the_rules_until_it_is_removed`. Without the fix it failed, because the node was not awaited. So did the tester's case.
 - **Cost:** a set of names on the leader.
+
+**Closed** by [the cutover](../cutover.md): no older node takes part, and nothing is built under older rules.

@@ -487,8 +487,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N677: after a full stop with clocks a day behind, transactions ran on a frozen timestamp](N677-clocks-behind-after-a-stop.md)
 - [N678: a builder whose machine was suspended ran new transactions at an old time](N678-suspended-builder-runs-at-an-old-time.md)
 - [N679: reorgs in quick succession hold sends past 10 s (open)](N679-reorg-storm-holds-sends.md)
-- [N680: the move to rules 5 did not wait for a node that was added under 0.4.0 (fixed in part)](N680-move-forgets-old-added-node.md)
-- [N681: `restore` took what a moved node had left behind for its disk](N681-restore-takes-leftover-data.md)
+- [N680: the move to rules 5 did not wait for a node that was added under 0.4.0](N680-move-forgets-old-added-node.md)
+- [N681: `restore` took what a moved node had left behind for its disk (fixed in part)](N681-restore-takes-leftover-data.md)
 - [N682: viem with a `nonceManager` reported payments that were not made](N682-nonce-manager-reports-unpaid.md)
 - [N683: during a redo, `cast send --sync` got the receipt of the payment before](N683-latest-nonce-in-a-redo.md)
 - [N684: A payment got its receipt 20 s after its expiry (fixed in part)](N684-payment-lands-after-its-expiry.md)
@@ -511,10 +511,15 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N700: the package took a proxy's own error for a refusal](N700-proxy-error-taken-for-refusal.md)
 - [N701: a cursor from `latest` gave older logs that no reorg had touched](N701-latest-cursor-gives-older-logs.md)
 - [N705: the package misread numbers that were given as text](N705-package-misreads-numbers.md)
+- [N706: the detour dialled a moved node's old address](N706-detour-misses-a-moved-node.md)
+- [N707: every second attempt to connect went to a moved node's old address](N707-old-address-dialled.md)
+- [N708: a builder whose link dropped large packets kept its job](N708-builder-with-a-wrong-mtu.md)
+- [N709: two processes with one key deposed each other without end](N709-two-processes-one-key.md)
 - [N710: a chain node ignored a lowered `cache_mib`](N710-lowered-cache-is-ignored.md)
 - [N713: a revoked receipt could arrive after its reorg was acknowledged](N713-revoked-receipt-after-its-reorg.md)
 - [N714: records in Glacier counted as unmended, and deletes needed `DeleteObjects`](N714-archive-services.md)
 - [N714: the package ignored `Retry-After`](N714-package-ignores-retry-after.md)
+- [N720: the cutover put the rest of a half-redone slot one block later](N720-cutover-moved-redone-blocks.md)
 - [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)
 - [N795: true checkpoints of old slots kept the network open](N795-old-slots-renew-the-lease.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)

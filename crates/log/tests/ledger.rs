@@ -566,19 +566,22 @@ fn the_cutover_seals_the_open_slot_as_it_is_and_no_operator_reorgs_it() {
 }
 
 #[test]
-fn the_cutover_keeps_what_a_redo_has_done_and_what_it_owes() {
+fn the_cutover_keeps_what_a_redo_has_done_and_what_it_owes_and_the_blocks_of_both() {
     for (rules, has_begun) in OLD_RULES.into_iter().flat_map(|rules| [(rules, false), (rules, true)]) {
         let mut bench = Bench::under(rules);
         bench.slots(3);
         bench.reorg(2, "rival");
         let done = Vec::from_iter(has_begun.then(|| bench.frame(2)));
         bench.append(&done);
-        let (owed, frames) = (bench.owed(), Vec::from_iter(bench.ledger.unfinal_frames().cloned()));
+        let (mut owed, frames) = (bench.owed(), Vec::from_iter(bench.ledger.unfinal_frames().cloned()));
+        let is_sealed = has_begun && rules < Rules::V4;
+        let again = bench.ledger.open_frames().iter().filter(|_| !is_sealed);
+        owed.splice(..0, again.map(|it| RedoSource::Abandoned { frame: it.hash, skip: 0, count: 3 }));
+
         bench.cut_over();
         assert!(!owed.is_empty() && bench.owed() == owed, "{:?} for {owed:?}", bench.owed());
-        assert!(bench.ledger.unfinal_frames().eq(&frames));
-        // Only a slot that has receipts is sealed.
-        assert_eq!((bench.tip.env().slot, bench.tip.env().rules), (2 + u64::from(has_begun), Rules::V6));
+        assert!(frames.iter().all(|frame| bench.ledger.unfinal_frames().any(|kept| kept == frame)));
+        assert_eq!((bench.tip.env().slot, bench.tip.env().rules), (2 + u64::from(is_sealed), Rules::V6));
     }
 }
 

@@ -140,6 +140,26 @@ fn a_revoked_nonce_is_used_whether_or_not_its_transaction_can_run() {
 }
 
 #[test]
+fn a_redo_across_a_change_of_rules_seals_before_the_first_transaction_that_had_the_new_ones() {
+    let owed = [USERS[0], USERS[1]].map(|user| sign(user, 0, address(user), 1));
+    let frames = owed.clone().map(|it| frame_of(&[(it, 21_000)]));
+    let [first, second] =
+        frames.each_ref().map(|it| RedoSource::Abandoned { frame: it.header.hash(), skip: 0, count: 1 });
+    let next = flotilla_protocol::Rules::NEWEST.next();
+    let mut bench = Bench { commits: true, abandoned: frames.into(), ..Bench::new() };
+    bench.take_over();
+    bench.reorg_with(vec![
+        first,
+        RedoSource::Slot { slot: 2, timestamp: 0, settings: None },
+        RedoSource::Rules(next),
+        second,
+    ]);
+    bench.read_owed_keys();
+    bench.load_all();
+    assert_eq!((&bench.executed[..], bench.next_rules), (&[owed[0].hash][..], Some(next)));
+}
+
+#[test]
 fn it_goes_on_from_a_redo_that_an_old_release_did_out_of_order() {
     let [payer, other, poor] = USERS;
     let owed = [(payer, 0), (other, 0), (poor, 0), (other, 1), (payer, 1)]

@@ -24,7 +24,7 @@ use crate::{
 };
 use alloy_primitives::{B256, TxHash};
 use flotilla_machine::exit;
-use flotilla_protocol::{ChainIds, Epoch, Overload, Refusal, SlotEnv};
+use flotilla_protocol::{ChainIds, Epoch, Overload, Refusal, Rules, SlotEnv};
 use pressure::Gauge;
 use redo::Redoing;
 use std::time::{Duration, Instant};
@@ -121,6 +121,7 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> Self {
+        assert!(head.tip.env().rules >= Rules::V6, "the log gives no epoch before its cutover");
         effects.push(Effect::Serve(Some(epoch)));
         let trusted = head.redo.is_some().then_some(head.redo_untouched);
         let mut gauge = Gauge::new(head.tuning, now);

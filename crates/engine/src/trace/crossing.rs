@@ -11,7 +11,7 @@ use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg, RequestShape};
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolCall, SolError, SolValue};
 use flotilla_machine::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC, IChains, gas, proxy};
-use flotilla_protocol::{CallKind, CallOutcome, Chain, Rules};
+use flotilla_protocol::{CallKind, CallOutcome, Chain};
 use std::array;
 
 struct Target<'a> {
@@ -54,8 +54,7 @@ impl<W: World> Tracer<'_, W> {
             return Err(Unsupported::Native);
         }
         // Such a call forwards the proxy's own balance.
-        let is_empty = message.input.is_empty() && !message.is_static && !self.graph.truth(message.value);
-        if is_empty && self.facts.env.rules >= Rules::V3 {
+        if message.input.is_empty() && !message.is_static && !self.graph.truth(message.value) {
             return Err(Unsupported::Native);
         }
         let (chain, to) = (
@@ -123,7 +122,7 @@ impl<W: World> Tracer<'_, W> {
             meter.absorb(&mut self.graph, &ending.meter);
             if ending.outcome != CallOutcome::Success {
                 let mut output = ending.output;
-                if output.is_empty() && self.facts.env.rules >= Rules::V2 {
+                if output.is_empty() {
                     let index = self.graph.number(index as u64);
                     output = self.error(IChains::LegFailed::SELECTOR, &[index, leg.chain]);
                 }
@@ -217,16 +216,14 @@ impl<W: World> Tracer<'_, W> {
             }
             meter.charge(COSTS.warm_storage_read_cost());
             let callee = tracer.prepare(&mut meter, chain, to, value, None)?;
-            let is_v4 = tracer.facts.env.rules >= Rules::V4;
-            if is_v4
-                && !input.is_empty()
+            if !input.is_empty()
                 && callee.code.is_empty()
                 && !tracer.reserved(to).is_some_and(|to| is_precompile(&to))
             {
                 let output = tracer.error(IChains::NoCode::SELECTOR, &[chain, to]);
                 return tracer.end(CallOutcome::Failure, output, meter);
             }
-            if is_v4 && tracer.graph.truth(value) {
+            if tracer.graph.truth(value) {
                 tracer.log_coins(chain, [caller, to], value);
             }
             let message = Message {
@@ -291,9 +288,6 @@ impl<W: World> Tracer<'_, W> {
             return Ok(true);
         }
         self.require_known(chain)?;
-        if self.facts.env.rules < Rules::V2 {
-            return Ok(false);
-        }
         let standing = self.standing_declaration()?;
         Ok(self.is_member(chain, standing))
     }

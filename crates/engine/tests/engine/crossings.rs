@@ -5,20 +5,17 @@ use crate::{
     duel::{CHAINS, Duel, call, user},
 };
 use flotilla_engine::Scheduling;
-use flotilla_protocol::{Rules, SYSTEM_ADDRESS};
+use flotilla_protocol::SYSTEM_ADDRESS;
 
 #[test]
 fn payments_and_legs_to_no_code_are_served_by_programs() {
     for use_whole_programs in [true, false] {
         let mut duel = Duel::with(use_whole_programs, Scheduling::Never);
-        for (rules, data, success, logs) in
-            [(Rules::V3, &[1][..], true, 0), (Rules::V4, &[1], false, 0), (Rules::V4, &[], true, 2)]
-        {
+        for (data, success, logs) in [(&[1][..], false, 0), (&[], true, 2)] {
             let by_programs = |duel: &Duel| {
                 let stats = duel.parallel.stats();
                 if use_whole_programs { stats.redone } else { stats.composed + stats.shifted }
             };
-            duel.slot.rules = rules;
             let before = by_programs(&duel);
             for frame in 1..5 {
                 let pay = |number: u8| {

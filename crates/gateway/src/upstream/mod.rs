@@ -78,7 +78,7 @@ impl Upstream {
         };
         let mut peers = full(self.net.roster.with_role(Role::Gateway));
         if peers.is_empty() {
-            // Release 0.4.0 could give a new gateway a retired one's name.
+            // A network that 0.4.0 ran may have a gateway with a retired one's name.
             peers = full(self.net.roster.everyone());
         }
         let first = self.place % peers.len().max(1);

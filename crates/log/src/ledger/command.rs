@@ -73,7 +73,7 @@ pub enum Command {
     /// Replaces the settings of the version before.
     Configure(flotilla_protocol::Settings),
     Members(super::MembersCommand),
-    /// Moves an open slot with older rules to rules 6, or seals it with this salt if it has frames. The leader proposes it.
+    /// Leaves rules from before version 6, by a seal with this salt if it takes one. Only the leader proposes it.
     Cutover {
         salt: B256,
     },

@@ -1,6 +1,7 @@
 //! The move from rules 1 to 5, under which nothing is built any more, to rules 6.
 //!
-//! It revokes no receipt. The old slots keep their frames, and are verified and become final under their own rules.
+//! The sealed slots keep their frames, and are verified and become final under their own rules. So does the open one,
+//! unless a redo has only half filled it.
 
 use super::{Applied, Effects, Ledger, Outcome};
 use alloy_primitives::B256;
@@ -27,9 +28,14 @@ impl Ledger {
         let epoch = self.lease.epoch + u64::from(self.lease.holder.is_some());
         self.set_lease(Lease { epoch, holder: None }, out);
         let open = self.tip.env().clone();
-        if self.open_frames.is_empty() {
-            // A seal would push all that a redo owes into later blocks than it had.
+        // A seal would push what is owed into later blocks than it had. Redos under earlier rules kept no block, and
+        // their transactions could end differently if they ran again.
+        let is_half_redone = open.rules >= Rules::V4 && self.recovery.unfinished().is_some();
+        if self.open_frames.is_empty() || is_half_redone {
             self.tip = Tip::open(open.upgraded(Rules::V6), self.params.chains);
+            if !self.open_frames.is_empty() {
+                self.reopen(self.branch() + 1, out)?;
+            }
         } else {
             let sealing = Sealing { salt, verified: self.verified };
             self.seal(Seal { rules: Rules::V6, sealing, ..self.tip.plain_seal(open.timestamp) }, out)?;

@@ -33,7 +33,7 @@ pub enum Source {
 pub struct CheckArchived(pub Slot, pub RecordHash);
 request!(CheckArchived, "log.check_archived", Result<(), StoreError>);
 
-/// Answered once the node has found it in every directory. From rules 5.
+/// Answered once the node has found it in every directory.
 #[derive(Serialize, Deserialize)]
 pub struct CheckToken(pub flotilla_archive::Token);
 request!(CheckToken, "log.check_token", Result<(), StoreError>);

@@ -50,7 +50,6 @@ pub struct Submit {
     #[serde(with = "crate::codec::packed")]
     pub transactions: Vec<Submission>,
     /// When the gateway counted their waits, by the builder's [clock](Pressure::clock). The time since then counts too.
-    #[serde(default)]
     pub counted_at: Option<Duration>,
 }
 request!(Submit, "builder.submit", Result<(), NotBuilding>);
@@ -131,10 +130,8 @@ pub struct Pressure {
     /// Nothing new can be served for now. A refusal from the builder might have to wait for the log.
     pub is_halted: bool,
     /// What a transaction now takes to reach the pool, and a frame to be committed.
-    #[serde(default)]
     pub delay: Duration,
     /// How long the builder had served this epoch when it answered.
-    #[serde(default)]
     pub clock: Option<Duration>,
 }
 

@@ -34,6 +34,8 @@ pub struct Bench {
     pub timestamp: u64,
     pub cursor: u64,
     pub seals: u64,
+    /// What the last seal insisted on.
+    pub next_rules: Option<flotilla_protocol::Rules>,
     /// What the shards hold.
     pub state: fn(&Key) -> Value,
     /// One of these is submitted before each step.
@@ -84,6 +86,7 @@ impl Bench {
             timestamp: 0,
             cursor: 0,
             seals: 0,
+            next_rules: None,
             state: only_coin,
             stream: VecDeque::new(),
             assembler: None,
@@ -222,7 +225,9 @@ impl Bench {
                 self.sequencer.handle(Input::Run(RunNews::Tried(finding)), self.now);
             }
             Effect::ReadOwedKeys(redo) => self.ahead = redo,
-            Effect::Publish(Job::Seal { .. }) => self.seals += 1,
+            Effect::Publish(Job::Seal { rules, .. }) => {
+                (self.seals, self.next_rules) = (self.seals + 1, rules)
+            }
             Effect::Refuse { refusals, .. } => {
                 self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
                 self.refusals.extend(refusals.into_iter().map(|(_, refusal)| refusal));

@@ -111,7 +111,6 @@ pub(super) async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     if voter.feed.read(Ledger::awaits_cutover) {
         let salt = rand::random::<[u8; 32]>().into();
         write(voter, voter.name(), Command::Cutover { salt }).await?.expect("the ledger takes its own seal");
-        tracing::info!("the network has moved to rules 6");
     }
     Ok(())
 }
