@@ -488,7 +488,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N678: a builder whose machine was suspended ran new transactions at an old time](N678-suspended-builder-runs-at-an-old-time.md)
 - [N679: reorgs in quick succession hold sends past 10 s (open)](N679-reorg-storm-holds-sends.md)
 - [N680: the move to rules 5 did not wait for a node that was added under 0.4.0](N680-move-forgets-old-added-node.md)
-- [N681: `restore` took what a moved node had left behind for its disk (fixed in part)](N681-restore-takes-leftover-data.md)
+- [N681: `restore` took what a moved node had left behind for its disk](N681-restore-takes-leftover-data.md)
 - [N682: viem with a `nonceManager` reported payments that were not made](N682-nonce-manager-reports-unpaid.md)
 - [N683: during a redo, `cast send --sync` got the receipt of the payment before](N683-latest-nonce-in-a-redo.md)
 - [N684: A payment got its receipt 20 s after its expiry (fixed in part)](N684-payment-lands-after-its-expiry.md)
