@@ -23,13 +23,13 @@ In the third, `suspects_total` rose in step with `redone_total` to the end, and 
 **Wrong guess.** That it needs the second reorg. One takeover slows the redo about as much. The second reorg starts the trial again, so the slow part
 is done twice, and sends that the forecast had spared reach their longest wait.
 
-**No fix was tried.** These were only weighed. This code had already caused [N665](N665-takeover-drops-competitor.md) and [N666](N666-trial-stalls-seals.md), and the release left no time to test another change to it.
+**Only the last option was built,** in 2ba36727, and then removed. This code had already caused [N665](N665-takeover-drops-competitor.md) and [N666](N666-trial-stalls-seals.md), so a change needs a clear gain.
 
 | Option | Why not |
 |---|---|
 | Give the trial a time limit again | That is K16. |
 | After a second reorg, try only what this builder has not yet run | The first pass stays slow. The new competitors would go untried, as would calls that take another path on the new branch. |
-| Ask the child nothing until the key that blocks it has come | The one to try first. It saves about half of the round trips, so is no cure alone. It also changes which rounds count as waits, which N665 and N666 were about. |
+| Ask the child nothing until the key that blocks it has come | The test's redo fell from 2.7 s to 1.7 s, where it must take 1.4 s. Each stop still costs a fetch and then a round trip. K36's case failed in 5 of 5 alternating runs with it, and 2 of 5 without. Those were development builds on four cores that other work saturated, so they show no gain and cannot show a loss. |
 
 **Test.** `known_n695_a_takeover_at_most_doubles_a_redo_of_calls_that_steer_each_others_cold_keys`, an expected failure. In the bench's own time the second redo takes 2.7 s, against 0.7 s with no takeover. It does not show the late refusals.
 

@@ -4,5 +4,6 @@
 - **Cause:** a sending gateway compared only an extract's header and ranks, and only if it was pushed. Verifiers see frames, never extracts.
 - **Fix:** the committed origins carry the builder's digest of each gateway's receipts, and of the frame's hashes. The builder takes it from its results and the log node cuts from the stored bytes, so a wrong receipt needs both to be wrong in the same way. Digests are joined by XOR, so each encoding thread works on its own chains.
 - **On a mismatch** the gateway reads the whole frame, checks its hashes and cuts its own. Asking another log node lost: a builder with a wrong digest would then stop the gateway for good.
+- **Cost:** about 24 bytes for each gateway in each frame's entry, and 18% more time in the builder's encoders. That is the median part in one run of `tidewater.toml` at 1,600 tx/s, in a development build on busy cores: 2.7 µs a transaction beside 15.
 - **Left:** a frame that a starting gateway replays has no origins. It gives no receipts, but its list of hashes is checked only for its length.
 - **Test:** `sending::an_extract_that_a_log_node_has_altered_is_read_again` and `origins_show_any_change_to_an_extract`.
