@@ -433,7 +433,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N623: 0.4.0's commands work just after the move to rules 5](N623-old-commands-after-the-move.md)
 - [N624: sends that passed a redo turned a success into a final revert](N624-passing-sends-crowd-out-a-redo.md)
 - [N625: no large send passed the redo of a slot that read much code](N625-code-heavy-redo-stops-sends.md)
-- [N626: takeovers in a redo let a slot exceed its budget for code (fixed, but for weight)](N626-takeovers-overfill-a-redone-slot.md)
+- [N626: takeovers in a redo let a slot exceed its budget for code](N626-takeovers-overfill-a-redone-slot.md)
 - [N627: a reorg across a change of rules changed results](N627-reorg-across-a-change-of-rules.md)
 - [N628: a network could ignore a key that has a delegate](N628-credit-cannot-be-forced.md)
 - [N629: a freeze still lost what a contract held on another chain](N629-proxy-holdings-lost.md)
@@ -520,6 +520,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N714: records in Glacier counted as unmended, and deletes needed `DeleteObjects`](N714-archive-services.md)
 - [N714: the package ignored `Retry-After`](N714-package-ignores-retry-after.md)
 - [N720: the cutover put the rest of a half-redone slot one block later](N720-cutover-moved-redone-blocks.md)
+- [N785: a refunded payment ran after its signed expiry](N785-competitor-outlives-its-expiry.md)
+- [N786: `check` did not judge a failed entry that was redone twice](N786-twice-redone-failed-entry.md)
 - [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)
 - [N795: true checkpoints of old slots kept the network open](N795-old-slots-renew-the-lease.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
@@ -538,9 +540,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U17: a final transaction gave `null` if its row was lost and its record moved](U17-old-index-rows-unchecked.md)
 - [U18: the Foundry stand-in took `DELEGATECALL`](U18-delegatecall-in-the-stand-in.md)
 - [U19: attesters could never be replaced](U19-fixed-attesters.md)
+- [U14: one log node's bug could give a wrong receipt that nothing revoked](U14-unchecked-extract.md)
 - [U20: nothing watched for a false checkpoint](U20-unwatched-checkpoints.md)
 - [U21: genesis could plant money that nothing backs](U21-unbacked-genesis.md)
 - [U26: anyone with the bytes could run an expired send (fixed in part)](U26-unsigned-expiry.md)
+- [U27: a faulty builder could fail any transaction for good](U27-planted-failed-entry.md)
 - [U29: a high base fee let anyone freeze the portal](U29-base-fee-bars-exits.md)
 - [U30: an honest reorg left an exit owed](U30-reorg-fails-an-exit.md)
 - [U31: archiving did not resume when a hung mount was replaced](U31-hung-mount.md)
