@@ -1,14 +1,11 @@
 //! The command line: runs many seeds side by side, and sums up.
 
 use super::{
-    costs,
-    known::Bug,
-    nemesis, os, planted,
-    run::{self, Summary},
-    scenario::Scenario,
+    costs, nemesis, os,
+    run::{self, Summary, Twists},
 };
 use anyhow::{Context, Result, ensure};
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use rayon::prelude::*;
 use std::{
     collections::BTreeMap,
@@ -20,11 +17,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Holds the seed, in the process that simulates it.
-const SEED_VARIABLE: &str = "FLOTILLA_SIM_SEED";
-const BUG_VARIABLE: &str = "FLOTILLA_SIM_BUG";
-const COSTS_VARIABLE: &str = "FLOTILLA_SIM_COSTS";
-const PLANT_VARIABLE: &str = "FLOTILLA_SIM_PLANT";
+/// Set in the process that simulates a seed.
+const CHILD_VARIABLE: &str = "FLOTILLA_SIM_CHILD";
 /// The paths of nodes that some hundred seeds must reach.
 const PATHS: [&str; 2] = ["split upload", "overlap"];
 /// On a file system in memory, the order of a directory and the hits of the page cache repeat.
@@ -42,12 +36,8 @@ struct Args {
     /// How many seeds run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
-    /// Make every seed meet this open bug's condition
-    #[arg(long, value_name = "BUG")]
-    provoke: Option<Bug>,
-    /// Plant this bug in the nodes, to see whether seeds fail
-    #[arg(long, value_name = "BUG", value_parser = planted::named)]
-    plant: Option<flotilla_probe::Bug>,
+    #[command(flatten)]
+    twists: Twists,
     /// Start no further seed once one has failed in this way, such as not-durable
     #[arg(long, value_name = "FAILURE")]
     until: Option<String>,
@@ -70,18 +60,10 @@ fn seeds(text: &str) -> Result<Range<u64>> {
 }
 
 pub fn main() -> Result<()> {
-    if let Ok(seed) = std::env::var(SEED_VARIABLE) {
-        let provoked = std::env::var(BUG_VARIABLE).ok().and_then(|bug| Bug::from_str(&bug, false).ok());
-        let planted = std::env::var(PLANT_VARIABLE).ok().map(|bug| planted::named(&bug)).transpose()?;
-        let seed = seed.parse()?;
-        let scenario = match provoked {
-            Some(bug) => Scenario::provoking(bug, seed),
-            None if std::env::var_os(COSTS_VARIABLE).is_some() => Scenario::calm(seed),
-            None => Scenario::draw(seed),
-        };
-        run::simulate(seed, scenario, planted);
+    let Args { seeds, seconds, jobs, twists, until, reach_all, costs, record } = Args::parse();
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        run::simulate(seeds.start, twists);
     }
-    let Args { seeds, seconds, jobs, provoke, plant, until, reach_all, costs, record } = Args::parse();
     rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build_global()?;
     if let Some(file) = costs {
         ensure!(!seeds.is_empty(), "no seed was run");
@@ -97,7 +79,7 @@ pub fn main() -> Result<()> {
             && seconds.is_none_or(|seconds| started.elapsed() < Duration::from_secs(seconds))
     };
     let run = |seed| {
-        let summary = run_seed(seed, provoke, plant, false, is_alone)?;
+        let summary = run_seed(seed, twists, is_alone)?;
         is_found.fetch_or(until.as_ref().is_some_and(|kind| summary.failures.contains_key(kind)), Relaxed);
         if is_alone || !summary.failures.is_empty() || !summary.known.is_empty() {
             println!("seed {seed}: {summary}");
@@ -125,27 +107,19 @@ pub fn main() -> Result<()> {
 }
 
 fn count_costs(seed: u64) -> Result<costs::Costs> {
-    let summary = run_seed(seed, None, None, true, false)?;
+    let summary = run_seed(seed, Twists::CALM, false)?;
     let has_refused = summary.reached.iter().any(|it| it.starts_with("refused"));
     ensure!(summary.failures.is_empty() && !has_refused, "seed {seed} was not calm: {summary}");
     Ok(summary.costs)
 }
 
-fn run_seed(
-    seed: u64,
-    provoked: Option<Bug>,
-    planted: Option<flotilla_probe::Bug>,
-    counts_costs: bool,
-    shows_transcript: bool,
-) -> Result<Summary> {
+fn run_seed(seed: u64, twists: Twists, shows_transcript: bool) -> Result<Summary> {
     let dir = tempfile::Builder::new().prefix("flotilla-sim-").tempdir_in(SCRATCH)?;
     // By this name it is still there after a rebuild.
     let mut command = Command::new("/proc/self/exe");
-    command.arg0("flotilla-sim").current_dir(dir.path()).env_clear().env(SEED_VARIABLE, seed.to_string());
+    command.arg0("flotilla-sim").current_dir(dir.path()).env_clear().env(CHILD_VARIABLE, "");
+    command.arg(seed.to_string()).args(twists.words());
     command.env("RAYON_NUM_THREADS", "2").env("TMPDIR", dir.path());
-    command.envs(provoked.map(|bug| (BUG_VARIABLE, bug.to_string())));
-    command.envs(planted.map(|bug| (PLANT_VARIABLE, format!("{bug:?}"))));
-    command.envs(counts_costs.then_some((COSTS_VARIABLE, "1")));
     os::prepare_child(&mut command);
     let Output { status, stdout, stderr } = command.output().context("cannot start a simulation")?;
     let transcript = String::from_utf8_lossy(&stderr);

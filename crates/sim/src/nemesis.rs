@@ -2,6 +2,9 @@
 
 mod ambush;
 mod changes;
+mod finale;
+
+pub use finale::Finale;
 
 use super::{
     oracle,
@@ -35,7 +38,13 @@ const LOST_NAMES: &str = "lost names";
 
 /// What the faults of some hundred seeds must have come to.
 pub fn marks() -> impl Iterator<Item = String> {
-    Kind::ALL.map(Kind::name).into_iter().chain([LOST_NAMES]).map(String::from).chain(ambush::marks())
+    Kind::ALL
+        .map(Kind::name)
+        .into_iter()
+        .chain([LOST_NAMES])
+        .map(String::from)
+        .chain(ambush::marks())
+        .chain(finale::marks())
 }
 
 /// Faults that begin together, a second into the surge, and last as long as any can.
@@ -119,6 +128,19 @@ impl Kind {
     }
 }
 
+/// What a seed decides of its faults.
+pub struct Plot {
+    pub random: Random,
+    /// In place of the faults that the seed would draw.
+    pub script: Option<Script>,
+    /// In every third seed, an operator stops nodes and changes settings.
+    pub changes: Option<Random>,
+    /// For the faults that wait for a step of the protocol.
+    pub ambushes: Option<Random>,
+    /// With the second of load at which it is due.
+    pub finale: Option<(Finale, u64)>,
+}
+
 /// Who leads the log and who builds, as far as that is known.
 struct Parts {
     leader: Option<String>,
@@ -156,10 +178,7 @@ impl<'a> Nemesis<'a> {
     pub async fn run(
         world: &'a World,
         origin: Instant,
-        mut random: Random,
-        script: Option<Script>,
-        changes: Option<Random>,
-        ambushes: Option<Random>,
+        Plot { mut random, script, changes, ambushes, finale }: Plot,
     ) -> Result<Vec<Item>> {
         // Each run has only some kinds, so that rare combinations come up (swarm testing).
         let mut kinds = Kind::ALL.to_vec();
@@ -184,6 +203,9 @@ impl<'a> Nemesis<'a> {
         let ambushes = OptionFuture::from(ambushes.map(|random| nemesis.ambush_all(random)));
         let (faults, _, ambushes) = join3(faults, changes, ambushes).await;
         faults.and(ambushes.transpose())?;
+        if let Some((finale, at)) = finale {
+            nemesis.end_with(finale, Duration::from_secs(at)).await?;
+        }
         Ok(nemesis.history.into_inner())
     }
 

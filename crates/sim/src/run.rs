@@ -3,10 +3,11 @@
 use super::{
     costs::{self, Costs},
     invariants,
-    known::Circumstances,
-    nemesis::Nemesis,
+    known::{Bug, Circumstances},
+    nemesis::{Finale, Nemesis},
     oracle,
     os::{self, Hardware},
+    planted,
     scenario::{SURGE, Scenario},
     transcript,
     world::World,
@@ -44,6 +45,35 @@ const CLIENTS: Hardware = Hardware {
     clock_error_ms: 0,
 };
 
+/// What the command line changes in every seed.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Twists {
+    /// Make every seed meet this open bug's condition
+    #[arg(long, value_name = "BUG")]
+    provoke: Option<Bug>,
+    /// Give every seed this finale, and only a short load and no other fault before it
+    #[arg(long, value_name = "FINALE", conflicts_with = "provoke")]
+    finale: Option<Finale>,
+    /// Plant this bug in the nodes, to see whether seeds fail
+    #[arg(long, value_name = "BUG", value_parser = planted::named)]
+    plant: Option<flotilla_probe::Bug>,
+    /// For counting costs
+    #[arg(long, hide = true)]
+    calm: bool,
+}
+
+impl Twists {
+    pub const CALM: Self = Self { provoke: None, finale: None, plant: None, calm: true };
+
+    /// As arguments.
+    pub fn words(self) -> impl Iterator<Item = String> {
+        let provoke = self.provoke.map(|bug| format!("--provoke={bug:?}"));
+        let finale = self.finale.map(|finale| format!("--finale={finale:?}"));
+        let plant = self.plant.map(|bug| format!("--plant={bug:?}"));
+        [provoke, finale, plant, self.calm.then(|| "--calm".into())].into_iter().flatten()
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Summary {
     /// Broken promises, crashes and failures to recover, each with an example.
@@ -68,9 +98,15 @@ impl fmt::Display for Summary {
 }
 
 /// Writes the [`Summary`] to standard output, and ends the process.
-pub fn simulate(seed: u64, scenario: Scenario, planted: Option<flotilla_probe::Bug>) -> ! {
+pub fn simulate(seed: u64, Twists { provoke, finale, plant, calm }: Twists) -> ! {
+    let scenario = match (provoke, finale) {
+        (Some(bug), _) => Scenario::provoking(bug, seed),
+        (_, Some(finale)) => Scenario::ending_in(finale, seed),
+        _ if calm => Scenario::calm(seed),
+        _ => Scenario::draw(seed),
+    };
     os::boot(seed, scenario.wake, "clients", CLIENTS);
-    let probes = Probes { on_step: oracle::on_step, planted, shrinkage: scenario.shrinkage };
+    let probes = Probes { on_step: oracle::on_step, planted: plant, shrinkage: scenario.shrinkage };
     assert!(flotilla_probe::install(probes), "the simulation needs debug assertions");
     transcript::start();
     std::panic::set_hook(Box::new(|panic| {
@@ -118,8 +154,7 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     options.start_at = Some(SystemTime::now() + LEAD_TIME);
     let origin = Instant::now() + LEAD_TIME;
     scenario.bottleneck.map(|role| tokio::spawn(world.throttle(role, origin)));
-    let faults =
-        Nemesis::run(world, origin, scenario.random, scenario.script, scenario.changes, scenario.ambushes);
+    let faults = Nemesis::run(world, origin, scenario.plot);
     let load = async { Ok(flotilla_load::run::run(traffic, options, Default::default()).await?) };
     let changes = async {
         let Some(random) = scenario.operator else { return Ok(Vec::new()) };

@@ -2,9 +2,10 @@
 
 use super::{
     known::Bug,
-    nemesis::{Kind, Script},
+    nemesis::{Finale, Kind, Plot, Script},
     os::Hardware,
 };
+use clap::ValueEnum;
 use flotilla_load::{Workload, workload::Target};
 use flotilla_log_server::server::Tuning;
 use flotilla_net::testing::specs;
@@ -22,6 +23,8 @@ pub const FAULTS: Range<f64> = 2.0..12.0;
 /// In seconds of load.
 pub const SURGE: Range<u64> = 5..10;
 const LOAD_SECONDS: u64 = 30;
+/// A finale adds this much load.
+const FINALE_SECONDS: u64 = 12;
 /// The time of a unit of work on a machine about as fast as a real one.
 const WORK_NS: u64 = 200;
 
@@ -39,26 +42,20 @@ pub struct Scenario {
     pub index_slots: u64,
     /// In a third of the seeds, an operator moves and splits shards.
     pub operator: Option<Random>,
-    /// In every third seed, one stops nodes and changes settings, or upgrades a network that has old rules.
-    pub changes: Option<Random>,
     pub workload: Workload,
     /// The role whose machines are slowed during the surge.
     pub bottleneck: Option<Role>,
-    /// In place of the faults that the seed would draw.
-    pub script: Option<Script>,
-    /// For the faults that wait for a step of the protocol.
-    pub ambushes: Option<Random>,
     pub loses_names: bool,
     /// Divides the sizes from which nodes split bodies and overlap their work.
     pub shrinkage: usize,
     pub wake: Duration,
     pub counts_costs: bool,
-    pub random: Random,
+    pub plot: Plot,
 }
 
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
-        Self::draw_with(seed, |drawn| drawn)
+        Self::draw_with(seed, |drawn| drawn, |drawn| drawn)
     }
 
     /// The same, changed so that it meets this bug's condition.
@@ -67,12 +64,7 @@ impl Scenario {
             Bug::K44 => &[],
             Bug::N275 => &[(Kind::Pause, Target::LogLeader), (Kind::Pause, Target::Builder)],
         };
-        Self {
-            script: Some(script),
-            changes: None,
-            ambushes: None,
-            ..Self::draw_with(seed, |_| Some(Role::Builder))
-        }
+        Self::draw_with(seed, |_| Some(Role::Builder), |_| None).scripted(script)
     }
 
     /// One slot of the main workload on a usual cluster, with no fault.
@@ -109,21 +101,40 @@ impl Scenario {
             has_archive: true,
             index_slots: flotilla_chain::INDEX_SLOTS,
             operator: None,
-            changes: None,
             workload,
             bottleneck: None,
-            script: Some(&[]),
-            ambushes: None,
             loses_names: false,
             shrinkage: 1,
             wake: Duration::from_micros(50),
             counts_costs: true,
-            random: Random::seed_from_u64(seed),
+            plot: Plot {
+                random: Random::seed_from_u64(seed),
+                script: Some(&[]),
+                changes: None,
+                ambushes: None,
+                finale: None,
+            },
         }
     }
 
-    /// `bottleneck` may replace the one that was drawn.
-    fn draw_with(seed: u64, bottleneck: impl FnOnce(Option<Role>) -> Option<Role>) -> Self {
+    /// The same, with nothing but this finale. Odd seeds are drawn again until they have five voters.
+    pub fn ending_in(finale: Finale, seed: u64) -> Self {
+        let draw = |turn: u64| Self::draw_with(seed ^ turn << 32, |_| None, |_| Some((finale, 0)));
+        let has_five = |drawn: &Self| drawn.nodes.iter().filter(|(node, _)| node.voter).count() == 5;
+        let drawn = (0..).map(draw).find(|drawn| seed.is_multiple_of(2) || has_five(drawn));
+        Self { operator: None, ..drawn.expect("the draws never end").scripted(&[]) }
+    }
+
+    fn scripted(self, script: Script) -> Self {
+        Self { plot: Plot { script: Some(script), changes: None, ambushes: None, ..self.plot }, ..self }
+    }
+
+    /// `bottleneck` and `finale` may replace those that were drawn.
+    fn draw_with(
+        seed: u64,
+        bottleneck: impl FnOnce(Option<Role>) -> Option<Role>,
+        finale: impl FnOnce(Option<(Finale, u64)>) -> Option<(Finale, u64)>,
+    ) -> Self {
         let random = &mut Random::seed_from_u64(seed);
         let params = Params {
             chains: random.random_range(2..=4),
@@ -150,6 +161,12 @@ impl Scenario {
         };
         let mut specs = nodes(&params, &mut Random::seed_from_u64(!seed));
         let mut operator = Random::seed_from_u64(seed.rotate_left(16) ^ 1);
+        let index_slots = pick(&mut operator, &[2, 8, flotilla_chain::INDEX_SLOTS]);
+        let has_operator = operator.random_ratio(1, 3);
+        let drawn = (pick(&mut operator.clone(), Finale::value_variants()), LOAD_SECONDS);
+        let finale = finale((!has_operator && seed.is_multiple_of(2)).then_some(drawn));
+        let operator = has_operator.then_some(operator);
+        let seconds = finale.map_or(LOAD_SECONDS, |(_, at)| at.max(SURGE.start) + FINALE_SECONDS);
         let mut rare = Random::seed_from_u64(seed.rotate_left(8) ^ 2);
         if rare.random_bool(0.5) {
             spread_over_zones(&mut specs);
@@ -157,9 +174,8 @@ impl Scenario {
         Self {
             loses_names: rare.random_bool(0.5),
             shrinkage: pick(&mut rare, &[1, 1, 64, 256, 1024]),
-            ambushes: Some(rare),
-            index_slots: pick(&mut operator, &[2, 8, flotilla_chain::INDEX_SLOTS]),
-            operator: operator.random_ratio(1, 3).then_some(operator),
+            index_slots,
+            operator,
             nodes: specs.into_iter().map(equip).collect(),
             log_tuning: Tuning {
                 segment_bytes: pick(random, &[8 << 10, 256 << 10, 64 << 20]),
@@ -168,12 +184,16 @@ impl Scenario {
             },
             flow_tuning: flow_tuning(&mut Random::seed_from_u64(seed.rotate_left(32))),
             has_archive: random.random_bool(0.5),
-            workload: workload(seed, params.chains, bottleneck.is_some(), random),
+            workload: workload(seed, params.chains, seconds, bottleneck.is_some(), random),
             wake: Duration::from_micros(pick(random, &[5, 50, 500])),
-            random: random.clone(),
-            script: None,
             counts_costs: false,
-            changes: seed.is_multiple_of(3).then(|| Random::seed_from_u64(seed.rotate_left(48))),
+            plot: Plot {
+                random: random.clone(),
+                script: None,
+                changes: seed.is_multiple_of(3).then(|| Random::seed_from_u64(seed.rotate_left(48))),
+                ambushes: Some(rare),
+                finale,
+            },
             bottleneck,
             params,
         }
@@ -243,7 +263,7 @@ fn spread_over_zones(nodes: &mut [NodeSpec]) {
     }
 }
 
-fn workload(seed: u64, chains: u8, has_surge: bool, random: &mut Random) -> Workload {
+fn workload(seed: u64, chains: u8, seconds: u64, has_surge: bool, random: &mut Random) -> Workload {
     let users = pick(random, &[40, 400, 2_000]);
     let mut text =
         format!("name = \"seed-{seed}\"\nseed = {}\nchains = {chains}\nusers = {users}\n", seed >> 1);
@@ -268,8 +288,7 @@ fn workload(seed: u64, chains: u8, has_surge: bool, random: &mut Random) -> Work
         .collect();
     let rate = random.random_range(15..=60);
     let rates = [rate, if has_surge { 800 } else { rate * random.random_range(1..=4) }, rate];
-    for (seconds, rate) in
-        [SURGE.start, SURGE.end - SURGE.start, LOAD_SECONDS - SURGE.end].into_iter().zip(rates)
+    for (seconds, rate) in [SURGE.start, SURGE.end - SURGE.start, seconds - SURGE.end].into_iter().zip(rates)
     {
         text += &format!("[[phase]]\nseconds = {seconds}\nrate = {rate}\nmix = [{mix}]\n");
         text += "user_skew = 0.6\nrecipient_skew = 1.0\nchain_skew = 0.6\ncold_share = 0.05\n";

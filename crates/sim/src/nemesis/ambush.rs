@@ -121,17 +121,17 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    fn with_role(&self, role: Role) -> impl Iterator<Item = &'a Member> + use<'a> {
+    pub(super) fn with_role(&self, role: Role) -> impl Iterator<Item = &'a Member> + use<'a> {
         self.world.members.iter().filter(move |member| member.spec.role == role)
     }
 }
 
 /// Each strike tells whether it found its victims.
-struct Scene<'n, 'a> {
-    nemesis: &'n Nemesis<'a>,
-    parts: Parts,
-    copies: Copies,
-    lasting: Duration,
+pub(super) struct Scene<'n, 'a> {
+    pub nemesis: &'n Nemesis<'a>,
+    pub parts: Parts,
+    pub copies: Copies,
+    pub lasting: Duration,
 }
 
 impl<'a> Scene<'_, 'a> {
@@ -271,7 +271,7 @@ impl<'a> Scene<'_, 'a> {
     }
 
     /// The log's nodes that no other fault has.
-    fn holders_first(&self) -> Vec<&'a Member> {
+    pub(super) fn holders_first(&self) -> Vec<&'a Member> {
         let mut logs = self.unbroken(self.nemesis.with_role(Role::Log));
         logs.shuffle(&mut *self.nemesis.random.lock());
         logs.sort_by_key(|member| !self.copies.body.contains(&member.host));
@@ -293,7 +293,7 @@ impl<'a> Scene<'_, 'a> {
     }
 
     /// Takes the member at once, and gives it back after the fault.
-    fn noted(
+    pub(super) fn noted(
         &self,
         kind: Kind,
         member: &'a Member,

@@ -214,7 +214,7 @@ impl Host {
     }
 
     /// Passes newly synced bytes to the watcher.
-    fn show(self, path: &Path, inode: u64, new: Range<u64>) {
+    pub(super) fn show(self, path: &Path, inode: u64, new: Range<u64>) {
         if new.is_empty() || self.volume(|volume| volume.watcher.is_none()) {
             return;
         }

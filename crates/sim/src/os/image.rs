@@ -1,7 +1,7 @@
 //! A node's disk at one instant, as a backup or a snapshot of its volume would have it.
 
 use super::{Host, names::Names};
-use std::{fs, io};
+use std::{fs, io, os::unix::fs::MetadataExt};
 
 /// The default is an empty disk.
 #[derive(Default)]
@@ -35,6 +35,8 @@ impl Host {
                 fs::remove_file(path)?;
             }
             fs::write(path, bytes)?;
+            // An image may have bytes that were never synced.
+            self.show(path, fs::metadata(path)?.ino(), 0..bytes.len() as u64);
         }
         self.settle()
     }
