@@ -118,6 +118,7 @@ impl<'a> Archivist<'a> {
         self.damaged.extend(
             shards.iter().filter(|&&shard| archiver.history.manifest(shard).within(shard).has(chunk)),
         );
+        self.is_cache_due |= self.damaged.len() > before;
         self.damaged.len() > before
     }
 
@@ -138,8 +139,12 @@ impl<'a> Archivist<'a> {
         }
         if std::mem::take(&mut self.is_cache_due) {
             keeper.unless_moved(placement, archiver.tend_cache(shards, keeper.settings.block_bytes)).await?;
-            self.is_cache_due =
-                keeper.unless_moved(placement, archiver.tend_filters(shards)).await? == Some(true);
+            let shares = |held: &Shard| self.damaged.iter().any(|shard| shard.overlaps(*held));
+            let others = placement.holders.iter().filter(|holder| holder.name != keeper.node.spec.name);
+            let copies = others.filter(|holder| holder.shards.iter().any(shares));
+            let filters =
+                archiver.tend_filters(shards, copies.map(|it| keeper.node.net.peer(&it.spec())).collect());
+            self.is_cache_due = keeper.unless_moved(placement, filters).await? == Some(true);
         }
         let is_due = |shard: &Shard| {
             self.may_snapshot(*shard)

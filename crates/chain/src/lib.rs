@@ -122,6 +122,7 @@ async fn start(node: Node, genesis: impl genesis::Source, index_slots: u64) -> R
     let vetter = flotilla_view::Vetter::new(log.clone());
     let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone(), vetter.clone());
     let (stores, offers) = (published.clone(), intake::Offers::default());
+    let router = index::lend_filters(router, published.clone());
     let askers = census::Askers::default();
     let router = askers.clone().add_route(offers.clone().add_route(router));
     let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));

@@ -53,9 +53,19 @@ impl<'a> Filter<'a> {
 
     /// Whether the chunk may have the key. `None` if its page is damaged, or in another format.
     pub fn matches(&self, page: &[u8], key: &Prefix) -> Option<bool> {
+        let body = self.body(self.page_of(key), page)?;
+        Some(self.bits_of(key).all(|(byte, bit)| body[byte] & bit != 0))
+    }
+
+    pub fn is(&self, bytes: &[u8]) -> bool {
+        let mut pages = bytes.chunks(self.page_bytes).enumerate();
+        pages.len() == self.pages && pages.all(|(number, page)| self.body(number, page).is_some())
+    }
+
+    /// A whole page, less its checksum.
+    fn body<'p>(&self, number: usize, page: &'p [u8]) -> Option<&'p [u8]> {
         let (body, checksum) = page.split_last_chunk().filter(|_| page.len() == self.page_bytes)?;
-        (body[0] == VERSION && *checksum == self.checksum(self.page_of(key), body))
-            .then(|| self.bits_of(key).all(|(byte, bit)| body[byte] & bit != 0))
+        (body[0] == VERSION && *checksum == self.checksum(number, body)).then_some(body)
     }
 
     fn page_of(&self, key: &Prefix) -> usize {
@@ -99,6 +109,7 @@ mod tests {
                 damaged[place] ^= 1;
                 assert_eq!(filter.matches(&damaged, &key(0)), None);
             }
+            assert!(filter.is(&bytes) && !filter.is(&bytes[filter.page_bytes..]));
             let other = Chunk { id: Default::default(), ..chunk };
             assert_eq!(Filter::of(&other).matches(page(&key(0)), &key(0)), None);
         }

@@ -10,6 +10,7 @@
 
 mod cells;
 mod filter;
+mod lending;
 mod lookup;
 mod moved_off;
 mod rebuild;
@@ -21,6 +22,7 @@ mod tally;
 mod tests;
 mod upkeep;
 
+pub use lending::lend_filters;
 pub use lookup::{Finder, Suspect};
 pub use recent::Recent;
 pub use run::{CHUNK_ROWS, Chunk, Prefix, Row, prefix_of, prefixes_in};

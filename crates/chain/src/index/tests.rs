@@ -329,7 +329,7 @@ async fn once_the_archive_is_lost_only_the_hashes_that_it_had_are_in_doubt() {
         }
         let archiver = Archiver { has_filters: true, ..archiver };
         archiver.tend_cache(&[WHOLE], 0).await.unwrap();
-        while archiver.tend_filters(&[WHOLE]).await.unwrap() {}
+        while archiver.tend_filters(&[WHOLE], Vec::new()).await.unwrap() {}
         assert_eq!(fs::read_dir(dir.filters()).unwrap().count(), history.manifest(WHOLE).chunks().count());
         let genesis = flotilla_protocol::RecordHeader::genesis(&cluster.nodes.cluster.params).hash();
         fs::remove_dir_all(archive.path().join(format!("{genesis:x}/shards"))).unwrap();

@@ -5,6 +5,7 @@
 use super::{
     Digest, Manifest, Row, Series,
     filter::Filter,
+    lending::borrow_filter,
     prefixes_in,
     run::{Chunk, ROW_BYTES, Run},
 };
@@ -16,6 +17,7 @@ use crate::{
 };
 use bytes::Bytes;
 use flotilla_log::{LogClient, LogError};
+use flotilla_net::Peer;
 use flotilla_protocol::{Shard, Slot};
 use std::{
     collections::{BTreeSet, HashSet, VecDeque},
@@ -192,7 +194,7 @@ impl Archiver<'_> {
         draft.written += digest;
         self.log.put_object(&chunk.object(), bytes.clone()).await?;
         if self.has_filters {
-            self.keep_filter(chunk, rows).await?;
+            self.make_filter(chunk, rows).await?;
         }
         draft.run.0.push(chunk);
         if draft.run.0.len() <= CHUNKS_KEPT_AS_WRITTEN {
@@ -228,20 +230,25 @@ impl Archiver<'_> {
             .await?)
     }
 
+    async fn make_filter(&self, chunk: Chunk, rows: Vec<Row>) -> Result<(), Failure> {
+        let encode = move || Ok(Filter::of(&chunk).encode(rows.iter().map(|row| &row.key)));
+        self.keep_filter(chunk, in_thread(encode).await?.into()).await
+    }
+
     /// It is synced, since it cannot be made again once its chunk is lost.
-    async fn keep_filter(&self, chunk: Chunk, rows: Vec<Row>) -> Result<(), Failure> {
+    async fn keep_filter(&self, chunk: Chunk, bytes: Bytes) -> Result<(), Failure> {
         let path = self.dir.filter(chunk.id);
         let keep = move || {
             let draft = path.with_extension("draft");
-            fs::write(&draft, Filter::of(&chunk).encode(rows.iter().map(|row| &row.key))).at(&draft)?;
+            fs::write(&draft, bytes).at(&draft)?;
             files::sync(&draft).and_then(|()| files::replace(&draft, &path))
         };
         Ok(in_thread(keep).await?)
     }
 
     /// Removes the filters that no manifest or rebuild needs, and makes some that are missing, as after an upgrade or
-    /// a copy. Says whether more are.
-    pub async fn tend_filters(&self, shards: &[Shard]) -> Result<bool, Failure> {
+    /// a copy. Other `copies` of the shards may have those of lost chunks. Says whether more are missing.
+    pub async fn tend_filters(&self, shards: &[Shard], mut copies: Vec<Peer>) -> Result<bool, Failure> {
         let (history, dir, shards) = (self.history.clone(), self.dir.clone(), shards.to_vec());
         let absent = in_thread(move || {
             let mut wanted = Vec::new();
@@ -257,8 +264,13 @@ impl Archiver<'_> {
         let (absent, mut made) = (absent.await?, 0);
         for chunk in absent.into_iter().filter(|_| self.has_filters) {
             match self.read(chunk).await {
-                Err(Failure::LostChunk(_)) if self.is_of_damaged(&chunk) => continue,
-                read => self.keep_filter(chunk, read?.1).await?,
+                Err(Failure::LostChunk(_)) if self.is_of_damaged(&chunk) => {
+                    match borrow_filter(&mut copies, &chunk).await {
+                        Some(bytes) => self.keep_filter(chunk, bytes).await?,
+                        None => continue,
+                    }
+                }
+                read => self.make_filter(chunk, read?.1).await?,
             }
             made += 1;
             if made == FILTERS_AT_ONCE {

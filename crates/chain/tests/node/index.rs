@@ -341,4 +341,19 @@ async fn snapshots_and_lookups_of_new_transactions_go_on_though_the_old_index_is
     };
     assert!(locate(1).await.is_err(), "a lost transaction was called unknown");
     assert_eq!(locate(last).await.unwrap()[0].location.unwrap().slot, last);
+
+    // Each is next to a lost one, so a lost chunk could have it.
+    let beside = |part: &Part| {
+        let mut hash = part.entries[0].context.hash;
+        hash.0[15] ^= 1;
+        Sought::new(part.chain, hash, last)
+    };
+    let unknown =
+        Vec::from_iter((1..=4).flat_map(|slot| rig.model.at(slot).frames.iter().flatten()).map(beside));
+    let none = Ok(vec![Sighting::default(); unknown.len()]);
+    assert_eq!(rig.ask("whole", Locate(unknown.clone())).await, none);
+    rig.place(&[("left", &all_shards()), ("right", &[])], true).await;
+    rig.start("left", Filled(0)).await;
+    let is_sure = async |rig: &Rig| rig.ask("left", Locate(unknown.clone())).await == none;
+    rig.advance_until("a new copy has the filters", is_sure).await;
 }
