@@ -650,10 +650,8 @@ async fn nodes_under_bare_mount_points_write_nothing_and_do_not_confirm_one_anot
 
 #[tokio::test(flavor = "multi_thread")]
 async fn if_each_machine_has_a_copy_of_the_directory_no_record_counts_as_archived() {
-    let (dirs, mut config) = ([(); 3].map(|()| tempfile::tempdir().unwrap()), config(3));
-    // Even one of the rules that came before tokens.
-    config.params.rules = flotilla_protocol::Rules::V4;
-    let mut log = stopped_with_archive(dirs[0].path(), config);
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let mut log = stopped_with_archive(dirs[0].path(), config(3));
     for (voter, dir) in VOTERS.iter().zip(&dirs) {
         log.archive = Some(in_folder(dir.path(), &log.nodes.cluster));
         log.start_node(voter);
