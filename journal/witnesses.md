@@ -51,6 +51,21 @@ directory, and a cluster that was copied whole still starts. [The manual](../doc
 A sync before each receipt would cover every one, and slow every send. Nodes swap bookmarks with the leader twice a second instead, sharing 16 calls a second for each role, and tell all voters
 while there is no leader. A role of over eight nodes therefore has staler bookmarks on each, though not in all. The leader's answer replaces the bookmark, so one from before a second genesis heals.
 
-## What the tests do not show
+## Do the tests see such bugs?
 
-A killed process leaves `/dev/shm` alone, so a test that only kills voters exercises proof, and not originals. `Machines::cut_power` and both simulators remove that memory. `tests/hosts` does not.
+Each row plants one in the log's simulation (measured).
+
+| Planted bug | Seeds that failed |
+|---|---|
+| A bare majority of originals is enough | 6 of 6 |
+| The place in memory is not compared | 6 of 6 |
+| A missed start is not held against a disk | 6 of 6 |
+| Incarnations are not read back | 8 of 8 |
+| A restarted voter votes at once | 5 of 40 |
+| A late bookmark is ignored | 4 of 4 |
+
+One wrong guess: a lone voter that was proven first skipped the check altogether, and so never heard of a chain node that was ahead. Two existing tests caught that.
+
+## What a kill does not show
+
+A killed process leaves `/dev/shm` alone, so a test that only kills voters exercises proof, and not originals. `Machines::cut_power`, `tests/hosts` and both simulators remove that memory.

@@ -3,6 +3,7 @@
 The namespaces have no route out. Clients run in the switch's namespace, which no fault touches.
 """
 
+import contextlib
 import fcntl
 import json
 import os
@@ -31,6 +32,15 @@ def run(*command: str | Path, stdin: str | None = None) -> str:
 
 def ip(namespace: str, *commands: str) -> None:
     run("ip", "-netns", namespace, "-batch", "-", stdin="\n".join(commands))
+
+
+def forget_memory(pid: int) -> None:
+    """The hosts share one /dev/shm, which no real power cut would spare."""
+    with contextlib.suppress(FileNotFoundError):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if (file := descriptor.readlink()).match("/dev/shm/flotilla-*"):
+                    file.unlink()
 
 
 def open_tap(name: str) -> int:
@@ -200,6 +210,7 @@ class Lab:
         for host in hosts:
             host.drop_unsynced_writes()
         for process in (process for host in hosts for process in host.processes):
+            forget_memory(process.pid)
             process.kill()
         for host in hosts:
             while host.processes:
