@@ -25,11 +25,12 @@ use flotilla_log::{
     messages::{GetProgress, GetReach, NotLeader, Progress, Reach},
     roster::swap_hints,
 };
-use flotilla_net::{Node, Revocations, control::ListRevoked};
+use flotilla_net::{Node, Peer, Revocations, control::ListRevoked};
 use flotilla_protocol::{Holder, LogIndex, RecordHash, RecordHeader, Shard, Slot};
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{join, join_all, select_ok, try_join, try_join4},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use std::{
@@ -225,19 +226,24 @@ impl<'a> Guard<'a> {
     async fn ask_voters(&self, GetReach { slots, followers }: &GetReach) -> Option<Reach> {
         let request = GetHeld(GetReach { slots: slots.clone(), followers: followers.clone() });
         let (members, peers) = (self.voter.rejoin.configuration(), self.voter.rejoin.voters());
-        let answers = join_all(peers.iter().map(|peer| peer.call(&request, REPLAY_TIMEOUT))).await;
-        let (mut lasts, mut logs, mut silent) = (self.lasts.lock(), Vec::new(), Vec::new());
-        for (peer, answer) in peers.iter().zip(answers) {
-            match answer {
-                Ok(Some(log)) => {
-                    lasts.insert(peer.name().into(), log.0);
-                    logs.push(log);
-                }
-                _ => silent.push(peer.name()),
+        let ask = |peer: Peer| {
+            let request = &request;
+            async move { Some((peer.name().to_owned(), peer.call(request, REPLAY_TIMEOUT).await.ok()??)) }
+        };
+        let (mut asking, mut logs) =
+            (FuturesUnordered::from_iter(peers.clone().into_iter().map(ask)), BTreeMap::new());
+        // Intact voters have every commit, and a dead one would cost each comparison the whole timeout.
+        while let Some(answer) = asking.next().await {
+            logs.extend(answer);
+            if members.is_intact(logs.values().map(|(held, _)| held.evidence)) {
+                break;
             }
         }
+        let mut lasts = self.lasts.lock();
+        lasts.extend(logs.iter().map(|(name, (held, _))| (name.clone(), *held)));
+        let silent = Vec::from_iter(peers.iter().map(Peer::name).filter(|name| !logs.contains_key(*name)));
         let is_quorum = logs.len() > silent.len();
-        let (newest, reach) = logs.into_iter().max_by_key(|(held, reach)| (held.last, reach.is_trusted))?;
+        let (newest, reach) = logs.into_values().max_by_key(|(held, reach)| (held.last, reach.is_trusted))?;
         let covered = |name: &str| lasts.get(name).filter(|held| held.last <= newest.last);
         let is_intact =
             members.is_intact(peers.iter().filter_map(|peer| Some(covered(peer.name())?.evidence)));

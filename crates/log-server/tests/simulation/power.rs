@@ -13,7 +13,7 @@ use flotilla_log::messages::SwapBookmarks;
 use flotilla_net::Caller;
 use flotilla_protocol::cluster::Role;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fate {
@@ -105,6 +105,18 @@ fn four_voters_of_five_serve_and_lose_nothing_though_one_has_an_old_disk() {
     for fate in [Rebooted, Copied, RolledBack, RolledBackLive, RolledBackFar] {
         serves(&[Dead, fate, Rebooted, Rebooted, Rebooted]);
     }
+}
+
+#[test]
+fn a_voter_that_never_answers_delays_the_other_four_by_only_a_few_seconds() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (world, voters) = meet(dice, &[Dead, Rebooted, Rebooted, Rebooted, Rebooted]).await;
+        // A machine that is off refuses no call.
+        world.net.weather.lock().paused.insert(voters[0].clone());
+        let started = Instant::now();
+        world.wait_for("a leader", |_| true).await;
+        assert!(started.elapsed() < Duration::from_secs(5), "{:?}", started.elapsed());
+    });
 }
 
 #[test]
