@@ -42,3 +42,12 @@ Giving every copy the receipt once it is final would have kept all old retry loo
 It does not wait for the log, since in a surge that would add the follower's lag to every refusal. So it can miss what executed through another gateway within the last second, which a client cannot tell from a copy that still waits there. A gateway that is further behind, or gets no answer in 1 s, says code 4 with `retryAfterMs`. `check` reports that as `slow-outcome` unless a fault is near.
 
 The load generator knows its own earlier sends, so it takes that answer for a refusal of this one, and `check` still demands that it never executes. It also resends final transactions to a gateway other than the one that showed them.
+
+It was measured only roughly, with `workloads/surges/overload.toml` in a development build on four cores that other work shared. Each row is one pair of runs.
+
+| Run | Median refusal before | After | Left in doubt |
+|---|---|---|---|
+| Default slots, so the ledger alone answered | 5.9 ms | 11.9 ms | 0 of 39,842 |
+| Slots of 400 ms and a sending gateway, so chain nodes answered too | 10.1 ms | 19.8 ms | 0 of 30,827 |
+
+The change in CPU for each transaction was within the noise. Another run of the second kind broke the limit of 100 ms in one second, and the cause was not found. A history whose index is only in the archive was not tried, and there each lookup can cost a read.
