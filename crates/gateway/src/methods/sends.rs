@@ -146,9 +146,11 @@ impl Api {
             _ => unreachable!("only a refusal needs a search"),
         };
         let search = self.sender().clone().find_refused(home, hash, is_over_quota);
-        let found = look_up(connection, search, bytes_of).await;
-        let found = found.map_err(|error| Failure::Unknown(format!("the history is {error}")))?;
-        found.map(|entry| (entry, origin)).ok_or_else(|| failure.once_absent())
+        match look_up(connection, search, bytes_of).await {
+            Ok(Some(entry)) => Ok((entry, origin)),
+            Ok(None) => Err(failure.once_absent()),
+            Err(error) => Err(failure.once_unsearched(&error)),
+        }
     }
 
     async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {

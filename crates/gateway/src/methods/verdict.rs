@@ -107,6 +107,16 @@ impl Failure {
         }
     }
 
+    /// What is left of it once a search has failed.
+    pub fn once_unsearched(self, error: &RpcError) -> Self {
+        match self {
+            Self::Refused(refusal) if Search::before(&refusal) == Search::IfInReach => {
+                Self::Unscreened(refusal)
+            }
+            _ => Self::Unknown(format!("the history is {error}")),
+        }
+    }
+
     /// Whether the history must be searched before the [`verdict`].
     pub fn needs_search(&self, known: Known, is_in_reach: impl FnOnce() -> bool) -> bool {
         match self {
