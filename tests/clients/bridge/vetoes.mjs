@@ -2,14 +2,15 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { concat, keccak256, parseEther, toHex } from "viem";
 import { eventually, rpc } from "../support.mjs";
+import { restart } from "../tools/operator.mjs";
 import { forge } from "./forge.mjs";
-import { ATTESTERS, DIR, accountOf, anvil, config, ethereum, portal, without } from "./network.mjs";
-import { pass } from "./waits.mjs";
+import { ATTESTERS, DIR, accountOf, anvil, config, ethereum, faultyNode, flotilla, portal, without } from "./network.mjs";
+import { pass, refusesPayments, takesPayments } from "./waits.mjs";
 
 const DELAY = 3600;
 const FIRST_BLOCK = 20_000_000n;
@@ -78,4 +79,25 @@ test("a true checkpoint follows, and nobody vetoes it", async () => {
   await pass(DELAY - 600);
   await sleep(4000);
   assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
+});
+
+test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
+  await pass(DELAY);
+  await eventually(takesPayments);
+  const [file, builders] = [`${DIR}/bridge.json`, ["builder-0", "builder-1"]];
+  writeFileSync(file, JSON.stringify({ ...config, ethereum: await faultyNode(t, () => assert.fail()) }));
+  /** @param {(name: string) => Promise<void>} whileDown */
+  async function restartBuilders(whileDown) {
+    for (const name of builders) t.after(await restart(name, () => whileDown(name)));
+  }
+  await restartBuilders(async () => {});
+  await eventually(() => takesPayments().catch(() => false));
+  await restartBuilders(async (name) => {
+    rmSync(`${DIR}/data/${name}/curfew.json`);
+    const saved = readFileSync(file);
+    rmSync(file);
+    await assert.rejects(flotilla("node", "--dir", DIR, "--name", name), /this network has a bridge/);
+    writeFileSync(file, saved);
+  });
+  assert.ok(await eventually(() => refusesPayments().catch(() => false)));
 });
