@@ -21,7 +21,7 @@ Version 3 of the contracts. The options that lost were rejected on paper, and no
 | Who replaces the trustee? | A rotation. | Three attesters' votes, as before, would let three leaked keys force a freeze and then take every pool, whatever was vetoed. |
 | Proofs over several shards | No change. A chain's root does not depend on its shards, so the command joins their roots. | |
 
-The portal grew to 25,393 bytes, past Ethereum's 24,576. It now has 200 optimizer runs instead of 1,000, and stores a rotation as bytes.
+The portal grew to 25,393 bytes, past Ethereum's 24,576. It now has 200 optimizer runs instead of 1,000, and stores a rotation as bytes, which makes 23,976.
 
 ## What an attester vetoes
 
@@ -39,3 +39,10 @@ A first design vetoed only what differed from its history. A forger would just n
 Refusing sends is not enough. The payments of the hours before it are in no checkpoint, and any deposit then starts the week. So from a message's fifth day, attesters post checkpoints themselves. Doing so from the first late hour would keep the network open, but would spend the ETH that vetoes need.
 
 What is left: the owner's pause, or the loss of three attesters, voids up to three hours and two delays of payments. The owner, and a builder's Ethereum node, can now stop the network.
+
+## How it was tested
+
+- The invariant test's model now predicts vetoes, rotations and the new freeze. With seven faults planted together in the contracts, it and eight of the eleven new unit tests failed.
+- With the builders' refusal, the attesters' vetoes and the check for a trustee removed, their cluster tests failed.
+- A wrong guess: the relayer's new duties each read the portal afresh. Behind a node that failed 15% of requests, with links cut every few seconds, it then posted nothing for three minutes. It now looks once a turn, and asks an attester again after a broken connection.
+- A network that 0.5.0's binary made was stopped, started with the new one, and paid withdrawals from before and after.
