@@ -27,6 +27,8 @@ contract ERC7579Link is AccountLink {
     bytes1 private constant BATCH = 0x01;
     /// One ordinary call, whose failure reverts.
     bytes32 private constant SINGLE_CALL = 0;
+    /// A target that is no module may use all that it is given.
+    uint256 private constant ASKING_GAS = 20_000;
 
     mapping(address account => bool) private isLive;
 
@@ -40,12 +42,16 @@ contract ERC7579Link is AccountLink {
         isLive[msg.sender] = chainIds.length > 0;
     }
 
+    /// Its answer is not empty if the link must lapse afterwards too.
     function preCheck(address, uint256, bytes calldata call) external returns (bytes memory) {
-        if (isLive[msg.sender] && _mayChangeOwners(call)) isLive[msg.sender] = false;
-        return "";
+        (bool mayChange, bool afterAllow) = _mayChangeOwners(call);
+        if (mayChange) isLive[msg.sender] = false;
+        return afterAllow ? bytes(hex"01") : bytes("");
     }
 
-    function postCheck(bytes calldata) external {}
+    function postCheck(bytes calldata answer) external {
+        if (answer.length > 0) isLive[msg.sender] = false;
+    }
 
     /// `data` is empty, or the ABI-encoded argument of `allow`.
     function onInstall(bytes calldata data) external {
@@ -77,24 +83,44 @@ contract ERC7579Link is AccountLink {
         return IERC7579Account(account).isModuleInstalled(HOOK, address(this), "");
     }
 
-    /// Anyone can call an account's fallback handlers, so other calls change nothing here.
-    function _mayChangeOwners(bytes calldata call) private view returns (bool) {
+    /// Also gives whether that may follow the call's last `allow`. Anyone can call an account's fallback handlers, so
+    /// other calls change nothing here.
+    function _mayChangeOwners(bytes calldata call) private view returns (bool mayChange, bool afterAllow) {
         bytes4 selector = bytes4(call);
-        if (selector == IERC7579Account.installModule.selector || selector == IERC7579Account.uninstallModule.selector) return true;
-        if (selector != IERC7579Account.execute.selector && selector != IERC7579Account.executeFromExecutor.selector) return false;
+        if (selector == IERC7579Account.installModule.selector || selector == IERC7579Account.uninstallModule.selector) return (true, false);
+        if (selector != IERC7579Account.execute.selector && selector != IERC7579Account.executeFromExecutor.selector) return (false, false);
         (bytes32 mode, bytes memory execution) = abi.decode(call[4:], (bytes32, bytes));
-        if (mode[0] == SINGLE) return _holdsOwners(address(bytes20(execution)));
-        if (mode[0] != BATCH) return true;
+        if (mode[0] == SINGLE) return (_holdsOwners(address(bytes20(execution))), false);
+        if (mode[0] != BATCH) return (true, true);
         Execution[] memory batch = abi.decode(execution, (Execution[]));
         for (uint256 i; i < batch.length; i++) {
-            if (_holdsOwners(batch[i].target)) return true;
+            if (_holdsOwners(batch[i].target)) (mayChange, afterAllow) = (true, true);
+            if (_callsAllow(batch[i])) afterAllow = false;
         }
-        return false;
     }
 
-    /// Some accounts take the zero address for their own.
+    /// Directly, or by installing the link.
+    function _callsAllow(Execution memory step) private view returns (bool) {
+        if (step.target == address(this)) return bytes4(step.data) == this.allow.selector;
+        bytes memory data = step.data;
+        if (step.target != msg.sender || bytes4(data) != IERC7579Account.installModule.selector || data.length < 68) return false;
+        uint256 module;
+        assembly ("memory-safe") {
+            module := mload(add(data, 68))
+        }
+        return module == uint160(address(this));
+    }
+
+    /// Some accounts take the zero address for their own, and some do not report a validator that is built into them.
     function _holdsOwners(address target) private view returns (bool) {
-        return target == msg.sender || target == address(0) || IERC7579Account(msg.sender).isModuleInstalled(VALIDATOR, target, "");
+        if (target == msg.sender || target == address(0)) return true;
+        return IERC7579Account(msg.sender).isModuleInstalled(VALIDATOR, target, "") || _saysItValidates(target);
+    }
+
+    function _saysItValidates(address target) private view returns (bool) {
+        if (target.code.length == 0) return false;
+        (bool success, bytes memory answer) = target.staticcall{gas: ASKING_GAS}(abi.encodeCall(this.isModuleType, (VALIDATOR)));
+        return success && bytes32(answer) == bytes32(uint256(1));
     }
 
     /// ERC-7579 has no way to ask who owns an account.

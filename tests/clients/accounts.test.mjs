@@ -295,7 +295,7 @@ for (const kind of /** @type {const} */ (["ERC-7579", "EIP-7702"])) {
 
 test("an ERC-7579 account's link lapses at whatever may change its owners, and at nothing else", async () => {
   const [account, payee] = [await modular.newAccount("ERC-7579"), stranger().address];
-  const owners = await deploy([2], compileFile("accounts/Accounts.sol").Owners);
+  const [owners, counter] = [await deploy([2], compileFile("accounts/Accounts.sol").Owners), await newCounter(2)];
   /** @param {number} chain @param {import("./contracts.mjs").Call} request */
   const must = async (chain, request) => assert.equal(await operate(chain, account, request), undefined);
   /** @param {import("./contracts.mjs").Call[]} calls */
@@ -303,24 +303,29 @@ test("an ERC-7579 account's link lapses at whatever may change its owners, and a
     call(account, "execute", pad("0x01", { dir: "right" }), encodeAbiParameters(parseAbiParameters("(address, uint256, bytes)[]"), [calls.map(({ to, data = "0x" }) => /** @type {const} */ ([to, 0n, data]))]));
   const [payment, removal] = [call(modular.link, "run", [pay(2, payee, 1n)]), call(owners, "setOwner", payee)];
   await must(1, modular.install(account));
+  const allowing = call(modular.link, "allow", [ONE]);
   await must(2, modular.hook(account));
-  await must(2, modular.install(account, 1));
+  await must(2, batch(removal, modular.install(account, 1)));
 
   const changes = [
+    // An account need not report a validator that is built into it.
+    removal,
     call(account, "installModule", VALIDATOR, owners.address, "0x"),
     removal,
     execute(account, removal),
     batch({ to: payee }, removal),
+    batch(allowing, removal),
     call(account, "uninstallModule", VALIDATOR, owners.address, "0x"),
   ];
   for (const change of changes) {
     await must(2, { to: payee, value: 1n });
+    await must(2, { to: counter, data: calldata("add", 1n) });
     await must(1, payment);
     await must(2, change);
     assert.equal(await operate(1, account, payment), legFailed(0, revertData(link, "Lapsed")));
-    await must(2, call(modular.link, "allow", [ONE]));
+    await must(2, batch(removal, allowing));
   }
   await must(2, call(account, "uninstallModule", HOOK, modular.link.address, "0x"));
   assert.equal(await operate(1, account, payment), legFailed(0, revertData(link, "NotAllowed", ONE)));
-  assert.deepEqual(await balances([2], payee), [10n]);
+  assert.deepEqual(await balances([2], payee), [14n]);
 });

@@ -69,7 +69,7 @@ abstract contract Fixture {
         for (uint8 quirk; quirk <= uint8(Token.Quirk.CallsBack); quirk++) tokens.push(newToken(Token.Quirk(quirk)));
     }
 
-    function createAt(address place, string memory name, bytes memory arguments, uint256 value) private {
+    function createAt(address place, string memory name, bytes memory arguments, uint256 value) internal {
         vm.etch(place, bytes.concat(vm.getCode(name), arguments));
         (bool success, bytes memory code) = place.call{value: value}("");
         assert(success && code.length <= 24_576);
