@@ -34,6 +34,7 @@ const FOLLOWING_TURNS: u64 = 17;
 /// A fault that needs the log's help is left out if it does not get that in time.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_FAULT: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(100);
 const LOST_NAMES: &str = "lost names";
 
 /// What the faults of some hundred seeds must have come to.
@@ -264,6 +265,15 @@ impl<'a> Nemesis<'a> {
         let (leader, builder) =
             status.map(|status| (Some(status.leader), status.lease.holder)).unwrap_or_default();
         Parts { leader, builder }
+    }
+
+    /// Returns once the log serves.
+    async fn service(&self) {
+        // An answer to an earlier question may be on its way.
+        sleep(POLL).await;
+        while self.world.log.status().await.is_err() {
+            sleep(POLL).await;
+        }
     }
 
     /// Takes the fault's victims. The builder and the log's leader are the likeliest.

@@ -66,12 +66,16 @@ impl<'a> Nemesis<'a> {
     pub(super) async fn ambush_all(&self, mut random: Random) -> Result<()> {
         let mut plan = Vec::new();
         for turn in 0..pick(&mut random, &[0, 1, 2, 3, 4]) {
-            let strike = pick(&mut random, &STRIKES);
+            // Few clusters can lose two disks or change their voters, so those that can do so often.
+            let loses_two = turn == 0 && self.world.minority == 2 && random.random_bool(0.7);
+            let strike = if loses_two { Strike::LostDisks } else { pick(&mut random, &STRIKES) };
             let moment = match strike {
                 Strike::LateFrame => Moment::LoneBody,
                 Strike::LateReceipt => Moment::Built,
                 Strike::Election if random.random_bool(0.5) => Moment::EntryWithoutBody,
+                _ if !self.world.has_fixed_voters && random.random_bool(0.5) => Moment::ChangeOfVoters,
                 _ if random.random_bool(0.3) => Moment::Receipt,
+                _ if !loses_two && random.random_bool(0.15) => Moment::Takeover,
                 _ => pick(&mut random, &MOMENTS),
             };
             let at = Duration::from_secs_f64(random.random_range(FAULTS));
@@ -301,6 +305,7 @@ impl<'a> Scene<'_, 'a> {
     ) -> impl Future<Output = Result<()>> {
         let (nemesis, start) = (self.nemesis, self.nemesis.now());
         assert!(nemesis.broken.lock().insert(member.host), "another fault has {}", member.spec.name);
+        let reboots = matches!(kind, Kind::PowerLoss | Kind::Wipe | Kind::OldDisk);
         let (kind, node) = (kind.name().to_owned(), member.spec.name.clone());
         let target = self.parts.target_of(member).to_string();
         async move {
@@ -308,6 +313,10 @@ impl<'a> Scene<'_, 'a> {
             fault.await?;
             tracing::info!("MENDED {kind} {node}");
             nemesis.broken.lock().remove(&member.host);
+            // Voters that restart together are no majority until their witnesses have answered.
+            if reboots && member.spec.role == Role::Log {
+                nemesis.service().await;
+            }
             let undone = Some(nemesis.now());
             let note = FaultNote { kind, target, node, start, applied: start, undone, reorgs: false };
             nemesis.history.lock().push(Item::Fault(note));

@@ -4,15 +4,13 @@ use super::super::{
     scenario::{FAULTS, Random, pick},
     world::Member,
 };
-use super::{CALL_TIMEOUT, Nemesis};
+use super::{CALL_TIMEOUT, Nemesis, POLL};
 use flotilla_load::history::{FaultNote, Item, Micros};
 use flotilla_log::Change;
 use flotilla_protocol::Rules;
 use rand::RngExt;
 use std::time::Duration;
 use tokio::time::{sleep, sleep_until, timeout};
-
-const POLL: Duration = Duration::from_millis(100);
 
 impl Nemesis<'_> {
     pub(super) async fn operate(&self, mut random: Random) {

@@ -10,7 +10,7 @@ use super::{
         run,
         world::Member,
     },
-    Kind, Nemesis,
+    Kind, Nemesis, POLL,
     ambush::Scene,
 };
 use anyhow::{Result, anyhow};
@@ -24,7 +24,6 @@ use rand::RngExt;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-const POLL: Duration = Duration::from_millis(100);
 /// How long the log may take to serve again.
 const RESUMPTION: Duration = Duration::from_secs(10);
 /// Enough for every node's bookmark to move on.
@@ -81,14 +80,6 @@ impl Nemesis<'_> {
             self.hit(kind, member, self.short_while() / 4).await?;
         }
         Ok(())
-    }
-
-    async fn service(&self) {
-        // An answer to an earlier question may be on its way.
-        sleep(POLL).await;
-        while self.world.log.status().await.is_err() {
-            sleep(POLL).await;
-        }
     }
 }
 
