@@ -54,7 +54,7 @@ test("a payment that a reorg leaves without funds fails in its place, and its no
   const [failed, next, hash] = [await redone(receipts[1]), await redone(receipts[2]), keccak256(sends[1])];
   assert.deepEqual([failed.status, failed.gasUsed, failed.blockNumber, next.status], ["0x0", "0x0", receipts[1].blockNumber, "0x1"]);
   assert.equal(await rpc(1, "eth_getTransactionCount", address, "pending"), "0x3");
-  assert.deepEqual(await rpc(1, "eth_sendRawTransactionSync", sends[1]), failed);
+  assert.deepEqual(await rpc(1, "eth_sendRawTransactionSync", sends[1], null, { resend: true }), failed);
   const revised = await eventually(() => revisions.flat().find((item) => item.transactionHash === hash));
   assert.deepEqual([revised.status, revised.dropped], ["0x0", undefined]);
 
