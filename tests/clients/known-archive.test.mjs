@@ -74,7 +74,7 @@ if (!skip) {
       large.push(blockNumber);
       await reached("latest", blockNumber);
     }
-    for (let slot = 20n; slot <= 300n; slot += 20n) await reached("finalized", slot);
+    for (let slot = 20n; slot <= 1_060n; slot += 20n) await reached("finalized", slot);
     // These push the earlier blocks out of the chain nodes, and out of the log's segments of 64 MiB.
     const segments = () => [0, 1, 2].map((node) => readdirSync(`${process.env.FLOTILLA_DIR}/data/log-${node}/log`).filter((name) => name.startsWith("bodies-")));
     const first = segments();
@@ -110,6 +110,12 @@ if (!skip) {
     delayMs = 200;
     const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
     assert.deepEqual(result, [], error?.message);
+  });
+
+  known("N174", "so is one of 750", async () => {
+    delayMs = 200;
+    const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: toHex(301), toBlock: toHex(1_050) });
+    assert.deepEqual(result, [], `N174: ${error?.message}`);
   });
 
   known("N687", "a log query of many large old blocks leaves a turn for the lookup of another", async (t) => {

@@ -53,6 +53,11 @@ fn main() {
     for name in names_in("workloads/real", ".toml") {
         tests.push(Trial::test(format!("timed::real::{name}"), move || serves_everything(&name)));
     }
+    for ids in ["K37", "K38"] {
+        let mut command = script("tests/known-sizes");
+        command.arg(ids);
+        tests.push(timed(&format!("known-sizes::{ids}"), command));
+    }
     tests.push(timed("gateway-bound", script("tests/gateway-bound")));
     if std::env::var_os("FLOTILLA_TEST_HOSTS").is_some() {
         tests.push(timed("hosts", script("tests/hosts/run.py")));
