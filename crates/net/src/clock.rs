@@ -7,16 +7,29 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
+use tokio::time::Instant;
 
 #[derive(Clone, Default)]
 pub struct WallClock {
     skew_seconds: Arc<AtomicI64>,
+    /// When a simulated one showed [`SIMULATED_START`].
+    origin: Option<Instant>,
 }
 
+const SIMULATED_START: Duration = Duration::from_secs(1_800_000_000);
+
 impl WallClock {
+    /// It keeps pace with Tokio's clock, which a test may have paused.
+    pub fn simulated(origin: Instant) -> Self {
+        Self { origin: Some(origin), ..Self::default() }
+    }
+
     /// Since the Unix epoch.
     pub fn now(&self) -> Duration {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = match self.origin {
+            Some(origin) => SIMULATED_START + origin.elapsed(),
+            None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        };
         Duration::new(
             now.as_secs().saturating_add_signed(self.skew_seconds.load(Relaxed)),
             now.subsec_nanos(),

@@ -76,10 +76,12 @@ impl SimNet {
     /// Faults go by the name of a host, which is otherwise that of its node.
     pub fn connect_on(self: &Arc<Self>, host: Name, from: Caller) -> Network {
         let life = self.life(&host);
-        Network::simulated(
+        let mut network = Network::simulated(
             from.clone(),
             Arc::new(Link { net: self.clone(), to: from.name.clone(), from, host, life }),
-        )
+        );
+        network.clock = flotilla_net::WallClock::simulated(self.started);
+        network
     }
 
     pub fn listen(&self, name: &str, router: Router) {
