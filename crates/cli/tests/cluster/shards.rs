@@ -49,7 +49,9 @@ fn payment(nonce: u64, value: u128) -> Signed {
 /// Asks again while the answer is "overloaded" or "unavailable", as it is until chain nodes have caught up.
 fn ask(cluster: &Cluster, method: &str, params: Value) -> Value {
     let gateway = Http::new(&cluster.url(0), Duration::from_secs(60));
-    let is_for_now = |error: String| assert!(error.contains("-32005") || error.contains("-32002"), "{error}");
+    let is_for_now = |error: String| {
+        assert!(["-32005", "-32002", "cannot tell now"].iter().any(|it| error.contains(it)), "{error}")
+    };
     until("it is answered", || {
         gateway
             .call(Some(HOME), method, params.clone())
