@@ -4,7 +4,8 @@
 - **Showed:** a moved builder's old machine came back. There were 3 to 17 takeovers a second, and the roster kept changing.
 - **Cause:** the roster took the last word, and a builder took its own name in the lease for a restart.
 - **Fix:** each process draws an id. When one enrols with a new id or address, the leader asks the recorded address for its id, and dismisses the caller if another answers. A builder also waits for three missed heartbeats before it succeeds its own name. The case had no takeover and no change of the roster.
+- **Failed attempt:** the newcomer's hints could redirect the leader's call to the newcomer itself, which then stayed. The leader now goes back to its ledger's roster first.
 - **Not chosen:** the later start wins, as for voters. A service manager restarts the loser, which would then win.
 - **Tests:** `a_process_on_the_machine_that_a_node_has_left_…` in four roles, and `a_process_that_was_only_paused_…`.
 - **Cost:** a move away from a silent machine is ready 1.5 s later. A builder that gives its epoch up takes the next after 180 ms.
-- **Left:** if the leader can call neither process, both go on.
+- **Left:** if the leader can call neither process, both go on. If the first is silent for 1.5 s, it is the one that stops.

@@ -46,6 +46,8 @@ impl Voter {
         if roster.is_candidate(name) || (!has_moved && last.is_none_or(|last| last == process)) {
             return None;
         }
+        // While it sought the leader, the caller may have told this node its own address, and the call would go there.
+        self.publish_roll();
         let address = entry.instead_of(Address::of(&roster.get(name)?));
         let peer = self.log.0.contacts.0.peer(&address.spec(name, entry.role));
         (peer.call(&Identify, TWIN_TIMEOUT).await.ok()? != process).then_some(Twin(address))

@@ -11,4 +11,5 @@ mod mending;
 mod revocations;
 mod support;
 mod time;
+mod twins;
 mod witnesses;
