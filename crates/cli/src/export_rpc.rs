@@ -30,6 +30,7 @@ type Witnesses = BTreeMap<Chain, Vec<bytes::Bytes>>;
 
 #[derive(Deserialize)]
 struct Network {
+    params: Params,
     genesis: Genesis,
     population: Option<Population>,
 }
@@ -142,7 +143,9 @@ impl Gateway {
     }
 
     pub fn params(&self) -> Result<Params> {
-        let params = self.genesis_bytes(0, 0)?.params;
+        // Gateways before 0.3.0 give only the whole genesis.
+        let params = self.genesis_bytes(0, 0).map(|piece| piece.params);
+        let params = params.or_else(|_| self.network().map(|network| network.params))?;
         ensure!((1..=MAX_CHAINS).contains(&params.chains), "no network has {} chains", params.chains);
         Ok(params)
     }
@@ -153,10 +156,10 @@ impl Gateway {
             let mut text = Vec::new();
             loop {
                 let piece = self.genesis_bytes(text.len(), PIECE_BYTES).with_context(|| whole.to_string());
-                let GenesisBytes { population, bytes, .. } = piece?;
+                let GenesisBytes { params, population, bytes } = piece?;
                 text.extend_from_slice(&bytes);
                 if bytes.len() < PIECE_BYTES {
-                    return Ok(Network { population, genesis: serde_json::from_slice(&text)? });
+                    return Ok(Network { params, population, genesis: serde_json::from_slice(&text)? });
                 }
             }
         })

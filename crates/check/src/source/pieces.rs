@@ -7,6 +7,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 
 const PIECE_BYTES: u64 = RECORD_PIECE_BYTES as u64;
+const METHOD_NOT_FOUND: i32 = -32601;
 const LIMIT_EXCEEDED: i32 = -32005;
 
 #[derive(Deserialize)]
@@ -73,7 +74,11 @@ impl Gateways {
     }
 
     fn large_block(&self, slot: U64, id: U64) -> Result<Record, SourceError> {
-        decode(slot, &self.join("flotilla_getRecordPiece", &[slot, id])?.bytes)
+        match self.join("flotilla_getRecordPiece", &[slot, id]) {
+            // Gateways up to 0.4.0 give only whole blocks.
+            Err(failure) if failure.object["code"] == METHOD_NOT_FOUND => self.blocks(slot, &[id]),
+            joined => decode(slot, &joined?.bytes),
+        }
     }
 
     /// The first piece, with the bytes of all. A piece's number follows `params`.
