@@ -45,6 +45,8 @@ pub struct Attester {
     pub backing: Backing,
     /// The messages whose exits count as served, whatever became of them.
     pub excused: Vec<u64>,
+    /// It vetoes true checkpoints too, to end the bridge.
+    pub objects: bool,
 }
 
 impl Attester {

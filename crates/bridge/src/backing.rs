@@ -33,6 +33,8 @@ pub enum Unbacked {
     TestNetwork,
     #[error("the bridge's code is not one that a release builds: its hash is {0}")]
     Code(B256),
+    #[error("genesis has imported chains, whose coin and contracts an attester cannot check")]
+    Imported,
     #[error("genesis gives the bridge storage that its constructor does not")]
     Storage,
     #[error("genesis has a contract at the bridge's proxy, which could mint any token")]
@@ -45,6 +47,7 @@ pub enum Unbacked {
 pub struct Backing {
     /// Besides the reserve. A test network's is not counted.
     coin: Option<U256>,
+    has_imports: bool,
     bridge: GenesisAccount,
     proxy: Address,
     /// All that have code or a nonce on any chain.
@@ -68,6 +71,7 @@ impl Backing {
         }
         Self {
             coin: (!is_test_network).then_some(coin),
+            has_imports: !genesis.imported.is_empty(),
             bridge: genesis
                 .chain_alloc
                 .get(&HOME)
@@ -84,6 +88,9 @@ impl Backing {
     pub fn check(&self, deployment: &Deployment) -> Result<()> {
         if self.has_passed.get().is_some() {
             return Ok(());
+        }
+        if self.has_imports {
+            Err(Unbacked::Imported)?;
         }
         let (ethereum, portal) = (&deployment.ethereum, deployment.config.portal);
         match (self.coin, deployment.genesis_coin()?) {
@@ -148,4 +155,22 @@ fn hash_without(code: &[u8], portal: Address) -> B256 {
         blanked[start..][..found.len()].fill(0);
     }
     keccak256(blanked)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Error};
+
+    #[test]
+    fn a_genesis_with_an_imported_chain_is_unbacked() {
+        let chain = json!({
+            "block": 1, "stateRoot": B256::ZERO, "manifest": B256::ZERO, "supply": "0x0", "leftOut": [], "replaces": [],
+        });
+        let imported = [(HOME, serde_json::from_value(chain).unwrap())].into();
+        let backing = Backing::of(&Genesis { imported, ..Genesis::default() }, &Params::default(), false);
+        let (ethereum, gateway, attesters) = Default::default();
+        let config = Config { version: Version::NEWEST, portal: Address::ZERO, ethereum, gateway, attesters };
+        assert!(matches!(backing.check(&Deployment::new(config)), Err(Error::Unbacked(Unbacked::Imported))));
+    }
 }

@@ -64,6 +64,9 @@ impl Attester {
         delivered_before: u64,
         delay: u64,
     ) -> Result<Option<&'static str>> {
+        if self.objects {
+            return Ok(Some("this attester objects to all"));
+        }
         if !self.deployment.has_checkpoint(checkpoint)? {
             return Ok(Some("it differs from this attester's history"));
         }

@@ -226,11 +226,12 @@ test("outside test networks, a genesis may have only the coin that its portal ba
   await plan(500);
 });
 
-test("a portal outside a local test chain needs a trustee", async (t) => {
+test("a portal outside a local test chain needs a trustee, and time for vetoes", async (t) => {
   const [{ file }, dir] = [await newKey(), join(DIR, "../untrusted")];
   const mainnet = await faultyNode(t, (method) => (method === "eth_chainId" ? "0x1" : assert.fail()));
   await assert.rejects(flotilla(...deploying(dir, file, mainnet)), /give --trustee/);
   const trustee = toHex(7, { size: 20 });
+  await assert.rejects(flotilla(...deploying(dir, file, mainnet), "--trustee", trustee, "--delay-s", 599), /at least 600/);
   const address = /** @type {import("viem").Hex} */ (await flotilla(...deploying(dir, file, config.ethereum), "--trustee", trustee));
   assert.equal(await contract(ethereum, address, portal.abi).read("trustee"), trustee);
 });

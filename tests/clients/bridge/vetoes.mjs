@@ -81,7 +81,18 @@ test("a true checkpoint follows, and nobody vetoes it", async () => {
   assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
 });
 
+test("two attesters that object drop a true checkpoint", async () => {
+  const before = await last();
+  await without(ATTESTERS.slice(3), async () => {}, ["--veto-all"]);
+  await eventually(async () => (await last()) < before);
+  await without(ATTESTERS.slice(3), async () => {});
+});
+
 test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
+  // Hours have passed since the last checkpoint that pays, so the lease needs a new one that has waited out its delay.
+  await pass(DELAY);
+  await eventually(refusesPayments);
+  await eventually(async () => !(await portal.read("isPayable", [await last()])));
   await pass(DELAY);
   await eventually(takesPayments);
   const [file, builders] = [`${DIR}/bridge.json`, ["builder-0", "builder-1"]];

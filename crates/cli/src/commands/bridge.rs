@@ -27,6 +27,8 @@ use std::{
 const GUARD_INTERVAL: Duration = Duration::from_secs(3);
 /// Of anvil and Hardhat's node.
 const TEST_CHAIN_ID: u64 = 31_337;
+/// Half of it is left for a veto to be mined.
+const LEAST_DELAY_S: u64 = 600;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -142,7 +144,7 @@ pub struct Deploy {
     /// The key pays this into the portal, to back the balances of --alloc. The first relayer needs one on chain 1
     #[arg(long, value_name = "WEI")]
     genesis_coin: U256,
-    /// How long a checkpoint waits before it pays, and before the next
+    /// How long a checkpoint waits before it pays, and before the next. At least 600, except on a local test chain
     #[arg(long, value_name = "S", default_value_t = 3600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     delay_s: u64,
     /// How many chains the network will have
@@ -169,6 +171,9 @@ pub struct Attest {
     /// Count these messages' exits as served, if a reorg made them fail through no fault of the builder
     #[arg(long, value_name = "N,N", value_delimiter = ',')]
     excuse: Vec<u64>,
+    /// Veto every checkpoint. Two attesters that do so stop the network, and a week later let its portal freeze
+    #[arg(long)]
+    veto_all: bool,
 }
 
 fn attester(text: &str) -> Result<(Address, String)> {
@@ -313,6 +318,10 @@ fn deploy(
         trustee.is_some() || is_test_chain()?,
         "give --trustee. If the portal ever freezes, only the trustee can collect what pools, vaults and smart accounts hold"
     );
+    ensure!(
+        delay_s >= LEAST_DELAY_S || is_test_chain()?,
+        "--delay-s must be at least {LEAST_DELAY_S}, so that attesters have time to veto a false checkpoint"
+    );
     let terms = Terms {
         owner,
         trustee: trustee.unwrap_or(owner),
@@ -335,7 +344,9 @@ fn deploy(
 }
 
 /// Unlike `follow`, it takes the genesis from its own files.
-async fn attest(Attest { signer, data_dir, port, follower_port, host, excuse }: Attest) -> Result<()> {
+async fn attest(
+    Attest { signer, data_dir, port, follower_port, host, excuse, veto_all }: Attest,
+) -> Result<()> {
     super::node::start_logging();
     let (mut config, key, params) = (signer.config()?, read_hex(&signer.key)?, signer.dir.cluster()?.params);
     let listen = |port| super::follow::listen(SocketAddr::new(host, port));
@@ -349,7 +360,7 @@ async fn attest(Attest { signer, data_dir, port, follower_port, host, excuse }: 
         Gateway::new(std::mem::replace(&mut config.gateway, format!("http://{}", reads.local_addr()?)));
     let backing = Backing::of(&signer.dir.genesis()?, &params, signer.dir.population()?.is_some());
     let deployment = Deployment::new(config).keeping_messages(data_dir.join("messages"));
-    let attester = Attester { backing, deployment, params, key, excused: excuse };
+    let attester = Attester { backing, deployment, params, key, excused: excuse, objects: veto_all };
     tokio::select! {
         failed = super::follow::serve(reads, store, follower, gateway) => failed,
         never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},
