@@ -376,10 +376,28 @@ fn two_voters_of_three_serve_after_one_of_them_crashes() {
     });
 }
 
-/// Only one of the two keeps the farewell, so each is tried.
 #[test]
-fn a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
-    let serves = ["log-0", "log-1"].map(|crashed| {
+#[should_panic(expected = "K22:")]
+fn known_k22_two_voters_of_three_serve_after_one_of_them_loses_power() {
+    crate::simulate(0, async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        world.oracle.lock().careful = true;
+        let leader = world.wait_for("a final slot", |status| status.finalized > 0).await.leader;
+        let followers = Vec::from_iter(world.disks.keys().filter(|name| ***name != leader).cloned());
+        world.cut_power(&followers[0]);
+        sleep(Duration::from_secs(5)).await;
+        world.wait_for("two voters", |_| true).await;
+        world.cut_power(&followers[1]);
+        world.start(&followers[1]);
+        sleep(Duration::from_secs(30)).await;
+        assert!(world.operator.status().await.is_ok(), "K22: the log waits for the third voter");
+    });
+}
+
+/// Whether the log serves once a voter is back from SIGTERM, during which another crashed.
+/// Only one of the two keeps the farewell, so each is tried.
+fn serves_after_a_stop(reboots: bool) -> [bool; 2] {
+    ["log-0", "log-1"].map(|crashed| {
         crate::simulate(0, async |dice| {
             let mut world = World::new(dice, 3, 0);
             world.settle().await;
@@ -392,15 +410,31 @@ fn a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
                 .slow
                 .insert(("log-1".into(), stopped.clone()), Duration::from_millis(20));
             world.ready[&stopped].stop().await;
-            world.kill(&stopped);
+            if reboots {
+                world.cut_power(&stopped)
+            } else {
+                world.kill(&stopped)
+            }
             more_receipts(&world).await;
             world.cut_power(&crashed);
             world.start(&stopped);
             sleep(Duration::from_secs(30)).await;
             world.operator.status().await.is_ok()
         })
-    });
-    assert_eq!(serves, [true; 2], "the log waits for the voter that kept the farewell");
+    })
+}
+
+#[test]
+fn a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
+    assert_eq!(serves_after_a_stop(false), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "N577:")]
+fn known_n577_so_does_one_whose_machine_has_rebooted() {
+    let serves = serves_after_a_stop(true);
+    assert!(serves.contains(&true), "the farewell counts for nothing");
+    assert_eq!(serves, [true; 2], "N577: the log waits for the voter that kept the farewell");
 }
 
 /// The leader's lease lasts 225 ms from its last heartbeat, of which it sends one every 50 ms or a little more.

@@ -227,13 +227,16 @@ fn a_far_node_drops_no_fetch_that_outlasts_its_reports() {
         sleep(Duration::from_secs(1)).await;
         (0..2).for_each(|number| world.cut_power(&format!("builder-{number}").into()));
         let missed = world.stored_on(&leader);
-        assert!(!missed.is_subset(&world.stored_on(&far)));
+        // A body that its builder died sending was never committed.
+        let lacks_any = |world: &World| {
+            let is_committed =
+                |id: &String| world.oracle.lock().receipts.contains(format!("transaction {id}").as_bytes());
+            missed.difference(&world.stored_on(&far)).any(is_committed)
+        };
+        assert!(lacks_any(&world));
         world.net.weather.lock().thin.insert(far.clone(), Duration::from_secs(2));
         refill_from_afar(&mut world, &far).await;
-        // A body that its builder died sending was never committed.
-        let is_committed =
-            |id: &String| world.oracle.lock().receipts.contains(format!("transaction {id}").as_bytes());
-        assert!(!missed.difference(&world.stored_on(&far)).any(is_committed));
+        assert!(!lacks_any(&world));
         Some(())
     });
     assert!(runs.iter().any(Option::is_some));

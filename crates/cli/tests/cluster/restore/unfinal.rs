@@ -317,7 +317,7 @@ fn a_call_that_needed_a_lost_one_can_be_sent_again() {
         network.load("saved");
         network.lose(&Vec::from_iter(voters.into_iter().filter(|voter| *voter != kept)));
         let printed = network.restore(0, &["--replace-log"]);
-        if gaps == 2 || !printed.contains("cannot be redone") || printed.contains("The 0 others") {
+        if !printed.contains("cannot be redone") || printed.contains("The 0 others") {
             continue;
         }
         gaps += 1;
