@@ -4,7 +4,7 @@
 - **Showed:** expired deadlines were met, every node was ready, and `status` showed no trouble.
 - **Cause:** any median before the last timestamp counted as the running time.
 - **Fix:** one that is over an hour behind stops time, as one that is so far ahead does. Right clocks or `vouch --time` start it.
-- **Left:** clocks that are behind by less are believed, as they are while the network runs (`known_n677_…`).
+- **Left:** clocks that are behind by less are believed, as they are while the network runs.
 - **Test:** `clocks_that_come_back_a_day_behind_wait_for_right_ones_or_the_operator`. Without the fix it failed, because time ran. So did the tester's case.
 - **Cost:** a network whose timestamps were once moved far ahead needs `vouch --time` after each full stop. `up` at first did that itself, which was [a bug](N697-up-vouches-for-a-slow-clock.md).
 

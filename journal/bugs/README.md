@@ -523,6 +523,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N720: the cutover put the rest of a half-redone slot one block later](N720-cutover-moved-redone-blocks.md)
 - [N743 and N744: an ERC-7579 link still outlasted two changes of owners](N743-link-misses-a-validator.md)
 - [N745: a trustee with code can cause the refusal that pays it (open)](N745-trustee-causes-a-refusal.md)
+- [N770: `always-on.toml` asked for rules that no node runs under](N770-always-on-asked-for-old-rules.md)
+- [N771: two voters from snapshots can lose receipts unnoticed (open)](N771-two-snapshots-pass-as-original.md)
 - [N785: a refunded payment ran after its signed expiry](N785-competitor-outlives-its-expiry.md)
 - [N786: `check` did not judge a failed entry that was redone twice](N786-twice-redone-failed-entry.md)
 - [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)

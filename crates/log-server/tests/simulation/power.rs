@@ -141,6 +141,16 @@ fn four_voters_of_five_wait_if_two_disks_show_that_they_are_old() {
 }
 
 #[test]
+#[should_panic(expected = "N771:")]
+fn known_n771_so_they_do_if_two_are_snapshots_that_pass_as_original() {
+    crate::simulate(0, async |dice| {
+        let (world, _) = meet(dice, &[Dead, RolledBack, RolledBack, Rebooted, Rebooted]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(world.operator.status().await.is_err(), "N771: it serves without the newest receipts");
+    });
+}
+
+#[test]
 fn no_mix_of_fates_with_one_old_disk_loses_a_receipt() {
     for_seeds(seeds(0..60), async |dice| {
         let draw = |_| dice.pick(&[Dead, Rebooted, Rebooted, Killed, Killed]);
