@@ -166,6 +166,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The judge](the-judge.md). Partly superseded: its rules for rates and waits, by the next entry.
 - [Limits near faults](limits-near-faults.md)
 - [One simulation of the whole cluster](simulation.md)
+- [Making the simulation vouch for a commit protocol](simulation-oracles.md)
 - [Testing power cuts without a second machine](power-cuts.md)
 - [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../docs/known-issues.md) list what is still open.
 - [Review](review.md)

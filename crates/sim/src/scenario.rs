@@ -191,7 +191,7 @@ impl Scenario {
                 random: random.clone(),
                 script: None,
                 changes: seed.is_multiple_of(3).then(|| Random::seed_from_u64(seed.rotate_left(48))),
-                // Beside an overload they meet N723 and N724. See `journal/simulation-oracles.md`.
+                // Beside an overload they meet N436 and N723. See `journal/simulation-oracles.md`.
                 ambushes: bottleneck.is_none().then_some(rare),
                 finale,
             },
