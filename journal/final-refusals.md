@@ -51,3 +51,5 @@ It was measured only roughly, with `workloads/surges/overload.toml` in a develop
 | Slots of 400 ms and a sending gateway, so chain nodes answered too | 10.1 ms | 19.8 ms | 0 of 30,827 |
 
 The change in CPU for each transaction was within the noise. Another run of the second kind broke the limit of 100 ms in one second, and the cause was not found. A history whose index is only in the archive was not tried, and there each lookup can cost a read.
+
+**A gateway that load had put behind** at first left every shed send in doubt. The simulation found that in seed 103, with 1,387 sends and no fault. Such a gateway now asks the log for the final slot once a batch, and has the chain nodes answer through it. Waiting to catch up instead would have made each refusal over a second late.

@@ -64,7 +64,12 @@ fn fault(kind: &str, target: &str, node: &str, start: u64) -> FaultNote {
 
 #[test]
 fn k44_excuses_only_an_answer_that_comes_in_time_once_the_machines_are_fast_again() {
-    let slowed = Circumstances { slowed: Some(5 * SECOND..10 * SECOND), faults: &[], nodes: &[] };
+    let slowed = Circumstances {
+        has_small_slots: false,
+        slowed: Some(5 * SECOND..10 * SECOND),
+        faults: &[],
+        nodes: &[],
+    };
     for (violation, example, expected) in [
         (SlowOutcome, "0x01, sent at 6000 ms, waited 4900 ms of 1000 allowed", Some(Bug::K44)),
         (SlowOutcome, "0x01, sent at 6000 ms, waited 9000 ms of 1000 allowed", None),
@@ -78,6 +83,7 @@ fn k44_excuses_only_an_answer_that_comes_in_time_once_the_machines_are_fast_agai
     }
     for (start, expected) in [(11, Some(Bug::K44)), (12, None)] {
         let circumstances = Circumstances {
+            has_small_slots: false,
             slowed: slowed.slowed.clone(),
             faults: &[fault("kill", "", "log-0", start)],
             nodes: &[],
@@ -98,8 +104,25 @@ fn n275_excuses_a_takeover_only_for_as_long_as_a_node_that_it_needs_was_away() {
         ("reorg", "", 7, 2_100, None),
     ] {
         let faults = [fault("kill", "builder", "builder-0", 6), fault(kind, "", node, start)];
-        let circumstances = Circumstances { slowed: None, faults: &faults, nodes: &nodes };
+        let circumstances =
+            Circumstances { has_small_slots: false, slowed: None, faults: &faults, nodes: &nodes };
         let example = format!("{took_ms} ms after the builder's kill at 6000 ms");
         assert_eq!(circumstances.explain(SlowTakeover, &example), expected, "{faults:?}: {example}");
+    }
+}
+
+#[test]
+fn n436_excuses_only_the_backlog_of_a_blackout_in_a_surge_that_overfills_its_slots() {
+    let (late, later) =
+        ["5300", "14000"].map(|ms| format!("{ms} ms after the builder's kill at 12000 ms")).into();
+    for (has_small_slots, blackout, example, expected) in [
+        (true, 7, &late, Some(Bug::N436)),
+        (true, 7, &later, None),
+        (false, 7, &late, None),
+        (true, 3, &late, None),
+    ] {
+        let (slowed, faults) = (Some(5 * SECOND..10 * SECOND), [fault("blackout", "all", "", blackout)]);
+        let circumstances = Circumstances { slowed, has_small_slots, faults: &faults, nodes: &[] };
+        assert_eq!(circumstances.explain(SlowTakeover, example), expected, "{blackout}: {example}");
     }
 }

@@ -60,13 +60,13 @@ impl Mirror {
     }
 
     /// As far as this gateway has followed the log.
-    pub async fn seen(&self, home: Chain, hash: TxHash) -> Seen {
+    pub async fn seen(&self, home: Chain, hash: TxHash, finalized: flotilla_protocol::Slot) -> Seen {
         let through = match self.ledger() {
             Ok(ledger) if ledger.executed(&hash).is_some() || ledger.may_redo(&hash) => return Seen::Perhaps,
             Ok(ledger) => ledger.search_through(&hash),
             Err(_) => return Seen::Unknown,
         };
-        let Some(through) = through else { return Seen::No };
+        let Some(through) = through.max(Some(finalized).filter(|slot| *slot > 0)) else { return Seen::No };
         match self.source.locate(Sought::new(home, hash, through)).await {
             Ok(sighting) if sighting.location.is_none() => Seen::No,
             Ok(_) => Seen::Perhaps,

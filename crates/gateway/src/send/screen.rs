@@ -6,13 +6,13 @@
 use super::Sender;
 use crate::{limits, mirror::Seen};
 use alloy_primitives::TxHash;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, Slot};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, oneshot},
-    time::sleep,
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 /// A lone hash goes at once. Those that follow within this time go together.
@@ -58,7 +58,7 @@ impl Screen {
 }
 
 impl Sender {
-    /// It can miss only what executed through another gateway within the last [`limits::FOLLOWER_LAG`].
+    /// It can miss only what executed through another gateway, is not final, and is newer than the ledger.
     pub async fn screen(&self, home: Chain, hash: TxHash) -> Seen {
         self.screen.ask((home, hash)).await
     }
@@ -69,14 +69,25 @@ impl Sender {
             return upstream.screen(batch).await;
         }
         let mut all = vec![Seen::Unknown; batch.len()];
-        if self.is_current() {
-            let mirror = &self.mirror;
-            let look_up = |(nth, (home, hash))| async move { (nth, mirror.seen(home, hash).await) };
+        let (mirror, deadline) = (&self.mirror, Instant::now() + limits::SCREEN_TIME);
+        if let Ok(Some(through)) = timeout_at(deadline, self.final_slot_to_cover()).await {
+            let look_up = |(nth, (home, hash))| async move { (nth, mirror.seen(home, hash, through).await) };
             let lookups = FuturesUnordered::from_iter(batch.into_iter().enumerate().map(look_up));
-            let answers: Vec<_> = lookups.take_until(sleep(limits::SCREEN_TIME)).collect().await;
+            let answers: Vec<_> = lookups.take_until(sleep_until(deadline)).collect().await;
             answers.into_iter().for_each(|(nth, seen)| all[nth] = seen);
         }
         all
+    }
+
+    /// Load can put the ledger behind the final slot, and the chain nodes then answer for it. `None` if the log is silent.
+    async fn final_slot_to_cover(&self) -> Option<Slot> {
+        if self.is_current() {
+            Some(0)
+        } else if self.lag.is_long() {
+            Some(self.mirror.log().status().await.ok()?.finalized)
+        } else {
+            None
+        }
     }
 }
 
