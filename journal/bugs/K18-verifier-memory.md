@@ -37,3 +37,5 @@ No cluster has run a full slot. One of 1.3 million keys took a verifier 702 byte
 | Crossings | Weight | 273 |
 
 A running verifier took 2,962 MiB for the first kind. The largest state here has six million keys, so proofs are shorter than at full size.
+
+**Too tight for few keys.** With 14,337 keys on 32 threads, verifying took 1,019 to 1,042 bytes a key, by how the threads met, against 1,026 reserved. A key now reserves 850 bytes instead of 800, so a slot holds about 5% fewer.

@@ -31,7 +31,7 @@ pub const fn within(bytes: u64) -> u64 {
 /// A part leaves a digest for each chain that it calls. A key has a proof and places in several indexes. Code is held in its
 /// witness, and again as a value. Entries count for nothing, since each thread unpacks only a few parts at a time.
 pub const fn footprint(parts: u64, listings: u64, keys: u64, code_bytes: u64) -> u64 {
-    2_400 * parts + 224 * listings + 800 * keys + 2 * code_bytes
+    2_400 * parts + 224 * listings + 850 * keys + 2 * code_bytes
 }
 
 /// A frame that lists this many dropped transactions, and has nothing else.
