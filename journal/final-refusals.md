@@ -53,3 +53,5 @@ It was measured only roughly, with `workloads/surges/overload.toml` in a develop
 The change in CPU for each transaction was within the noise. Another run of the second kind broke the limit of 100 ms in one second, and the cause was not found. A history whose index is only in the archive was not tried, and there each lookup can cost a read.
 
 **A gateway that load had put behind** at first left every shed send in doubt. The simulation found that in seed 103, with 1,387 sends and no fault. Such a gateway now asks the log for the final slot once a batch, and has the chain nodes answer through it. Waiting to catch up instead would have made each refusal over a second late.
+
+**Its cost broke `tests/gateway-bound`.** At three times a one-core gateway's capacity, a quarter of the refusals took 137 to 219 ms in some seconds. A profile showed a large future for each hash, and a third look in the ledger. A batch now joins the lookups' lines directly.

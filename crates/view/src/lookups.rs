@@ -33,11 +33,7 @@ impl Lookups {
         sought: Sought,
         ask: impl FnOnce(Vec<Sought>) -> F + Clone + Send + 'static,
     ) -> Answer<Sighting> {
-        let (line, (reply, answer)) = (self.line(holders), oneshot::channel());
-        if line.join(sought, reply) {
-            let ask = ask.clone();
-            tokio::spawn(async move { line.send_oldest(ask).await });
-        }
+        let answer = self.begin(holders, sought, || ask.clone());
         match answer.await.unwrap_or(Err(FetchError::Stopped)) {
             // One lookup that an index cannot answer fails its whole batch.
             Err(FetchError::Refused { error: ShardError::Failed(_), .. }) => {
@@ -48,6 +44,25 @@ impl Lookups {
             }
             answer => answer,
         }
+    }
+
+    /// The same with no second try, and nothing to poll until the answer is wanted.
+    pub fn begin<Ask, F>(
+        &self,
+        holders: &[NodeId],
+        sought: Sought,
+        ask: impl FnOnce() -> Ask,
+    ) -> oneshot::Receiver<Answer<Sighting>>
+    where
+        Ask: FnOnce(Vec<Sought>) -> F + Send + 'static,
+        F: Future<Output = Answer<Vec<Sighting>>> + Send,
+    {
+        let (line, (reply, answer)) = (self.line(holders), oneshot::channel());
+        if line.join(sought, reply) {
+            let ask = ask();
+            tokio::spawn(async move { line.send_oldest(ask).await });
+        }
+        answer
     }
 
     fn line(&self, holders: &[NodeId]) -> Arc<Line> {

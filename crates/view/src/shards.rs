@@ -237,6 +237,39 @@ impl Shards {
         replicas.lines.locate(replicas.holders(shard), sought, ask).await
     }
 
+    /// The same for many, at less cost. Each that fails or is late gives `None`.
+    pub async fn locate_all(
+        &self,
+        sought: impl Iterator<Item = Sought>,
+        deadline: tokio::time::Instant,
+    ) -> Vec<Option<Sighting>> {
+        let shards = self.newest();
+        let begin = |sought: Sought| {
+            let replicas = &shards.replicas;
+            let shard = Shard::of(sought.chain, replicas.bits(sought.chain), &sought.hash);
+            replicas.lines.begin(replicas.holders(shard), sought, || {
+                let shards = shards.clone();
+                move |batch| async move { Ok(shards.ask(shard, &Locate(batch), SMALL, Vec::new()).await?.0) }
+            })
+        };
+        let answers = Vec::from_iter(sought.map(begin));
+        let (mut late, mut sightings) =
+            (std::pin::pin!(tokio::time::sleep_until(deadline)), Vec::with_capacity(answers.len()));
+        for mut answer in answers {
+            // Most come together, and polling each would use up the task's budget.
+            let answer = match answer.try_recv() {
+                Err(tokio::sync::oneshot::error::TryRecvError::Empty) => tokio::select! {
+                    biased;
+                    answer = answer => answer.ok(),
+                    () = &mut late => None,
+                },
+                ready => ready.ok(),
+            };
+            sightings.push(answer.and_then(Result::ok));
+        }
+        sightings
+    }
+
     /// The parts of one final block, or only the one from `frame`.
     pub async fn parts(
         &self,

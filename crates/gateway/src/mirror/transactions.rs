@@ -59,19 +59,35 @@ impl Mirror {
             || self.shown_final.contains_key(hash)
     }
 
-    /// As far as this gateway has followed the log.
-    pub async fn seen(&self, home: Chain, hash: TxHash, finalized: flotilla_protocol::Slot) -> Seen {
-        let through = match self.ledger() {
-            Ok(ledger) if ledger.executed(&hash).is_some() || ledger.may_redo(&hash) => return Seen::Perhaps,
-            Ok(ledger) => ledger.search_through(&hash),
-            Err(_) => return Seen::Unknown,
+    /// Whether a held slot executed it, or a redo may.
+    pub fn may_hold(&self, hash: &TxHash) -> bool {
+        self.ledger().is_ok_and(|ledger| ledger.executed(hash).is_some() || ledger.may_redo(hash))
+    }
+
+    /// Asks the chain nodes about the slots before those that are held, and all up to `finalized`.
+    pub async fn seen_stored(
+        &self,
+        sends: &[(Chain, TxHash)],
+        finalized: flotilla_protocol::Slot,
+        deadline: tokio::time::Instant,
+    ) -> Vec<Seen> {
+        let (Some(view), Ok(stored)) = (self.source.view(), self.ledger().map(|it| it.stored_through()))
+        else {
+            return vec![Seen::Unknown; sends.len()];
         };
-        let Some(through) = through.max(Some(finalized).filter(|slot| *slot > 0)) else { return Seen::No };
-        match self.source.locate(Sought::new(home, hash, through)).await {
-            Ok(sighting) if sighting.location.is_none() => Seen::No,
-            Ok(_) => Seen::Perhaps,
-            Err(_) => Seen::Unknown,
+        let through = stored.max(finalized);
+        if through == 0 {
+            return vec![Seen::No; sends.len()];
         }
+        let sought = sends.iter().map(|&(home, hash)| Sought::new(home, hash, through));
+        let seen = |sighting: Option<flotilla_protocol::rpc::shard::Sighting>| match sighting
+            .map(|it| it.location)
+        {
+            Some(Some(_)) => Seen::Perhaps,
+            Some(None) => Seen::No,
+            None => Seen::Unknown,
+        };
+        view.shards().locate_all(sought, deadline).await.into_iter().map(seen).collect()
     }
 
     /// Waits a while for a revoked transaction's new entry at home. `None` if it awaits no redo, or gets no entry in

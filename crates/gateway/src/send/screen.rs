@@ -7,12 +7,11 @@ use super::Sender;
 use crate::{limits, mirror::Seen};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Chain, Slot};
-use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, oneshot},
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 /// A lone hash goes at once. Those that follow within this time go together.
@@ -63,20 +62,28 @@ impl Sender {
         self.screen.ask((home, hash)).await
     }
 
-    /// Answers within [`limits::SCREEN_TIME`] on a full gateway.
-    pub async fn screen_batch(self: Arc<Self>, batch: Vec<Shed>) -> Vec<Seen> {
+    /// For a sending gateway, which knows nothing of this one's ledger.
+    pub async fn screen_for_peer(self: Arc<Self>, batch: Vec<Shed>) -> Vec<Seen> {
+        // A slot that leaves the ledger after this look is with the chain nodes by the next.
+        let held = Vec::from_iter(batch.iter().map(|(_, hash)| self.mirror.may_hold(hash)));
+        let stored = self.screen_batch(batch).await;
+        stored
+            .into_iter()
+            .zip(held)
+            .map(|(seen, is_held)| if is_held { Seen::Perhaps } else { seen })
+            .collect()
+    }
+
+    /// Answers within [`limits::SCREEN_TIME`] on a full gateway, whose caller looks in the ledger before and after.
+    pub(super) async fn screen_batch(self: Arc<Self>, batch: Vec<Shed>) -> Vec<Seen> {
         if let Some(upstream) = &self.upstream {
             return upstream.screen(batch).await;
         }
-        let mut all = vec![Seen::Unknown; batch.len()];
-        let (mirror, deadline) = (&self.mirror, Instant::now() + limits::SCREEN_TIME);
-        if let Ok(Some(through)) = timeout_at(deadline, self.final_slot_to_cover()).await {
-            let look_up = |(nth, (home, hash))| async move { (nth, mirror.seen(home, hash, through).await) };
-            let lookups = FuturesUnordered::from_iter(batch.into_iter().enumerate().map(look_up));
-            let answers: Vec<_> = lookups.take_until(sleep_until(deadline)).collect().await;
-            answers.into_iter().for_each(|(nth, seen)| all[nth] = seen);
+        let deadline = Instant::now() + limits::SCREEN_TIME;
+        match timeout_at(deadline, self.final_slot_to_cover()).await {
+            Ok(Some(finalized)) => self.mirror.seen_stored(&batch, finalized, deadline).await,
+            _ => vec![Seen::Unknown; batch.len()],
         }
-        all
     }
 
     /// Load can put the ledger behind the final slot, and the chain nodes then answer for it. `None` if the log is silent.

@@ -43,7 +43,7 @@ pub(super) enum Found {
     TooLarge(usize),
 }
 
-/// See [`Sender::screen_batch`].
+/// See [`Sender::screen_for_peer`].
 #[derive(Serialize, Deserialize)]
 pub(super) struct Screen(pub Vec<Shed>);
 request!(Screen, "gateway.screen", Vec<Seen>);
@@ -51,7 +51,7 @@ request!(Screen, "gateway.screen", Vec<Seen>);
 pub fn answer_senders(router: Router, mirror: &Arc<Mirror>, sender: Arc<Sender>, ready: Ready) -> Router {
     let [probed, searched] = [(); 2].map(|()| mirror.clone());
     router
-        .route_role(Role::Gateway, move |_, Screen(batch)| sender.clone().screen_batch(batch))
+        .route_role(Role::Gateway, move |_, Screen(batch)| sender.clone().screen_for_peer(batch))
         .route_role(Role::Gateway, move |_, Probe| {
             let (mirror, is_stopping) = (probed.clone(), ready.is_stopping());
             async move {
