@@ -126,6 +126,11 @@ groups:
         expr: max(flotilla_bridge_unserved_seconds - 2 * flotilla_bridge_checkpoint_delay_seconds) > 3 * 3600
         labels: {severity: critical}
         annotations: {summary: "A deposit or exit is {{ $value | humanizeDuration }} overdue. Seven days after it was posted, the portal freezes for good. The logs of the relayer and attesters name the cause."}
+      - alert: FlotillaCurfew
+        expr: max(flotilla_builder_curfew) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A builder refuses payments, because the bridge's checkpoints are late or far behind, or it cannot read them."}
       - alert: FlotillaRotationAnnounced
         expr: max(flotilla_bridge_rotation_time_seconds) > 0
         labels: {severity: warning}

@@ -117,6 +117,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
         eval_time: 4h5m
         exp_samples: [{labels: '{alertname="FlotillaCheckpointOverdue"}', value: 1}]
+  - name: a builder refuses payments
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_builder_curfew{instance="b0"}', values: 0x5 1x5}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing", alertname="FlotillaCurfew"}', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="FlotillaCurfew"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 1}]}
   - name: a message waits, a rotation is announced and an attester runs out of ETH
     interval: 1m
     input_series:

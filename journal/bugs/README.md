@@ -526,6 +526,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N745: a trustee with code can cause the refusal that pays it (open)](N745-trustee-causes-a-refusal.md)
 - [N770: `always-on.toml` asked for rules that no node runs under](N770-always-on-asked-for-old-rules.md)
 - [N771: two voters from snapshots can lose receipts unnoticed (open)](N771-two-snapshots-pass-as-original.md)
+- [N750: an attester that was behind signed no checkpoint with a token's deposit](N750-lagging-attester-refused-tokens.md)
+- [N751: payments went on however far the attesters fell behind](N751-curfew-missed-slow-attesters.md)
+- [N752: `rotate --cancel` reported success and cancelled nothing](N752-old-receipt-cancelled-nothing.md)
 - [N785: a refunded payment ran after its signed expiry](N785-competitor-outlives-its-expiry.md)
 - [N786: `check` did not judge a failed entry that was redone twice](N786-twice-redone-failed-entry.md)
 - [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)

@@ -5,7 +5,7 @@ use crate::{
     abi::{Bridge, Message, Portal},
     quorum::ATTESTERS,
 };
-use alloy_eips::BlockNumberOrTag::Latest;
+use alloy_eips::BlockNumberOrTag::{Finalized, Latest};
 use alloy_primitives::{Address, B256, U256, b256, keccak256};
 use alloy_sol_types::SolValue;
 use flotilla_machine::proxy_of;
@@ -121,11 +121,9 @@ impl Backing {
         let tokens: HashSet<_> =
             messages.iter().map(|message| message.token).filter(|it| *it != COIN).collect();
         for token in tokens {
-            if self.contracts.contains(&deployment.home.read(
-                BRIDGE,
-                &Bridge::wrappedCall { token },
-                Latest,
-            )?) {
+            // A follower that is behind, or has lost its gateway, has no latest block.
+            let wrapped = deployment.home.read(BRIDGE, &Bridge::wrappedCall { token }, Finalized)?;
+            if self.contracts.contains(&wrapped) {
                 Err(Unbacked::Token(token))?;
             }
         }

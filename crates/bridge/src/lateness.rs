@@ -17,8 +17,14 @@ const _: () = assert!(DEEP_S < NEAR_FREEZE_S);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Leeway {
-    /// By this machine's clock, in Unix seconds. It may have passed.
-    Until(u64),
+    Until {
+        /// By this machine's clock, in Unix seconds. It may have passed.
+        time: u64,
+        /// The newest that a payable checkpoint has, as JSON-RPC numbers it.
+        block: u64,
+        /// How far the network may run ahead of that block.
+        ahead_s: u64,
+    },
     Frozen,
 }
 
@@ -32,10 +38,15 @@ impl Deployment {
         // A waiting checkpoint may be false. The next is due to be posted after one delay, and to pay after another.
         let number = self.last_payable(head)?;
         let posted_at = self.portal_at(head, Portal::postedAtCall { number })?;
-        let late_at = posted_at + 2 * self.portal_at(head, Portal::delayCall {})? + GRACE_S;
+        let ahead_s = 2 * self.portal_at(head, Portal::delayCall {})? + GRACE_S;
+        let late_at = posted_at + ahead_s;
         let end =
             self.unserved_since(head, number)?.map_or(late_at, |since| late_at.min(since + NEAR_FREEZE_S));
-        Ok(Leeway::Until(end.saturating_sub(head.timestamp.to::<u64>().saturating_sub(unix_time()))))
+        Ok(Leeway::Until {
+            time: end.saturating_sub(head.timestamp.to::<u64>().saturating_sub(unix_time())),
+            block: self.portal_at(head, Portal::checkpointsCall { number })?.slot,
+            ahead_s,
+        })
     }
 
     pub(crate) fn is_near_freeze(&self) -> Result<bool> {

@@ -4,6 +4,7 @@ use crate::{
     Deployment, Error, Key, Result, Version,
     abi::{Portal, Rotation},
     quorum::{Attestation, agree},
+    rpc::calling,
 };
 use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::{SolCall, SolValue};
@@ -42,13 +43,40 @@ impl Deployment {
 
     pub fn cancel_rotation(&self, owner: &Key) -> Result<()> {
         self.require(Version::V3)?;
+        self.settle_earlier(owner, Portal::cancelRotationCall {})?;
         self.send_to_portal(owner, Portal::cancelRotationCall {}).map(drop)
     }
 
     pub fn finish_rotation(&self, key: &Key) -> Result<()> {
         self.require(Version::V3)?;
-        self.rotates_at()?.ok_or(Error::BadRotation("no rotation is under way"))?;
-        self.send_to_portal(key, Portal::finishRotationCall {}).map(drop)
+        let has_finished_one = self.settle_earlier(key, Portal::finishRotationCall {})?;
+        match self.rotates_at()? {
+            Some(_) => self.send_to_portal(key, Portal::finishRotationCall {}).map(drop),
+            None if has_finished_one && self.has_announced_keys()? => Ok(()),
+            None => Err(Error::BadRotation("no rotation is under way")),
+        }
+    }
+
+    /// Says whether the outbox had this call, and it succeeded. It names no rotation, so it may have been for another.
+    fn settle_earlier(&self, key: &Key, call: impl SolCall) -> Result<bool> {
+        if self.ethereum.saved(key, &calling(self.config.portal, &call))?.is_none() {
+            return Ok(false);
+        }
+        match self.send_to_portal(key, call) {
+            Err(Error::Reverted(_) | Error::Displaced(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// Whether the last rotation that was announced has taken effect.
+    fn has_announced_keys(&self) -> Result<bool> {
+        let Ok(last) = Rotation::abi_decode(&self.portal(Portal::announcedCall {})?) else { return Ok(false) };
+        for joining in last.joining {
+            if !self.is_attester(joining)? {
+                return Ok(false);
+            }
+        }
+        Ok(self.portal(Portal::trusteeCall {})? == last.trustee)
     }
 
     /// `None` unless one is under way.

@@ -155,6 +155,10 @@ impl Head {
         })
     }
 
+    pub fn curfew(&self) -> Curfew {
+        self.curfew.borrow().at(self.tip.env().slot)
+    }
+
     /// As committed.
     pub fn redo_left(&self) -> u64 {
         self.redo.as_ref().map_or(0, |redo| redo.transactions() - self.redo_cursor)

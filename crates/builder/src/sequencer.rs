@@ -244,6 +244,7 @@ impl Sequencer {
 
     pub fn report(&self) {
         metrics::gauge!("flotilla_builder_active").set(u8::from(self.term.is_some()));
+        metrics::gauge!("flotilla_builder_curfew").set(self.head.curfew().level());
         metrics::gauge!("flotilla_builder_view_keys").set(self.head.view.keys() as f64);
         metrics::gauge!("flotilla_builder_cache_bytes").set(self.head.view.cached_bytes() as f64);
         metrics::gauge!("flotilla_builder_keys_being_fetched").set(self.head.cold.len() as f64);

@@ -3,13 +3,13 @@
 mod relief;
 mod time;
 
-use crate::testing;
+use crate::{Curfew, testing};
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_log::{Follower, Select};
 use flotilla_log_server::testing::TestLog;
 use flotilla_net::{Network, Node, Peer, Router, testing::specs};
 use flotilla_protocol::{
-    Account, Chain, Epoch, Event, Key, Lease, LogIndex, Params, Position, Refusal, Shard, SlotEnv,
+    Account, Chain, Epoch, Event, Key, Lease, LogIndex, Overload, Params, Position, Refusal, Shard, SlotEnv,
     Transaction, Value,
     cluster::{NodeSpec, Role},
     rpc::{
@@ -52,14 +52,22 @@ fn payment(user: u8, nonce: u64) -> Arc<Transaction> {
 
 /// These tests never resend, so a busy machine must not cost them a send.
 async fn run(node: Node) -> Result<(), crate::Error> {
+    run_under(node, Curfew::Off).await
+}
+
+async fn run_under(node: Node, curfew: Curfew) -> Result<(), crate::Error> {
     let mut tuning = flotilla_lanes::Tuning::default();
     (tuning.calm.deadline, tuning.recovering.deadline) = (tuning.longest_wait, tuning.longest_wait);
-    crate::run_tuned(node, None, tuning).await
+    Box::pin(crate::serve(node, None, tuning, watch::channel(curfew).1)).await
 }
 
 impl Rig {
     /// Every account is rich.
     async fn start(params: Params, builders: usize) -> Self {
+        Self::under(Curfew::Off, params, builders).await
+    }
+
+    async fn under(curfew: Curfew, params: Params, builders: usize) -> Self {
         let params = Params { chains: 2, ..params };
         let mut nodes =
             [specs(Role::Chain, 1), specs(Role::Builder, builders), specs(Role::Gateway, 1)].concat();
@@ -86,7 +94,7 @@ impl Rig {
         });
         tokio::spawn(async move { chain.serve(router).await });
 
-        let start = |spec: NodeSpec| (spec.name.clone(), tokio::spawn(run(log.nodes.node(&spec.name))));
+        let start = |spec: NodeSpec| (spec.name.clone(), tokio::spawn(run_under(log.nodes.node(&spec.name), curfew)));
         let mut rig = Self {
             builders: specs(Role::Builder, builders).into_iter().map(start).collect(),
             shards_are_down,
@@ -200,6 +208,16 @@ async fn with_the_unfinal_window_full_it_refuses_work_and_seals_no_more() {
     rig.follow_until(|rig| rig.opened.last().is_some_and(|open| (open.branch, open.slot) == (1, 7))).await;
     assert_eq!(rig.lease.epoch, 1);
     assert_eq!(rig.receipts, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_takes_no_payment_too_far_past_a_bridges_checkpoint() {
+    let params = Params { slot_ms: 50, max_unfinal_slots: 1024, ..Params::default() };
+    let mut rig = Rig::under(Curfew::After(2), params, 1).await;
+    rig.follow_until(|rig| rig.sealed >= 4).await;
+    rig.submit(0, 0, &[payment(1, 0)]).await;
+    let refusals = rig.refusals(0, 0).await.refusals;
+    assert!(matches!(refusals[..], [(_, Refusal::Overloaded { reason: Overload::Paused, .. })]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,15 +2,17 @@
 // @ts-check
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { concat, keccak256, parseEther, toHex } from "viem";
-import { eventually, rpc } from "../support.mjs";
+import { FAUCET, ask, eventually, rpc } from "../support.mjs";
 import { restart } from "../tools/operator.mjs";
 import { forge } from "./forge.mjs";
-import { ATTESTERS, DIR, accountOf, anvil, config, ethereum, faultyNode, flotilla, portal, without } from "./network.mjs";
-import { pass, refusesPayments, takesPayments } from "./waits.mjs";
+import { ATTESTERS, BINARY, DIR, accountOf, allDelivered, anvil, bridge, config, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
+import { checkpoint, pass, refusesPayments, takesPayments, wait } from "./waits.mjs";
 
 const DELAY = 3600;
 const FIRST_BLOCK = 20_000_000n;
@@ -112,3 +114,65 @@ test("a builder that cannot read Ethereum takes payments only on the lease that 
   });
   assert.ok(await eventually(() => refusesPayments().catch(() => false)));
 });
+
+test("attesters that have lost their gateway sign and confirm a checkpoint with a token's deposit", async (t) => {
+  await deposit(await listToken(0), 5n, 2, FAUCET.address);
+  await allDelivered();
+  const delivered = await bridge.read("delivered");
+  const followers = config.attesters.map((url) => `http://127.0.0.1:${Number(new URL(url).port) + 10}/chain/1`);
+  await without(["relayer"], async () => {
+    for (const name of ["pause", "unpause"]) await portal.write(name, []);
+    const slot = (await rpc(1, "flotilla_getStatus")).sealedSlot + 1;
+    for (const url of config.attesters) await eventually(async () => (await (await fetch(`${url}/slot`)).json()) > slot);
+    await without(ATTESTERS, async () => {}, ["--gateway", await faultyNode(t, () => assert.fail())]);
+    for (const url of followers) await eventually(() => ask(url, "eth_blockNumber").then(({ error }) => error?.code === -32002, () => false));
+    assert.match(await (await fetch(`${config.attesters[0]}/checkpoint/${slot}`)).text(), /signature/);
+  });
+  const fromBlock = (await ethereum.getBlockNumber()) + 1n;
+  await pass(DELAY);
+  await eventually(async () => (await checkpoint())[1] === delivered);
+  await pass(DELAY - 600);
+  await sleep(4000);
+  assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
+});
+
+// It comes last, since the portal freezes on the way.
+test("a command's old receipt neither cancels nor finishes a later rotation", (t) =>
+  without(["relayer"], async () => {
+    const owner = await ownerKey();
+    /** @param {unknown[]} flags */
+    const rotate = (...flags) => flotilla("bridge", "rotate", ...flags);
+    async function announce() {
+      const flags = ["--trustee", (await newKey()).address];
+      const approvals = await Promise.all([0, 1, 2].map((number) => rotate(...flags, "--dir", DIR, "--key", `${DIR}/bridge/attester-${number}.key`)));
+      await rotate(...flags, ...approvals.flatMap((it) => ["--approval", it]), ...owner.flags);
+    }
+    /** It is killed before it sees its receipt. @param {string} flag */
+    async function unconfirmed(flag) {
+      let isDown = false;
+      const node = await faultyNode(t, (method) => {
+        assert.ok(!isDown);
+        isDown = method === "eth_sendRawTransaction";
+      });
+      const command = spawn(BINARY, ["bridge", "rotate", flag, "--ethereum", node, ...owner.flags], { stdio: "ignore" });
+      const closed = once(command, "close");
+      await eventually(async () => (await portal.read("rotatesAt")) === 0n).finally(() => command.kill("SIGKILL"));
+      await closed;
+    }
+
+    await announce();
+    await unconfirmed("--cancel");
+    await announce();
+    await rotate("--cancel", ...owner.flags);
+    assert.equal(await portal.read("rotatesAt"), 0n);
+
+    await announce();
+    await wait(14);
+    await unconfirmed("--finish");
+    await announce();
+    await assert.rejects(rotate("--finish", ...owner.flags), /TooEarly/);
+    await wait(14);
+    await unconfirmed("--finish");
+    await rotate("--finish", ...owner.flags);
+    await assert.rejects(rotate("--finish", ...owner.flags), /no rotation is under way/);
+  }));

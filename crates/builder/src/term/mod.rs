@@ -173,7 +173,7 @@ impl Term {
         Room {
             closed: self.is_closed(head),
             slot_gas_limit: head.params.settings(head.settings).slot_gas_limit,
-            curfew: *head.curfew.borrow(),
+            curfew: head.curfew(),
             ids: head.params.chain_ids,
         }
     }

@@ -5,49 +5,71 @@ use crate::{cluster_dir::ClusterDir, files};
 use anyhow::{Context, Result};
 use flotilla_bridge::{Deployment, Leeway, unix_time};
 use flotilla_builder::Curfew;
+use flotilla_protocol::{Params, Slot};
 use serde::{Deserialize, Serialize};
-use std::{path::Path, thread, time::Duration};
+use std::{mem::discriminant, path::Path, thread, time::Duration};
 use tokio::sync::watch::{Receiver, channel};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 const VERSION: u8 = 1;
 
-/// It lets a builder start while Ethereum's node is down. Losing it only costs that.
-#[derive(Serialize, Deserialize)]
-struct Saved {
+/// It is saved, which lets a builder start while Ethereum's node is down. Losing it only costs that.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Lease {
     version: u8,
     until: u64,
+    last_slot: Slot,
+    is_frozen: bool,
+}
+
+impl Lease {
+    fn of(leeway: Leeway, params: &Params) -> Self {
+        let ended = Self { version: VERSION, ..Self::default() };
+        match leeway {
+            Leeway::Until { time, block, ahead_s } => {
+                let ahead = ahead_s * 1000 / params.slot_ms;
+                Self { until: time, last_slot: params.first_block.nearest_slot(block).saturating_add(ahead), ..ended }
+            }
+            Leeway::Frozen => Self { is_frozen: true, ..ended },
+        }
+    }
+
+    fn curfew(self, now: u64) -> Curfew {
+        match self {
+            Self { is_frozen: true, .. } => Curfew::Total,
+            Self { until, last_slot, .. } if now < until => Curfew::After(last_slot),
+            _ => Curfew::BridgeOnly,
+        }
+    }
 }
 
 pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
-    if !dir.cluster()?.bridge && !super::config_file(dir).exists() {
+    let cluster = dir.cluster()?;
+    if !cluster.bridge && !super::config_file(dir).exists() {
         return Ok(channel(Curfew::Off).1);
     }
     let deployment = Deployment::new(super::config(dir).context("this network has a bridge")?);
-    let file = data_dir.join("curfew.json");
-    let saved = files::read_json::<Saved>(&file).ok().filter(|saved| saved.version == VERSION);
-    let mut leeway = Leeway::Until(saved.map_or(0, |saved| saved.until));
-    let (sender, receiver) = channel(curfew(leeway, unix_time()));
+    let (file, params) = (data_dir.join("curfew.json"), cluster.params.clone());
+    let mut lease = files::read_json::<Lease>(&file).ok().filter(|it| it.version == VERSION).unwrap_or_default();
+    let (sender, receiver) = channel(lease.curfew(unix_time()));
     thread::Builder::new().name("curfew".into()).spawn(move || {
         while !sender.is_closed() {
-            let before = leeway;
-            leeway = deployment
+            let before = lease;
+            lease = deployment
                 .leeway()
                 .inspect_err(|error| tracing::warn!(%error, "cannot read the portal"))
-                .unwrap_or(before);
-            let now = curfew(leeway, unix_time());
-            metrics::gauge!("flotilla_builder_curfew").set(f64::from(now as u8));
-            match (sender.send_replace(now) != now).then_some(now) {
-                Some(Curfew::Off) => tracing::info!("the bridge's checkpoints are on time"),
+                .map_or(before, |leeway| Lease::of(leeway, &params));
+            let now = lease.curfew(unix_time());
+            match (discriminant(&sender.send_replace(now)) != discriminant(&now)).then_some(now) {
+                Some(Curfew::Off | Curfew::After(_)) => tracing::info!("the bridge's checkpoints are on time"),
                 Some(Curfew::BridgeOnly) => tracing::error!(
                     "the bridge's checkpoints are late, so only deliveries and withdrawals are taken"
                 ),
                 Some(Curfew::Total) => tracing::error!("the portal is frozen, so no transaction is taken"),
                 None => {}
             }
-            let until = if let Leeway::Until(until) = leeway { until } else { 0 };
-            if leeway != before
-                && let Err(error) = files::write_json(&file, &Saved { version: VERSION, until })
+            if lease != before
+                && let Err(error) = files::write_json(&file, &lease)
             {
                 tracing::warn!("{error:#}");
             }
@@ -57,10 +79,18 @@ pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
     Ok(receiver)
 }
 
-fn curfew(leeway: Leeway, now: u64) -> Curfew {
-    match leeway {
-        Leeway::Until(end) if now < end => Curfew::Off,
-        Leeway::Until(_) => Curfew::BridgeOnly,
-        Leeway::Frozen => Curfew::Total,
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_ends_at_a_time_and_at_a_slot() {
+        let first_block = serde_json::from_str("20000000").unwrap();
+        let params = Params { slot_ms: 500, first_block, ..Params::default() };
+        let lease = |block| Lease::of(Leeway::Until { time: 100, block, ahead_s: 60 }, &params);
+        assert_eq!([99, 100].map(|now| lease(20_000_007).curfew(now)), [Curfew::After(127), Curfew::BridgeOnly]);
+        // The portal's checkpoint 0 is empty.
+        assert_eq!(lease(0).curfew(99), Curfew::After(120));
+        assert_eq!(Lease::of(Leeway::Frozen, &params).curfew(0), Curfew::Total);
     }
 }
