@@ -67,6 +67,7 @@ With no count left, the rule for a full stop takes over, so this needed no new s
 | Option | Why not |
 |---|---|
 | Leave out panel nodes that are silent | One round in which all were slow would let two wrong voters jump time ahead for good. |
+| Fill the panel from any machines | [One machine's clock then outvoted two voters.](bugs/N760-one-machine-fills-the-panel.md) |
 | Let the panel move time by itself | Gateways and verifiers would become a new way to stop or move the network. |
 | Withhold the time while a late count slews | A correction of 30 s would be an outage of five minutes. |
 | Always ask the panel | 28 more calls a second from each voter, to catch only voters that all come back equally slow. |

@@ -70,7 +70,9 @@ impl Deployment {
 
     /// Whether the last rotation that was announced has taken effect.
     fn has_announced_keys(&self) -> Result<bool> {
-        let Ok(last) = Rotation::abi_decode(&self.portal(Portal::announcedCall {})?) else { return Ok(false) };
+        let Ok(last) = Rotation::abi_decode(&self.portal(Portal::announcedCall {})?) else {
+            return Ok(false);
+        };
         for joining in last.joining {
             if !self.is_attester(joining)? {
                 return Ok(false);

@@ -94,7 +94,8 @@ impl Rig {
         });
         tokio::spawn(async move { chain.serve(router).await });
 
-        let start = |spec: NodeSpec| (spec.name.clone(), tokio::spawn(run_under(log.nodes.node(&spec.name), curfew)));
+        let start =
+            |spec: NodeSpec| (spec.name.clone(), tokio::spawn(run_under(log.nodes.node(&spec.name), curfew)));
         let mut rig = Self {
             builders: specs(Role::Builder, builders).into_iter().map(start).collect(),
             shards_are_down,

@@ -28,7 +28,11 @@ impl Lease {
         match leeway {
             Leeway::Until { time, block, ahead_s } => {
                 let ahead = ahead_s * 1000 / params.slot_ms;
-                Self { until: time, last_slot: params.first_block.nearest_slot(block).saturating_add(ahead), ..ended }
+                Self {
+                    until: time,
+                    last_slot: params.first_block.nearest_slot(block).saturating_add(ahead),
+                    ..ended
+                }
             }
             Leeway::Frozen => Self { is_frozen: true, ..ended },
         }
@@ -50,7 +54,8 @@ pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
     }
     let deployment = Deployment::new(super::config(dir).context("this network has a bridge")?);
     let (file, params) = (data_dir.join("curfew.json"), cluster.params.clone());
-    let mut lease = files::read_json::<Lease>(&file).ok().filter(|it| it.version == VERSION).unwrap_or_default();
+    let mut lease =
+        files::read_json::<Lease>(&file).ok().filter(|it| it.version == VERSION).unwrap_or_default();
     let (sender, receiver) = channel(lease.curfew(unix_time()));
     thread::Builder::new().name("curfew".into()).spawn(move || {
         while !sender.is_closed() {
@@ -61,7 +66,9 @@ pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
                 .map_or(before, |leeway| Lease::of(leeway, &params));
             let now = lease.curfew(unix_time());
             match (discriminant(&sender.send_replace(now)) != discriminant(&now)).then_some(now) {
-                Some(Curfew::Off | Curfew::After(_)) => tracing::info!("the bridge's checkpoints are on time"),
+                Some(Curfew::Off | Curfew::After(_)) => {
+                    tracing::info!("the bridge's checkpoints are on time")
+                }
                 Some(Curfew::BridgeOnly) => tracing::error!(
                     "the bridge's checkpoints are late, so only deliveries and withdrawals are taken"
                 ),
@@ -88,7 +95,10 @@ mod tests {
         let first_block = serde_json::from_str("20000000").unwrap();
         let params = Params { slot_ms: 500, first_block, ..Params::default() };
         let lease = |block| Lease::of(Leeway::Until { time: 100, block, ahead_s: 60 }, &params);
-        assert_eq!([99, 100].map(|now| lease(20_000_007).curfew(now)), [Curfew::After(127), Curfew::BridgeOnly]);
+        assert_eq!(
+            [99, 100].map(|now| lease(20_000_007).curfew(now)),
+            [Curfew::After(127), Curfew::BridgeOnly]
+        );
         // The portal's checkpoint 0 is empty.
         assert_eq!(lease(0).curfew(99), Curfew::After(120));
         assert_eq!(Lease::of(Leeway::Frozen, &params).curfew(0), Curfew::Total);

@@ -5,6 +5,7 @@
 //! no voter has a count and the [allowance](Ledger::allowed_time_jump) covers the gap, or when the operator vouches.
 //! Where voters disagree, a panel of other nodes' clocks settles it. A count that has fallen behind is dropped.
 
+mod panel;
 mod steer;
 
 pub use steer::CLOCK_TOLERANCE;
@@ -16,18 +17,17 @@ use flotilla_log::{
     time::NetworkTime,
 };
 use flotilla_net::{Network, Peer, control::ReadWallClock};
-use flotilla_protocol::{cluster::Role, request};
+use flotilla_protocol::request;
 use futures::future::{join, join_all};
+use panel::PANEL;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::HashSet, time::Duration};
+use std::time::Duration;
 use steer::{MAX_LAG, Reading, Round};
 use tokio::time::{Instant, sleep};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
-/// How many nodes that do not vote are asked in a dispute. They outnumber the voters.
-const PANEL: usize = 7;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// How far the median may be from the time that the operator vouches for.
 const VOUCH_TOLERANCE: Duration = Duration::from_secs(10);
@@ -69,14 +69,13 @@ impl Timekeeper {
         Reading { wall: self.net.clock.now(), count: self.last.lock().as_of(Instant::now()).count }
     }
 
-    /// It prefers the roles that transactions need, and machines that no voter or other member shares.
-    fn panel(&self) -> Vec<Peer> {
-        let mut nodes = self.net.roster.members();
-        nodes.sort_by_key(|node| (node.role != Role::Log, node.role == Role::Chain));
-        let mut hosts = HashSet::new();
-        let (first, rest): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| hosts.insert(&node.host));
-        let others = first.into_iter().chain(rest).filter(|node| node.role != Role::Log);
-        others.take(PANEL).map(|node| self.net.peer(node)).collect()
+    fn panel(&self, other_voters: &[Peer]) -> Vec<Peer> {
+        let is_voter =
+            |name: &str| name == self.net.name() || other_voters.iter().any(|it| it.name() == name);
+        panel::choose(&self.net.roster.members(), is_voter)
+            .into_iter()
+            .map(|node| self.net.peer(node))
+            .collect()
     }
 
     fn running(&self) -> Option<NetworkTime> {
@@ -106,7 +105,7 @@ async fn correct(voter: &Voter) -> Round {
     let (others, is_disputed) = (voter.rejoin.others(), voter.time.last.lock().is_disputed);
     let consult =
         async |peer: &Peer| Some((peer.call(&ReadWallClock, READ_TIMEOUT).await.ok()?, Instant::now()));
-    let panel = if is_disputed { voter.time.panel() } else { Vec::new() };
+    let panel = if is_disputed { voter.time.panel(&others) } else { Vec::new() };
     let (answers, mut clocks) =
         join(join_all(others.iter().map(ask)), join_all(panel.iter().map(consult))).await;
     if !is_disputed {
