@@ -325,6 +325,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N431: with a fee recipient, every send waited for a redo (fixed)](N431-fee-recipient-blocks-passing.md)
 - [N432: needless repairs held up the one that finality needed](N432-repairs-wait-for-builders.md)
 - [N434: a rolling restart delayed receipts by up to 0.8 s (fixed in part)](N434-cold-handover.md)
+- [N436: resends fill small slots after a blackout (open)](N436-full-slots-after-a-blackout.md)
 - [N437: heavy readers wait unrefused, and slow sends (fixed in part)](N437-heavy-readers-slow-sends.md)
 - [N441: a reorg overloaded a lone full gateway (not reproduced)](N441-lone-full-gateway.md)
 - [N501: replacing log disks in turn by `/ready` destroyed final records](N501-ready-on-copies-that-others-owed.md)
@@ -378,8 +379,15 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N552: a follower kept a garbled record, and stayed up on another network](N552-follower-on-another-network.md)
 - [N553: an address's list missed payments](N553-address-list-misses-payments.md)
 - [N554: `plan` made mistakes in a genesis file permanent](N554-genesis-mistakes.md)
+- [N702: three successful commands made one withdrawal](N702-equal-commands-share-a-receipt.md)
 - [N703: `plan` took a dump that lacked accounts](N703-dump-lacks-accounts.md)
 - [N704: imported state started again at block 0](N704-imported-block-numbers.md)
+- [N705: an address's list missed a party whose balance ended unchanged](N705-forwarder-not-listed.md)
+- [N711: a deposit that was refused in a fee spike never went through](N711-refused-fee-never-falls.md)
+- [N724: an overloaded gateway left shed sends in doubt](N724-doubt-on-a-gateway-that-is-behind.md)
+- [N760: one machine's wrong clock moved time ahead for good](N760-one-machine-fills-the-panel.md)
+- [N761: a restore's void transactions have expired by the time that they are sent again](N761-void-transactions-have-expired.md)
+- [U22 and N324: a link outlasted a change of owners](U22-links-outlast-owners.md)
 - [U25: a real network had no quotas, and nobody was asked](U25-no-quotas.md)
 - [N555: `pause` succeeded before it held](N555-pause-succeeds-early.md)
 - [N556: a gateway that started during a redo announced false drops](N556-false-drop-on-a-far-chain.md)

@@ -83,38 +83,6 @@ test("a true checkpoint follows, and nobody vetoes it", async () => {
   assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
 });
 
-test("two attesters that object drop a true checkpoint", async () => {
-  const before = await last();
-  await without(ATTESTERS.slice(3), async () => {}, ["--veto-all"]);
-  await eventually(async () => (await last()) < before);
-  await without(ATTESTERS.slice(3), async () => {});
-});
-
-test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
-  // Hours have passed since the last checkpoint that pays, so the lease needs a new one that has waited out its delay.
-  await pass(DELAY);
-  await eventually(refusesPayments);
-  await eventually(async () => !(await portal.read("isPayable", [await last()])));
-  await pass(DELAY);
-  await eventually(takesPayments);
-  const [file, builders] = [`${DIR}/bridge.json`, ["builder-0", "builder-1"]];
-  writeFileSync(file, JSON.stringify({ ...config, ethereum: await faultyNode(t, () => assert.fail()) }));
-  /** @param {(name: string) => Promise<void>} whileDown */
-  async function restartBuilders(whileDown) {
-    for (const name of builders) t.after(await restart(name, () => whileDown(name)));
-  }
-  await restartBuilders(async () => {});
-  await eventually(() => takesPayments().catch(() => false));
-  await restartBuilders(async (name) => {
-    rmSync(`${DIR}/data/${name}/curfew.json`);
-    const saved = readFileSync(file);
-    rmSync(file);
-    await assert.rejects(flotilla("node", "--dir", DIR, "--name", name), /this network has a bridge/);
-    writeFileSync(file, saved);
-  });
-  assert.ok(await eventually(() => refusesPayments().catch(() => false)));
-});
-
 test("attesters that have lost their gateway sign and confirm a checkpoint with a token's deposit", async (t) => {
   await deposit(await listToken(0), 5n, 2, FAUCET.address);
   await allDelivered();
@@ -134,6 +102,40 @@ test("attesters that have lost their gateway sign and confirm a checkpoint with 
   await pass(DELAY - 600);
   await sleep(4000);
   assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
+  await without(ATTESTERS, async () => {});
+});
+
+test("two attesters that object drop a true checkpoint", async () => {
+  const before = await last();
+  await without(ATTESTERS.slice(3), async () => {}, ["--veto-all"]);
+  await eventually(async () => (await last()) < before);
+  await without(ATTESTERS.slice(3), async () => {});
+});
+
+test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
+  // Hours have passed since the last checkpoint that pays, so the lease needs a new one that has waited out its delay.
+  await pass(DELAY);
+  await eventually(refusesPayments);
+  await eventually(async () => !(await portal.read("isPayable", [await last()])));
+  await pass(DELAY);
+  await eventually(takesPayments);
+  const [file, builders] = [`${DIR}/bridge.json`, ["builder-0", "builder-1"]];
+  t.after(() => writeFileSync(file, JSON.stringify(config)));
+  writeFileSync(file, JSON.stringify({ ...config, ethereum: await faultyNode(t, () => assert.fail()) }));
+  /** @param {(name: string) => Promise<void>} whileDown */
+  async function restartBuilders(whileDown) {
+    for (const name of builders) t.after(await restart(name, () => whileDown(name)));
+  }
+  await restartBuilders(async () => {});
+  await eventually(() => takesPayments().catch(() => false));
+  await restartBuilders(async (name) => {
+    rmSync(`${DIR}/data/${name}/curfew.json`);
+    const saved = readFileSync(file);
+    rmSync(file);
+    await assert.rejects(flotilla("node", "--dir", DIR, "--name", name), /this network has a bridge/);
+    writeFileSync(file, saved);
+  });
+  assert.ok(await eventually(() => refusesPayments().catch(() => false)));
 });
 
 // It comes last, since the portal freezes on the way.
