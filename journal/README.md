@@ -145,6 +145,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Testing and measuring
 
 - [Costs that noise cannot move](cost-counters.md)
+- [Quicker builds](quick-builds.md)
 - [How load is generated and measured](measuring.md)
 - [The baseline](baseline.md)
 - [Scaling out](scale-out.md). Its figures are of 0.1.0 and earlier.
