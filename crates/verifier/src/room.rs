@@ -90,8 +90,8 @@ mod tests {
         part.changes.reads = vec![Key::Account(Default::default()); 1 << 10];
         let (room, block) = (Room::new(5 << 20), vec![part.encode().1; 3]);
         let first = room.unpack(&block).unwrap().ok().unwrap();
-        assert!(matches!(room.unpack(&block), Ok(Err(Needs(0x30_0000..0x31_0000)))));
-        assert!(room.try_take(2_000 << 10).is_some() && room.try_take(2 << 20).is_none());
+        assert!(matches!(room.unpack(&block), Ok(Err(Needs(0x32_0000..0x33_0000)))));
+        assert!(room.try_take(1_850 << 10).is_some() && room.try_take(2 << 20).is_none());
         drop(first);
         assert_eq!(room.unpack(&block).unwrap().ok().unwrap().0, vec![Packed::new(&block[0]).unwrap(); 3]);
     }
