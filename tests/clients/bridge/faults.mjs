@@ -121,11 +121,16 @@ export async function survivesFaults() {
         await feed();
         const queued = await portal.read("queueLength");
         await eventually(async () => before === queued || (await bridge.read("delivered")) > before);
-        return reorgFlotilla();
+        const rival = await reorgFlotilla();
+        if (!rival) return undefined;
+        // A seal just before the reorg moves its fork, and may spare the delivery. The rival then never runs.
+        for (let polls = 0; polls < 25; polls++, await sleep(200)) {
+          const receipt = await rpc(1, "eth_getTransactionReceipt", rival).catch(() => undefined);
+          if (receipt) return receipt;
+        }
       }
       const again = () => afterDelivery(() => load.then(() => deposit(COIN, 1n, 7, users[1].account.address)));
-      const rival = (await afterDelivery(async () => {})) || (await eventually(again));
-      const receipt = await eventually(() => rpc(1, "eth_getTransactionReceipt", rival).catch(() => undefined));
+      const receipt = (await afterDelivery(async () => {})) || (await eventually(again));
       assert.equal(receipt.status, "0x1", "no reorg took a delivery's nonce");
     },
     () => reorgFlotilla(),
