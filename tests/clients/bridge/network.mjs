@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, existsSync, openSync, readFileSync, writeFileSync } from "node:fs";
+import { closeSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
@@ -135,11 +135,21 @@ export const ownerKey = () => newKey(toHex(FAUCET.getHdKey().privateKey ?? asser
 /** @type {{ name: string, pid: number, command: string[] }[]} */
 const processes = json(DIR, "bridge/processes.json");
 
+/** When the process with this id began, if there is one. A busy machine soon gives the id to another. @param {number} pid */
+function startOf(pid) {
+  try {
+    return readFileSync(`/proc/${pid}/stat`, "utf8").split(") ")[1].split(" ")[19];
+  } catch {
+    return undefined;
+  }
+}
+
 /** Kills these of the bridge's programs, and starts them again after `run`. @param {string[]} names @param {() => Promise<unknown>} run @param {string[]} flags to add */
 export async function without(names, run, flags = []) {
   const victims = processes.filter(({ name }) => names.includes(name));
+  const starts = victims.map(({ pid }) => startOf(pid));
   for (const { pid } of victims) process.kill(pid, "SIGKILL");
-  await eventually(() => victims.every(({ pid }) => !existsSync(`/proc/${pid}`)));
+  await eventually(() => victims.every(({ pid }, place) => !startOf(pid) || startOf(pid) !== starts[place]));
   try {
     await run();
   } finally {
