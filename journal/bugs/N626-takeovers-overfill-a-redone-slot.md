@@ -20,4 +20,5 @@ A new run adds the open slot's to its budget, and new transactions leave what th
 | Work the weight out while skimming a part | A slot lists each read once, but the budget charges it in every frame. A slot of repeated reads would seem nearly weightless. |
 | A field in the frame's header | That is hashed and positional, and every gateway and voter would carry it. |
 
-**Left.** The redo's own frames do not wait until the open slot's are read, so for that moment they do not count the inherited weight.
+**The redo's first frames** did not count that weight, since it came with the owed keys, for which only new transactions wait. Now each chunk of the redo carries it, so no frame can come first.
+A standby has kept the open slot's surveys, and waits for nothing. `a_redos_first_frame_after_a_takeover_counts_the_weight_that_its_slot_has` fails without this.

@@ -88,8 +88,8 @@ impl Budget {
 
     /// The rest of a redone slot has fitted beside its first frames before, and must not be crowded out by a guess at
     /// those. So they count only for their number, gas and stored bytes, which are the limits that readers apply.
-    /// Once they are read, their weight counts too, and their keys and code count against new transactions, as part of
-    /// the [`Reserve`].
+    /// They are read before the next frame. Their weight then counts too, and their keys and code count against new
+    /// transactions, as part of the [`Reserve`].
     pub fn in_redo(committed: &RecordHeader) -> Self {
         let load = Load { weight: u64::from(committed.frames) * weight::FRAME, code_bytes: 0 };
         let weights = vec![0; committed.frames as usize];

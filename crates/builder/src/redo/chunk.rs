@@ -123,6 +123,8 @@ pub struct Chunk {
     pub(super) items: Vec<Item>,
     /// What they touched last time.
     pub keys: Vec<ChainKey>,
+    /// A slot, and the weight of its frames from before this run. So no frame of the redo is made without counting that.
+    pub inherited_weight: (Slot, u64),
     pub(super) highest_gas_limit: u64,
     /// By their old slots, the items that are barred for a failed entry.
     pub(super) failed: BTreeMap<Slot, Vec<FailedEntry>>,

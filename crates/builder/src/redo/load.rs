@@ -33,9 +33,10 @@ impl Loader {
         let (census, is_distrusted) = (self.census.clone(), start.redo.after_invalid_record);
         let (first, ids) = (start.cursor, self.chain_ids);
         let suspects = if self.court.is_some() { start.suspects } else { 0 };
+        let inherited_weight = Survey::weigh(&self.survey(&start.open_frames).await);
         let earlier = Arc::new(if suspects > 0 { self.earlier_reads(&start).await } else { Vec::new() });
         let mut loaded = pin!(self.read(groups(start.sources()), move |sources| {
-            let mut chunk = Chunk::of(&sources, ids);
+            let mut chunk = Chunk { inherited_weight, ..Chunk::of(&sources, ids) };
             if is_distrusted {
                 chunk.correct_signers();
             }

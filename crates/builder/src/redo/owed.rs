@@ -224,7 +224,7 @@ impl OwedKeys {
     pub fn inherit(&mut self, frames: &[Arc<Survey>]) {
         let codes = HashSet::from_iter(frames.iter().flat_map(|frame| frame.codes.iter().copied()));
         let used = frames.iter().fold(Reserve::default(), |sum, frame| sum + frame.used);
-        self.inherited_weight = (frames.first().map_or(0, |frame| frame.slot), used.weight);
+        self.inherited_weight = Survey::weigh(frames);
         // The log gives a budget their gas and bytes.
         let used = Reserve { listings: used.listings, keys: used.keys, ..Reserve::default() };
         self.inherited = Usage { used, codes: codes.into_iter().collect() };

@@ -34,6 +34,11 @@ impl Survey {
         Self::new(frame, &digest::listed(frame))
     }
 
+    /// The slot of these frames, and their weight.
+    pub(super) fn weigh(frames: &[Arc<Self>]) -> (Slot, u64) {
+        (frames.first().map_or(0, |frame| frame.slot), frames.iter().map(|frame| frame.used.weight).sum())
+    }
+
     fn new(Frame { header, .. }: &Frame, listed: &[ListedPart]) -> Self {
         let bytes = || header.parts.iter().map(|part| u64::from(part.bytes));
         let (block_bytes, slot_bytes) = (bytes().max().unwrap_or(0), bytes().sum());

@@ -107,6 +107,7 @@ impl Term {
     pub fn redo_loaded(&mut self, head: &mut Head, mut chunk: Chunk, now: Instant) {
         head.cold.warm(&head.view, std::mem::take(&mut chunk.keys), now);
         if let Some(redo) = &mut self.run.redo {
+            self.run.budget.inherit(chunk.inherited_weight);
             redo.queue.extend(chunk);
         }
     }

@@ -1,8 +1,10 @@
 //! New transactions leave a redo the weight that its slot had.
 
 use super::*;
-use crate::digest;
-use flotilla_protocol::{Charge, Grouped, MAX_SLOT_WEIGHT};
+use crate::{digest, redo::Loader};
+use flotilla_log_server::testing::TestLog;
+use flotilla_net::testing::specs;
+use flotilla_protocol::{Charge, Grouped, MAX_SLOT_WEIGHT, cluster::Role};
 
 const HEAVY: Charge = Charge { weight: (MAX_SLOT_WEIGHT / 16) as u32, listings: 0 };
 
@@ -58,5 +60,30 @@ fn a_takeover_gives_new_transactions_no_more_of_a_redone_slots_weight() {
         bench.start.as_mut().unwrap().open_frames = open.iter().map(|frame| frame.header.hash()).collect();
         bench.read_owed_keys();
         assert_eq!(stranger_passes(&mut bench), expected, "{count}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_redos_first_frame_after_a_takeover_counts_the_weight_that_its_slot_has() {
+    let log = TestLog::start(Params::default(), specs(Role::Builder, 1)).await;
+    for (count, fits) in [(12, true), (16, false)] {
+        let (mut bench, open, owed) = (idle(), frames(count, HEAVY), sign(0, 0, address(2), 1));
+        bench.reorg_with(vec![RedoSource::Competing(owed.raw.clone())]);
+        let loader = Loader {
+            log: log.client("builder-0"),
+            chain_ids: ChainIds::TEST,
+            census: bench.sequencer.census(),
+            surveys: Default::default(),
+            court: None,
+        };
+        open.iter().for_each(|frame| _ = digest::Digest::surveying(frame, &loader.surveys, None));
+        let open_frames = open.iter().map(|frame| frame.header.hash()).collect();
+        let (chunks, mut loaded) = tokio::sync::mpsc::channel(1);
+        loader.load(RedoStart { open_frames, ..bench.start.clone().unwrap() }, chunks).await;
+
+        // The owed keys have not come yet.
+        bench.handle(Input::Run(RunNews::Redo(loaded.recv().await.unwrap())));
+        assert_eq!(bench.executed == [owed.hash], fits, "{count}");
+        assert!(fits || bench.seals == 1, "it goes on in the next slot");
     }
 }
