@@ -64,6 +64,7 @@ abstract contract AccountLink {
         // An owner who was removed here must not come back in through a chain that still has them.
         if (!_hasSameOwners(account)) revert OwnersChanged();
         if (_hasLapsed(account)) revert Lapsed();
+        _admit(account);
         return _runHere(account, leg);
     }
 
@@ -83,6 +84,9 @@ abstract contract AccountLink {
     function _hasLapsed(address) internal view virtual returns (bool) {
         return false;
     }
+
+    /// Reverts if the account must obey no other chain.
+    function _admit(address) internal virtual {}
 
     function _owners(address account) internal view virtual returns (bytes memory);
 

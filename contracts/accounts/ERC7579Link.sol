@@ -18,6 +18,8 @@ interface IERC7579Account {
 /// account's hook. As a hook it refuses only malformed executions.
 contract ERC7579Link is AccountLink {
     struct Execution { address target; uint256 value; bytes data; }
+    /// `Unproven` until the account has shown that it skips the hook at no execution.
+    enum Standing { Lapsed, Unproven, Live }
 
     uint256 private constant VALIDATOR = 1;
     uint256 private constant EXECUTOR = 2;
@@ -30,27 +32,36 @@ contract ERC7579Link is AccountLink {
     /// A target that is no module may use all that it is given.
     uint256 private constant ASKING_GAS = 20_000;
 
-    mapping(address account => bool) private isLive;
+    /// An account that hooks only a transaction's first execution shows one at most.
+    uint256 private constant PROBES = 2;
+
+    mapping(address account => Standing) private standing;
 
     /// The account has not installed the link as its hook.
     error NotHook();
+    /// The account executes some calls without showing them to its hook.
+    error HookSkipped();
 
     function allow(uint256[] memory chainIds) public override {
         // An account in its constructor cannot be asked yet. Every leg asks again.
         if (chainIds.length > 0 && msg.sender.code.length > 0 && !_isHookOf(msg.sender)) revert NotHook();
         super.allow(chainIds);
-        isLive[msg.sender] = chainIds.length > 0;
+        standing[msg.sender] = chainIds.length > 0 ? Standing.Unproven : Standing.Lapsed;
     }
 
     /// Its answer is not empty if the link must lapse afterwards too.
     function preCheck(address, uint256, bytes calldata call) external returns (bytes memory) {
         (bool mayChange, bool afterAllow) = _mayChangeOwners(call);
-        if (mayChange) isLive[msg.sender] = false;
+        if (mayChange) standing[msg.sender] = Standing.Lapsed;
+        // Counts what each account has shown in this transaction.
+        assembly ("memory-safe") {
+            tstore(caller(), add(tload(caller()), 1))
+        }
         return afterAllow ? bytes(hex"01") : bytes("");
     }
 
     function postCheck(bytes calldata answer) external {
-        if (answer.length > 0) isLive[msg.sender] = false;
+        if (answer.length > 0) standing[msg.sender] = Standing.Lapsed;
     }
 
     /// `data` is empty, or the ABI-encoded argument of `allow`.
@@ -76,7 +87,24 @@ contract ERC7579Link is AccountLink {
     }
 
     function _hasLapsed(address account) internal view override returns (bool) {
-        return !isLive[account] || !_isHookOf(account);
+        return standing[account] == Standing.Lapsed || !_isHookOf(account);
+    }
+
+    /// Before the first leg after `allow`, has the account execute harmless calls, which the hook must see.
+    function _admit(address account) internal override {
+        if (standing[account] == Standing.Live) return;
+        standing[account] = Standing.Live;
+        uint256 before = _shownBy(account);
+        bytes memory probe = abi.encodePacked(address(this), uint256(0), abi.encodeCall(this.isModuleType, (HOOK)));
+        for (uint256 i; i < PROBES; i++) IERC7579Account(account).executeFromExecutor(SINGLE_CALL, probe);
+        if (_shownBy(account) < before + PROBES) revert HookSkipped();
+    }
+
+    function _shownBy(address account) private view returns (uint256 count) {
+        uint256 key = uint160(account);
+        assembly ("memory-safe") {
+            count := tload(key)
+        }
     }
 
     function _isHookOf(address account) private view returns (bool) {

@@ -6,4 +6,4 @@
 - **Fix:** the hook also asks the target, by `isModuleType`. It ends the link again after a delegate call, or a batch in which a change follows the last `allow`.
 - **Test:** "…lapses at whatever may change its owners, and at nothing else" fails without either fix.
 - **Cost:** up to 20,000 gas for each contract that a hooked account calls, even while its link is cut. A target that claims to be a validator ends the link.
-- **Left (N746):** the hook sees only what the account shows it.
+- **N746:** an account that hooks only the first execution of a transaction hid a later change of owners. The first leg after `allow` now has it execute twice, and counts what the hook sees. `allow` itself cannot, since it may run in a constructor or before the link is an executor. That leg costs two more executions. A change that bypasses `execute` altogether stays a stated limit, since the standard has no way to ask who owns an account.

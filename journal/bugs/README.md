@@ -387,6 +387,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N724: an overloaded gateway left shed sends in doubt](N724-doubt-on-a-gateway-that-is-behind.md)
 - [N760: one machine's wrong clock moved time ahead for good](N760-one-machine-fills-the-panel.md)
 - [N761: a restore's void transactions have expired by the time that they are sent again](N761-void-transactions-have-expired.md)
+- [N762: two prunes at once could delete an object that a snapshot names](N762-two-prunes.md)
 - [U22 and N324: a link outlasted a change of owners](U22-links-outlast-owners.md)
 - [U25: a real network had no quotas, and nobody was asked](U25-no-quotas.md)
 - [N555: `pause` succeeded before it held](N555-pause-succeeds-early.md)

@@ -329,3 +329,13 @@ test("an ERC-7579 account's link lapses at whatever may change its owners, and a
   assert.equal(await operate(1, account, payment), legFailed(0, revertData(link, "NotAllowed", ONE)));
   assert.deepEqual(await balances([2], payee), [14n]);
 });
+
+test("an ERC-7579 account that hides executions from its hook obeys no other chain", async () => {
+  const [account, payee] = [await modular.newAccount("ERC-7579", compileFile("accounts/Accounts.sol").ForgetfulAccount), stranger().address];
+  assert.equal(await operate(1, account, modular.install(account)), undefined);
+  assert.equal(await operate(2, account, modular.hook(account)), undefined);
+  assert.equal(await operate(2, account, modular.install(account, 1)), undefined);
+
+  assert.equal(await operate(1, account, call(modular.link, "run", [pay(2, payee, 1n)])), legFailed(0, revertData(modular.link, "HookSkipped")));
+  assert.deepEqual(await balances([2], payee), [0n]);
+});

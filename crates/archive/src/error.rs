@@ -61,6 +61,11 @@ pub enum ArchiveError {
          the chain nodes, put back the records after it, or move all of its records to other storage"
     )]
     Unproved(Slot),
+    #[error(
+        "the archive is being pruned from another directory or machine. If that run was stopped, run it again there. \
+         If its machine is gone, remove the archive's {0}"
+    )]
+    BeingPruned(String),
     #[error("{0} and its spares are damaged: remove them")]
     DamagedObject(String),
     #[error(

@@ -4,6 +4,7 @@
 //! before it is deleted: readers still find it, and writers do not.
 
 use crate::{Archive, ArchiveError, error::optional, store::Existing};
+use object_store::path::Path;
 use std::collections::BTreeSet;
 
 /// Of an object or a folder.
@@ -12,6 +13,28 @@ pub fn retired_name(name: &str) -> String {
 }
 
 impl Archive {
+    fn claims(&self) -> Path {
+        self.folder.clone().join("pruning")
+    }
+
+    /// Fails if another runner has a claim. Each writes its own before it looks, so of two at least one sees the other.
+    ///
+    /// A claim never expires, since a runner that has only paused would go on deleting.
+    pub async fn claim_pruning(&self, runner: &str) -> Result<(), ArchiveError> {
+        let (folder, own) = (self.claims(), self.claims().join(runner));
+        self.on_each(|store| store.write(&own, runner.to_owned().into(), Existing::Keep)).await?;
+        let lists = self.on_each(|store| store.list(&folder)).await?;
+        match lists.into_iter().flat_map(|found| found.objects).find(|name| name != runner) {
+            Some(other) => Err(ArchiveError::BeingPruned(folder.join(other).to_string())),
+            None => Ok(()),
+        }
+    }
+
+    pub async fn release_pruning(&self, runner: &str) -> Result<(), ArchiveError> {
+        let own = &self.claims().join(runner);
+        self.on_each(|store| async move { optional(store.delete(own).await) }).await.map(drop)
+    }
+
     /// The objects and folders directly in a folder. Every archive must answer.
     pub async fn all_in(&self, folder: &str) -> Result<BTreeSet<String>, ArchiveError> {
         let folder = self.object(folder);

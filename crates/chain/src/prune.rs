@@ -6,7 +6,8 @@
 //!    its way between nodes when the first ended, so the first lacks none.
 //! 4. What is retired, and still not named, is deleted. The rest stays where readers find it.
 //!
-//! It may stop or pause anywhere. Only one may run at a time.
+//! It may stop or pause anywhere. A second run could retire an object anew just before the first deletes it, so each
+//! [claims](Archive::claim_pruning) the archive.
 
 use crate::{
     census::{Census, CensusError},
@@ -44,7 +45,25 @@ pub struct Pruned {
     pub objects: usize,
 }
 
+/// No other process may be pruning as this `runner`. It takes over any claim that one has left.
 pub async fn prune(
+    archive: &Archive,
+    runner: &str,
+    census: impl AsyncFn() -> std::result::Result<Census, CensusError>,
+    is_dry_run: bool,
+) -> Result<Pruned> {
+    if is_dry_run {
+        return sweep(archive, census, true).await;
+    }
+    let claimed = async {
+        archive.claim_pruning(runner).await?;
+        sweep(archive, census, false).await
+    };
+    let (pruned, released) = (claimed.await, archive.release_pruning(runner).await);
+    pruned.and_then(|pruned| Ok(released.map(|()| pruned)?))
+}
+
+async fn sweep(
     archive: &Archive,
     census: impl AsyncFn() -> std::result::Result<Census, CensusError>,
     is_dry_run: bool,

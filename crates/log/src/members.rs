@@ -3,7 +3,10 @@
 use crate::{
     LogClient, LogError,
     ledger::Command,
-    messages::{ATTEND_POLL, Attend, GetReleases, GetRevocations, Release, Releases, Twin, attend_pause},
+    messages::{
+        ATTEND_POLL, Attend, GetArchivedRevocations, GetReleases, GetRevocations, Release, Releases, Twin,
+        attend_pause,
+    },
 };
 use flotilla_net::{Node, Refusal, Revocations};
 use flotilla_protocol::Rules;
@@ -97,6 +100,16 @@ impl LogClient {
     /// For the operator. Adds these to the log's.
     pub async fn revoke(&self, revocations: Revocations) -> Result<(), LogError> {
         self.propose(Command::Revoke(revocations)).await.map(drop)
+    }
+
+    /// Waits until a restore would find the revocations that the log has now, unless it has no archive.
+    pub async fn await_archived_revocations(&self) -> Result<(), LogError> {
+        let listed = self.revocations().await?.version();
+        while self.0.leader.call(&GetArchivedRevocations, Duration::ZERO).await?.is_some_and(|it| it < listed)
+        {
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     pub async fn releases(&self) -> Result<Releases, LogError> {

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 // OpenZeppelin ships its accounts as abstract contracts. These add only a choice of signer and EntryPoint.
 
 import {AccountERC7579Hooked} from "@openzeppelin/contracts/account/extensions/draft-AccountERC7579Hooked.sol";
+import {Mode} from "@openzeppelin/contracts/account/utils/draft-ERC7579Utils.sol";
 import {IEntryPoint} from "@openzeppelin/contracts/interfaces/IERC4337.sol";
 import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
 
@@ -33,6 +34,22 @@ contract EarlyAccount is ModularAccount {
         chainIds[0] = home;
         _installModule(4, link, "");
         _installModule(2, link, abi.encode(chainIds));
+    }
+}
+
+/// Shows its hook only the first execution of a transaction.
+contract ForgetfulAccount is ModularAccount {
+    bool private transient hasExecuted;
+
+    constructor(IEntryPoint entryPoint_, address owner_) ModularAccount(entryPoint_, owner_) {}
+
+    function hook() public view override returns (address) {
+        return hasExecuted && msg.sig != this.isModuleInstalled.selector ? address(0) : super.hook();
+    }
+
+    function _execute(Mode mode, bytes calldata execution) internal override returns (bytes[] memory results) {
+        results = super._execute(mode, execution);
+        hasExecuted = true;
     }
 }
 

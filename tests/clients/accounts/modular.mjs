@@ -31,10 +31,10 @@ export async function setUpModular(chains) {
   for (const chain of chains) await send(chain, { ...call(entryPoint, "depositTo", sponsor.address), value: parseEther("1") });
 
   /** At one address on every chain, with 1,000 wei on each. @param {"ERC-7579" | "EIP-7702"} kind @returns {Promise<Modular>} */
-  async function newAccount(kind) {
+  async function newAccount(kind, implementation = ModularAccount) {
     const owner = privateKeyToAccount(generatePrivateKey());
     const delegates = kind === "EIP-7702";
-    const code = await deploy(chains, ModularAccount, [entryPoint.address, delegates ? zeroAddress : owner.address]);
+    const code = await deploy(chains, implementation, [entryPoint.address, delegates ? zeroAddress : owner.address]);
     const address = delegates ? owner.address : code.address;
     for (const chain of chains) {
       const authorizationList = delegates ? [await owner.signAuthorization({ address: code.address, chainId: chainId(chain), nonce: 0 })] : undefined;

@@ -1,6 +1,7 @@
 //! Pruning an archive that nodes are using.
 
 use super::*;
+use flotilla_archive::ArchiveError;
 use flotilla_chain::{Census, CensusError, PruneError, Pruned, prune};
 use std::cell::Cell;
 
@@ -20,7 +21,7 @@ impl Rig {
     }
 
     async fn prune(&self, is_dry_run: bool) -> Result<Pruned, PruneError> {
-        prune(self.log.archive.as_ref().unwrap(), async || self.census().await, is_dry_run).await
+        prune(self.log.archive.as_ref().unwrap(), "first", async || self.census().await, is_dry_run).await
     }
 
     /// With no other copy to ask, and no genesis.
@@ -78,8 +79,33 @@ async fn what_a_node_takes_on_while_the_archive_is_pruned_stays_readable() {
             census.tenures.extend(is_disturbed.then_some(number));
             Ok(census)
         };
-        assert_eq!(prune(archive, census, false).await.is_err(), is_disturbed);
+        assert_eq!(prune(archive, "first", census, false).await.is_err(), is_disturbed);
         let found = rig.log.client("whole").get_object(name, None, |_| true).await.ok();
         assert_eq!(found, stays.then(|| bytes.clone()));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_has_paused_keeps_others_out_and_only_its_own_runner_takes_over() {
+    let rig = Rig::with_old_snapshots().await;
+    let archive = rig.log.archive.as_ref().unwrap();
+    let run_as = async |runner| prune(archive, runner, async || rig.census().await, false).await;
+    let paused = tokio::sync::Notify::new();
+    let pause = async || {
+        paused.notify_one();
+        std::future::pending().await
+    };
+    tokio::select! {
+        outcome = prune(archive, "first", pause, false) => panic!("{outcome:?}"),
+        () = paused.notified() => {}
+    }
+
+    let refusal = run_as("second").await;
+    assert!(
+        matches!(&refusal, Err(PruneError::Archive(ArchiveError::BeingPruned(claim))) if claim.ends_with("pruning/first")),
+        "{refusal:?}"
+    );
+    assert!(rig.snapshots(all_shards()[0]).len() > 3);
+    assert!(run_as("first").await.unwrap().snapshots > 0);
+    run_as("second").await.unwrap();
 }

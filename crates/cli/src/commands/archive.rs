@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use flotilla_archive::{Archive, Location, S3Keys, init};
 use flotilla_chain::{Census, Pruned};
 use flotilla_protocol::cluster::Cluster;
-use std::path::PathBuf;
+use std::{fs::File, os::unix::fs::MetadataExt, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,10 +49,21 @@ async fn prune(location: &Location, dir: &ClusterDir, is_dry_run: bool) -> Resul
     ensure!(is_own, "config.toml does not name the archive {}", location.name);
     let (archive, log) = (Archive::of(&operator.cluster)?.expect("it names one"), operator.log());
     let census = async || Census::take(&log, &operator.net).await;
-    let Pruned { snapshots, objects } = flotilla_chain::prune(&archive, census, is_dry_run).await?;
+    let (_lock, runner) = lock_pruning(dir)?;
+    let Pruned { snapshots, objects } = flotilla_chain::prune(&archive, &runner, census, is_dry_run).await?;
     let verb = if is_dry_run { "would delete" } else { "deleted" };
     println!("{verb} {snapshots} snapshots and {objects} objects of state and index in {archive}");
     Ok(())
+}
+
+/// Also names the locked file. A copy of it has another name, so only one process at a time can have this one.
+fn lock_pruning(dir: &ClusterDir) -> Result<(File, String)> {
+    let path = dir.path().join("prune.lock");
+    let file = File::options().create(true).append(true).open(&path);
+    let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+    file.try_lock().context("another `archive prune` is running with this directory")?;
+    let stamp = file.metadata()?;
+    Ok((file, format!("{}-{}-{}", stamp.ino(), stamp.ctime(), stamp.ctime_nsec())))
 }
 
 async fn identify(url: String, dir: Option<PathBuf>) -> Result<()> {

@@ -1,9 +1,13 @@
 //! `flotilla revoke`: shuts a node's keys or the operator's out of a running cluster, and makes a new one.
 
 use crate::{cluster_dir::ClusterDir, files, operator::Operator, revocations_file::contents};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
+use flotilla_log::LogClient;
 use flotilla_net::{Authority, Caller, Generation, Identity, OPERATOR};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +27,15 @@ pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
     revoke(&dir, &name, reissue.then_some(holder)).await
 }
 
+/// A revocation is confirmed only once it would outlast the log's disks.
+async fn await_archive(log: &LogClient) -> Result<()> {
+    let copied = timeout(ARCHIVE_PATIENCE, log.await_archived_revocations()).await;
+    copied.map_err(Error::from).and_then(|copied| Ok(copied?)).context(
+        "the revocation is in force, but the archive does not have it yet, so a restore could forget it. The log goes \
+         on trying. Keep revoked.json, and see `flotilla status`",
+    )
+}
+
 pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) -> Result<()> {
     let (cluster, reissue) = (dir.cluster()?, reissue_to.is_some());
     let holders = cluster.nodes.iter().map(|node| &*node.name).chain([OPERATOR]);
@@ -36,7 +49,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
     let mut operator = Operator { cluster: cluster.into(), net: dir.connect(identity)? };
     let log = operator.log();
     let mut revocations = operator.net.revoked.get();
-    match log.revocations().await {
+    let archived = match log.revocations().await {
         Ok(known) => {
             revocations.merge(&known);
             // So that a voter which has yet to stop does not count as ready.
@@ -48,6 +61,8 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
             log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
             println!("revoked every key of {name}");
             files::write_json(&dir.revocations_file(), &contents(revocations.clone()))?;
+            // An operator who has shut out their own key can ask no more.
+            if name == OPERATOR && !reissue { Ok(()) } else { await_archive(&log).await }
         }
         // The log may be waiting for this very node.
         Err(error)
@@ -56,6 +71,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
                 && dir.is_revoked(name).is_ok_and(|is_revoked| is_revoked) =>
         {
             println!("the key of {name} was revoked before, and nothing more is now: {error}");
+            Ok(())
         }
         // With its file gone, nothing shows whether its newest key was revoked.
         Err(error) if reissue && !dir.holds_key_of(name) => {
@@ -65,14 +81,14 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
             ));
         }
         Err(error) => return Err(error).context("nothing was revoked"),
-    }
+    };
     if let Some((authority, holder)) = authority.zip(reissue_to) {
         let path = dir.keys().join(format!("{name}.pem"));
         files::write(&path, authority.reissue(&holder, revocations.least(&listed))?)?;
         dir.let_in(name)?;
         println!("its new key is {}", path.display());
     }
-    Ok(())
+    archived
 }
 
 /// A log with no quorum could not take the entry that reissues a key.

@@ -143,3 +143,24 @@ fn a_restore_with_no_archive_heeds_a_revocation_that_only_a_stopped_gateway_reme
     cluster.resume(&[]);
     crate::operations::await_refusal(&stolen);
 }
+
+#[test]
+fn a_revocation_is_confirmed_only_once_the_archive_has_it() {
+    let cluster = Cluster::up(&SMALL);
+    let (archive, away) = (cluster.dir.path().join("archive"), cluster.dir.path().join("unmounted"));
+    let stolen = cluster.peer("verifier-0", "log-0");
+    fs::rename(&archive, &away).unwrap();
+    let warning = exits(1, &mut cluster.command(&["revoke", "verifier-0", "--reissue"]));
+    assert!(warning.contains("in force, but the archive does not have it"), "{warning}");
+    crate::operations::await_refusal(&stolen);
+
+    fs::rename(&away, &archive).unwrap();
+    until("it is confirmed", || {
+        cluster.command(&["revoke", "gateway-1"]).output().unwrap().status.success().then_some(())
+    });
+    let networks = fs::read_dir(&archive).unwrap().map(|entry| entry.unwrap().path());
+    let lists = networks.flat_map(|network| fs::read_dir(network.join("salvage/revocations"))).flatten();
+    let newest = fs::read(lists.map(|entry| entry.unwrap().path()).max().unwrap()).unwrap();
+    let newest = String::from_utf8_lossy(&newest);
+    assert!(newest.contains("verifier-0") && newest.contains("gateway-1"), "{newest}");
+}

@@ -51,16 +51,17 @@ pub(super) async fn keep(voter: &Voter, node: &Node, archive: Option<&Archive>) 
         }
     };
     let copy = async {
-        let (Some(archive), mut copied) = (archive, 0) else { return };
+        let copied = &voter.archived_revocations;
+        let Some(archive) = archive else { return *copied.lock() = None };
         loop {
             let listed = listed().await;
-            if listed.version() > copied && voter.trust.get().archive_matches {
+            if Some(listed.version()) > *copied.lock() && voter.trust.get().archive_matches {
                 let copying = async {
                     archive.check_id().await?;
                     archive.leave(ARCHIVED_REVOCATIONS, listed.version(), &listed).await
                 };
                 match copying.await {
-                    Ok(_) => copied = listed.version(),
+                    Ok(_) => *copied.lock() = Some(listed.version()),
                     Err(error) => {
                         tracing::error!(%error, "cannot copy the revocations to the archive");
                         sleep(20 * INTERVAL).await;

@@ -66,6 +66,8 @@ pub(super) struct Voter {
     presence: Mutex<Option<(Presence, Instant)>>,
     /// Held while an operator's revocation or change of nodes is checked and written.
     pub operating: tokio::sync::Mutex<()>,
+    /// The version of the revocations that this process has copied to the archive, if there is one.
+    pub archived_revocations: Mutex<Option<u64>>,
     /// Sent on at each step of a change of nodes.
     pub steps: watch::Sender<()>,
     /// The process that last enrolled under each name. Held while a node's entry in the roster is compared and written.
@@ -133,6 +135,7 @@ impl Voter {
             mandate: Mutex::default(),
             presence: Mutex::default(),
             operating: Default::default(),
+            archived_revocations: Mutex::new(Some(0)),
             steps: Default::default(),
             enrolling: Default::default(),
             log,

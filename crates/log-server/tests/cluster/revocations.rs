@@ -91,18 +91,3 @@ async fn a_restored_log_waits_for_the_operator_if_one_node_remembers_a_revocatio
         eventually("the operator's list", listed).await;
     }
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "K28:")]
-async fn known_k28_a_restored_log_heeds_a_revocation_that_only_a_stopped_gateway_remembers() {
-    let (log, _) = restored_with_two_holders().await;
-    ["chain-0", "chain-1"].into_iter().for_each(|name| tell(log.nodes.node(name), Progress::default()));
-    let (voter, gateway) = (log.nodes.node("log-0"), log.nodes.node("gateway-0"));
-    gateway.net.revoked.add(&Revocations([("stolen".into(), 1)].into()));
-    tokio::spawn(flotilla_log_server::run(voter.clone()));
-    let waits = || voter.ready.reason().is_some_and(|reason| reason.contains("gateway-0"));
-    eventually("its decision", async || (voter.ready.get() || waits()).then_some(())).await;
-    tell(gateway, Progress::default());
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert!(waits() || voter.net.revoked.get().version() > 0, "K28: the key counts again");
-}

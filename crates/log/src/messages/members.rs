@@ -85,3 +85,8 @@ pub struct Releases {
 #[derive(Serialize, Deserialize)]
 pub struct GetRevocations;
 request!(GetRevocations, "log.revocations", Result<Revocations, NotLeader>);
+
+/// The [version](Revocations::version) that the leader has copied to every archive, or `None` if there is no archive.
+#[derive(Serialize, Deserialize)]
+pub struct GetArchivedRevocations;
+request!(GetArchivedRevocations, "log.archived_revocations", Result<Option<u64>, NotLeader>);

@@ -17,6 +17,9 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         .add(None, |voter, _, GetRevocations| async move {
             voter.read_confirmed(|ledger| ledger.revocations().clone()).await
         })
+        .add(None, |voter, _, GetArchivedRevocations| async move {
+            voter.lead(|_, _| *voter.archived_revocations.lock())
+        })
         .add(None, |voter, _, GetReleases| async move {
             let expected = voter.judges();
             let rules = voter.feed.read(|ledger| ledger.rules());
