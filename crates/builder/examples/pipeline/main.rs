@@ -1,4 +1,4 @@
-//! Drives a real builder with `workloads/tidewater.toml`, over real sockets and into a real log.
+//! Drives a real builder with a workload, over real sockets and into a real log.
 //!
 //! `cargo run --release -p flotilla-builder --example pipeline -- --rate 100000`
 //!
@@ -32,6 +32,7 @@ use shard::Store;
 use std::{
     collections::BTreeMap,
     hint::black_box,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -54,12 +55,16 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
 #[derive(Parser)]
 struct Args {
+    /// Only its first busiest phase is run. Omitted: Tidewater's.
+    #[arg(long)]
+    workload: Option<PathBuf>,
     #[arg(long, default_value_t = 40_000.0)]
     rate: f64,
     #[arg(long, default_value_t = 10.0)]
     seconds: f64,
-    #[arg(long, default_value_t = 2_000_000)]
-    users: u32,
+    /// Omitted: the workload's.
+    #[arg(long)]
+    users: Option<u32>,
     #[arg(long, default_value_t = 4)]
     gateways: u32,
     #[arg(long, default_value_t = 8)]
@@ -104,8 +109,13 @@ async fn main() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let args = Args::parse();
     let seed = args.seed.unwrap_or_else(rand::random);
-    let tidewater = Workload::parse(include_str!("../../../../workloads/tidewater.toml")).unwrap();
-    let mut workload = Workload { seed: seed.into(), users: args.users, ..tidewater };
+    let given = match &args.workload {
+        Some(file) => Workload::read(file).unwrap(),
+        None => Workload::parse(include_str!("../../../../workloads/tidewater.toml")).unwrap(),
+    };
+    let mut workload = Workload { seed: seed.into(), users: args.users.unwrap_or(given.users), ..given };
+    workload.phases.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+    workload.phases.truncate(1);
     workload.set_rate(args.rate);
     workload.set_seconds(args.seconds);
     let preparers = rayon::ThreadPoolBuilder::new().build().unwrap();
