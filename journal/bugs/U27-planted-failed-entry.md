@@ -5,5 +5,9 @@
 - **Fix:** from rules 6, a verifier that meets failed entries asks the log for its abandoned frames, and looks in that chain's parts for each transaction with one revision fewer. The log already keeps those frames until their redo is final. A block with no failed entry costs nothing more.
 - **Wrong guess:** that rejecting the record is enough. Its frames are then abandoned, so the redo was owed the planted entry, kept it failed, and verifiers accepted that. So after an invalid record the builder asks the same question, and treats an entry that was not owed as a competing transaction.
 - **Lost:** judging every failed entry afresh after an invalid record, which revives true ones whose signers have signed anew. Checking exact places in the redo, which needs the log to keep every unfinal branch's redo, and bars nothing more: a builder may fail an owed transaction for its cost, and no verifier can measure that.
-- **Left:** slots that a restore brings back are not checked, nor is anything by a follower or `verify`, since they have no abandoned frames. A faulty builder can still get a failed entry for a transaction that cannot run, by giving it a false receipt first.
-- **Test:** `failed_entries::a_planted_one_is_rejected_and_its_transaction_runs_while_a_true_one_becomes_final`, and the log's `abandoned` tests.
+- **Without the log:** a follower, `verify` and the verifier of a restored slot have no abandoned frames. They now reject any failed entry on branch 0, where nothing has been revoked, and the redo runs its transaction. Bounding `revisions` by the branch would be stricter, but nothing checks it in other entries, so a false count would have every redo rejected.
+- **Not fixed, and so still a known issue:**
+  - *Proof for outsiders on later branches.* An abandoned frame is unsigned, and no final record commits to it. A builder and a verifier that collude could make one up, so archiving those frames would prove nothing. Treating the unprovable as unowed revives true failed entries, whose signers may have signed anew.
+  - *The cause.* A transaction may fail for crashing the builder or for its CPU time, and no replay can refute either. Without those causes one transaction could stop a redo for ever.
+  - *A false receipt first.* Its client may have seen that receipt, so the nonce must not become free, and the redo cannot tell a false receipt from a true one that the rejected record also held. The builder could already make the same transaction revert, with a fee, by running another first.
+- **Test:** `failed_entries::a_planted_one_is_rejected_and_its_transaction_runs_while_a_true_one_becomes_final`, the log's `abandoned` tests, and the verifier's `a_failed_entry_is_rejected_with_no_log_if_no_reorg_came_before`.

@@ -9,7 +9,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    Chain, Changes, EncodedPart, Entry, EntryKind, FailedEntry, Links, Part, Record, Rules, Totals,
+    Branch, Chain, Changes, EncodedPart, Entry, EntryKind, FailedEntry, Links, Part, Record, Rules, Totals,
     codec::DecodeError,
 };
 use flotilla_trie::Accesses;
@@ -24,6 +24,7 @@ pub struct Block {
     /// What the header says.
     pub totals: Totals,
     rules: Rules,
+    branch: Branch,
     /// Set with its links, since both take every part's entries.
     failed: OnceLock<Vec<FailedEntry>>,
 }
@@ -109,6 +110,7 @@ impl Block {
             parts,
             totals: record.header.blocks[chain.index()].totals,
             rules: record.header.env.rules,
+            branch: record.header.env.branch,
             failed: OnceLock::new(),
         })
     }
@@ -133,7 +135,14 @@ impl Block {
         summaries.iter().for_each(|summary| totals += summary.totals);
         require((totals == self.totals, "its totals differ from the header's"))
             .map_err(|fault| fault.on(self.chain))?;
-        self.failed.get_or_init(|| summaries.iter().flat_map(|summary| &summary.failed).copied().collect());
+        let failed = || summaries.iter().flat_map(|summary| &summary.failed).copied().collect();
+        // This much needs no log: nothing is revoked before the first reorg.
+        if let [first, ..] = &self.failed.get_or_init(failed)[..]
+            && self.branch == 0
+            && self.rules >= Rules::V6
+        {
+            return Err(Fault::NotOwed(first.hash).on(self.chain));
+        }
         if self.rules < Rules::V4 {
             return Ok(crate::legacy::links(&self.parts));
         }

@@ -6,7 +6,8 @@ use alloy_consensus::Transaction as _;
 use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_machine::exit::is_plain_withdrawal;
 use flotilla_protocol::{
-    Chain, ChainIds, FailedEntry, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Slot, Transaction,
+    Branch, Chain, ChainIds, FailedEntry, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Slot,
+    Transaction,
 };
 use flotilla_signatures::recover_signers;
 use flotilla_view::ChainKey;
@@ -126,8 +127,8 @@ pub struct Chunk {
     /// A slot, and the weight of its frames from before this run. So no frame of the redo is made without counting that.
     pub inherited_weight: (Slot, u64),
     pub(super) highest_gas_limit: u64,
-    /// By their old slots, the items that are barred for a failed entry.
-    pub(super) failed: BTreeMap<Slot, Vec<FailedEntry>>,
+    /// By their old branches and slots, the items that are barred for a failed entry.
+    pub(super) failed: BTreeMap<(Branch, Slot), Vec<FailedEntry>>,
 }
 
 impl Chunk {
@@ -156,7 +157,8 @@ impl Chunk {
             let entry = homes.get(rank as usize);
             let mut item = entry.map_or(Item::new(place, None), |entry| Item::revoked(place, entry, ids));
             if let Some(failed) = item.old_failed_entry() {
-                self.failed.entry(frame.header.position.slot).or_default().push(failed);
+                let at = frame.header.position;
+                self.failed.entry((at.branch, at.slot)).or_default().push(failed);
             }
             if rank == 0 {
                 item.listed = std::mem::take(&mut listed);

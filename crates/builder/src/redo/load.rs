@@ -48,8 +48,12 @@ impl Loader {
         }));
         while let Some(mut chunk) = loaded.next().await {
             if is_distrusted {
-                for (slot, failed) in std::mem::take(&mut chunk.failed) {
-                    chunk.pardon(&self.unowed(slot, failed).await);
+                for ((branch, slot), failed) in std::mem::take(&mut chunk.failed) {
+                    chunk.pardon(&match branch {
+                        // The log cannot say so of a restored slot.
+                        0 => HashSet::from_iter(failed),
+                        _ => self.unowed(slot, failed).await,
+                    });
                 }
             }
             _ = chunks.send(chunk).await;

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 pub struct Fixture {
     pub params: Params,
-    env: SlotEnv,
+    pub env: SlotEnv,
     frames: u32,
     /// After the last frame.
     state: MemoryState,
@@ -55,12 +55,25 @@ impl Fixture {
     }
 
     pub fn add_frame(&mut self, transactions: impl Iterator<Item = Transaction>) {
+        self.add(transactions, false);
+    }
+
+    #[allow(dead_code, reason = "other tests share this file")]
+    pub fn add_failed_entry(&mut self, transaction: Transaction) {
+        self.add([transaction].into_iter(), true);
+    }
+
+    fn add(&mut self, transactions: impl Iterator<Item = Transaction>, fails: bool) {
         let Self { params, env, frames, state, parts, .. } = self;
         let (mut machine, mut overlay) = (Machine::new(), Overlay::new(&*state));
         let execute = |transaction: Transaction| {
-            let outcome = machine.execute(&Env::new(params, env), &overlay, &transaction).unwrap();
+            let env = Env::new(params, env);
+            let outcome = match fails {
+                true => machine.fail(&env, &overlay, &transaction).unwrap(),
+                false => machine.execute(&env, &overlay, &transaction).unwrap(),
+            };
             overlay.commit(&outcome.access);
-            Included { transaction: transaction.into(), executed: outcome.executed, revisions: 0 }
+            Included { transaction: transaction.into(), executed: outcome.executed, revisions: fails.into() }
         };
         let transactions = transactions.map(execute).collect();
         let changes = overlay.into_changes();

@@ -5,7 +5,7 @@ mod mutation;
 
 use fixture::Fixture;
 use flotilla_load::Workload;
-use flotilla_protocol::{Chain, Entry, Part, Record, Refusal, Shard, codec};
+use flotilla_protocol::{Chain, Entry, EntryKind, Part, Record, Refusal, Shard, Transaction, codec};
 use flotilla_verifier::{
     Block, Export, ExportError, Fault, Invalid, Recovery, Segment, Witnessed, replay_chain, segments,
 };
@@ -61,6 +61,28 @@ fn a_true_record_verifies_both_ways() {
     assert!(calls().any(|call| call.undone.is_some()), "the fixture has no rollback");
     TRUE.verify().unwrap();
     chain_by_chain(&TRUE).unwrap();
+}
+
+/// Followers, `verify` and the verifiers of restored slots have no abandoned frames to look in.
+#[test]
+fn a_failed_entry_is_rejected_with_no_log_if_no_reorg_came_before() {
+    let mut entries = FIXTURE.parts.iter().flat_map(|part| &part.entries);
+    let Some(Entry { kind: EntryKind::Home { raw, .. }, context, .. }) =
+        entries.find(|entry| entry.totals().home > 0)
+    else {
+        unreachable!()
+    };
+    let transaction = Transaction::recover(raw.clone(), FIXTURE.params.chain_ids).unwrap();
+    let on = |branch| {
+        let mut fixture = Fixture::empty(FIXTURE.params.chains, |_| Vec::new());
+        fixture.env.branch = branch;
+        fixture.add_failed_entry(transaction.clone());
+        let export = fixture.publish(&fixture.parts);
+        [export.verify(), chain_by_chain(&export)].map(|result| result.err().map(|error| error.to_string()))
+    };
+    assert_eq!(on(1), [None, None]);
+    let fault = Fault::NotOwed(context.hash).to_string();
+    assert!(on(0).iter().all(|error| error.as_ref().is_some_and(|error| error.contains(&fault))));
 }
 
 #[test]
