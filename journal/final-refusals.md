@@ -39,7 +39,7 @@ Giving every copy the receipt once it is final would have kept all old retry loo
 
 [The earlier design](definite-refusals.md) feared a lookup for each shed send, and chose between a false refusal and doubt for all. But a search was costly mostly for its task, its wait for the log and its fetch. A screen has none of those. Hashes gather for 2 ms, a sending gateway passes the batch to a full one, and that asks its ledger and the chain nodes' index. Only a hit gets a search.
 
-It does not wait for the log, since in a surge that would add the follower's lag to every refusal. So it can miss what executed through another gateway within the last second, which a client cannot tell from a copy that still waits there. A gateway that is further behind, or gets no answer in 1 s, says code 4 with `retryAfterMs`. `check` reports that as `slow-outcome` unless a fault is near.
+At first it did not wait for the log ([it now does, briefly](bugs/N542-final-payment-refused.md)), since in a surge that would add the follower's lag to every refusal. So it can miss what executed through another gateway within the last second, which a client cannot tell from a copy that still waits there. A gateway that is further behind, or gets no answer in 1 s, says code 4 with `retryAfterMs`. `check` reports that as `slow-outcome` unless a fault is near.
 
 The load generator knows its own earlier sends, so it takes that answer for a refusal of this one, and `check` still demands that it never executes. It also resends final transactions to a gateway other than the one that showed them.
 

@@ -541,7 +541,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N752: `rotate --cancel` reported success and cancelled nothing](N752-old-receipt-cancelled-nothing.md)
 - [N785: a refunded payment ran after its signed expiry](N785-competitor-outlives-its-expiry.md)
 - [N786: `check` did not judge a failed entry that was redone twice](N786-twice-redone-failed-entry.md)
-- [N790: viem takes a copy that is left in doubt for a success (open)](N790-viem-takes-code-4-for-success.md)
+- [N790: viem takes a copy that is left in doubt for a success (narrowed)](N790-viem-takes-code-4-for-success.md)
 - [N740 to N742: three gaps in the new bridge's programs](N740-to-N742-bridge-review.md)
 - [N795: true checkpoints of old slots kept the network open](N795-old-slots-renew-the-lease.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)

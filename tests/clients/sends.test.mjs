@@ -4,12 +4,13 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { keccak256, parseEther } from "viem";
+import { setTimeout as sleep } from "node:timers/promises";
+import { http, keccak256, parseEther } from "viem";
 import WebSocket from "ws";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "700");
-const { ask, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { ask, chainId, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 
 /** @param {number} gateway @param {import("viem").Hex} raw */
@@ -105,6 +106,24 @@ test("with no builder, a dropped transaction is not already known, and an old re
     assert.equal((await sendSync(1, old)).error?.code, 4);
   });
   assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(dropped))).state, "dropped");
+});
+
+test("viem does not take a revoked payment's new receipt for that of an equal one", { skip }, async () => {
+  const [{ account, address }, prober] = [await nextUser(), await nextUser()];
+  const wallet = connect(1, account, http(urlAt(1, 1), { timeout: 60_000 }));
+  const fields = { to: address, nonce: 0, gas: 200_000n, maxFeePerGas: 10n ** 9n, maxPriorityFeePerGas: 0n };
+  const pay = () => wallet.sendTransactionSync({ ...fields, timeout: 30_000 });
+  const { blockNumber } = await pay();
+  await reached("latest", blockNumber);
+  const [second] = await paused("builder", async () => {
+    await abandon(`${blockNumber}`);
+    let nonce = 0;
+    await eventually(async () => (await sendSync(1, await prober.sign(nonce++), 100)).error?.code === 5);
+    const outcome = pay().then(() => "paid", (error) => error.walk().code);
+    await sleep(500);
+    return [outcome];
+  });
+  assert.equal(await second, -32010);
 });
 
 test("a pending nonce counts a waiting send's authorization only if its sender signed it", { skip }, async () => {

@@ -60,6 +60,10 @@ pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
 pub const FOLLOWER_LAG: Duration = Duration::from_secs(1);
 /// How long a refusal for load waits to learn that the transaction has not executed before. Its outcome is late by then.
 pub const SCREEN_TIME: Duration = Duration::from_secs(1);
+/// How much of that may go on reaching the log's committed position. Most such refusals are promised in 100 ms.
+pub const SCREEN_LAG: Duration = Duration::from_millis(40);
+/// How long a sync send that names no timeout waits for another copy's outcome. viem gives up after 5 s, or three blocks.
+pub const RIVAL_WAIT: Duration = Duration::from_secs(8);
 /// Requests that may wait for one transaction.
 pub const WAITERS_PER_TRANSACTION: usize = 64;
 /// How long a send waits for its outcome, unless it names a timeout.

@@ -25,7 +25,9 @@ use flotilla_protocol::{Branch, Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
+
+const RIVAL_CHECK: Duration = Duration::from_millis(100);
 
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -60,15 +62,17 @@ impl Api {
         params: Option<&str>,
         refusal: Option<Refusal>,
     ) -> Result<impl Future<Output = Reply> + use<'a>, RpcError> {
-        let (raw, wait, SendOptions { expires_at_ms, resend }) = match only_bytes(params) {
-            Some(raw) => (raw, limits::SEND_TIMEOUT, SendOptions::default()),
+        let (raw, named_wait, SendOptions { expires_at_ms, resend }) = match only_bytes(params) {
+            Some(raw) => (raw, None, SendOptions::default()),
             None => {
                 let params = Params::parse(params)?;
                 (params.at_most(3).and(params.required(0))?, sync_timeout(&params), params.or_default(2)?)
             }
         };
         let transaction = self.decode(url, raw)?;
-        let (home, hash) = (transaction.home, transaction.hash);
+        let (home, hash, wait) =
+            (transaction.home, transaction.hash, named_wait.unwrap_or(limits::SEND_TIMEOUT));
+        let rival_until = Instant::now() + named_wait.unwrap_or(limits::RIVAL_WAIT);
         let terms = Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) };
         let method = if resend == Some(true) { Method::Resend } else { Method::Sync };
         let (fail, fence) = (move |failure| self.fail(method, hash, failure), self.mirror.fence.level());
@@ -76,7 +80,15 @@ impl Api {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
             false => ready(self.send_for_entry(connection, transaction, terms)).try_flatten().right_future(),
         };
-        let entry = entry.or_else(move |failure| self.judge(connection, method, home, hash, failure));
+        let entry = entry.or_else(move |failure| {
+            let is_void = method == Method::Sync && failure.is_void();
+            self.judge(connection, method, home, hash, failure).or_else(move |error| match error {
+                RpcError::OutcomeUnknown { .. } if is_void => {
+                    Box::pin(self.await_rival(hash, error, rival_until)).map(Err).left_future()
+                }
+                error => ready(Err(error)).right_future(),
+            })
+        });
         let entry = timeout(wait, entry).unwrap_or_else(move |_| Err(fail(timed_out(wait))));
         let entry = entry.map(move |found| match (method, found?) {
             (Method::Resend, (entry, _)) | (_, (entry, Origin::Here)) => Ok(entry),
@@ -84,6 +96,18 @@ impl Api {
             (_, (_, Origin::Unknown)) => Err(fail(Failure::OriginUnknown)),
         });
         Ok(entry.and_then(move |entry| self.standing_receipt(connection, entry, fence).map_err(fail)))
+    }
+
+    /// viem answers an early code 4 by fetching the receipt, and would take another copy's for its own. So doubt about
+    /// that copy is told only when the caller's time is up.
+    async fn await_rival(&self, hash: TxHash, doubt: RpcError, until: Instant) -> RpcError {
+        while self.known(&hash) != Known::Executed {
+            if Instant::now() >= until || self.sender().is_draining() {
+                return doubt;
+            }
+            sleep(RIVAL_CHECK).await;
+        }
+        RpcError::AlreadyKnown(Some(hash))
     }
 
     /// The receipt, unless a reorg that revoked it has been announced since the [fence](crate::send::Fence) was at `level`.
@@ -167,7 +191,7 @@ impl Api {
         let (sender, home, hash) = (self.sender().clone(), transaction.home, transaction.hash);
         look_up(connection, async move { sender.find_current(home, hash).await }, bytes_of)
             .await
-            .map_err(not_found_out)
+            .map_err(|error| Failure::Rivalled(error.to_string()))
     }
 
     async fn find_or_send(
@@ -303,10 +327,9 @@ fn not_found_out(error: RpcError) -> Failure {
 }
 
 /// EIP-7966 has a timeout that is invalid, or over the node's maximum, replaced by the default.
-fn sync_timeout(params: &Params) -> Duration {
+fn sync_timeout(params: &Params) -> Option<Duration> {
     let asked = params.optional::<U64>(1).ok().flatten().map(|ms| Duration::from_millis(ms.to()));
-    let valid = asked.filter(|wait| !wait.is_zero() && *wait <= limits::PENDING_LIFETIME);
-    valid.unwrap_or(limits::SEND_TIMEOUT)
+    asked.filter(|wait| !wait.is_zero() && *wait <= limits::PENDING_LIFETIME)
 }
 
 #[cfg(test)]
@@ -323,10 +346,10 @@ mod tests {
     #[test]
     fn an_invalid_timeout_means_the_default() {
         let given = |json| sync_timeout(&Params::parse(Some(&format!(r#"["0x",{json}]"#))).unwrap());
-        assert_eq!(["200", r#""0xc8""#].map(given), [Duration::from_millis(200); 2]);
-        assert_eq!(given("300000"), limits::PENDING_LIFETIME);
+        assert_eq!(["200", r#""0xc8""#].map(given), [Some(Duration::from_millis(200)); 2]);
+        assert_eq!(given("300000"), Some(limits::PENDING_LIFETIME));
         for json in ["null", "0", "-1", "1.5", r#""soon""#, "300001"] {
-            assert_eq!(given(json), limits::SEND_TIMEOUT, "{json}");
+            assert_eq!(given(json), None, "{json}");
         }
     }
 }

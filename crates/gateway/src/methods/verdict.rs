@@ -40,6 +40,8 @@ pub enum Failure {
     /// Turned away, while nobody could say whether it had executed.
     Unscreened(RpcError),
     Unknown(String),
+    /// The same, where only another copy can execute.
+    Rivalled(String),
     /// It has executed, but the hash might be a second one, and `already known` might make its only sender pay again.
     OriginUnknown,
 }
@@ -87,13 +89,18 @@ impl Failure {
             Outcome::RefusedAfterGap(refusal) => (refusal, Self::RefusedAfterGap),
         };
         Some(match refusal {
-            Refusal::AwaitsRedo => Self::Unknown(refusal.to_string()),
+            Refusal::AwaitsRedo => Self::Rivalled(refusal.to_string()),
             // The gateway held it when this copy came, so only the first is told that a wait ran out.
             Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. } | Refusal::Expired if is_repeat => {
-                Self::Unknown(format!("it was already pending, and that send was refused: {refusal}"))
+                Self::Rivalled(format!("it was already pending, and that send was refused: {refusal}"))
             }
             _ => refused(refusal.into()),
         })
+    }
+
+    /// Whether this send can have no effect, whatever becomes of other copies.
+    pub fn is_void(&self) -> bool {
+        matches!(self, Self::Refused(_) | Self::Rivalled(_))
     }
 
     /// What is left of it once a search has found nothing.
@@ -147,7 +154,7 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
     let (has_not_executed, refusal) = match failure {
         Failure::OriginUnknown => return unknown("it has executed, perhaps through another gateway"),
         _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown(None),
-        Failure::Unknown(cause) => return unknown(&cause),
+        Failure::Unknown(cause) | Failure::Rivalled(cause) => return unknown(&cause),
         _ if (method, known) == (Method::Sync, Known::Executed) => return RpcError::AlreadyKnown(Some(hash)),
         Failure::Absent(refusal) => (true, refusal),
         Failure::Screened(refusal) => (false, refusal),

@@ -16,6 +16,10 @@ const POLL: Duration = Duration::from_millis(10);
 const LINGER: Duration = Duration::from_millis(250);
 
 impl Sender {
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
     pub async fn drain(&self) {
         sleep(NOTICE).await;
         self.is_draining.store(true, Relaxed);

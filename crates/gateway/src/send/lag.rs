@@ -45,6 +45,11 @@ impl Lag {
         *self.latest.lock() >= FOLLOWER_LAG
     }
 
+    /// Whether the last probe found it so.
+    pub fn is_under(&self, limit: Duration) -> bool {
+        *self.latest.lock() < limit
+    }
+
     /// The part of it that is a backlog of load. The first one is not, and would leave the windows nearly shut.
     pub fn excess(&self) -> Duration {
         if self.has_caught_up() { self.latest.lock().saturating_sub(USUAL) } else { Duration::ZERO }

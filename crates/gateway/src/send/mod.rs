@@ -182,7 +182,7 @@ impl Sender {
     }
 
     fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {
-        if !self.is_ready() || self.is_draining.load(Relaxed) {
+        if !self.is_ready() || self.is_draining() {
             Err(RpcError::NotReady(hash))
         } else if self.lag.is_long() {
             Err(RpcError::overloaded(Overload::GatewayBehind))

@@ -1,17 +1,18 @@
 //! Tells the sends that are turned away for load or for a fault from those that executed long ago.
 //!
-//! A surge turns away far more than it serves, so this is cheaper than a search: hashes go in batches, nothing waits
-//! for the log, and no entry is fetched.
+//! A surge turns away far more than it serves, so this is cheaper than a search: hashes go in batches, the wait for
+//! the log is short, and no entry is fetched.
 
 use super::Sender;
 use crate::{limits, mirror::Seen};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Chain, Slot};
+use futures::future::{OptionFuture, join};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, oneshot},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 /// A lone hash goes at once. Those that follow within this time go together.
@@ -57,7 +58,8 @@ impl Screen {
 }
 
 impl Sender {
-    /// It can miss only what executed through another gateway, is not final, and is newer than the ledger.
+    /// It covers all that the log had committed, unless the gateway is over [`limits::SCREEN_LAG`] behind. Then it can miss
+    /// what executed through another gateway, is not final, and is newer than the ledger.
     pub async fn screen(&self, home: Chain, hash: TxHash) -> Seen {
         self.screen.ask((home, hash)).await
     }
@@ -74,16 +76,21 @@ impl Sender {
             .collect()
     }
 
-    /// Answers within [`limits::SCREEN_TIME`] on a full gateway, whose caller looks in the ledger before and after.
+    /// Answers within [`limits::SCREEN_TIME`] on a full gateway, whose caller has looked in the ledger.
     pub(super) async fn screen_batch(self: Arc<Self>, batch: Vec<Shed>) -> Vec<Seen> {
         if let Some(upstream) = &self.upstream {
             return upstream.screen(batch).await;
         }
         let deadline = Instant::now() + limits::SCREEN_TIME;
-        match timeout_at(deadline, self.final_slot_to_cover()).await {
-            Ok(Some(finalized)) => self.mirror.seen_stored(&batch, finalized, deadline).await,
-            _ => vec![Seen::Unknown; batch.len()],
-        }
+        let stored = async {
+            match timeout_at(deadline, self.final_slot_to_cover()).await {
+                Ok(Some(finalized)) => self.mirror.seen_stored(&batch, finalized, deadline).await,
+                _ => vec![Seen::Unknown; batch.len()],
+            }
+        };
+        // One that is known to be further behind would only make its refusals late.
+        let caught_up = self.lag.is_under(limits::SCREEN_LAG).then(|| self.mirror.catch_up());
+        with_newest(&batch, stored, OptionFuture::from(caught_up), |hash| self.has_passed(hash)).await
     }
 
     /// Load can put the ledger behind the final slot, and the chain nodes then answer for it. `None` if the log is silent.
@@ -98,10 +105,33 @@ impl Sender {
     }
 }
 
+/// Adds what has come through the log by the time that the gateway has `caught_up`, or has waited long enough for that.
+async fn with_newest(
+    batch: &[Shed],
+    stored: impl Future<Output = Vec<Seen>>,
+    caught_up: impl Future,
+    has_passed: impl Fn(&TxHash) -> bool,
+) -> Vec<Seen> {
+    let (stored, _) = join(stored, timeout(limits::SCREEN_LAG, caught_up)).await;
+    let newest = |((_, hash), seen)| if has_passed(&hash) { Seen::Perhaps } else { seen };
+    batch.iter().copied().zip(stored).map(newest).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use futures::future::{join_all, ready};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_was_committed_just_before_is_found_and_a_gateway_that_is_behind_stays_prompt() {
+        let batch = [(Chain::new(1).unwrap(), TxHash::ZERO)];
+        for (lag, seen) in [(limits::SCREEN_LAG / 2, Seen::Perhaps), (limits::FOLLOWER_LAG, Seen::No)] {
+            let asked = Instant::now();
+            let has_passed = |_: &TxHash| asked.elapsed() >= lag;
+            assert_eq!(with_newest(&batch, ready(vec![Seen::No]), sleep(lag), has_passed).await, [seen]);
+            assert_eq!(asked.elapsed(), lag.min(limits::SCREEN_LAG));
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_surge_goes_in_batches_and_what_gets_no_answer_is_unknown() {
