@@ -92,6 +92,8 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     /// The last `Rotation` that was announced, ABI-encoded.
     bytes public announced;
     bool private isGenesisRefunded;
+    /// The key that may ask for refused payments on an account's behalf.
+    mapping(address principal => address) public agents;
 
     event Listed(address indexed token, uint128 dailyCap);
     event Closed(address indexed token, bool isClosed);
@@ -269,16 +271,21 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
     /// Pays as much of a withdrawal as the cap has released. The first claim takes a place in the cap's line, so it succeeds
     /// even if it pays nothing. Anyone may call it. A frozen portal has no pause and no cap.
     function claim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof) external nonReentrant {
-        _claim(number, index, withdrawal, proof, false);
+        _claim(number, index, withdrawal, proof, address(0));
     }
 
-    /// The same, but the caller gets what the recipient refuses. It is for the withdrawal's signer, or the trustee if it has none.
+    /// The same, but what the recipient refuses goes to the withdrawal's signer, or to the trustee if it has none. Only that
+    /// account or its agent may call it.
     function reclaim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof) external nonReentrant {
         require(proof.length > 0, BadProof());
-        // A signer with code could call from within the recipient, which may refuse only because of that.
-        bool isSigner = uint256(proof[0]) == uint160(msg.sender) && msg.sender.code.length == 0;
-        require(proof[0] == 0 ? isTrustee(msg.sender) : isSigner, NotAllowed());
-        _claim(number, index, withdrawal, proof, true);
+        address standIn = _actingFor(proof[0] == 0 ? trustee : address(uint160(uint256(proof[0]))));
+        require(standIn != address(0), NotAllowed());
+        _claim(number, index, withdrawal, proof, standIn);
+    }
+
+    /// An account with code needs an agent to get a refused payment. The agent gets nothing itself.
+    function appoint(address agent) external {
+        agents[msg.sender] = agent;
     }
 
     /// Once true, it stays true.
@@ -314,7 +321,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         require(lastCheckpoint == 0, NotAllowed());
         require(!isGenesisRefunded, AlreadyPaid());
         isGenesisRefunded = true;
-        _pay(COIN, deployer, genesisCoin, isTrustee(msg.sender));
+        _pay(COIN, deployer, genesisCoin, _actingFor(trustee));
     }
 
     /// Pays a balance to the same address here. The signature shows only that the address has a key. A contract's balance
@@ -345,6 +352,13 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         return served < queue.length && block.timestamp >= queue[served].time + FREEZE_AFTER;
     }
 
+    /// `principal` if this call is the whole of a transaction of its own or its agent's, and otherwise zero. Code that ran
+    /// first could call from within a recipient, which may refuse only because of that. A constructor has no code yet.
+    function _actingFor(address principal) private view returns (address) {
+        bool isOutermost = msg.sender == tx.origin && msg.sender.code.length == 0;
+        return isOutermost && (msg.sender == principal || msg.sender == agents[principal]) ? principal : address(0);
+    }
+
     /// Voids all signatures of checkpoints, and drops one that is waiting.
     function _endRound() private {
         // Past any round that attesters saw in a block that a reorg then dropped.
@@ -359,7 +373,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         emit Enqueued(index, message);
     }
 
-    function _claim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof, bool standsIn) private {
+    function _claim(uint256 number, uint256 index, Withdrawal calldata withdrawal, bytes32[] calldata proof, address standIn) private {
         require(isPayable(number), TooEarly());
         require(MerkleProof.verifyCalldata(proof, checkpoints[number].withdrawalRoot, leafOf(index, withdrawal)), BadProof());
         _requireBridged(withdrawal.token, number);
@@ -370,7 +384,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         if (amount == 0) return;
         paid[index] += amount;
         emit Claimed(index, amount);
-        _pay(withdrawal.token, withdrawal.to, amount, standsIn);
+        _pay(withdrawal.token, withdrawal.to, amount, standIn);
     }
 
     /// How much of a withdrawal the cap has released so far. It joins the line unless it has a place.
@@ -386,7 +400,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         require(!hasEscaped[it.chain][it.token][holder], AlreadyPaid());
         hasEscaped[it.chain][it.token][holder] = true;
         emit Escaped(it.chain, it.token, holder, it.amount);
-        _pay(it.token, to, it.amount, false);
+        _pay(it.token, to, it.amount, address(0));
     }
 
     function _refund(uint256 index, Message calldata message) private {
@@ -394,7 +408,7 @@ contract Portal is Attested, Ownable2Step, Pausable, ReentrancyGuardTransient, V
         require(message.amount > 0 && extend(queueHash(index), message) == queue[index].hash, BadProof());
         queue[index].isRefunded = true;
         emit Refunded(index);
-        _pay(message.token, message.from, message.amount, isTrustee(msg.sender));
+        _pay(message.token, message.from, message.amount, _actingFor(trustee));
     }
 
     function _requireHolding(address holder, Holding calldata it) private view {

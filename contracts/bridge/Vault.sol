@@ -42,17 +42,17 @@ abstract contract Vault {
         return uint128(arrived);
     }
 
-    /// Settles a debt. If the caller `standsIn`, it gets what `to` refuses.
-    function _pay(address token, address to, uint256 due, bool standsIn) internal {
+    /// Settles a debt. `standIn`, unless it is zero, gets what `to` refuses.
+    function _pay(address token, address to, uint256 due, address standIn) internal {
         uint256 amount = token == COIN ? due : _share(token, due);
         // A shortfall may pass, so no stranger may settle for less.
-        require(amount == due || msg.sender == to || standsIn, Shortfall());
-        if (!standsIn) return _send(token, to, amount);
+        require(amount == due || msg.sender == to || standIn != address(0), Shortfall());
+        if (standIn == address(0)) return _send(token, to, amount);
         require(gasleft() >= (PAYMENT_GAS * 64) / 63 + GAS_TO_CALL, TooLittleGas());
         try this.offer{gas: PAYMENT_GAS}(token, to, amount) {}
         catch {
-            emit Redirected(token, to, msg.sender, amount);
-            _send(token, msg.sender, amount);
+            emit Redirected(token, to, standIn, amount);
+            _send(token, standIn, amount);
         }
     }
 

@@ -533,12 +533,13 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N720: the cutover put the rest of a half-redone slot one block later](N720-cutover-moved-redone-blocks.md)
 - [N725: at three times its capacity, a one-core gateway collapses (open)](N725-refusals-fill-a-gateway.md)
 - [N743 and N744: an ERC-7579 link still outlasted two changes of owners](N743-link-misses-a-validator.md)
-- [N745: a trustee with code can cause the refusal that pays it (open)](N745-trustee-causes-a-refusal.md)
+- [N745: a trustee with code can cause the refusal that pays it](N745-trustee-causes-a-refusal.md)
 - [N770: `always-on.toml` asked for rules that no node runs under](N770-always-on-asked-for-old-rules.md)
 - [N771: two voters from snapshots can lose receipts unnoticed (open)](N771-two-snapshots-pass-as-original.md)
 - [N750: an attester that was behind signed no checkpoint with a token's deposit](N750-lagging-attester-refused-tokens.md)
 - [N751: payments went on however far the attesters fell behind](N751-curfew-missed-slow-attesters.md)
 - [N752: `rotate --cancel` reported success and cancelled nothing](N752-old-receipt-cancelled-nothing.md)
+- [N753: `withdraw --force` reported success for an exit that could not run](N753-forced-exit-behind-a-stale-node.md)
 - [N785: a refunded payment ran after its signed expiry](N785-competitor-outlives-its-expiry.md)
 - [N786: `check` did not judge a failed entry that was redone twice](N786-twice-redone-failed-entry.md)
 - [N790: viem takes a copy that is left in doubt for a success (narrowed)](N790-viem-takes-code-4-for-success.md)

@@ -69,3 +69,36 @@ contract Refuser {
         if (!isOpen) assembly { invalid() }
     }
 }
+
+/// Takes coin, except while it lends.
+contract Lender {
+    bool private isLending;
+
+    function lend() external {
+        isLending = true;
+        Borrower(payable(msg.sender)).onLoan();
+        isLending = false;
+    }
+
+    receive() external payable {
+        require(!isLending);
+    }
+}
+
+/// Makes a call during a loan, and ignores its failure.
+contract Borrower {
+    address private target;
+    bytes private data;
+    bool public hasSucceeded;
+
+    function borrow(Lender lender, address target_, bytes calldata data_) external {
+        (target, data) = (target_, data_);
+        lender.lend();
+    }
+
+    function onLoan() external {
+        (hasSucceeded,) = target.call(data);
+    }
+
+    receive() external payable {}
+}

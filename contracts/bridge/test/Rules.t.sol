@@ -14,7 +14,7 @@ import {Attested, BRIDGE, COIN, Checkpoint, Withdrawal, leafOf} from "../Protoco
 import {StateProof} from "../StateProof.sol";
 import {Vault} from "../Vault.sol";
 import {Wrapped, balanceSlot} from "../Wrapped.sol";
-import {Token} from "./Awkward.sol";
+import {Borrower, Lender, Token} from "./Awkward.sol";
 import {Fixture} from "./Fixture.sol";
 
 /// What each contract refuses. The invariant test makes only well-formed calls.
@@ -221,6 +221,46 @@ contract Rules is Fixture {
         vm.etch(user, abi.encodePacked(hex"ef0100", pool));
         vm.prank(user, user);
         fails(PORTAL, data, Vault.NotAllowed.selector);
+    }
+
+    function test_aTrusteeWithCodeCannotCauseTheRefusalThatPaysIt() external {
+        Lender lender = new Lender();
+        vm.etch(TRUSTEE, address(new Borrower()).code);
+        bridge.withdraw{value: 4}(COIN, 4, address(lender));
+        succeeds(PORTAL, posting(nextCheckpoint()));
+        vm.deal(address(lender), 5);
+        vm.prank(address(lender), user);
+        deposit(COIN, 5, 1, user);
+        messages[0].from = address(lender);
+        freeze();
+        bytes[3] memory calls = [claiming(portal.reclaim.selector, 1, 0), refunding(0), abi.encodeWithSignature("appoint(address)", TRUSTEE)];
+        // The second time it is its own agent. A key with a delegate is the transaction's origin too.
+        for (uint256 i; i < 6; i++) {
+            vm.prank(TRUSTEE, TRUSTEE);
+            Borrower(payable(TRUSTEE)).borrow(lender, PORTAL, calls[i % 3]);
+        }
+        assert(TRUSTEE.balance == 0 && portal.paid(0) == 0);
+        succeeds(PORTAL, claiming(portal.claim.selector, 1, 0));
+        succeeds(PORTAL, refunding(0));
+        assert(address(lender).balance == 9);
+    }
+
+    function test_onlyAnAgentThatSendsTheTransactionGetsARefusedPaymentForTheTrustee() external {
+        vm.etch(TRUSTEE, address(new Borrower()).code);
+        bridge.withdraw{value: 4}(COIN, 4, address(refuser));
+        succeeds(PORTAL, posting(nextCheckpoint()));
+        wait(DELAY);
+        bytes memory data = claiming(portal.reclaim.selector, 1, 0);
+        vm.prank(PAYEE, PAYEE);
+        fails(PORTAL, data, Vault.NotAllowed.selector);
+        vm.prank(TRUSTEE, TRUSTEE);
+        succeeds(PORTAL, abi.encodeWithSignature("appoint(address)", PAYEE));
+        // As from a constructor, whose contract has no code yet.
+        vm.prank(PAYEE, user);
+        fails(PORTAL, data, Vault.NotAllowed.selector);
+        vm.prank(PAYEE, PAYEE);
+        succeeds(PORTAL, data);
+        assert(TRUSTEE.balance == 4 && PAYEE.balance == 0);
     }
 
     function test_theTrusteeCollectsWhatAProxyHolds() external {

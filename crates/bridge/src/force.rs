@@ -13,7 +13,7 @@ use alloy_eips::{
 };
 use alloy_primitives::{Address, Bytes, TxHash, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
-use flotilla_protocol::{Chain, Params, Slot, Transaction};
+use flotilla_protocol::{Chain, Params, Transaction};
 use serde_json::{Value, json};
 use std::{ops::Range, thread, time::Duration};
 
@@ -81,10 +81,10 @@ impl Deployment {
         })?
     }
 
-    /// True once the exit has run, or no checkpoint can pass it over while it keeps its nonce and coin.
+    /// True once the exit has run, or a checkpoint owes it.
     ///
-    /// One that can run now may have lacked coin at the slot of a checkpoint that is signed and not yet posted. That
-    /// cannot be if it is still undelivered, or once a checkpoint of a later slot has left it unserved.
+    /// That it can run now is no verdict: the node may not show what has taken its nonce, and a checkpoint that passes
+    /// it over may be signed already.
     fn await_verdict(
         &self,
         chain: Chain,
@@ -92,26 +92,29 @@ impl Deployment {
         exit: &Signed<TxEip1559>,
         index: u64,
     ) -> Result<bool> {
-        let mut able_since: Option<Slot> = None;
+        let (hash, mut has_told) = (*exit.hash(), false);
         loop {
-            let checkpoint = self.last_checkpoint()?;
+            let (is_frozen, checkpoint) = (self.portal(Portal::isFrozenCall {})?, self.last_checkpoint()?);
+            let is_behind = self.chain(chain).number("eth_blockNumber", json!([]))? < checkpoint.slot;
             match self.fate(chain, signer, exit)? {
                 Fate::HasRun => return Ok(true),
                 Fate::Displaced => return Ok(false),
-                Fate::CanRun if checkpoint.served > index => return Err(Error::PassedOver(*exit.hash())),
+                Fate::CanRun if is_behind => {
+                    let cause =
+                        "it is posted, but the node is behind the last checkpoint. Name another gateway";
+                    return Err(Error::UnknownOutcome(hash, cause.into()));
+                }
+                Fate::CanRun if checkpoint.served > index => return Err(Error::PassedOver(hash)),
+                Fate::CanRun if is_frozen => return Err(Error::FrozenFirst(hash)),
+                Fate::CanRun if checkpoint.served == index && checkpoint.delivered > index => {
+                    return Ok(true);
+                }
                 Fate::CanRun => {}
             }
-            match able_since {
-                Some(slot) if checkpoint.slot > slot || self.is_frozen()? => return Ok(true),
-                Some(_) => thread::sleep(POLL_INTERVAL),
-                None if self.summary(Latest)?.delivered <= index => return Ok(true),
-                None => {
-                    able_since = Some(self.home.number("eth_blockNumber", json!([]))?);
-                    tracing::warn!(
-                        "the exit is posted; waiting until it runs, or the next checkpoint owes it"
-                    );
-                }
+            if !std::mem::replace(&mut has_told, true) {
+                tracing::warn!(transaction = %hash, "the exit is posted; waiting until it runs, or a checkpoint owes it");
             }
+            thread::sleep(POLL_INTERVAL);
         }
     }
 

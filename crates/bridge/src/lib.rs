@@ -115,10 +115,14 @@ pub enum Error {
     )]
     EarlierExit(TxHash),
     #[error(
-        "a checkpoint passed over forced withdrawal {0}, which could not pay then. It is no longer owed, but anyone can \
-         still send it. Until it runs, a forced withdrawal of another amount takes its place"
+        "a checkpoint passed over forced withdrawal {0}, which lacked its coin or its nonce then. It is no longer owed, \
+         but anyone can still send it. Until it runs, a forced withdrawal of another amount takes its place"
     )]
     PassedOver(TxHash),
+    #[error(
+        "the portal froze before forced withdrawal {0} ran. `flotilla bridge escape` pays the key's balance"
+    )]
+    FrozenFirst(TxHash),
     #[error(
         "this exit would be transaction {0}, which may have run already, so nothing was posted. The node is behind: try again later"
     )]

@@ -41,14 +41,14 @@ impl Deployment {
         self.send_to_portal(key, Portal::refundGenesisCall {}).map(|_| amount)
     }
 
-    /// As [`Self::claim`], but the key gets what the recipient refuses. Also says whether it did refuse.
-    pub fn reclaim(&self, key: &Key, index: u64) -> Result<(U256, bool)> {
+    /// As [`Self::claim`], but the key, or whoever appointed it, gets what the recipient refuses. Also says who did.
+    pub fn reclaim(&self, key: &Key, index: u64) -> Result<(U256, Option<Address>)> {
         self.require(Version::V2)?;
         let (left, receipt) =
             self.claim_by(key, index, |Portal::claimCall { number, index, withdrawal, proof }| {
                 Portal::reclaimCall { number, index, withdrawal, proof }
             })?;
-        Ok((left, receipt.events::<Portal::Redirected>(self.config.portal).next().is_some()))
+        Ok((left, receipt.events::<Portal::Redirected>(self.config.portal).next().map(|it| it.to)))
     }
 
     /// For a portal of version 2. Says whether the nominee is now the trustee.

@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { promisify } from "node:util";
 import { decodeAbiParameters, decodeFunctionData, keccak256, parseEther, toFunctionSelector, toHex } from "viem";
 import { call, declaring, system } from "../contracts.mjs";
-import { FAUCET, GATEWAY, ask, chainId, connect, eventually, rpc } from "../support.mjs";
+import { FAUCET, GATEWAY, ask, chainId, connect, eventually, reached, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
 import { BINARY, COIN, DIR, Refuser, Token, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, newestFollower, ownerKey, paidOnce, portal, without } from "./network.mjs";
@@ -163,9 +163,10 @@ test("no checkpoint serves an exit that is ignored", async () => {
     const unrunnable = ["0x02ff", ...(await Promise.all(changes.map((change) => account.signTransaction({ ...exact, ...change }))))];
     for (const raw of unrunnable) await portal.write("exit", [raw]);
 
-    hashes.push(await withdraw("--force"));
+    const [count, forcing] = [(await messages()).length, withdraw("--force")];
+    const queue = await eventually(() => messages().then((all) => all.length > count && all));
+    hashes.push(keccak256(queue[count].data));
     await assert.rejects(flotilla("bridge", "withdraw", "--force", "--chain", 20, "--amount", 7, ...flags), new RegExp(`${hashes[1]} on that chain has yet to run`));
-    const queue = await messages();
     const { blockNumber } = await callBridge("deliver", queue.slice(-1 - unrunnable.length), (await eventually(() => attested(`queue/${queue.length}`))).signatures);
     await wait(1);
     const { statement, signatures } = await eventually(() => attested(`checkpoint/${blockNumber}`));
@@ -173,6 +174,7 @@ test("no checkpoint serves an exit that is ignored", async () => {
     const [checkpoint] = decodeAbiParameters(post?.type === "function" ? post.inputs.slice(0, 1) : [], statement);
     await portal.write("post", [checkpoint, signatures]);
     assert.deepEqual((await portal.read("checkpoints", [await portal.read("lastCheckpoint")])).slice(1, 3), [queue.length, queue.length - 1].map(BigInt));
+    assert.equal(await forcing, hashes[1]);
   });
   await eventually(takesPayments);
   for (const hash of hashes) await claim(hash, flags);
@@ -385,6 +387,24 @@ test("a command pays once", async (t) => {
     await assert.rejects(withdraw("--force", "--gateway", stale), new RegExp(`${hash}, which may have run already`));
     await assert.rejects(withdraw("--gateway", stale), /may still take effect/);
     assert.equal(await rpc(1, "eth_getTransactionCount", user.address, "latest"), "0x1");
+  });
+
+  await t.test("and fails if its node hides what has taken its exit's nonce", async (t) => {
+    const user = await newKey();
+    await deposit(COIN, ETHER, 1, user.address);
+    await allDelivered();
+    await reached("finalized", await first.getBlockNumber({ cacheTime: 0 }));
+    const before = await rpc(1, "eth_getBlockByNumber", "finalized", false);
+    await connect(1, user.account).sendTransactionSync({ to: user.address });
+    const stuck = await faultyNode(t, (method, params) =>
+      method === "eth_blockNumber" ? before.number : method === "eth_getTransactionCount" ? "0x0" : rpc(1, method, ...params));
+    const hiding = await faultyNode(t, (method, params) => (method === "eth_getTransactionCount" ? "0x0" : rpc(1, method, ...params)));
+    /** @param {string[]} more */
+    const force = (...more) => flotilla("bridge", "withdraw", "--force", "--chain", 1, "--amount", 5, ...user.flags, ...more);
+    await assert.rejects(force("--gateway", hiding), /no longer owed/);
+    await assert.rejects(force("--gateway", stuck), /node is behind the last checkpoint/);
+    await eventually(async () => (await rpc(1, "eth_getTransactionCount", user.address, "finalized")) === "0x1");
+    await assert.rejects(force(), /will never run/);
   });
 
   await t.test("though its key could not afford the fee of its first try", async (t) => {

@@ -88,8 +88,11 @@ test("exits are served though their logs lie far apart, or are pruned and two at
   await allDelivered();
   for (const isPruned of [false, true]) {
     const [, , before] = await bridge.read("summary");
+    let forcing;
     await without(["relayer"], async () => {
-      await flotilla("bridge", "withdraw", "--force", "--chain", 2, "--amount", 5, ...flags);
+      const count = await portal.read("queueLength");
+      forcing = flotilla("bridge", "withdraw", "--force", "--chain", 2, "--amount", 5, ...flags);
+      await eventually(async () => (await portal.read("queueLength")) > count);
       await anvil("anvil_mine", 10);
       await deposit(COIN, 1n, 2, address);
       if (!isPruned) return;
@@ -98,6 +101,7 @@ test("exits are served though their logs lie far apart, or are pruned and two at
       await without(ATTESTERS, async () => ATTESTERS.slice(0, 2).forEach((name) => rmSync(join(DIR, "bridge", name, "messages"), { recursive: true })));
     });
     await checkpointed(await portal.read("queueLength"));
+    await forcing;
     assert.equal((await bridge.read("summary"))[2], before + 1n);
   }
 });

@@ -51,7 +51,7 @@ pub enum Args {
     Withdraw {
         #[command(flatten)]
         transfer: Transfer,
-        /// Post it on Ethereum, so that the portal freezes if the network ignores it. This also needs DIR/config.toml
+        /// Post it on Ethereum, so that the portal freezes if the network ignores it. This waits until it has run or is owed, and also needs DIR/config.toml
         #[arg(long)]
         force: bool,
     },
@@ -59,7 +59,7 @@ pub enum Args {
     Claim {
         /// The transaction's hash on Flotilla
         hash: TxHash,
-        /// Have it pay this key, which signed the withdrawal, if the recipient refuses
+        /// If the recipient refuses, have it pay the withdrawal's signer, or else the trustee. The key is theirs, or their agent's
         #[arg(long)]
         take_back: bool,
         #[command(flatten)]
@@ -288,13 +288,13 @@ fn claim(hash: TxHash, take_back: bool, signer: &Signer) -> Result<()> {
         let outcome = if take_back {
             deployment.reclaim(&key, index)
         } else {
-            deployment.claim(&key, index).map(|left| (left, false))
+            deployment.claim(&key, index).map(|left| (left, None))
         };
         match outcome {
-            Ok((U256::ZERO, true)) => {
-                println!("withdrawal {index} is refused by its recipient, and paid to {}", key.address())
+            Ok((U256::ZERO, Some(payee))) => {
+                println!("withdrawal {index} is refused by its recipient, and paid to {payee}")
             }
-            Ok((U256::ZERO, false)) => println!("withdrawal {index} is paid"),
+            Ok((U256::ZERO, None)) => println!("withdrawal {index} is paid"),
             Ok((left, _)) => {
                 failures.push(format!("withdrawal {index}: the daily cap leaves {left} to claim another day"))
             }
