@@ -516,7 +516,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N697: `up` vouched for a clock that was a day behind](N697-up-vouches-for-a-slow-clock.md)
 - [N712: a restarted voter could vote within the lease that it had given](N712-vote-within-a-lease.md)
 - [N721: a dead voter made the log take 9 s to resume after a power cut](N721-dead-voter-slows-the-check.md)
-- [N723: `check` finds a competing transaction's timestamp too old (open)](N723-inherited-competitor.md)
+- [N723: `check` finds a competing transaction's timestamp too old](N723-inherited-competitor.md)
 - [N698: `withdraw --force` succeeded for an exit that was no longer owed](N698-passed-over-exit-called-posted.md)
 - [N699: a cursor from a future block gave earlier logs](N699-future-cursor-falls.md)
 - [N700: the package took a proxy's own error for a refusal](N700-proxy-error-taken-for-refusal.md)

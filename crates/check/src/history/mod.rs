@@ -61,7 +61,7 @@ pub fn judge(history: &History, ledger: &Ledger, evidence: &Evidence<'_>, tally:
         scope.spawn(|_| finality::check(case, &clock));
         scope.spawn(|_| reads::check(case, &clock, &forks));
         scope.spawn(|_| probes::check(case, &forks));
-        scope.spawn(|_| timestamps::check(case, &clock, evidence.params.slot_ms));
+        scope.spawn(|_| timestamps::check(case, &clock, &forks, evidence.params.slot_ms));
         scope.spawn(|_| redo::check(case));
         scope.spawn(|_| redone::check(case, &forks));
         scope.spawn(|_| drops::check(case, &forks));

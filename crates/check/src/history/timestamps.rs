@@ -1,6 +1,6 @@
 //! The slots' timestamps against the clients' clock. Promise 11.
 
-use super::{Case, SECOND, clock::Clock};
+use super::{Case, SECOND, clock::Clock, reorgs::Forks};
 use crate::{findings::report, ledger::FateId};
 use alloy_primitives::map::HashMap;
 use flotilla_load::history::{Micros, NEVER};
@@ -14,7 +14,7 @@ const MAX_AGE: Micros = 15 * SECOND;
 /// The least by which that age may exceed a slot's length.
 const SEAL_GRACE: Micros = 5 * SECOND;
 
-pub fn check(case: Case<'_>, clock: &Clock, slot_ms: u64) {
+pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks, slot_ms: u64) {
     let Case { history, ledger, tally, .. } = case;
     let unix = |at: Micros| history.origin_unix_us.saturating_add(at);
     for (slot, pair) in (1..).zip(ledger.slots.windows(2)) {
@@ -42,9 +42,11 @@ pub fn check(case: Case<'_>, clock: &Clock, slot_ms: u64) {
         // Timestamps are rounded down. A transaction that is redone is not new.
         let latest = ledger.slots[fate.slot as usize].timestamp.saturating_add(1).saturating_mul(SECOND);
         let age = unix(send.sent).saturating_sub(latest);
-        // From rules 4 on, nor is a competing one: it takes its place in the first slot that is redone.
+        // From rules 4 on, nor is a competing one. It leads the first slot that is redone, and keeps that slot if a
+        // deeper reorg inherits the redo.
         let [parent, record] = [1, 0].map(|back| &ledger.slots[fate.slot as usize - back]);
-        let competes = || record.branch != parent.branch && history.may_compete(index);
+        let is_inherited = || forks.still_to_come(send.sent).any(|fork| fork.slot < fate.slot);
+        let competes = || history.may_compete(index) && (record.branch != parent.branch || is_inherited());
         // One that passes a redo shares its slot, which does no harm unless it reads the time.
         let passes = || {
             last_redone.get(&fate.slot) > Some(&id)

@@ -212,6 +212,30 @@ fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_readin
     assert_finds(&sent_late(Rules::V3, PAY, true), &[WrongTimestamp]);
 }
 
+/// The second reorg is deeper, so the first one's competitor leads the second slot of its branch.
+#[test]
+fn only_a_competitor_that_came_before_a_reorg_keeps_an_old_slot_of_its_branch() {
+    for (class, came_first, expected) in
+        [(Probe, true, &[][..]), (Probe, false, &[WrongTimestamp]), (Other, true, &[WrongTimestamp])]
+    {
+        let mut run = Run::new();
+        let (deep, new) = (run.network.clone(), Signer(4).sign(run.network.blank(Signer(4), chain(1))));
+        run.seal(1);
+        let (shallow, id) = (run.network.clone(), run.note_send(&new, class));
+        run.now += 20 * SECOND;
+        let sent_at = run.now + if came_first { 0 } else { SECOND };
+        let Some(Item::Sent(sent)) = run.items.last_mut() else { unreachable!() };
+        (sent.scheduled, sent.sent) = (sent_at, sent_at);
+        run.reorg(shallow);
+        run.reorg_by(deep, 2, "reorg");
+        run.network.seal();
+        run.now += 2 * SECOND;
+        let receipt = run.execute(&new);
+        (class == Other).then(|| run.answer(id, receipt));
+        assert_finds(&run.judge(), expected);
+    }
+}
+
 #[test]
 fn a_failed_entry_needs_the_time_to_have_spent_the_budget_since_its_own_reorg() {
     let findings = judge(Rules::V4, [], |run, []| {
