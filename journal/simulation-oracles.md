@@ -52,9 +52,13 @@ slows every disk but one. The last two bugs show only in their own ambushes. Raf
 | A dead voter made the log take 9 s to resume. | Fixed: [N721](bugs/N721-dead-voter-slows-the-check.md) |
 | While restarted voters wait for a witness, `check` takes a majority to be up, and refusals took 2.3 and 3.6 s of 2.1. | An ambush of a voter now lasts until the log serves. `check` is unchanged, so the older faults can still meet this. |
 | With full slots, a blackout and a deaf gateway, 537 sends in doubt passed 10 s. | N436, which is open |
-| `check` calls a competing transaction's timestamp too old, it seems when a deeper reorg has inherited its redo. | Open: [N723](bugs/N723-inherited-competitor.md) |
+| `check` calls a competing transaction's timestamp too old, it seems when a deeper reorg has inherited its redo. | Fixed: [N723](bugs/N723-inherited-competitor.md) |
 
-The last two came in seeds with slowed machines, so those have no ambushes. Turn them on in `scenario.rs` once both are fixed.
+The last two came in seeds with slowed machines, which had no ambushes until N723 was fixed.
+
+Two blind spots were closed before the gateway's window and its stream to the builder were rewritten. A connection was reset at most once in a fault, and seldom with bytes
+on their way, so the `Flap` ambush loses one side's bytes and resets it twelve times. And `check` lets a recovered cluster refuse 5%, which would hide a window that had
+lost places, so `needless-refusal` allows none from 10 s after the last fault or surge.
 
 The oracle had one false alarm: a disk's image brought back bytes that had never been synced, and it did not count them.
 Not done: production's intake with trials, and a cutover or restore from stored clusters.

@@ -1,6 +1,7 @@
 //! What must hold of the log at every moment, and of every node once the faults have stopped.
 
-use super::{os, run, world::World};
+use super::{os, run, scenario::SURGE, world::World};
+use flotilla_load::{history::FaultNote, report::Second};
 use flotilla_log::{GetFinalSlot, Status};
 use flotilla_protocol::{FINALITY_DEPTH, cluster::Role};
 use std::time::Duration;
@@ -9,6 +10,10 @@ use tokio::time::{Instant, sleep};
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cluster with no fault may take to have every node at work.
 const RECOVERY: Duration = Duration::from_secs(30);
+/// How many seconds a fault or a surge may go on costing refusals.
+const AFTERMATH: u64 = 10;
+/// A fault can cost a send of so many seconds before it a refusal.
+const LOOKAHEAD: u64 = 2;
 /// In a whole run. A usual one takes 30 million, and a long one 100.
 const MOST_EFFORT: u64 = 600_000_000;
 
@@ -65,6 +70,20 @@ fn breach(before: &Status, now: &Status) -> Option<&'static str> {
         ),
     ];
     rules.into_iter().find(|(holds, _)| !holds).map(|(_, broken)| broken)
+}
+
+/// The load after a surge is light, so a cluster that is well again must refuse none of it. `check` allows 5%, and would
+/// miss a window that has lost some of its places for good.
+pub fn needless_refusal(series: &[Second], faults: &[FaultNote]) -> Option<String> {
+    let is_near = |at: u64, fault: &FaultNote| {
+        let [start, end] = [fault.start, fault.undone.unwrap_or(fault.applied)].map(|it| it / 1_000_000);
+        (start.saturating_sub(LOOKAHEAD)..=end + AFTERMATH).contains(&at)
+    };
+    let mut calm = (0..)
+        .zip(series)
+        .filter(|(at, _)| *at >= SURGE.end + AFTERMATH && !faults.iter().any(|fault| is_near(*at, fault)));
+    let (at, Second { sent, refused, .. }) = calm.find(|(_, second)| second.refused > 0)?;
+    Some(format!("{refused} of the {sent} sends of second {at}"))
 }
 
 /// Waits until every node is ready, a further slot is final, and every chain node has stored it.

@@ -21,6 +21,7 @@ use flotilla_load::{
     run::Options,
 };
 use flotilla_probe::Probes;
+use flotilla_protocol::cluster::Role;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,6 +57,9 @@ pub struct Twists {
     /// Give every seed this finale, and only a short load and no other fault before it
     #[arg(long, value_name = "FINALE", conflicts_with = "provoke")]
     finale: Option<Finale>,
+    /// Give every seed a surge that overloads the machines of this role
+    #[arg(long, value_name = "ROLE", conflicts_with_all = ["provoke", "finale"], value_parser = role)]
+    slow: Option<Role>,
     /// Plant this bug in the nodes, to see whether seeds fail
     #[arg(long, value_name = "BUG", value_parser = planted::named)]
     plant: Option<flotilla_probe::Bug>,
@@ -64,15 +68,20 @@ pub struct Twists {
     calm: bool,
 }
 
+fn role(name: &str) -> serde_json::Result<Role> {
+    serde_json::from_value(name.into())
+}
+
 impl Twists {
-    pub const CALM: Self = Self { provoke: None, finale: None, plant: None, calm: true };
+    pub const CALM: Self = Self { provoke: None, finale: None, slow: None, plant: None, calm: true };
 
     /// As arguments.
     pub fn words(self) -> impl Iterator<Item = String> {
         let provoke = self.provoke.map(|bug| format!("--provoke={bug:?}"));
         let finale = self.finale.map(|finale| format!("--finale={finale:?}"));
+        let slow = self.slow.map(|role| format!("--slow={role}"));
         let plant = self.plant.map(|bug| format!("--plant={bug:?}"));
-        [provoke, finale, plant, self.calm.then(|| "--calm".into())].into_iter().flatten()
+        [provoke, finale, slow, plant, self.calm.then(|| "--calm".into())].into_iter().flatten()
     }
 }
 
@@ -100,10 +109,11 @@ impl fmt::Display for Summary {
 }
 
 /// Writes the [`Summary`] to standard output, and ends the process.
-pub fn simulate(seed: u64, Twists { provoke, finale, plant, calm }: Twists) -> ! {
-    let scenario = match (provoke, finale) {
-        (Some(bug), _) => Scenario::provoking(bug, seed),
-        (_, Some(finale)) => Scenario::ending_in(finale, seed),
+pub fn simulate(seed: u64, Twists { provoke, finale, slow, plant, calm }: Twists) -> ! {
+    let scenario = match (provoke, finale, slow) {
+        (Some(bug), ..) => Scenario::provoking(bug, seed),
+        (_, Some(finale), _) => Scenario::ending_in(finale, seed),
+        (.., Some(role)) => Scenario::overloading(role, seed),
         _ if calm => Scenario::calm(seed),
         _ => Scenario::draw(seed),
     };
@@ -181,6 +191,8 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     let note = |item| if let Item::Fault(note) = item { Some(note) } else { None };
     let notes: Vec<_> = faults.into_iter().filter_map(note).collect();
     summary.reached.extend(notes.iter().map(|note| note.kind.clone()).chain(changes));
+    let refusal = invariants::needless_refusal(&report.series, &notes);
+    summary.failures.extend(refusal.map(|example| ("needless-refusal".into(), example)));
     if let Err(failure @ (Failure::Gaps | Failure::NothingJudged)) = findings.verdict() {
         summary.failures.insert("unjudged".into(), failure.to_string());
     }

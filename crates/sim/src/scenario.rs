@@ -69,6 +69,11 @@ impl Scenario {
         Self::draw_with(seed, |_| Some(Role::Builder), |_| None).scripted(script)
     }
 
+    /// The same, with a surge that overloads this role.
+    pub fn overloading(role: Role, seed: u64) -> Self {
+        Self::draw_with(seed, |_| Some(role), |drawn| drawn)
+    }
+
     /// One slot of the main workload on a usual cluster, with no fault.
     pub fn calm(seed: u64) -> Self {
         let mut workload =
@@ -193,8 +198,7 @@ impl Scenario {
                 random: random.clone(),
                 script: None,
                 changes: seed.is_multiple_of(3).then(|| Random::seed_from_u64(seed.rotate_left(48))),
-                // Beside an overload they meet N436 and N723. See `journal/simulation-oracles.md`.
-                ambushes: bottleneck.is_none().then_some(rare),
+                ambushes: Some(rare),
                 finale,
             },
             bottleneck,

@@ -21,6 +21,7 @@ use tokio::time::{sleep, sleep_until};
 const TAKEOVER: Duration = Duration::from_secs(2);
 const SOME_FRAMES: Duration = Duration::from_millis(400);
 const SLOW_SYNC: Duration = Duration::from_millis(100);
+const FLAPS: usize = 12;
 
 const MOMENTS: [Moment; 7] = {
     use Moment::*;
@@ -45,11 +46,13 @@ enum Strike {
     LateFrame,
     /// A gateway hears of a commit long after a reorg has revoked it.
     LateReceipt,
+    /// The builder's connections to gateways or to log nodes break again and again, and lose what one side had sent.
+    Flap,
 }
 
-const STRIKES: [Strike; 8] = {
+const STRIKES: [Strike; 9] = {
     use Strike::*;
-    [QuorumPowerCut, LostDisks, Election, Zone, SlowQuorum, FailedSync, LateFrame, LateReceipt]
+    [QuorumPowerCut, LostDisks, Election, Zone, SlowQuorum, FailedSync, LateFrame, LateReceipt, Flap]
 };
 
 /// What the ambushes of some hundred seeds must have come to.
@@ -113,6 +116,7 @@ impl<'a> Nemesis<'a> {
             Strike::SlowQuorum => scene.slow_quorum().await,
             Strike::FailedSync => scene.fail_sync().await,
             Strike::LateFrame => scene.delay_frame().await,
+            Strike::Flap => scene.flap().await,
             Strike::LateReceipt => scene.delay_receipt(turn).await,
         };
         if has_struck? {
@@ -268,6 +272,27 @@ impl<'a> Scene<'_, 'a> {
         });
         let reorg = nemesis.inject(turn, nemesis.origin.elapsed() + SOME_FRAMES, Kind::Reorg, None);
         Ok(!try_join(try_join_all(deafen), reorg).await?.0.is_empty())
+    }
+
+    async fn flap(&self) -> Result<bool> {
+        let (nemesis, Some(builder)) = (self.nemesis, self.builder()) else { return Ok(false) };
+        let peers =
+            self.unbroken(nemesis.with_role(nemesis.pick(&[Role::Gateway, Role::Gateway, Role::Log])));
+        let flaps = peers.into_iter().map(|peer| {
+            self.noted(Kind::ResetConnections, peer, async move {
+                let moment = || Duration::from_millis(nemesis.pick(&[1, 5, 20, 70]));
+                for _ in 0..FLAPS {
+                    let way = [nemesis.pick(&[(builder.host, peer.host), (peer.host, builder.host)])];
+                    os::set_cut(&way, true);
+                    sleep(moment()).await;
+                    builder.host.reset_connections(&[peer.host]);
+                    os::set_cut(&way, false);
+                    sleep(2 * moment()).await;
+                }
+                Ok(())
+            })
+        });
+        Ok(!try_join_all(flaps).await?.is_empty())
     }
 
     fn builder(&self) -> Option<&'a Member> {
