@@ -17,6 +17,7 @@ more worsens the first. An earlier proposal to excuse a silent twin forked final
 | The kernel's boot id | That the machine did not reboot | A volume that was rolled back with no reboot | Not built. |
 | **The last synced place, on a tmpfs** | Every rollback, exactly | Everything after a reboot | Built. One `pwrite` of 32 bytes for each synced record of Raft's journal. |
 | **Peers' stored incarnations** | Any disk from before the voter's last start | Snapshots of the last run | Built. N613 needed them stored anyway. |
+| **Peers' tallies of what each has synced** | Any snapshot that is a second older than those peers' disks | One from after they stopped | Built later, for [N771](bugs/N771-two-snapshots-pass-as-original.md). |
 | A builder that kept running | Frames that it saw committed | Entries that the silent voter applied and nobody else heard of | Not built. That voter's ledger would later be overwritten. |
 
 A false alarm, as after `chown -R`, costs only that every node must answer once.

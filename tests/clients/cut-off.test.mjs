@@ -15,8 +15,16 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2");
 const { ask, eventually, newUser, rpc } = await import("./support.mjs");
-const { reorg, skip, urlAt } = await import("./tools/operator.mjs");
+const { skip, urlAt } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
+
+/** A copy of the cluster's directory that has this config. @param {string} config */
+function dirWith(config) {
+  const own = mkdtempSync(join(tmpdir(), "flotilla-config-"));
+  writeFileSync(join(own, "config.toml"), config);
+  for (const name of readdirSync(dir)) if (name !== "config.toml") symlinkSync(join(dir, name), join(own, name));
+  return own;
+}
 
 /**
  * Starts gateway 1 again, with a proxy before each builder and log node. Gives its `/ready`.
@@ -37,9 +45,7 @@ async function behindProxies(t, isCut, lagMs = () => 0) {
     await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
     config = config.replace(whole, start + /** @type {import("node:net").AddressInfo} */ (proxy.address()).port);
   }
-  const own = mkdtempSync(join(tmpdir(), "flotilla-gateway-"));
-  writeFileSync(join(own, "config.toml"), config);
-  for (const name of readdirSync(dir)) if (name !== "config.toml") symlinkSync(join(dir, name), join(own, name));
+  const own = dirWith(config);
 
   const { pid, metrics } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes.find((/** @type {any} */ node) => node.name === "gateway-1");
   if (existsSync(`/proc/${pid}`)) process.kill(pid, "SIGKILL");
@@ -77,12 +83,22 @@ test("a gateway is not ready while it is cut off from only the builder, or only 
 test("no revoked receipt comes after its reorg was acknowledged, though the gateway hears the log late", { skip }, async (t) => {
   const ready = await behindProxies(t, () => false, (name) => (name.startsWith("log") ? 500 : 0));
   await eventually(async () => (await ready()) === 200);
+  // The operator's config has the gateway, lacks it, or gives a port at which it does not answer.
+  const config = readFileSync(join(dir, "config.toml"), "utf8");
+  const dirs = [
+    config,
+    config.replace(/\[\[\w+\]\]\nname = "gateway-1"\n(.+\n)*/, ""),
+    config.replace(/(name = "gateway-1"\n.*\n.*\nport = )\d+/, (_, start) => `${start}9`),
+  ].map(dirWith);
+  t.after(() => dirs.forEach((own) => rmSync(own, { recursive: true })));
+  assert.equal(new Set(dirs.map((own) => readFileSync(join(own, "config.toml"), "utf8"))).size, 3);
+  const reorg = (/** @type {string} */ own) => promisify(execFile)(binary, ["reorg", "--dir", own, "--depth", "0"]);
   // Each round sends until the reorg is acknowledged. It counts if the reorg overtook a receipt.
   let rounds = 0;
   await eventually(async () => {
     const [{ sign }, sends] = [await newUser(1), /** @type {Promise<any>[]} */ ([])];
     let acknowledged = Infinity;
-    const reorged = sleep(1_500).then(() => reorg(0)).then(() => (acknowledged = performance.now()));
+    const reorged = sleep(1_500).then(() => reorg(dirs[rounds])).then(() => (acknowledged = performance.now()));
     for (let nonce = 0; acknowledged === Infinity; nonce++) {
       sends.push(ask(urlAt(1, 1), "eth_sendRawTransactionSync", await sign(nonce)).then(({ result }) => ({ result, at: performance.now() })));
       await Promise.race([sleep(50), reorged]);

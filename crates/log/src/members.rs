@@ -4,11 +4,11 @@ use crate::{
     LogClient, LogError,
     ledger::Command,
     messages::{
-        ATTEND_POLL, Attend, GetArchivedRevocations, GetReleases, GetRevocations, Release, Releases, Twin,
-        attend_pause,
+        ATTEND_POLL, Attend, GetArchivedRevocations, GetReleases, GetRevocations, GetRoll, Release, Releases,
+        Twin, attend_pause,
     },
 };
-use flotilla_net::{Node, Refusal, Revocations};
+use flotilla_net::{Node, Refusal, Revocations, Roll};
 use flotilla_protocol::Rules;
 use std::time::Duration;
 use tokio::{sync::watch, time::sleep};
@@ -110,6 +110,11 @@ impl LogClient {
             sleep(RETRY_PAUSE).await;
         }
         Ok(())
+    }
+
+    /// The roster. Linearizable.
+    pub async fn roll(&self) -> Result<Roll, LogError> {
+        self.0.leader.call(&GetRoll, Duration::ZERO).await
     }
 
     pub async fn releases(&self) -> Result<Releases, LogError> {

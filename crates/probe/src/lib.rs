@@ -25,6 +25,8 @@ pub enum Bug {
     NoFencing,
     /// Gateways give receipts without asking whether their branch stands.
     StaleConfirmation,
+    /// A reorg is acknowledged while a gateway that did not answer may still have its lease.
+    HastyReorg,
 }
 
 /// Something that a node has just done.
@@ -36,7 +38,9 @@ pub enum Step<'a> {
     Built(&'a Frame),
     /// A gateway told a waiting send that its transaction stands.
     Confirmed(Receipt<'a>),
-    /// It wrote a receipt, for any request.
+    /// It is handing a send's receipt from this branch and slot to the socket.
+    Written(Branch, Slot),
+    /// It rendered a receipt, for any request.
     Shown(Receipt<'a>),
     /// The log's leader is about to propose these voters.
     VotersProposed(&'a BTreeSet<u64>),

@@ -399,7 +399,15 @@ impl<'a> Nemesis<'a> {
         let signed = swap(trade, wallet.address).sign(wallet, 0, &mut Signer::new(turn), ChainIds::TEST);
         self.history.lock().push(signed.sent(FIRST_SEND_ID + turn, Class::Probe, Plan::Succeed, now, now));
         let reorg = timeout(CALL_TIMEOUT, world.log.reorg(self.pick(&[1, 2, 3]), vec![signed.raw])).await;
-        reorg.iter().flatten().for_each(|reorg| oracle::note_reorg(reorg));
+        if let Ok(Ok(reorg)) = &reorg {
+            oracle::note_reorg(reorg);
+            // The next fault may come meanwhile.
+            let (net, log, reorg) = (world.net.clone(), world.log.clone(), reorg.clone());
+            tokio::spawn(async move {
+                flotilla_gateway::fence_gateways(&net, &log, reorg.open.branch).await;
+                oracle::note_acknowledged(&reorg);
+            });
+        }
         tracing::info!("the reorg's answer: {:?}", reorg.map(|answer| answer.map(|reorg| reorg.open.branch)));
     }
 

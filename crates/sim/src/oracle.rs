@@ -22,8 +22,11 @@ use std::{
     time::Duration,
 };
 
-/// How long after a reorg's acknowledgement a running gateway may still confirm a receipt that it revoked.
+/// How long after a reorg's commit a running gateway may still confirm a receipt that it revoked. It writes none once the
+/// reorg is acknowledged.
 const STALE_RECEIPT: Duration = Duration::from_millis(1_100);
+/// A pause can come between a check of the clock and the next instruction.
+const ONE_STEP: Duration = Duration::from_micros(50);
 /// How many of the newest frames can bring about a [`Moment`].
 const RECENT_FRAMES: usize = 8;
 /// All nodes stand still for this long at an awaited moment, so that a fault finds them as they were.
@@ -73,8 +76,10 @@ struct Oracle {
     /// The sets that were proposed or committed, in order. Those from `committed.1` on may be in force.
     voters: Vec<BTreeSet<Host>>,
     committed: (u64, usize),
-    /// By the branch that each began: the newest slot that stayed, and when the operator was told.
+    /// By the branch that each began: the newest slot that stayed, and when the operator knew of the commit.
     reorgs: BTreeMap<Branch, (Slot, Duration)>,
+    /// The same for those that are acknowledged.
+    acknowledged: BTreeMap<Branch, (Slot, Duration)>,
     /// When each host last ceased to be paused.
     resumed: BTreeMap<Host, Duration>,
     /// By ticket.
@@ -113,6 +118,10 @@ pub fn on_step(step: Step<'_>) {
 
 pub fn note_reorg(reorg: &Reorg) {
     oracle(|oracle| oracle.reorgs.insert(reorg.open.branch, (reorg.fork.slot(), os::elapsed())));
+}
+
+pub fn note_acknowledged(reorg: &Reorg) {
+    oracle(|oracle| oracle.acknowledged.insert(reorg.open.branch, (reorg.fork.slot(), os::elapsed())));
 }
 
 pub fn note_resumed(host: Host) {
@@ -164,6 +173,7 @@ impl Oracle {
             Step::Confirmed(receipt) => {
                 self.check_branch(receipt).and_then(|()| self.check_frame(receipt))?
             }
+            Step::Written(branch, slot) => self.check_written(branch, slot)?,
             Step::Shown(receipt) => self.check_frame(receipt)?,
             Step::VotersProposed(ids) => {
                 self.voters.push(self.hosts(ids));
@@ -191,9 +201,24 @@ impl Oracle {
         match revocations.next() {
             Some((_, &(_, told))) if os::elapsed() > told.max(resumed) + STALE_RECEIPT => Err((
                 "stale-receipt",
-                format!("{} was revoked by a reorg that was acknowledged at {told:?}", describe(receipt)),
+                format!("{} was revoked by a reorg that had committed by {told:?}", describe(receipt)),
             )),
             _ => Ok(()),
+        }
+    }
+
+    fn check_written(&self, branch: Branch, slot: Slot) -> Result<(), Breach> {
+        let just_resumed =
+            self.resumed.get(&Host::current()).is_some_and(|at| os::elapsed() < *at + ONE_STEP);
+        match self.acknowledged.range(branch + 1..).find(|(_, it)| it.0 < slot && !just_resumed) {
+            Some((_, (_, told))) => Err((
+                "stale-receipt",
+                format!(
+                    "{} wrote a receipt from slot {slot} on branch {branch}, whose reorg was acknowledged at {told:?}",
+                    Host::current().name()
+                ),
+            )),
+            None => Ok(()),
         }
     }
 

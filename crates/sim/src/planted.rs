@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use flotilla_probe::Bug::{self, *};
 
-const ALL: [Bug; 8] = [
+const ALL: [Bug; 9] = [
     MissingSync,
     MissingNameSync,
     EarlyBodyAck,
@@ -12,6 +12,7 @@ const ALL: [Bug; 8] = [
     OneZone,
     NoFencing,
     StaleConfirmation,
+    HastyReorg,
 ];
 
 pub fn named(name: &str) -> Result<Bug> {

@@ -4,7 +4,7 @@ use crate::{cluster_dir::ClusterDir, operator::Operator};
 use alloy_primitives::Bytes;
 use anyhow::{Context, Result, ensure};
 use flotilla_gateway::fence_gateways;
-use flotilla_protocol::{Transaction, cluster::Role};
+use flotilla_protocol::Transaction;
 use std::time::UNIX_EPOCH;
 
 #[derive(clap::Args)]
@@ -31,14 +31,9 @@ pub async fn run(Args { dir, depth, first }: Args) -> Result<()> {
             transaction.hash
         );
     }
-    let reorg = operator.log().reorg(depth, first).await.context("the reorg failed")?;
-    let gateways = operator.cluster.nodes.iter().filter(|node| node.role == Role::Gateway);
-    for silent in fence_gateways(&operator.net, gateways, reorg.open.branch).await {
-        eprintln!(
-            "{} did not answer, so it may yet deliver a revoked receipt that it had prepared",
-            silent.name
-        );
-    }
+    let log = operator.log();
+    let reorg = log.reorg(depth, first).await.context("the reorg failed")?;
+    fence_gateways(&operator.net, &log, reorg.open.branch).await;
     println!(
         "dropped {} records and the open slot; branch {} starts at slot {} with {} transactions to execute",
         reorg.dropped.len(),

@@ -188,8 +188,14 @@ impl Client {
         call.method.starts_with("eth_sendRawTransaction")
     }
 
-    /// Sets `delivery` if something depends on the reply's being written.
-    pub async fn call(&self, call: &Call<'_>, polling: Polling, delivery: &mut Option<Delivery>) -> Reply {
+    /// Sets `delivery` if something depends on the reply's being written, and `pass` if that is a send's receipt.
+    pub async fn call(
+        &self,
+        call: &Call<'_>,
+        polling: Polling,
+        delivery: &mut Option<Delivery>,
+        pass: &mut Option<crate::send::Pass>,
+    ) -> Reply {
         let raw_params = call.params.map(|params| params.get());
         let params = || Params::parse(raw_params);
         let (api, method) = (&self.api, &*call.method);
@@ -207,7 +213,10 @@ impl Client {
             }
             ("eth_sendRawTransactionSync", _) => {
                 match api.send_and_wait(&self.connection, chain, raw_params, self.refusal_of_sync_send()) {
-                    Ok(reply) => reply.await,
+                    Ok(reply) => reply.await.map(|(receipt, its)| {
+                        *pass = Some(its);
+                        receipt
+                    }),
                     Err(error) => Err(error),
                 }
             }

@@ -11,14 +11,14 @@ use super::{
     verdict::{Failure, Known, Method, verdict},
 };
 use crate::{
-    block::{BlockRef, Placed},
+    block::Placed,
     clients::Connection,
     error::RpcError,
     limits,
     message::{Call, Params, only_bytes},
     mirror::Seen,
     render::Json,
-    send::{Origin, Outcome, Sender, Sent, Terms},
+    send::{Origin, Outcome, Pass, Sender, Sent, Terms},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Branch, Chain, Refusal, Transaction};
@@ -61,7 +61,7 @@ impl Api {
         url: Option<Chain>,
         params: Option<&str>,
         refusal: Option<Refusal>,
-    ) -> Result<impl Future<Output = Reply> + use<'a>, RpcError> {
+    ) -> Result<impl Future<Output = Result<(Json, Pass), RpcError>> + use<'a>, RpcError> {
         let (raw, named_wait, SendOptions { expires_at_ms, resend }) = match only_bytes(params) {
             Some(raw) => (raw, None, SendOptions::default()),
             None => {
@@ -116,16 +116,20 @@ impl Api {
         connection: &Connection,
         mut entry: Placed,
         mut level: Branch,
-    ) -> Result<Json, Failure> {
+    ) -> Result<(Json, Pass), Failure> {
+        let fence = &self.mirror.fence;
         loop {
-            let (BlockRef { chain, branch, .. }, hash) = (*entry.block(), entry.hash());
+            let (block, hash) = (*entry.block(), entry.hash());
             let receipt = self.render_receipt(connection, entry).await.map_err(not_found_out)?;
-            if !self.mirror.fence.stops(branch, level) {
-                return Ok(receipt);
+            if !fence.has_lease() && !Box::pin(fence.await_lease()).await {
+                return Err(Failure::Unknown("the log has not said lately that its receipt stands".into()));
+            }
+            if let Some(pass) = fence.pass(&block, level) {
+                return Ok((receipt, pass));
             }
             drop(receipt);
-            level = self.mirror.fence.level();
-            let sender = self.sender().clone();
+            level = fence.level();
+            let (sender, chain) = (self.sender().clone(), block.chain);
             let search = look_up(connection, async move { sender.find_redone(chain, hash).await }, bytes_of);
             entry = Box::pin(search).await.map_err(not_found_out)?.ok_or_else(revoked)?;
         }

@@ -1,6 +1,6 @@
 //! A batch: its calls run concurrently, starting in order, and it replies in order.
 
-use super::{backlog::Kind, socket::TURN};
+use super::{backlog::Kind, socket::TURN, withdraw::Passes};
 use crate::{
     clients::Delivery,
     error::RpcError,
@@ -47,27 +47,27 @@ pub async fn answer<'a>(
     client: &Client,
     calls: Vec<&'a str>,
     polling: Polling,
-) -> Option<(Json, Kind, Vec<Delivery>)> {
+) -> Option<(Json, Kind, Vec<Delivery>, Passes)> {
     let mut charge = client.connection.charge(0);
     if charge.try_grow(calls.len() * CALL_BYTES).is_err() {
-        return refuse(calls).map(|replies| (replies, Kind::Error, Vec::new()));
+        return refuse(calls).map(|replies| (replies, Kind::Error, Vec::new(), Passes::NONE));
     }
-    let mut replies = vec![None; calls.len()];
+    let (mut replies, mut passes) = (vec![None; calls.len()], Vec::new());
     let (is_full, polls) = ([(); 2].map(|()| CancellationToken::new()), Mutex::new(0));
     let room_of = |class| usize::from(class == Class::SyncSend);
     let run = async |index, mut call: Call<'a>| {
-        let (class, mut delivery) = (Class::of(&call), None);
+        let (class, mut delivery, mut pass) = (Class::of(&call), None, None);
         let is_full = &is_full[room_of(class)];
         let turn = if class == Class::Poll { Some(polls.lock().await) } else { None };
         call.polled = turn.as_deref().copied().unwrap_or(0);
         let result = match class {
             Class::Poll if is_full.is_cancelled() => None,
-            Class::Poll | Class::Short => Some(client.call(&call, polling, &mut delivery).await),
+            Class::Poll | Class::Short => Some(client.call(&call, polling, &mut delivery, &mut pass).await),
             Class::Read | Class::SyncSend => {
-                is_full.run_until_cancelled(client.call(&call, polling, &mut delivery)).await
+                is_full.run_until_cancelled(client.call(&call, polling, &mut delivery, &mut pass)).await
             }
         };
-        (index, result, call, delivery, turn)
+        (index, result, call, delivery, pass, turn)
     };
     let mut running = FuturesUnordered::new();
     for (index, call) in calls.into_iter().enumerate() {
@@ -84,7 +84,7 @@ pub async fn answer<'a>(
             tokio::task::yield_now().await;
             turn_began = Instant::now();
         }
-        let Some((index, result, call, delivery, turn)) = running.next().await else { break };
+        let Some((index, result, call, delivery, pass, turn)) = running.next().await else { break };
         kind = if Client::is_send(&call) { Kind::Receipt } else { kind };
         let (Some(id), class) = (call.id, Class::of(&call)) else { continue };
         let (bytes, is_full) = (&mut bytes[room_of(class)], &is_full[room_of(class)]);
@@ -104,12 +104,14 @@ pub async fn answer<'a>(
         turn.into_iter().for_each(|mut polled| *polled += text.len());
         charge.resize(charge.bytes() + text.len());
         deliveries.extend(delivery);
+        passes.extend(pass.filter(|_| fits).map(|pass| (index, pass)));
         replies[index] = Some(text);
     }
-    replies
-        .iter()
-        .any(Option::is_some)
-        .then(|| (Json::array(replies.into_iter().flatten()), kind, deliveries))
+    // A notification has no place among the replies.
+    let answered = Vec::from_iter((0..replies.len()).filter(|index| replies[*index].is_some()));
+    passes.iter_mut().for_each(|(index, _)| *index = answered.partition_point(|other| other < index));
+    (!answered.is_empty())
+        .then(|| (Json::array(replies.into_iter().flatten()), kind, deliveries, Passes::Batch(passes)))
 }
 
 /// Answers a batch that there is no memory to start. A send may be a resend, so it must not look refused.

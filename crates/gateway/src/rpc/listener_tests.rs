@@ -2,6 +2,7 @@ use super::{
     backlog::Kind,
     listener,
     wire::{Ended, Wire},
+    withdraw::Passes,
 };
 use crate::{
     clients::{Capacity, Clients, Tcp},
@@ -169,7 +170,11 @@ async fn an_idle_socket_holds_nothing_for_its_long_messages_and_loses_none() {
     let mut wire = Wire::open(ours, &connection, false);
     tokio::spawn(poll_fn(move |cx| -> Poll<Result<(), Ended>> {
         while let Poll::Ready(request) = wire.poll_request(cx)? {
-            wire.queue(connection.send(String::from_utf8(request.into()).unwrap().into()), Kind::Other);
+            wire.queue(
+                connection.send(String::from_utf8(request.into()).unwrap().into()),
+                Kind::Other,
+                Passes::NONE,
+            );
         }
         wire.write(cx)?;
         Poll::Pending

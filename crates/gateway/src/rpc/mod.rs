@@ -15,6 +15,7 @@ mod listener;
 mod listener_tests;
 mod socket;
 mod wire;
+mod withdraw;
 
 pub use listener::serve_bounded;
 
@@ -44,6 +45,7 @@ use std::{convert::Infallible, io, net::SocketAddr, sync::Arc};
 use tokio::{net::TcpListener, time::timeout};
 use tower::util::MapResponseLayer;
 use tower_http::{cors::CorsLayer, decompression::RequestDecompressionLayer};
+use withdraw::Passes;
 
 const INFLATER_BYTES: usize = 48 << 10;
 /// About thirty calls.
@@ -165,7 +167,9 @@ fn is_batch_of_many_reads(body: &[u8]) -> bool {
 async fn respond(client: Client, tcp: Tcp, body: Vec<u8>, accepts_encodings: bool) -> Response {
     let mut text = tokio::select! {
         biased;
-        answer = answer(&client, &body, Polling::Steady) => answer.map(|answer| answer.text).unwrap_or_default(),
+        answer = answer(&client, &body, Polling::Steady) => {
+            answer.map(|answer| answer.passes.check(answer.text, &client.connection)).unwrap_or_default()
+        }
         // A read would hold up its client's next try. A send goes on.
         false = tcp.abandoned().map(|()| client.has_sent()) => return StatusCode::REQUEST_TIMEOUT.into_response(),
     };
@@ -231,27 +235,28 @@ struct Answer {
     text: Unsent,
     kind: Kind,
     is_overloaded: bool,
+    passes: Passes,
 }
 
 /// Answers one message. Notifications get no reply.
 async fn answer(client: &Client, message: &[u8], polling: Polling) -> Option<Answer> {
-    let (text, kind, is_overloaded, deliveries) = match Message::parse(message) {
+    let (text, kind, is_overloaded, deliveries, passes) = match Message::parse(message) {
         Ok(Message::Single(call)) => {
-            let mut delivery = None;
-            let result = client.call(&call, polling, &mut delivery).await;
+            let (mut delivery, mut pass) = (None, None);
+            let result = client.call(&call, polling, &mut delivery, &mut pass).await;
             let (kind, is_overloaded) = match &result {
                 Err(error) => (Kind::Error, error.is_overload()),
                 Ok(_) => (if Client::is_send(&call) { Kind::Receipt } else { Kind::Other }, false),
             };
-            (reply(call.id?, result), kind, is_overloaded, Vec::from_iter(delivery))
+            (reply(call.id?, result), kind, is_overloaded, Vec::from_iter(delivery), Passes::Single(pass))
         }
         Ok(Message::Batch(calls)) => {
-            let (text, kind, deliveries) = Box::pin(batch::answer(client, calls, polling)).await?;
-            (text, kind, false, deliveries)
+            let (text, kind, deliveries, passes) = Box::pin(batch::answer(client, calls, polling)).await?;
+            (text, kind, false, deliveries, passes)
         }
-        Err(invalid) => (invalid.reply(), Kind::Error, false, Vec::new()),
+        Err(invalid) => (invalid.reply(), Kind::Error, false, Vec::new(), Passes::NONE),
     };
     let mut text = client.connection.send(text);
     text.deliveries = deliveries;
-    Some(Answer { text, kind, is_overloaded })
+    Some(Answer { text, kind, is_overloaded, passes })
 }

@@ -122,9 +122,9 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
             {
                 finished += 1;
                 load -= weight;
-                if let Some(Answer { text, kind, is_overloaded }) = answer {
+                if let Some(Answer { text, kind, is_overloaded, passes }) = answer {
                     has_refused |= is_overloaded;
-                    wire.queue(text, kind);
+                    wire.queue(text, kind, passes);
                     // A round can make hundreds of large replies.
                     if client.connection.is_evicted() {
                         return Poll::Ready(Err(Ended));

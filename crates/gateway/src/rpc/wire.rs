@@ -3,6 +3,7 @@
 use super::{
     backlog::{Backlog, Kind},
     compression::{Compressor, inflate_request},
+    withdraw::Passes,
 };
 use crate::{
     clients::{Charge, Connection, Push, Unsent},
@@ -73,7 +74,7 @@ pub struct Wire {
 }
 
 pub enum Out {
-    Text(Unsent),
+    Text(Unsent, Passes),
     Control(Message),
 }
 
@@ -175,14 +176,14 @@ impl Wire {
         }
     }
 
-    pub fn queue(&mut self, text: Unsent, kind: Kind) {
+    pub fn queue(&mut self, text: Unsent, kind: Kind, passes: Passes) {
         let bytes = text.len();
-        self.backlog.push((Out::Text(text), false), bytes, kind);
+        self.backlog.push((Out::Text(text, passes), false), bytes, kind);
     }
 
     pub fn push(&mut self, push: Push) {
         let (bytes, out) = match push {
-            Push::Notification(text) => (text.len(), Out::Text(text)),
+            Push::Notification(text) => (text.len(), Out::Text(text, Passes::NONE)),
             Push::Broken(reason) => {
                 let frame = CloseFrame { code: CloseCode::Again, reason: reason.into() };
                 (reason.len(), Out::Control(Message::Close(Some(frame))))
@@ -200,12 +201,12 @@ impl Wire {
                 self.pushed -= usize::from(is_pushed);
                 written += 1;
                 // A peer that has vanished is found by these writes timing out.
-                if matches!(out, Out::Text(_)) {
+                if matches!(out, Out::Text(..)) {
                     self.quiet = 0;
                 }
                 room = self
                     .writer
-                    .start(out)
+                    .start(out, &self.buffers.connection)
                     .map_or_else(|e| Poll::Ready(Err(e)), |()| self.writer.poll_ready(cx));
                 matches!(room, Poll::Ready(Ok(())))
             });
@@ -250,13 +251,14 @@ impl Writer {
         (self.socket.get_ref().room(limits::REQUEST_BYTES) + to_write).saturating_sub(KEPT_BYTES)
     }
 
-    fn start(&mut self, out: Out) -> tungstenite::Result<()> {
+    fn start(&mut self, out: Out, connection: &Connection) -> tungstenite::Result<()> {
         match out {
             Out::Control(message) => {
                 self.is_closing |= message.is_close();
                 self.socket.start_send_unpin(message)
             }
-            Out::Text(text) => {
+            Out::Text(text, passes) => {
+                let text = passes.check(text, connection);
                 if self.tells_lengths && text.len() > FRAGMENT_BYTES {
                     let length = (text.len() as u64).to_be_bytes().to_vec();
                     self.socket.start_send_unpin(Message::Frame(Frame::pong(length)))?;

@@ -23,7 +23,7 @@ mod recover;
 mod screen;
 mod steady;
 
-pub use fence::{Fence, fence_gateways};
+pub use fence::{Fence, Pass, fence_gateways};
 pub use outcome::{Origin, Outcome};
 pub use pending::Nonce;
 pub use screen::Shed;
@@ -38,7 +38,7 @@ use crate::{
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::{Recent, Tuning};
-use flotilla_log::LogClient;
+use flotilla_log::{Confirmed, LogClient, Status};
 use flotilla_net::{Node, health::Condition};
 use flotilla_protocol::{Chain, Event, Lease, Origins, Overload, Refusal, Session, Transaction};
 use label::Marks;
@@ -213,7 +213,9 @@ impl Sender {
         };
         let ended = receipts.into_iter().filter_map(end).collect();
         drop(pending);
-        self.unconfirmed.add(ended, self.followed.confirmed());
+        let confirmed = self.followed.confirmed();
+        confirmed.into_iter().for_each(|confirmed| self.mirror.fence.renew(confirmed));
+        self.unconfirmed.add(ended, confirmed);
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
@@ -274,13 +276,19 @@ impl Sender {
     }
 
     async fn watch_lag(self: Arc<Self>) -> Infallible {
-        let mirror = &self.mirror;
-        self.lag.watch(|| async { Some(mirror.reach(mirror.log().committed().await.ok()?)) }).await
+        self.lag.watch(|| async { Some(self.mirror.reach(self.ask_log().await?.index)) }).await
     }
 
     async fn confirm(self: Arc<Self>) -> Infallible {
-        let ask = || async { Some(self.mirror.log().status().await.ok()?.branch) };
-        self.unconfirmed.release(ask).await
+        self.unconfirmed.release(|| async { Some(self.ask_log().await?.branch) }).await
+    }
+
+    /// Each answer renews the [fence's](Fence) lease.
+    async fn ask_log(&self) -> Option<Status> {
+        let as_of = tokio::time::Instant::now();
+        let status = self.mirror.log().status().await.ok()?;
+        self.mirror.fence.renew(Confirmed { branch: status.branch, as_of });
+        Some(status)
     }
 
     async fn sweep(self: Arc<Self>) -> Infallible {

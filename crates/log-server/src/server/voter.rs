@@ -176,6 +176,7 @@ impl Voter {
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_raft(raft)) => ended.map(drop),
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
             never = super::reconfigure::end_abandoned(&self) => match never {},
+            never = raft::spread_tallies(&self, raft) => match never {},
             never = time::keep(&self) => never,
             never = self.stalls.measure() => match never {},
             never = self.ready.on_stop(self.leave(raft)) => match never {},

@@ -23,8 +23,10 @@ enum Fate {
     Killed,
     /// It reboots with an old copy of its files.
     Copied,
-    /// It reboots with an old snapshot of its volume.
+    /// It reboots with a snapshot of its volume, from the instant at which the minority was cut off.
     RolledBack,
+    /// The same from a few seconds before.
+    RolledBackSome,
     /// The same with no reboot.
     RolledBackLive,
     /// It reboots with a snapshot from before its last start.
@@ -45,6 +47,10 @@ async fn meet(dice: Dice, fates: &[Fate]) -> (World, Vec<Name>) {
         world.settle().await;
     }
     world.oracle.lock().careful = true;
+    let earlier = world.backups();
+    if fates.contains(&RolledBackSome) {
+        sleep(Duration::from_secs(3)).await;
+    }
     let (near, ahead) = (world.backups(), &voters[..=fates.len() / 2]);
     connect_only(&world, &Vec::from_iter(ahead.iter().flat_map(|a| ahead.iter().map(move |b| (a, b)))));
     more_receipts(&world).await;
@@ -61,6 +67,7 @@ async fn meet(dice: Dice, fates: &[Fate]) -> (World, Vec<Name>) {
         let files = &mut world.disks[voter].lock().files;
         match fate {
             Copied | RolledBack | RolledBackLive => files.clone_from(&near[voter]),
+            RolledBackSome => files.clone_from(&earlier[voter]),
             RolledBackFar => files.clone_from(&far[voter]),
             Dead | Rebooted | Killed => {}
         }
@@ -102,7 +109,7 @@ fn waits(fates: &[Fate]) {
 
 #[test]
 fn four_voters_of_five_serve_and_lose_nothing_though_one_has_an_old_disk() {
-    for fate in [Rebooted, Copied, RolledBack, RolledBackLive, RolledBackFar] {
+    for fate in [Rebooted, Copied, RolledBack, RolledBackSome, RolledBackLive, RolledBackFar] {
         serves(&[Dead, fate, Rebooted, Rebooted, Rebooted]);
     }
 }
@@ -138,6 +145,11 @@ fn four_voters_of_five_wait_if_two_disks_show_that_they_are_old() {
     for fate in [Copied, RolledBackLive, RolledBackFar] {
         waits(&[Dead, fate, fate, Rebooted, Rebooted]);
     }
+}
+
+#[test]
+fn so_they_do_if_two_are_snapshots_that_lack_what_the_others_know_them_to_have_synced() {
+    waits(&[Dead, RolledBackSome, RolledBackSome, Rebooted, Rebooted]);
 }
 
 #[test]

@@ -12,6 +12,11 @@ pub const PLACEMENT_POLL: Duration = Duration::from_secs(2);
 /// The longest that the leader holds an [`Attend`] or an [`Enrol`].
 pub const ATTEND_POLL: Duration = Duration::from_secs(2);
 
+/// Linearizable.
+#[derive(Serialize, Deserialize)]
+pub struct GetRoll;
+request!(GetRoll, "log.roll", Result<Roll, NotLeader>);
+
 /// Gives the log's placement, if it has one. With no `after` it is linearizable, and otherwise waits for a later version.
 #[derive(Serialize, Deserialize)]
 pub struct GetPlacement {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub(in crate::server) enum Evidence {
     /// Its disk is empty, a copy, or known to be old.
     Suspect,
-    /// Its files are those that it wrote. A snapshot of its volume would look the same.
+    /// Its files are those that it wrote. So would be those of a snapshot that no [tally](super::tally) outdates.
     Original,
     /// It has kept running, or its machine's memory shows that the disk has its last write.
     Proven,

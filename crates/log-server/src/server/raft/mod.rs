@@ -19,6 +19,7 @@ mod rejoin_tests;
 pub(crate) mod samples;
 mod standing;
 mod survey;
+mod tally;
 mod wal;
 
 pub(super) use appends::Appends;
@@ -32,6 +33,7 @@ pub(super) use machine::Machine;
 pub(super) use mandate::Mandate;
 pub(super) use network::{Voters, routes};
 pub(super) use rejoin::Rejoin;
+pub(super) use tally::spread_tallies;
 pub(super) use wal::{Replay, Wal, is_empty};
 
 use super::{Error, Tuning};

@@ -10,6 +10,7 @@ use super::{
     handover::{GetFitness, fitness},
     incarnation::{Incarnation, Incarnations},
     standing::{Boot, GetEntries, GetStanding, Warn},
+    tally::Tally,
 };
 use crate::{
     disk::Hangs,
@@ -83,6 +84,12 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         .route_if(is_peer(voter), move |_, GetEntries(after)| std::future::ready(wal.entries_after(after)));
     let wal = voter.wal.clone();
     let router = router.route_if(is_peer(voter), move |_, GetLag| std::future::ready(wal.lag()));
+    let wal = voter.wal.clone();
+    let router = router.route_if(is_peer(voter), move |_, tally: Tally| {
+        let wal = wal.clone();
+        // A disk that fails stops the node.
+        async move { _ = wal.note(|notes| notes.tally.update(tally)).await }
+    });
     let keeper = voter.clone();
     let router = router.route_if(is_peer(voter), move |caller, request: Leave| {
         let keeper = keeper.clone();

@@ -220,6 +220,7 @@ impl Rejoin {
             kept: self.farewells.of(caller),
             stopped: self.farewells.stopped(),
             incarnations: self.incarnations.known(),
+            tally: self.wal.notes().tally,
         }
     }
 
@@ -465,16 +466,25 @@ impl Rejoin {
         Ok((self.survey_of(newest, answers), successors))
     }
 
-    /// Leaves out the answers of processes that have been replaced, and suspects disks that have missed a start.
+    /// Leaves out the answers of processes that have been replaced, and suspects disks that lack a start or an entry.
     fn survey_of(&self, configuration: Configuration, mut answers: Answers) -> Survey {
         answers.values().for_each(|peer| self.incarnations.learn(&peer.incarnations));
         answers.retain(|name, peer| self.incarnations.counts(name, peer.incarnations.own));
+        let tallies = answers.values().map(|peer| peer.tally.clone()).chain([self.wal.notes().tally]);
+        let tallies = Vec::from_iter(tallies);
+        let is_snapshot = |name: &str, evidence, last| {
+            evidence == Evidence::Original && tallies.iter().any(|tally| tally.outdates(name, last))
+        };
         for (name, peer) in &mut answers {
-            if !self.incarnations.is_unbroken(name, &peer.incarnations) {
+            if !self.incarnations.is_unbroken(name, &peer.incarnations)
+                || is_snapshot(name, peer.evidence, peer.last())
+            {
                 peer.evidence = Evidence::Suspect;
             }
         }
-        if !self.incarnations.is_unbroken(&self.name, &self.incarnations.known()) {
+        if !self.incarnations.is_unbroken(&self.name, &self.incarnations.known())
+            || is_snapshot(&self.name, self.custody.evidence(), self.wal.standing().1)
+        {
             self.custody.suspect();
         }
         Survey::new(&self.name, self.wal.standing(), self.custody.evidence(), configuration, answers)

@@ -7,6 +7,7 @@ use super::{
     handover::GetFitness,
     network::{Canvass, Install, Transfer},
     standing::{GetEntries, GetStanding, Warn},
+    tally::Tally,
 };
 use bytes::Bytes;
 use flotilla_log::ledger::Ledger;
@@ -30,6 +31,7 @@ pub fn is_raft_message(bytes: &[u8]) -> bool {
         is_call::<GetEntries>,
         is_call::<Warn>,
         is_call::<Leave>,
+        is_call::<Tally>,
     ];
     calls.map(|is_call| is_call(bytes)).contains(&true) || ledger.is_ok()
 }

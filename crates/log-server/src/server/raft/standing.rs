@@ -4,6 +4,7 @@ use super::{
     Configuration, Entry, Evidence, LogId, Types, Vote,
     farewell::{Farewell, Kept},
     incarnation::Known,
+    tally::Tally,
 };
 use crate::server::trust::Doubt;
 use flotilla_log::ledger::Clearings;
@@ -47,6 +48,7 @@ pub(super) struct Standing {
     /// The farewells of voters that it has not heard start since, by name.
     pub stopped: BTreeMap<String, Farewell>,
     pub incarnations: Known,
+    pub tally: Tally,
 }
 
 impl Standing {

@@ -5,7 +5,7 @@
 
 use super::{
     Configuration, Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote,
-    incarnation::Incarnation, standing::LeaderId,
+    incarnation::Incarnation, standing::LeaderId, tally::Tally,
 };
 use crate::{
     disk::{
@@ -52,6 +52,7 @@ pub(super) struct Notes {
     /// These two are its [`Custody`](super::Custody)'s.
     pub stamp: Option<B256>,
     pub token: Option<[u8; 16]>,
+    pub tally: Tally,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

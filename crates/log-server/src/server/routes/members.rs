@@ -14,6 +14,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         .add(None, placement)
         .add(None, attend)
         .add(None, enrol)
+        .add(None, |voter, _, GetRoll| async move { voter.confirm_lead().await.map(|()| voter.roll()) })
         .add(None, |voter, _, GetRevocations| async move {
             voter.read_confirmed(|ledger| ledger.revocations().clone()).await
         })
