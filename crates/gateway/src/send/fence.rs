@@ -5,6 +5,7 @@
 //! is acknowledged once each gateway has said that it knows of it, or else once every earlier lease has run out.
 
 use crate::{block::BlockRef, limits};
+use flotilla_commit::Lease;
 use flotilla_log::{Confirmed, LogClient};
 use flotilla_net::{Network, Router};
 use flotilla_probe::{Bug, Step, is_planted, step};
@@ -24,21 +25,7 @@ const LEASE: Duration = limits::FOLLOWER_LAG;
 const SLACK: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default)]
-pub struct Fence(Arc<(Mutex<Known>, Notify)>);
-
-#[derive(Default)]
-struct Known {
-    /// The newest branch that the gateway has heard of.
-    level: Branch,
-    /// The log had begun no later one by then.
-    as_of: Option<Instant>,
-}
-
-impl Known {
-    fn has_lease(&self) -> bool {
-        self.as_of.is_some_and(|as_of| as_of.elapsed() < LEASE) || is_planted(Bug::StaleConfirmation)
-    }
-}
+pub struct Fence(Arc<(Mutex<Lease<Instant>>, Notify)>);
 
 /// Lets one receipt be written until it may have been revoked.
 pub struct Pass {
@@ -54,23 +41,21 @@ request!(Raise, "gateway.fence", ());
 
 impl Fence {
     pub fn raise(&self, branch: Branch) {
-        let mut known = self.0.0.lock();
-        known.level = known.level.max(branch);
+        self.0.0.lock().raise(branch);
     }
 
     pub fn renew(&self, Confirmed { branch, as_of }: Confirmed) {
-        let mut known = self.0.0.lock();
-        *known = Known { level: known.level.max(branch), as_of: known.as_of.max(Some(as_of)) };
-        drop(known);
+        let life = if is_planted(Bug::StaleConfirmation) { 1000 * LEASE } else { LEASE };
+        self.0.0.lock().renew(branch, as_of + life);
         self.0.1.notify_waiters();
     }
 
     pub fn level(&self) -> Branch {
-        self.0.0.lock().level
+        self.0.0.lock().level()
     }
 
     pub fn has_lease(&self) -> bool {
-        self.0.0.lock().has_lease()
+        self.0.0.lock().holds(Instant::now())
     }
 
     /// Waits a while for a lease, and says whether one came.
@@ -105,8 +90,8 @@ impl Fence {
 impl Pass {
     /// Whether the receipt may be written now.
     pub fn admits(&self) -> bool {
-        let known = self.fence.0.0.lock();
-        let admits = known.level <= self.stands_on && known.has_lease();
+        let lease = self.fence.0.0.lock();
+        let admits = lease.admits(self.stands_on, Instant::now());
         if admits {
             step(Step::Written(self.ran_in.0, self.ran_in.1));
         }

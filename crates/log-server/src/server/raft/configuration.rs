@@ -37,6 +37,10 @@ impl Configuration {
         (0..).zip(&self.nodes).filter(|(id, _)| self.voters.contains(id))
     }
 
+    pub fn is_intact(&self, heard: impl IntoIterator<Item = super::Evidence>) -> bool {
+        super::Evidence::is_intact(heard, self.voters.len())
+    }
+
     pub fn quorum(&self) -> usize {
         self.voters.len() / 2 + 1
     }

@@ -8,7 +8,7 @@
 //!
 //! Only a peer that is *sure* counts towards "enough", since one that has just started may have forgotten as much. The
 //! voter itself counts if it can prove that its disk is the newest. With too few of those, it waits for enough peers
-//! whose disks are [intact](super::evidence), or for all, and raises a [doubt](crate::server::trust) with them.
+//! whose disks are [intact](Evidence::is_intact), or for all, and raises a [doubt](crate::server::trust) with them.
 //!
 //! "Enough" may leave out the leader, which could still be counting a forgotten acknowledgement towards a quorum. So
 //! the peers that did answer are first made to *bar* any leader that did not. It may also leave out a candidate that
