@@ -3,4 +3,4 @@
 - **Found by:** a model tester of the restore and the package.
 - **Showed:** 30 calls each needed the one before, and every other one signed an expiry that passed during a restore with a gap. Sent again in order, as the manual said, 14 were refused as expired and 13 reverted.
 - **Cause:** a redo keeps its slot's timestamp, but a void transaction is sent anew. The package now signs an expiry of 30 s by default.
-- **Left:** it is a limit of a restore that has lost frames, and each refusal is right. The manual says to stop at the first refusal. Running them under their old timestamp would break the promise that a final block past the expiry rules them out.
+- **Left:** it stays a known issue of a restore that has lost frames, though each refusal is right. The manual says to stop at the first refusal. Running them under their old timestamp would break the promise that a final block past the expiry rules them out.

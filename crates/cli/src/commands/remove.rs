@@ -49,7 +49,7 @@ pub async fn run(Subject { node: name, dir }: Subject) -> Result<()> {
         println!("its port is still open; stop {name} before you add a node on its machine");
     }
     super::plan::print_zones(&cluster.nodes);
-    Ok(())
+    super::revoke::await_archive(&log).await
 }
 
 /// A node ends once it hears of its revocation. `plan --add` may then give its ports to another.

@@ -24,11 +24,14 @@ pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
     let holder = dir.cluster()?.node(&name).map(Caller::node).or((name == OPERATOR).then(Caller::operator));
     let holder =
         holder.with_context(|| format!("{name:?} is neither a node of the config nor {OPERATOR:?}"))?;
-    revoke(&dir, &name, reissue.then_some(holder)).await
+    match revoke(&dir, &name, reissue.then_some(holder)).await? {
+        Some(log) => await_archive(&log).await,
+        None => Ok(()),
+    }
 }
 
 /// A revocation is confirmed only once it would outlast the log's disks.
-async fn await_archive(log: &LogClient) -> Result<()> {
+pub async fn await_archive(log: &LogClient) -> Result<()> {
     let copied = timeout(ARCHIVE_PATIENCE, log.await_archived_revocations()).await;
     copied.map_err(Error::from).and_then(|copied| Ok(copied?)).context(
         "the revocation is in force, but the archive does not have it yet, so a restore could forget it. The log goes \
@@ -36,7 +39,8 @@ async fn await_archive(log: &LogClient) -> Result<()> {
     )
 }
 
-pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) -> Result<()> {
+/// Gives the log that has taken the revocation, if this operator may still ask it.
+pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) -> Result<Option<LogClient>> {
     let (cluster, reissue) = (dir.cluster()?, reissue_to.is_some());
     let holders = cluster.nodes.iter().map(|node| &*node.name).chain([OPERATOR]);
     let authority = reissue.then(|| Authority::load(&dir.keys(), holders, name)).transpose()?;
@@ -49,7 +53,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
     let mut operator = Operator { cluster: cluster.into(), net: dir.connect(identity)? };
     let log = operator.log();
     let mut revocations = operator.net.revoked.get();
-    let archived = match log.revocations().await {
+    let taken = match log.revocations().await {
         Ok(known) => {
             revocations.merge(&known);
             // So that a voter which has yet to stop does not count as ready.
@@ -61,8 +65,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
             log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
             println!("revoked every key of {name}");
             files::write_json(&dir.revocations_file(), &contents(revocations.clone()))?;
-            // An operator who has shut out their own key can ask no more.
-            if name == OPERATOR && !reissue { Ok(()) } else { await_archive(&log).await }
+            (name != OPERATOR || reissue).then_some(log)
         }
         // The log may be waiting for this very node.
         Err(error)
@@ -71,7 +74,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
                 && dir.is_revoked(name).is_ok_and(|is_revoked| is_revoked) =>
         {
             println!("the key of {name} was revoked before, and nothing more is now: {error}");
-            Ok(())
+            None
         }
         // With its file gone, nothing shows whether its newest key was revoked.
         Err(error) if reissue && !dir.holds_key_of(name) => {
@@ -88,7 +91,7 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
         dir.let_in(name)?;
         println!("its new key is {}", path.display());
     }
-    archived
+    Ok(taken)
 }
 
 /// A log with no quorum could not take the entry that reissues a key.
