@@ -10,6 +10,7 @@ pub mod client;
 pub mod ledger;
 pub mod messages;
 pub mod roster;
+pub mod rounds;
 pub mod testing;
 pub mod time;
 

@@ -18,6 +18,7 @@ use flotilla_log::{
     LogClient,
     ledger::{Change, Clearings, Ledger, Members, StoreAddress, StoreId},
     messages::{LogNodes, NotLeader, StoreInfo},
+    rounds::Rounds,
 };
 use flotilla_net::{
     Node, ProcessId,
@@ -62,6 +63,8 @@ pub(super) struct Voter {
     /// Set once it is safe to take part.
     pub raft: OnceLock<Raft>,
     mandate: Mutex<Option<Mandate>>,
+    /// Whether a quorum still follows it. Each round asks every voter.
+    reads: Rounds<bool>,
     /// Kept only while this voter leads without a break, which is at least until the time beside it.
     presence: Mutex<Option<(Presence, Instant)>>,
     /// Held while an operator's revocation or change of nodes is checked and written.
@@ -133,6 +136,7 @@ impl Voter {
             items: Default::default(),
             raft: OnceLock::new(),
             mandate: Mutex::default(),
+            reads: Rounds::new(tokio::sync::Semaphore::MAX_PERMITS),
             presence: Mutex::default(),
             operating: Default::default(),
             archived_revocations: Mutex::new(Some(0)),
@@ -321,9 +325,12 @@ impl Voter {
     /// The same, even if the log may be behind its archive or its chain nodes.
     pub async fn read_untrusted<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, NotLeader> {
         let (mandate, raft) = self.mandate().zip(self.raft.get()).ok_or(NotLeader)?;
-        let read = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(mandate.length);
-        raft.ensure_linearizable(read).await.map_err(|_| NotLeader)?;
-        Ok(self.feed.read(query))
+        let round = self.reads.join(|| {
+            let read = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(mandate.length);
+            let raft = raft.clone();
+            async move { raft.ensure_linearizable(read).await.is_ok() }
+        });
+        (round.await == Some(true)).then(|| self.feed.read(query)).ok_or(NotLeader)
     }
 }
 

@@ -45,6 +45,7 @@ use crate::{
         GetBody, GetStatus, GetWork, IDLE_POLL, ItemPlace, ListStores, LogNodes, Propose, ToVoters, Work,
         Workload,
     },
+    rounds::Rounds,
 };
 use alloy_primitives::Bytes;
 use flotilla_net::{Alarm, Network, Node, OPERATOR, Refusal, Roster, Router};
@@ -53,11 +54,10 @@ use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, ClusterSettings, Role},
 };
-use futures::future::{BoxFuture, FutureExt, Shared, join};
+use futures::future::join;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::SetOnce;
 
-/// With one, a caller would wait for the rest of a round trip before its own began.
 const READS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,10 +98,7 @@ pub struct Inner {
     cores: u16,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
     unfinal: parking_lot::Mutex<BodyCache>,
-    /// A read of the committed index that has not been sent yet, so that new callers may share it.
-    next_read: parking_lot::Mutex<Option<SharedRead>>,
-    /// Turns for such reads.
-    reading: Semaphore,
+    reads: Rounds<Result<LogIndex, LogError>>,
     is_builder: bool,
     confirmations: parking_lot::Mutex<confirmed::Confirmations>,
     pushed_status: tokio::sync::watch::Sender<Option<Status>>,
@@ -115,8 +112,6 @@ pub struct Inner {
     /// To each voter, as last [measured](health).
     pub round_trips: parking_lot::Mutex<ToVoters>,
 }
-
-type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
 
 impl LogClient {
     /// For a process that is no node. Panics if the cluster has no voting log node.
@@ -149,8 +144,7 @@ impl LogClient {
             stores,
             contacts,
             cores: own.map_or(1, |node| node.threads as u16),
-            next_read: None.into(),
-            reading: Semaphore::new(READS_AT_ONCE),
+            reads: Rounds::new(READS_AT_ONCE),
             is_builder: builder.is_some(),
             confirmations: Default::default(),
             pushed_status: Default::default(),
@@ -209,19 +203,12 @@ impl LogClient {
     /// A [`Select::Frames`] follower that has reached this index has seen everything, bar heartbeats, that was
     /// committed before this call. Concurrent callers share one round trip.
     pub async fn committed(&self) -> Result<LogIndex, LogError> {
-        let shared = self.0.next_read.lock().get_or_insert_with(|| self.queue_read()).clone();
-        tokio::time::timeout(leader::GIVE_UP_AFTER, shared).await.unwrap_or(Err(LogError::Unavailable))
-    }
-
-    /// Only its own task takes a turn. Callers that queued for one would wake one by one.
-    fn queue_read(&self) -> SharedRead {
-        let log = self.clone();
-        let read = tokio::spawn(async move {
-            let _turn = log.0.reading.acquire().await;
-            *log.0.next_read.lock() = None;
-            log.status().await.map(|status| status.index)
+        let round = self.0.reads.join(|| {
+            let log = self.clone();
+            async move { log.status().await.map(|status| status.index) }
         });
-        read.map(|ended| ended.unwrap_or(Err(LogError::Unavailable))).boxed().shared()
+        let answer = tokio::time::timeout(leader::GIVE_UP_AFTER, round).await;
+        answer.ok().flatten().unwrap_or(Err(LogError::Unavailable))
     }
 
     /// For the operator. Drops the newest `depth` records and the open slot. `first` leads the new branch.
