@@ -58,3 +58,19 @@ It keeps its chains' whole state, makes each block's witness, and runs the verif
 One thread inserted all of a slot's rows, at 23 µs a transaction, while the rest took 10 µs on eight cores. The rows are now sorted and written to four databases at once, and those two changes were timed only together. On 8 cores of the machine above, the 660,000 transactions of those runs took 21.8, 22.0 and 22.2 s before, and 16.9, 16.6 and 17.6 s after: from 30,000 to 39,000 a second. Peak memory rose from 1.0 to 1.3 GB. Nothing larger has been run, so flat memory and lookups among 100 million transactions are not shown.
 
 For proofs, it keeps each past root of a chain's 1,024 top subtrees, and rebuilds only those that hold the keys. That adds at most 1,024 rows a block. A proof took 7 to 10 ms there, and a balance or a page of an address's transactions about 1 ms. A proof's time grows with a thousandth of the chain's keys.
+
+## What readers cost the log
+
+Each read waits for a round that asks the leader for its position, and the leader asked every voter for each such request. A gateway had four rounds in flight with no gap, so its readers took 1 to 2 of the log's cores, and each further gateway as much again.
+
+Rounds are now shared at the leader too, and at both ends a crowd's start at least 1 ms apart. So the voters see at most 1,000 a second, however many gateways there are. A lone reader's round still starts at once: a gap for all would have capped a client that reads in a loop at 1,000 a second.
+
+These are `eth_getBalance` over HTTP on three voters, in turn, in a lightly optimised build on a saturated machine, where the client was the limit. The idle log took 0.24 cores in both.
+
+| | Before | After |
+|---|---|---|
+| 64 readers: the log's cores | 0.91, 0.92, 0.85 | 0.66, 0.63, 0.62 |
+| Reads a second | 7,521; 7,705; 6,250 | 6,771; 7,006; 6,367 |
+| One reader: the log's cores | 0.80, 0.80, 0.77 | 0.80, 0.75, 0.77 |
+
+A crowd's reads wait up to a millisecond longer. Answering from the leader's lease was not built, since a paused machine stops the clock that the lease counts on.
