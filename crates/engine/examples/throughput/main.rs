@@ -5,7 +5,8 @@
 //!
 //! The serial engine runs first, as the transactions are made, because slippage limits follow its prices. Then the
 //! state is wound back and the parallel engine runs. Only calls are timed, from the first, so learning is included.
-//! CPU time is that of the calls and of all other threads, their idling between calls included.
+//! CPU time is that of the calls and of all other threads, their idling between calls included. The parallel engine's
+//! batches are then encoded and freed, which is timed apart.
 
 mod cold;
 #[path = "../../tests/engine/market.rs"]
@@ -17,7 +18,7 @@ use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
 use flotilla_engine::{Engine, Limits, Options, Outcome, Scheduling, Stats};
 use flotilla_load::Workload;
-use flotilla_protocol::{Batch, Chain, Key, SlotEnv, TX_GAS_CAP, Transaction, Value};
+use flotilla_protocol::{Batch, Chain, Grouped, Key, SlotEnv, TX_GAS_CAP, Transaction, Value};
 use market::Market;
 use std::{
     num::NonZeroUsize,
@@ -130,6 +131,8 @@ struct Pass {
     started: (ProcessTime, ThreadTime),
     /// This thread's CPU time within calls.
     own_cpu: Duration,
+    /// And in encoding, with the bytes that gave.
+    encoding: (Duration, usize),
     undo: Vec<(Chain, Key, Value)>,
     first_slot: SlotEnv,
     transactions: usize,
@@ -145,6 +148,7 @@ impl Pass {
             calls: Vec::new(),
             started: (ProcessTime::now(), ThreadTime::now()),
             own_cpu: Duration::ZERO,
+            encoding: Default::default(),
             undo: Vec::new(),
             first_slot: market.slot.clone(),
             transactions: 0,
@@ -178,6 +182,23 @@ impl Pass {
         outcome.batch
     }
 
+    /// Times one call and the encoding of its batch, and says whether readers would get the `expected` one.
+    fn publishes(&mut self, market: &mut Market, offer: &[Arc<Transaction>], expected: &Batch) -> bool {
+        let outcome = self.time(|engine| engine.execute(&market.state(), &market.slot, offer, Limits::NONE));
+        name_thread("encoding");
+        let cpu = ThreadTime::now();
+        let grouped = Grouped::new(outcome.batch, 0);
+        let body = Vec::from_iter(
+            grouped.chains().iter().map(|chain| (grouped.encode(chain), grouped.digests(chain).count()).0),
+        );
+        drop(grouped);
+        self.encoding.0 += cpu.elapsed();
+        name_thread("throughput");
+        self.encoding.1 += body.iter().map(|(_, part)| part.0.len()).sum::<usize>();
+        self.apply(market, expected);
+        body.iter().map(|(_, part)| part.decode().unwrap()).eq(expected.clone().into_parts(0))
+    }
+
     /// Prints the figures, and winds the market back.
     fn finish(mut self, market: &mut Market) -> Engine {
         let name = self.name;
@@ -194,6 +215,10 @@ impl Pass {
         println!(
             "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each ({own:.2?} the caller's, {committing:.2?} committing); {rerun:.2}% rerun; a frame takes {median:.2?} (median), {p99:.2?} (p99)"
         );
+        if let (cpu, bytes @ 1..) = self.encoding {
+            let (cpu, bytes) = (cpu / self.transactions as u32, bytes / self.transactions);
+            println!("encoding: {cpu:.2?} of CPU and {bytes} bytes each, with every read listed");
+        }
         self.undo.into_iter().rev().for_each(|(chain, key, value)| drop(market.set(chain, key, value)));
         market.slot = self.first_slot;
         self.engine
@@ -264,7 +289,7 @@ fn main() {
         } else {
             for (number, (offer, expected)) in frames.iter().enumerate() {
                 assert!(
-                    parallel.execute(&mut market, offer) == *expected,
+                    parallel.publishes(&mut market, offer, expected),
                     "the engines differ in frame {number}"
                 );
             }
