@@ -139,8 +139,7 @@ impl Share {
         match self {
             Self::Of(work) => {
                 for &chain in from_fn(|| work.chains.get(work.next.fetch_add(1, Relaxed))) {
-                    encoded.body.push(work.grouped.encode(chain));
-                    encoded.digests.extend(work.grouped.digests(chain));
+                    encoded.body.push(work.grouped.encode_with(chain, Some(&mut encoded.digests)));
                 }
             }
             Self::Corrupt(parts) => encoded.body.extend(parts.iter().map(Part::encode)),

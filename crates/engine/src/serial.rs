@@ -69,7 +69,7 @@ pub fn execute(
                 overlay.commit(&outcome.access);
                 included.push(Included {
                     transaction: transaction.clone(),
-                    executed: outcome.executed,
+                    executed: outcome.executed.into(),
                     revisions: 0,
                 });
             }

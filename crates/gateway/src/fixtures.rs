@@ -66,7 +66,7 @@ pub fn crossing(nonce: u64, success: bool) -> Included {
         effects: CallEffects::default(),
     };
     let executed = Executed { context, gas_used: 30_000, output: Bytes::new(), logs, journal: vec![call] };
-    Included { transaction, executed, revisions: 0 }
+    Included { transaction, executed: executed.into(), revisions: 0 }
 }
 
 /// Plays the log's part for one ledger.

@@ -41,7 +41,11 @@ impl Offline {
             let transaction = Arc::new(signed.transaction());
             let outcome = self.machine.execute(&self.env, &overlay, &transaction)?;
             overlay.commit(&outcome.access);
-            batch.transactions.push(Included { transaction, executed: outcome.executed, revisions: 0 });
+            batch.transactions.push(Included {
+                transaction,
+                executed: outcome.executed.into(),
+                revisions: 0,
+            });
         }
         batch.changes = overlay.into_changes();
         for (chain, changes) in &batch.changes {

@@ -64,6 +64,7 @@ impl Chain {
         if number >= 1 && number <= MAX_CHAINS { Some(Self(number)) } else { None }
     }
 
+    #[inline]
     pub fn from_id(chain_id: u64, ids: ChainIds) -> Option<Self> {
         Self::new(chain_id.checked_sub(ids.base)?.try_into().ok()?)
     }

@@ -1,10 +1,11 @@
 //! Results of execution, before they are grouped by chain.
 
 use crate::{
-    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Transaction, TxContext,
+    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Receipt, Transaction, TxContext,
 };
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{Bytes, TxHash, map::B256Map};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 /// A frame gives the CPU time of each transaction that took this long and used this much gas.
 const LONG_RUN: Duration = Duration::from_millis(4);
@@ -51,10 +52,10 @@ pub struct Charge {
     pub listings: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Included {
     pub transaction: Arc<Transaction>,
-    pub executed: Executed,
+    pub executed: Receipt,
     /// How many of its receipts reorgs have revoked.
     pub revisions: u16,
 }
@@ -97,11 +98,42 @@ impl Batch {
     }
 }
 
+impl PartialEq for Included {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.transaction, self.revisions) == (&other.transaction, other.revisions)
+            && self.to_executed() == other.to_executed()
+    }
+}
+
+impl Eq for Included {}
+
+impl fmt::Debug for Included {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Included")
+            .field(&self.transaction)
+            .field(&self.to_executed())
+            .field(&self.revisions)
+            .finish()
+    }
+}
+
 impl Included {
+    pub fn to_executed(&self) -> Executed {
+        self.executed.clone().into_executed(self.transaction.envelope.input())
+    }
+
+    /// Replaces its receipt with one that is built in full, and then changed.
+    pub fn rebuild(&mut self, change: impl FnOnce(&mut Executed)) {
+        let mut executed = self.to_executed();
+        change(&mut executed);
+        self.executed = executed.into();
+    }
+
     /// The transaction's entry on each chain that it touched.
     pub fn into_entries(self, rank: u32) -> impl Iterator<Item = (Chain, Entry)> {
         let touched = self.executed.touched();
-        let Executed { context, gas_used, mut output, mut logs, journal } = self.executed;
+        let Executed { context, gas_used, mut output, mut logs, journal } =
+            self.executed.into_executed(self.transaction.envelope.input());
         touched.iter().map(move |chain| {
             let kind = if chain == context.home {
                 let (raw, output) = (self.transaction.raw.clone(), std::mem::take(&mut output));

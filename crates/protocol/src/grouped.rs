@@ -1,26 +1,38 @@
 //! Encodes a batch's parts without first copying its results into them.
 
 use crate::{
-    Batch, Chain, ChainSet, Changes, EncodedPart, Included, MAX_CHAINS, PartInfo, ReceiptDigest, Totals,
-    packing::{EntrySource, PartSource, Seen},
+    Batch, Chain, ChainSet, Changes, EncodedPart, MAX_CHAINS, PartInfo, ReceiptDigest,
+    packing::{EntrySource, PartSource},
 };
 use std::hint::black_box;
 
-/// A batch, and which of its transactions each chain saw. But for its times and charge, it encodes as [`Batch::into_parts`] does.
+/// A batch, and which of its transactions each chain saw. Its parts decode to what [`Batch::into_parts`] gives.
 pub struct Grouped {
     batch: Batch,
     frame: u32,
-    /// By chain.
-    ranks: [Vec<u32>; MAX_CHAINS as usize],
+    /// Chain after chain.
+    ranks: Vec<u32>,
+    /// Where each chain's start, and then where the last one's end.
+    starts: [usize; MAX_CHAINS as usize + 1],
 }
 
 impl Grouped {
     pub fn new(batch: Batch, frame: u32) -> Self {
-        let mut ranks = [const { Vec::new() }; _];
-        for (rank, included) in (0..).zip(&batch.transactions) {
-            included.executed.touched().iter().for_each(|chain| ranks[chain.index()].push(rank));
+        let touched = batch.transactions.iter().map(|included| included.executed.touched());
+        let mut starts = [0; _];
+        touched.clone().flat_map(ChainSet::iter).for_each(|chain| starts[chain.index()] += 1);
+        let entries = starts.iter_mut().fold(0, |before, count| {
+            *count += before;
+            *count
+        });
+        let mut ranks = vec![0; entries];
+        for (rank, chains) in touched.enumerate().rev() {
+            for chain in chains.iter() {
+                starts[chain.index()] -= 1;
+                ranks[starts[chain.index()]] = rank as u32;
+            }
         }
-        Self { batch, frame, ranks }
+        Self { batch, frame, ranks, starts }
     }
 
     /// The chains that have a part.
@@ -32,57 +44,35 @@ impl Grouped {
     }
 
     pub fn entries(&self, chain: Chain) -> usize {
-        self.ranks[chain.index()].len()
+        self.ranks(chain).len()
     }
 
-    fn seen(&self, chain: Chain) -> impl Iterator<Item = Seen<'_>> {
-        self.ranks[chain.index()].iter().map(move |&rank| Seen {
-            included: &self.batch.transactions[rank as usize],
-            rank,
-            chain,
-            took: self.batch.long_runs.get(&rank).copied(),
-            charge: self.batch.charge.filter(|_| rank == 0),
-        })
-    }
-
-    /// Of the transactions whose home this chain is.
-    pub fn digests(&self, chain: Chain) -> impl Iterator<Item = ReceiptDigest> {
-        let (mut totals, mut scratch) = (Totals::default(), Vec::new());
-        self.seen(chain).filter_map(move |entry| {
-            let before = totals;
-            totals += entry.totals();
-            ReceiptDigest::of(chain, before, &entry, &mut scratch)
-        })
+    fn ranks(&self, chain: Chain) -> &[u32] {
+        &self.ranks[self.starts[chain.index()]..self.starts[chain.index() + 1]]
     }
 
     pub fn encode(&self, chain: Chain) -> (PartInfo, EncodedPart) {
-        let Batch { changes, dropped, .. } = &self.batch;
-        let entries = &Vec::from_iter(self.seen(chain));
-        entries.chunks(16).for_each(|few| load(few.iter().map(|seen| seen.included), chain));
+        self.encode_with(chain, None)
+    }
+
+    /// Also adds the `digests` of the transactions whose home this chain is.
+    pub fn encode_with(
+        &self,
+        chain: Chain,
+        digests: Option<&mut Vec<ReceiptDigest>>,
+    ) -> (PartInfo, EncodedPart) {
+        let Batch { transactions, changes, dropped, long_runs, charge } = &self.batch;
+        let entries = self.ranks(chain).iter().map(|&rank| {
+            let (took, charge) = (long_runs.get(&rank).copied(), charge.filter(|_| rank == 0));
+            EntrySource::seen(chain, (rank, &transactions[rank as usize]), took, charge)
+        });
+        // Other cores wrote the signed bytes, and in a tight loop the waits for them overlap.
+        let signed = entries.clone().filter_map(|entry| entry.home).map(|home| home.raw);
+        black_box(signed.flat_map(|raw| raw.iter().step_by(64)).fold(0, |sum, byte| sum ^ byte));
         let dropped =
             &Vec::from_iter(dropped.iter().filter(|(home, _)| *home == chain).map(|(_, hash)| *hash));
         let unchanged = Changes::default();
         let changes = changes.get(&chain).unwrap_or(&unchanged);
-        PartSource { chain, frame: self.frame, changes, entries, dropped }.encode()
+        PartSource { chain, frame: self.frame, changes, entries, dropped }.encode(digests)
     }
-}
-
-/// Reads a little of what packing will. Other cores wrote it, and in tight loops the waits for it overlap.
-fn load<'a>(few: impl Iterator<Item = &'a Included> + Clone, chain: Chain) {
-    let lines = |bytes: &[u8]| bytes.iter().step_by(64).fold(0, |sum, byte| sum ^ usize::from(*byte));
-    let lists = few.clone().map(|Included { transaction, executed, .. }| {
-        let logs = executed.logs.iter().map(|(_, log)| log.topics.len()).sum::<usize>();
-        transaction.raw.len()
-            + logs
-            + executed.journal.iter().map(|call| call.request.input.len()).sum::<usize>()
-    });
-    black_box(lists.sum::<usize>());
-    let contents = few.map(|Included { transaction, executed, .. }| {
-        let logs = executed.logs.iter().filter(|(on, _)| *on == chain);
-        let logs = logs.map(|(_, log)| {
-            lines(&log.data) + log.topics.iter().map(|topic| usize::from(topic[0])).sum::<usize>()
-        });
-        logs.sum::<usize>() + if executed.context.home == chain { lines(&transaction.raw) } else { 0 }
-    });
-    black_box(contents.sum::<usize>());
 }

@@ -6,10 +6,15 @@
 //!
 //! It also has the builder's digest of each gateway's receipts, by which one that only sends checks its extract.
 
-use crate::{Chain, Extract, HomeEntry, Totals, codec, packing::EntrySource};
+use crate::{
+    Chain, EntryKind, Extract, HomeEntry, LogView, Totals, TxContext,
+    meter::{self, Work},
+    packing::EntrySource,
+};
 use alloy_primitives::B128;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// Names one run of one gateway.
 pub type Session = u64;
@@ -41,7 +46,7 @@ impl From<OriginsV5> for Origins {
     }
 }
 
-/// Stands for all that an extract says of one transaction.
+/// Stands for all that an extract says of one transaction. It is a checksum: voters may have bugs, but do not lie.
 #[derive(Clone, Copy, Debug)]
 pub struct ReceiptDigest {
     rank: u32,
@@ -49,24 +54,45 @@ pub struct ReceiptDigest {
     digest: B128,
 }
 
-impl ReceiptDigest {
-    /// `None` for a guest. `before` is the totals of the earlier entries in its part.
-    pub(crate) fn of(
-        chain: Chain,
-        before: Totals,
-        entry: &impl EntrySource,
-        scratch: &mut Vec<u8>,
-    ) -> Option<Self> {
-        let (home, rank, context) = (entry.home()?, entry.rank(), entry.context());
-        scratch.clear();
-        codec::encode_into(
-            &(chain, before, rank, context, home.gas_used, home.revisions, home.output.len()),
-            scratch,
+/// Makes the digests of entries at home, one after another.
+#[derive(Default)]
+pub(crate) struct Digester(Vec<u8>);
+
+impl Digester {
+    pub fn start(&mut self, output: &[u8]) {
+        self.0.clear();
+        self.bytes(output);
+    }
+
+    pub fn log(&mut self, LogView { address, topics, data }: LogView) {
+        self.0.extend_from_slice(address.as_slice());
+        self.0.extend((topics.len() as u32).to_le_bytes());
+        topics.iter().for_each(|topic| self.0.extend_from_slice(&topic.0));
+        self.bytes(data);
+    }
+
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.0.extend((bytes.len() as u32).to_le_bytes());
+        self.0.extend_from_slice(bytes);
+    }
+
+    /// `before` is the totals of the earlier entries in its part. All that this adds has a fixed length.
+    pub fn finish(&mut self, chain: Chain, before: Totals, entry: &EntrySource) -> ReceiptDigest {
+        let (home, rank) = (entry.home.expect("a guest has no receipt"), entry.rank);
+        let TxContext { hash, signer, home: from, declared, gas_price, success } = *entry.context;
+        let Totals { listed, home: homes, logs, gas_used } = before;
+        let small = [chain.number(), from.number(), success.into(), 0];
+        let numbers = [listed, homes, logs, gas_used, home.gas_used, declared.bits()].map(u64::to_le_bytes);
+        self.0.extend_from_slice(numbers.as_flattened());
+        self.0.extend_from_slice(
+            [small, rank.to_le_bytes(), u32::from(home.revisions).to_le_bytes()].as_flattened(),
         );
-        scratch.extend_from_slice(home.output);
-        entry.logs().for_each(|log| codec::encode_into(log, scratch));
-        let digest = B128::from_slice(&codec::hash_bytes(scratch)[..16]);
-        Some(Self { rank, hash_start: *context.hash.first_chunk()?, digest })
+        self.0.extend_from_slice(&hash.0);
+        self.0.extend_from_slice(signer.as_slice());
+        self.0.extend(gas_price.to_le_bytes());
+        meter::count(Work::HashedBytes, self.0.len());
+        let digest = xxh3_128(&self.0).into();
+        ReceiptDigest { rank, hash_start: *hash.first_chunk().expect("a hash is longer"), digest }
     }
 }
 
@@ -85,9 +111,12 @@ impl Origins {
     /// Whether the extract has just what the builder published for this session. A frame that comes without origins
     /// has no receipts for anyone, and no digest of its hashes.
     pub fn agree_with(&self, Extract { header, entries, executed }: &Extract, session: Session) -> bool {
-        let (mut ranks, mut digest, mut scratch) = (Vec::new(), B128::ZERO, Vec::new());
+        let (mut ranks, mut digest, mut digester) = (Vec::new(), B128::ZERO, Digester::default());
         for HomeEntry { chain, before, entry } in entries {
-            let Some(receipt) = ReceiptDigest::of(*chain, *before, entry, &mut scratch) else { return false };
+            let EntryKind::Home { output, .. } = &entry.kind else { return false };
+            digester.start(output);
+            entry.logs.iter().for_each(|log| digester.log(LogView::of(log)));
+            let receipt = digester.finish(*chain, *before, &EntrySource::of(entry));
             ranks.push(receipt.rank);
             digest ^= receipt.digest;
         }

@@ -3,7 +3,7 @@
 use crate::{
     Call, Chain, ChainSet, Changes, codec,
     codec::DecodeError,
-    packing::{EntrySource, PartSource, Table, compress, decompress, pack},
+    packing::{EntrySource, PartSource, Table, decompress},
 };
 use alloy_primitives::{Address, B256, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,19 @@ pub struct Totals {
     pub gas_used: u64,
 }
 
+impl Totals {
+    /// Only an entry at home has `gas_used`.
+    pub(crate) fn of_entry(context: &TxContext, gas_used: Option<u64>, logs: u64) -> Self {
+        let is_home = gas_used.is_some();
+        Self {
+            listed: (context.success || is_home).into(),
+            home: is_home.into(),
+            logs,
+            gas_used: gas_used.unwrap_or(0),
+        }
+    }
+}
+
 impl AddAssign for Totals {
     fn add_assign(&mut self, more: Self) {
         self.listed = self.listed.saturating_add(more.listed);
@@ -120,7 +133,8 @@ impl Entry {
     }
 
     pub fn totals(&self) -> Totals {
-        EntrySource::totals(self)
+        let gas_used = EntrySource::of(self).home.map(|home| home.gas_used);
+        Totals::of_entry(&self.context, gas_used, self.logs.len() as u64)
     }
 }
 
@@ -130,31 +144,16 @@ impl Part {
     }
 
     pub fn totals(&self) -> Totals {
-        self.source().totals()
-    }
-
-    /// The part's bytes, and what a frame's header says of them.
-    pub fn encode(&self) -> (PartInfo, EncodedPart) {
-        self.source().encode()
-    }
-
-    fn source(&self) -> PartSource<'_, Entry> {
-        let Self { chain, frame, changes, entries, dropped } = self;
-        PartSource { chain: *chain, frame: *frame, changes, entries, dropped }
-    }
-}
-
-impl<E: EntrySource> PartSource<'_, E> {
-    fn totals(&self) -> Totals {
         let mut totals = Totals::default();
         self.entries.iter().for_each(|entry| totals += entry.totals());
         totals
     }
 
-    pub(crate) fn encode(&self) -> (PartInfo, EncodedPart) {
-        let encoded = EncodedPart(compress(&pack(self)).into());
-        let bytes = encoded.0.len() as u32;
-        (PartInfo { chain: self.chain, hash: encoded.hash(), bytes, totals: self.totals() }, encoded)
+    /// The part's bytes, and what a frame's header says of them.
+    pub fn encode(&self) -> (PartInfo, EncodedPart) {
+        let Self { chain, frame, changes, entries, dropped } = self;
+        let entries = entries.iter().map(EntrySource::of);
+        PartSource { chain: *chain, frame: *frame, changes, entries, dropped }.encode(None)
     }
 }
 

@@ -186,6 +186,17 @@ fn a_part_of_many_distinct_words_survives_encoding() {
 }
 
 #[test]
+fn an_entry_with_any_number_of_logs_and_calls_survives_encoding() {
+    for count in [0, 127, 128, 20_000] {
+        let mut part = part();
+        let Entry { logs, calls, .. } = &mut part.entries[0];
+        (*logs, *calls) = (vec![logs[0].clone(); count], vec![calls[0].clone(); count.min(200)]);
+        let (info, encoded) = part.encode();
+        assert_eq!((info.totals, encoded.decode().unwrap()), (part.totals(), part));
+    }
+}
+
+#[test]
 fn another_version_or_trailing_bytes_are_named() {
     let mut bytes = codec::encode(&part());
     bytes.push(0);

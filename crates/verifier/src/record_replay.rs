@@ -58,7 +58,8 @@ fn replay_frame(machine: &mut Machine, env: &Env, start: &FrameStart, parts: &[P
         };
         let outcome = outcome.map_err(|error| Fault::Diverged(hash, error.to_string()).on(home))?;
         state.commit(&outcome.access);
-        let included = Included { transaction: transaction.into(), executed: outcome.executed, revisions };
+        let included =
+            Included { transaction: transaction.into(), executed: outcome.executed.into(), revisions };
         for (chain, replayed) in included.into_entries(entry.rank) {
             if unmatched.get_mut(&chain).and_then(Iterator::next) != Some(&replayed) {
                 return Err(Fault::Diverged(hash, "its entry differs or is missing".into()).on(chain));

@@ -29,7 +29,9 @@ pub enum Finding {
 }
 
 impl Run {
-    pub fn new(start: usize, offered: usize, limits: Limits, outcome: Outcome) -> Self {
+    pub fn new(start: usize, offered: usize, limits: Limits, mut outcome: Outcome) -> Self {
+        // What is checked must be all that is packed. A program would also say what its slots are the hashes of.
+        outcome.batch.transactions.iter_mut().for_each(|included| included.rebuild(|_| ()));
         let waiting = outcome.left_out.iter().find(|(_, why)| why.will_return());
         let places = start..start + waiting.map_or(offered, |(place, _)| *place);
         let chains = &outcome.batch.changes;

@@ -292,7 +292,11 @@ impl RedoQueue {
                     let (transaction, executed) =
                         (item.transaction.clone().expect("it has failed"), outcome.executed);
                     progress.load.weight += weight::entries(&transaction, &executed) + weight::KEY;
-                    progress.batch.transactions.push(Included { transaction, executed, revisions: 0 });
+                    progress.batch.transactions.push(Included {
+                        transaction,
+                        executed: executed.into(),
+                        revisions: 0,
+                    });
                     self.pop_into(Some(progress.batch.transactions.len() - 1), &mut progress);
                 }
                 Ruling::Drop => self.pop_into(None, &mut progress),

@@ -151,14 +151,18 @@ impl Network {
             if let Ok(outcome) = outcome {
                 overlay.commit(&outcome.access);
                 let (executed, revisions) = (outcome.executed, self.revisions);
-                batch.transactions.push(Included { transaction: transaction.into(), executed, revisions });
+                batch.transactions.push(Included {
+                    transaction: transaction.into(),
+                    executed: executed.into(),
+                    revisions,
+                });
             }
         }
         batch.changes = overlay.into_changes();
         for (chain, changes) in &batch.changes {
             self.state.get_mut(chain).unwrap().extend(changes.writes.iter().cloned());
         }
-        let executed = batch.transactions.iter().map(|included| included.executed.clone()).collect();
+        let executed = batch.transactions.iter().map(|included| included.to_executed()).collect();
         let mut parts = batch.into_parts(self.open.header.frames);
         tamper(&mut parts);
         self.publish(&parts);

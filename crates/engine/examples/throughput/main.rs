@@ -187,9 +187,9 @@ impl Pass {
         let outcome = self.time(|engine| engine.execute(&market.state(), &market.slot, offer, Limits::NONE));
         name_thread("encoding");
         let cpu = ThreadTime::now();
-        let grouped = Grouped::new(outcome.batch, 0);
+        let (grouped, mut digests) = (Grouped::new(outcome.batch, 0), Vec::new());
         let body = Vec::from_iter(
-            grouped.chains().iter().map(|chain| (grouped.encode(chain), grouped.digests(chain).count()).0),
+            grouped.chains().iter().map(|chain| grouped.encode_with(chain, Some(&mut digests))),
         );
         drop(grouped);
         self.encoding.0 += cpu.elapsed();

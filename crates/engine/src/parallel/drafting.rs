@@ -11,13 +11,14 @@ use crate::{
     found::Found,
     library::{Fork, Path, PathId},
     prefetch::prefetch,
-    program::Registers,
+    program::{Registers, Stencilled},
     walk::{Walk, Walker},
 };
 use alloy_primitives::U256;
 use flotilla_machine::Hashed;
-use flotilla_protocol::{Executed, StateReader, Transaction, Value, weight};
+use flotilla_protocol::{Receipt, StateReader, Transaction, Value, weight};
 use std::{
+    cell::LazyCell,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -228,33 +229,39 @@ impl<'a, S: StateReader> Setting<'a, S> {
         guesses: impl Iterator<Item = Guess<'a>> + 'r,
         (findings, verdicts): (&'r Findings, &'r Verdicts),
         scratch: &'r mut Scratch,
-    ) -> impl Iterator<Item = Option<Executed>> + 'r {
-        let (mut taken, mut redone) = (verdicts.taken.iter(), &verdicts.redone[..]);
+    ) -> impl Iterator<Item = Option<Receipt>> + 'r {
         let (mut reruns, rules) = (verdicts.reruns.runs(), self.plain.env.rules);
+        let (sheet, mut rows) = (LazyCell::new(|| Arc::new(self.sheet(findings, verdicts))), 0..);
         guesses.map(move |guess| match guess {
-            Guess::Drafted(facts) => {
-                let &(at, is_redone) =
-                    taken.next().expect("it is still a draft only if it was committed as one");
-                let path = self.library.path(findings.drafts.heads[usize::from(at)].path);
-                let kept = &findings.kept[findings.kept_at[usize::from(at)]..];
-                let own = redone
-                    .split_off(..if is_redone { path.slice.redone } else { 0 })
-                    .expect("they were added");
-                path.slice.restore(&path.program, kept, own, &mut scratch.regs);
-                Some(path.program.effects.executed(&facts, &scratch.regs, &mut scratch.arena))
-            }
+            // It is still a draft only if it was committed as one.
+            Guess::Drafted(facts) => rows.next().map(|row| sheet.receipt(row, &facts)),
             Guess::Trailed(mut outcome, trail, _) => {
                 scratch.calls.receipts.complete(&mut trail.record.runs(), rules, &mut outcome.executed);
                 scratch.give_back_trail(trail);
-                Some(outcome.executed)
+                Some(outcome.executed.into())
             }
             Guess::Rerun(mut executed) => {
                 scratch.calls.receipts.complete(&mut reruns, rules, &mut executed);
-                Some(executed)
+                Some(executed.into())
             }
-            Guess::Plain(outcome, _) => Some(outcome.executed),
+            Guess::Plain(outcome, _) => Some(outcome.executed.into()),
             _ => None,
         })
+    }
+
+    /// It has a row for each of a chunk's drafts that was committed.
+    fn sheet(&self, findings: &Findings, verdicts: &Verdicts) -> Stencilled {
+        let mut sheet = Stencilled::with_capacity(findings.kept.len(), self.plain.env.rules);
+        let mut redone = &verdicts.redone[..];
+        for &(at, is_redone) in &verdicts.taken {
+            let slice = &self.library.path(findings.drafts.heads[usize::from(at)].path).slice;
+            let kept = &findings.kept[findings.kept_at[usize::from(at)]..][..slice.kept.len()];
+            let own = redone.split_off(..if is_redone { slice.redone } else { 0 }).expect("they were added");
+            let words = sheet.push(&slice.stencil);
+            words.extend_from_slice(own);
+            words.extend_from_slice(&kept[own.len()..]);
+        }
+        sheet
     }
 }
 

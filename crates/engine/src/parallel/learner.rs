@@ -7,7 +7,7 @@ use crate::{
     draft::Drafts,
     facts::Facts,
     library::{self, Fork},
-    program::{Arena, Opening, Program, Registers, Slice},
+    program::{Opening, Program, Registers, Slice, Stencilled},
     scout::Sketch,
     trace::{Unsupported, trace_calls, trace_whole},
 };
@@ -192,7 +192,9 @@ impl Learner {
         );
         draft.apply(&mut ours, None, gas_used);
         theirs.commit_plain(&expected.access);
-        program.effects.executed(facts, &self.regs, &mut Arena::default()) == expected.executed
+        let mut sheet = Stencilled::with_capacity(slice.kept.len(), facts.env.rules);
+        sheet.push(&slice.stencil).extend(slice.kept.iter().map(|reg| self.regs[*reg]));
+        Arc::new(sheet).receipt(0, facts).into_executed(facts.calldata) == expected.executed
             && facts.terms.gas_spent(program.effects.ending.spent(&self.regs)) == expected.gas_spent
             && facts.terms.tip(gas_used) == expected.access.tip.map_or(U256::ZERO, |tip| tip.amount)
             && ours.changes() == theirs.changes()

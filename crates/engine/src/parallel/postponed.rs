@@ -163,9 +163,10 @@ impl<'c, 'a> Postponed<'c, 'a> {
             let run = std::mem::replace(&mut *run.lock(), Err(LeftOut::NoRoom));
             let culprit = run.is_ok().then(|| target(transaction));
             match run.and_then(|run| include(run, roll).ok_or(LeftOut::NoRoom)) {
-                Ok(executed) => settled
-                    .included
-                    .push((index, Included { transaction: transaction.clone(), executed, revisions: 0 })),
+                Ok(executed) => settled.included.push((
+                    index,
+                    Included { transaction: transaction.clone(), executed: executed.into(), revisions: 0 },
+                )),
                 Err(why) => {
                     settled.left_out.extend((why == LeftOut::NoRoom).then_some((transaction.hash, culprit)));
                     roll.leave_out(index, transaction, why);

@@ -1,12 +1,34 @@
 //! A path's receipt, journal and writes, with registers in place of whatever varies.
 
-use super::{Arena, Field, Reg, Registers, Template};
-use crate::facts::{Facts, Terms};
-use alloy_primitives::Bytes;
-use flotilla_protocol::{
-    Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log, StorageAccess,
-    Tick, kept_output, weight,
-};
+use super::{Field, Reg, Registers, Template};
+use crate::facts::Terms;
+use alloy_primitives::{Address, U256};
+use flotilla_protocol::{CallKind, CallOutcome, Chain, ChainIds, Tick, weight};
+use std::ops::Index;
+
+/// The values of registers.
+pub trait Words: Index<Reg, Output = U256> {
+    fn chain_ids(&self) -> Option<ChainIds>;
+
+    #[inline(always)]
+    fn address(&self, reg: Reg) -> Address {
+        Address::from_word(self[reg].into())
+    }
+
+    /// A chain that the path has been on.
+    #[inline(always)]
+    fn entered(&self, reg: Reg) -> Chain {
+        let chain = self.chain_ids().and_then(|ids| Chain::from_word(self[reg], ids));
+        chain.expect("a guard has checked every chain that was entered")
+    }
+}
+
+impl Words for Registers {
+    #[inline(always)]
+    fn chain_ids(&self) -> Option<ChainIds> {
+        self.chain_ids
+    }
+}
 
 #[derive(Clone)]
 pub struct Effects {
@@ -77,21 +99,12 @@ impl EndingShape {
         self.output.visit(visit);
     }
 
-    pub fn spent(&self, regs: &Registers) -> u64 {
+    pub fn spent(&self, regs: &impl Words) -> u64 {
         regs[self.spent].wrapping_to()
     }
 
-    pub fn refund(&self, regs: &Registers) -> i64 {
+    pub fn refund(&self, regs: &impl Words) -> i64 {
         regs[self.refund].wrapping_to::<u64>() as i64
-    }
-
-    pub fn response(&self, regs: &Registers, output: Bytes) -> CallResponse {
-        CallResponse {
-            outcome: self.outcome,
-            gas_used: self.spent(regs),
-            gas_refunded: self.refund(regs),
-            output,
-        }
     }
 }
 
@@ -110,8 +123,8 @@ impl RequestShape {
 
     /// From, to, and that of its origin.
     #[inline]
-    pub fn chains(&self, regs: &Registers) -> [Chain; 3] {
-        [chain(regs, self.from_chain), chain(regs, self.to_chain), chain(regs, self.origin_chain)]
+    pub fn chains(&self, regs: &impl Words) -> [Chain; 3] {
+        [regs.entered(self.from_chain), regs.entered(self.to_chain), regs.entered(self.origin_chain)]
     }
 }
 
@@ -135,20 +148,16 @@ impl Effects {
         regs
     }
 
-    pub fn receipt_regs(&self) -> Vec<Reg> {
-        Self { writes: Vec::new(), ..self.clone() }.regs()
-    }
-
     /// The registers that writes and fees need.
     pub fn committed_regs(&self) -> impl Iterator<Item = Reg> {
         self.writes.iter().map(|write| write.value).chain([self.ending.spent, self.ending.refund])
     }
 
-    pub fn gas_used(&self, terms: &Terms, regs: &Registers) -> u64 {
+    pub fn gas_used(&self, terms: &Terms, regs: &impl Words) -> u64 {
         terms.gas_used(self.ending.spent(regs), self.ending.refund(regs))
     }
 
-    /// At least [`weight::entries`] of what [`Self::executed`] gives, apart from the signed bytes.
+    /// At least [`weight::entries`] of its receipts, apart from the signed bytes.
     pub fn weight(&self) -> u64 {
         let logs = self.logs.iter().map(|log| weight::log(log.topics.len(), log.data.len()));
         let calls = self.journal.iter().map(|CallShape { input, ending, reads, writes, .. }| {
@@ -158,63 +167,4 @@ impl Effects {
             + weight::guests(self.journal.len())
             + logs.chain(calls).sum::<u64>()
     }
-
-    pub fn executed(&self, facts: &Facts, regs: &Registers, arena: &mut Arena) -> Executed {
-        let output = kept_output(facts.env.rules, self.ending.output.to_bytes(regs, facts.calldata, arena));
-        let mut log = |log: &LogShape| Log {
-            address: regs.address(log.address),
-            topics: log.topics.iter().map(|topic| regs[*topic].into()).collect(),
-            data: log.data.to_bytes(regs, facts.calldata, arena),
-        };
-        Executed {
-            context: facts.final_context(self.ending.outcome, &regs[self.standing]),
-            gas_used: self.gas_used(&facts.terms, regs),
-            output,
-            logs: self.logs.iter().map(|shape| (chain(regs, shape.chain), log(shape))).collect(),
-            journal: self.journal.iter().map(|shape| shape.call(regs, facts.calldata, arena)).collect(),
-        }
-    }
-}
-
-impl CallShape {
-    fn call(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> Call {
-        let Self { request, input, ending, entered, exited, undone, reads, writes } = self;
-        let [from_chain, to_chain, origin_chain] = request.chains(regs);
-        let request = CallRequest {
-            kind: request.kind,
-            caller: regs.address(request.caller),
-            to: regs.address(request.to),
-            value: regs[request.value],
-            gas: regs[request.gas].wrapping_to(),
-            depth: request.depth,
-            origin_chain,
-            input: input.to_bytes(regs, calldata, arena),
-        };
-        Call {
-            from_chain,
-            to_chain,
-            request,
-            response: ending.response(regs, ending.output.to_bytes(regs, calldata, arena)),
-            entered: *entered,
-            exited: *exited,
-            undone: *undone,
-            effects: CallEffects { reads: sorted(regs, reads), writes: sorted(regs, writes) },
-        }
-    }
-}
-
-#[inline]
-fn chain(regs: &Registers, reg: Reg) -> Chain {
-    regs.chain(reg).expect("a guard has checked every chain that was entered")
-}
-
-fn sorted(regs: &Registers, shapes: &[[Reg; 3]]) -> Vec<StorageAccess> {
-    let access = |&[address, slot, value]: &[Reg; 3]| StorageAccess {
-        address: regs.address(address),
-        slot: regs[slot],
-        value: regs[value],
-    };
-    let mut accesses: Vec<_> = shapes.iter().map(access).collect();
-    accesses.sort_unstable_by_key(|access| (access.address, access.slot));
-    accesses
 }

@@ -10,6 +10,7 @@ mod op;
 mod opening;
 mod run;
 mod slice;
+mod stencil;
 mod template;
 
 pub use effects::*;
@@ -17,6 +18,7 @@ pub use op::*;
 pub use opening::*;
 pub use run::*;
 pub use slice::*;
+pub use stencil::*;
 pub use template::*;
 
 use crate::{

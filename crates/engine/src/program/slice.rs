@@ -3,11 +3,13 @@
 //! A worker runs the whole program on the state at the start of the call. If only values that the slice covers
 //! have changed since, the committer redoes just the slice.
 
-use super::{Code, Field, Input, OP_NANOS, Op, Program, Reg, Registers, Write};
+use super::{Code, Field, Input, OP_NANOS, Op, Program, Reg, Registers, Stencil, Write};
 use crate::{facts::Facts, mark::Mark, routine::Routine};
-use alloy_primitives::U256;
 use flotilla_machine::Hashed;
-use std::{collections::BTreeSet, sync::atomic::AtomicBool};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 /// A slice that is expected to take less than this costs little more than any commit, so it is neither timed nor throttled.
 const FREE_NANOS: usize = 1500;
@@ -22,9 +24,10 @@ pub struct Slice {
     pub codes: Vec<(u16, u32)>,
     /// The registers that a redo, or the commit after it, takes from the draft.
     pub inputs: Vec<Reg>,
-    /// The registers that the receipt needs, starting with the `redone` that a redo works out.
+    /// The registers that fill the stencil, starting with the `redone` that a redo works out.
     pub kept: Vec<Reg>,
     pub redone: usize,
+    pub stencil: Arc<Stencil>,
     pub is_free: bool,
     /// Whether one of its guards depends on the slot's time or number, and no run has yet followed itself down this path.
     pub may_be_once: AtomicBool,
@@ -67,8 +70,7 @@ impl Slice {
         let is_variable = |reg: &Reg| usize::from(*reg) >= program.constants.len();
         let inputs = ops.iter().flat_map(|op| program.inputs_of(op)).chain(program.effects.committed_regs());
         let inputs: BTreeSet<Reg> = inputs.filter(|reg| is_variable(reg) && !is_dirty(reg)).collect();
-        let effects: BTreeSet<Reg> = program.effects.receipt_regs().into_iter().filter(is_variable).collect();
-        let (redone, steady): (Vec<Reg>, Vec<Reg>) = effects.into_iter().partition(is_dirty);
+        let (stencil, kept) = Stencil::new(program, is_dirty);
         let (pinned, watched) =
             observed.into_iter().partition(|seen| seen.field == Field::CodeHash && !seen.contended);
         let codes = (0..).zip(&program.accesses).filter(|(_, access)| access.with_code);
@@ -83,8 +85,9 @@ impl Slice {
             pinned,
             codes: codes.map(|(at, access)| (at, access.code_bytes)).collect(),
             inputs: inputs.into_iter().collect(),
-            redone: redone.len(),
-            kept: [redone, steady].concat(),
+            redone: kept.partition_point(is_dirty),
+            kept,
+            stencil: stencil.into(),
             is_free: ops.iter().map(|op| nanos(program, op)).sum::<usize>() < FREE_NANOS,
             may_be_once: ops.iter().any(|op| op.code.is_guard() && timed[usize::from(op.out)]).into(),
             shared_writes: program.effects.writes.iter().copied().filter(is_shared).collect(),
@@ -123,7 +126,7 @@ impl Slice {
 
     /// Roughly how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.routine.bytes()
+        self.routine.bytes() + self.stencil.bytes()
     }
 
     #[cfg(test)]
@@ -131,14 +134,6 @@ impl Slice {
         let mut ops = self.routine.ops().to_vec();
         change(&mut ops);
         self.routine = Routine::new(ops, &program.known, 0);
-    }
-
-    /// Leaves in `regs` what the receipt needs. `redone` is empty unless the slice was redone.
-    pub fn restore(&self, program: &Program, kept: &[U256], redone: &[U256], regs: &mut Registers) {
-        regs.load_constants(program);
-        for (reg, value) in self.kept.iter().zip(redone.iter().chain(&kept[redone.len()..])) {
-            regs[*reg] = *value;
-        }
     }
 
     /// Says whether the path still holds, with the same keys. `regs` must have the constants, the inputs and the

@@ -1,6 +1,6 @@
 //! Byte strings of a fixed length whose contents come from registers and the transaction's data.
 
-use super::{Reg, Registers};
+use super::{Reg, Words};
 use alloy_primitives::{Bytes, bytes::BytesMut};
 use std::hash::{Hash, Hasher};
 
@@ -116,18 +116,15 @@ impl Template {
             .filter_map(|patch| if let Byte::Of(reg, _) = patch.first { Some(reg) } else { None })
     }
 
-    pub fn append(&self, out: &mut Vec<u8>, regs: &Registers, calldata: &[u8]) {
+    #[inline]
+    pub fn append(&self, out: &mut Vec<u8>, regs: &impl Words, calldata: &[u8]) {
         let start = out.len();
         out.extend_from_slice(&self.base);
         self.patch(&mut out[start..], regs, calldata);
     }
 
-    pub fn to_bytes(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> Bytes {
-        arena.cut(&self.base, |bytes| self.patch(bytes, regs, calldata))
-    }
-
     #[inline]
-    fn patch(&self, out: &mut [u8], regs: &Registers, calldata: &[u8]) {
+    fn patch(&self, out: &mut [u8], regs: &impl Words, calldata: &[u8]) {
         for patch in &self.patches {
             let len = usize::from(patch.len);
             let target = &mut out[patch.offset as usize..][..len];
@@ -156,11 +153,6 @@ pub struct Arena(BytesMut);
 
 impl Arena {
     pub fn copy(&mut self, bytes: &[u8]) -> Bytes {
-        self.cut(bytes, |_| {})
-    }
-
-    #[inline]
-    fn cut(&mut self, bytes: &[u8], change: impl FnOnce(&mut [u8])) -> Bytes {
         if bytes.is_empty() {
             return Bytes::new();
         }
@@ -168,7 +160,6 @@ impl Arena {
             self.0 = BytesMut::with_capacity(bytes.len().max(BLOCK_BYTES));
         }
         self.0.extend_from_slice(bytes);
-        change(&mut self.0);
         self.0.split().freeze().into()
     }
 }

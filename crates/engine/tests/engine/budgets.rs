@@ -88,7 +88,7 @@ fn programs_follow_a_change_of_rules() {
         let by_program = duel.parallel.stats().redone;
         for _ in 0..3 {
             let leg = duel.sign(user(0), call(HOME, SYSTEM_ADDRESS, run(&[(FAR, far, 0, &[0; 500])])));
-            let output = &duel.frame(&[leg]).batch.transactions[0].executed.output;
+            let output = &duel.frame(&[leg]).batch.transactions[0].to_executed().output;
             assert_eq!(output.len() > 2_000, rules == Rules::V1);
         }
         assert!(duel.parallel.stats().redone > by_program);

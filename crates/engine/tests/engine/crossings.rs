@@ -27,7 +27,7 @@ fn payments_and_legs_to_no_code_are_served_by_programs() {
                 let offer = Vec::from_iter((0..4).map(pay));
                 for included in duel.frame(&offer).batch.transactions {
                     assert_eq!(
-                        (included.executed.context.success, included.executed.logs.len()),
+                        (included.executed.context.success, included.to_executed().logs.len()),
                         (success, logs)
                     );
                 }

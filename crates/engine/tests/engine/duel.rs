@@ -9,8 +9,8 @@ use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
 use flotilla_engine::{Engine, LeftOut, Limits, Options, Outcome, Scheduling};
 use flotilla_machine::{Env, MemoryState};
 use flotilla_protocol::{
-    Account, Batch, Chain, ChainIds, EntryKind, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS, SlotEnv,
-    StateReader, Transaction, Value, genesis::Genesis, weight,
+    Account, Batch, Chain, ChainIds, EntryKind, Grouped, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS,
+    SlotEnv, StateReader, Totals, Transaction, Value, genesis::Genesis, weight,
 };
 use std::{
     collections::{HashMap, HashSet},
@@ -90,20 +90,26 @@ pub fn signed(signer: Address, tx: TxEip1559) -> Arc<Transaction> {
 pub fn difference(parallel: &Outcome, serial: &Outcome) -> Option<String> {
     let mut pairs = parallel.batch.transactions.iter().zip(&serial.batch.transactions);
     if let Some((parallel, serial)) = pairs.find(|(parallel, serial)| parallel != serial) {
-        return Some(format!("parallel: {:#?}\nserial: {:#?}", parallel.executed, serial.executed));
+        return Some(format!("parallel: {:#?}\nserial: {:#?}", parallel.to_executed(), serial.to_executed()));
     }
     if parallel.left_out != serial.left_out {
         return Some(format!("left out: {:?}\nserial: {:?}", parallel.left_out, serial.left_out));
     }
     let [ours, theirs] = [parallel, serial].map(|outcome| &outcome.batch);
-    (ours != theirs).then(|| format!("changes: {:?}\nserial: {:?}", ours.changes, theirs.changes))
+    if ours != theirs {
+        return Some(format!("changes: {:?}\nserial: {:?}", ours.changes, theirs.changes));
+    }
+    let expected = Vec::from_iter(theirs.clone().into_parts(3).into_iter().map(|part| (part.totals(), part)));
+    let (unpacked, _) = published(ours);
+    (unpacked != expected).then(|| format!("unpacked: {unpacked:?}\nserial: {expected:?}"))
 }
 
-fn assert_encodes_like_its_parts(batch: &Batch) {
-    let (grouped, parts) = (flotilla_protocol::Grouped::new(batch.clone(), 3), batch.clone().into_parts(3));
-    assert!(
-        grouped.chains().iter().map(|chain| grouped.encode(chain)).eq(parts.iter().map(|part| part.encode()))
-    );
+/// Encodes a batch as a builder does, and unpacks it as any reader does. Also gives its size.
+fn published(batch: &Batch) -> (Vec<(Totals, Part)>, u64) {
+    let grouped = Grouped::new(batch.clone(), 3);
+    let parts = Vec::from_iter(grouped.chains().iter().map(|chain| grouped.encode(chain)));
+    let unpacked = parts.iter().map(|(info, part)| (info.totals, part.decode().unwrap()));
+    (unpacked.collect(), parts.iter().map(|(info, _)| u64::from(info.bytes)).sum())
 }
 
 /// What a reader counts against its limit on a part.
@@ -127,9 +133,8 @@ pub fn unpacked_bytes(Part { changes, entries, .. }: &Part) -> u64 {
 
 /// `state` must have the batch's changes.
 fn assert_load_covers_parts(Outcome { batch, load, .. }: &Outcome, state: &MemoryState) {
-    let (mut stored, mut unpacked, mut keys, mut code) = (0, 0, 0, 0);
+    let ((_, stored), mut unpacked, mut keys, mut code) = (published(batch), 0, 0, 0);
     for part in batch.clone().into_parts(0) {
-        stored += u64::from(part.encode().0.bytes);
         unpacked += unpacked_bytes(&part);
         keys += part.changes.keys().count() as u64;
         let codes = part.changes.keys().filter(|key| matches!(key, Key::Code(_)));
@@ -197,7 +202,6 @@ impl Duel {
         if self.parallel.stats().rejected_traces > 0 {
             return Err("a trace did not reproduce the machine's result".into());
         }
-        assert_encodes_like_its_parts(&parallel.batch);
         self.apply(&serial.batch);
         difference(parallel, serial).map_or(Ok(()), Err)?;
         assert!(serial.coinbase_used.difference(parallel.coinbase_used).is_empty(), "a use is not reported");

@@ -14,7 +14,7 @@ fn it_gives_a_hash_after_like_calls_to_plain_accounts_and_under_the_first_rules(
             let lookup = duel.sign(user(0), call(CHAINS[0], to, U256::ZERO.to_be_bytes_vec()));
             let outcome = duel.frame(&[lookup]);
             if to == HISTORY_ADDRESS {
-                assert_eq!(&outcome.batch.transactions[0].executed.output[..], expected);
+                assert_eq!(&outcome.batch.transactions[0].to_executed().output[..], expected);
             }
         }
     }

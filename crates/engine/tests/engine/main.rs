@@ -20,6 +20,7 @@ mod isolation;
 mod learning;
 mod leaving_out;
 mod new_code;
+mod packing;
 mod programs;
 mod proxies;
 mod uniswap;

@@ -56,8 +56,8 @@ impl Market {
     /// Returns what undoes its writes.
     pub fn apply(&mut self, batch: &Batch) -> Vec<(Chain, Key, Value)> {
         self.frames += 1;
-        for (chain, log) in batch.transactions.iter().flat_map(|included| &included.executed.logs) {
-            self.traffic.prices.observe(*chain, (0, self.frames, 0), log.address, &log.topics, &log.data);
+        for (chain, log) in batch.transactions.iter().flat_map(|included| included.to_executed().logs) {
+            self.traffic.prices.observe(chain, (0, self.frames, 0), log.address, &log.topics, &log.data);
         }
         let writes = batch.changes.iter().flat_map(|(chain, changes)| {
             changes.writes.iter().map(|(key, value)| (*chain, *key, value.clone()))

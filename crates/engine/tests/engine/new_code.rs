@@ -30,6 +30,9 @@ fn a_scheduled_reader_never_sees_a_new_account_without_its_code() {
         ];
         offer.extend((0..READERS).map(|number| duel.sign(reader(number), call(home, REGISTRY, Vec::new()))));
         let batch = duel.frame(&offer).batch;
-        assert_eq!(U256::from_be_slice(&batch.transactions[2].executed.output), U256::from(code.0.len()));
+        assert_eq!(
+            U256::from_be_slice(&batch.transactions[2].to_executed().output),
+            U256::from(code.0.len())
+        );
     }
 }

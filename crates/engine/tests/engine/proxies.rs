@@ -15,7 +15,7 @@ fn what_was_learned_on_an_empty_proxy_does_not_serve_one_that_holds_coins() {
         let empty =
             duel.sign(user(0), TxEip1559 { access_list: declare(&[far]), ..call(near, proxy, vec![]) });
         assert_eq!(
-            duel.frame(&[empty]).batch.transactions[0].executed.journal[0].request.value,
+            duel.frame(&[empty]).batch.transactions[0].to_executed().journal[0].request.value,
             U256::from(held)
         );
     }

@@ -36,9 +36,10 @@ mod tests {
         let (batch, mut origins) = (Batch { transactions, ..Batch::default() }, Origins::default());
         [&[7][..], &[1], &[8, 7], &[1, 8], &[7]].iter().for_each(|all| origins.push(all[0], &all[1..]));
         let grouped = Grouped::new(batch.clone(), position.index);
-        origins
-            .add_digests(&Vec::from_iter(grouped.chains().iter().flat_map(|chain| grouped.digests(chain))));
-        let (parts, body) = grouped.chains().iter().map(|chain| grouped.encode(chain)).unzip();
+        let mut digests = Vec::new();
+        let (parts, body) =
+            grouped.chains().iter().map(|chain| grouped.encode_with(chain, Some(&mut digests))).unzip();
+        origins.add_digests(&digests);
         (batch, Frame { header: FrameHeader { epoch: 1, position, redo_cursor: 0, parts }, body }, origins)
     }
 

@@ -113,7 +113,7 @@ mod tests {
     /// Looks twice for a transaction with these logs.
     async fn find_twice(logs: Vec<Log>) -> (Arc<Parts>, [Placed; 2]) {
         let (mut story, mut included, parts) = (Story::new(0), crossing(0, true), Parts::new());
-        included.executed.logs = logs.into_iter().map(|log| (HOME, log)).collect();
+        included.rebuild(|executed| executed.logs = logs.into_iter().map(|log| (HOME, log)).collect());
         let (hash, block) = (included.transaction.hash, story.execute(vec![included])[0].block);
         let stored = story.ledger.block(HOME, 1).unwrap().parts.remove(0);
         let find = async || parts.find((block, 0), ready(Ok(stored.clone())), &hash).await.unwrap().unwrap();

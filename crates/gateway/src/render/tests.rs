@@ -48,7 +48,7 @@ fn only_a_failure_with_data_has_a_revert_reason_and_one_that_is_cut_short_says_s
         (false, kept_output(Rules::V3, start(5_000)), Some(start(984)), Some("0x1388")),
     ] {
         let mut included = crossing(0, success);
-        included.executed.output = output;
+        included.rebuild(|executed| executed.output = output);
         let placed =
             Story::new(0).execute(vec![included]).remove(0).find(&transaction(0).hash).unwrap().unwrap();
 

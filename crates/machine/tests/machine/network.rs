@@ -75,8 +75,11 @@ pub fn reason(text: &str) -> Bytes {
 }
 
 pub fn entries(transaction: &Transaction, executed: &Executed) -> BTreeMap<Chain, Entry> {
-    let included =
-        Included { transaction: Arc::new(transaction.clone()), executed: executed.clone(), revisions: 0 };
+    let included = Included {
+        transaction: Arc::new(transaction.clone()),
+        executed: executed.clone().into(),
+        revisions: 0,
+    };
     included.into_entries(0).collect()
 }
 

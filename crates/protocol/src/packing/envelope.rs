@@ -1,5 +1,6 @@
 //! A part's outermost layer: its version, and one zstd frame.
 
+use super::KEPT_BYTES;
 use crate::{
     MAX_PART_BYTES, PART_VERSION,
     codec::DecodeError,
@@ -10,15 +11,41 @@ use zstd::bulk::{Compressor, Decompressor};
 
 /// Finds repeats and no more. What is left is hashes and signatures, so entropy coding would gain 1%.
 const LEVEL: i32 = -1;
+/// Compressing fewer bytes saves about 15, and takes as long as sending 100 more to the log.
+const LEAST_COMPRESSED: usize = 1024;
 
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(LEVEL).expect("a valid level"));
+    static COMPRESSOR: RefCell<(Compressor<'static>, Vec<u8>)> =
+        RefCell::new((Compressor::new(LEVEL).expect("a valid level"), Vec::new()));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
+/// A zstd frame with one raw block, as in RFC 8878.
+fn uncompressed(packed: &[u8]) -> Vec<u8> {
+    const MAGIC: [u8; 4] = 0xfd2f_b528_u32.to_le_bytes();
+    // It has a single segment, and its size takes one byte or two.
+    let size = match packed.len().checked_sub(256) {
+        None => &[0x20, packed.len() as u8][..],
+        Some(more) => &[0x60, more as u8, (more >> 8) as u8],
+    };
+    let last_block = ((packed.len() as u32) << 3 | 1).to_le_bytes();
+    [&[PART_VERSION][..], &MAGIC, size, &last_block[..3], packed].concat()
+}
+
 pub(crate) fn compress(packed: &[u8]) -> Vec<u8> {
-    let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(packed));
-    [&[PART_VERSION], &compressed.expect("compressing in memory cannot fail")[..]].concat()
+    if packed.len() < LEAST_COMPRESSED {
+        return uncompressed(packed);
+    }
+    COMPRESSOR.with_borrow_mut(|(zstd, out)| {
+        out.clear();
+        out.reserve(zstd::zstd_safe::compress_bound(packed.len()));
+        zstd.compress_to_buffer(packed, out).expect("compressing in memory cannot fail");
+        let stored = [&[PART_VERSION], &out[..]].concat();
+        if out.capacity() > KEPT_BYTES {
+            *out = Vec::new();
+        }
+        stored
+    })
 }
 
 pub(crate) fn decompress(stored: &[u8]) -> Result<Vec<u8>, DecodeError> {
@@ -36,5 +63,21 @@ pub(super) fn content_size(compressed: &[u8]) -> Result<usize, DecodeError> {
     match zstd::zstd_safe::get_frame_content_size(compressed) {
         Ok(Some(size)) if size <= MAX_PART_BYTES as u64 => Ok(size as usize),
         _ => Err(DecodeError::malformed("a part's size is missing or over the limit")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_length_is_one_zstd_frame_whether_compressed_or_not() {
+        for length in 0..LEAST_COMPRESSED + 2 {
+            let packed = Vec::from_iter((0..length).map(|at| (at % 7) as u8));
+            let stored = compress(&packed);
+            assert_eq!(decompress(&stored).unwrap(), packed);
+            assert_eq!(zstd::decode_all(&stored[1..]).unwrap(), packed);
+            assert_eq!(stored.len() < length, length >= LEAST_COMPRESSED);
+        }
     }
 }

@@ -1,10 +1,13 @@
 //! Spots storage slots that need not be stored, because they are hashes of words that the part has anyway.
 //!
-//! Execution does not report what it hashed, so this guesses: a token's `Transfer` names the holders whose
+//! Only a [`Sheet`](crate::Sheet) says what was hashed. For other entries this guesses: a token's `Transfer` names the holders whose
 //! balances changed, and balances are a mapping in one of the contract's first few slots. A wrong guess costs one
 //! hash and changes nothing.
 
-use super::{EntrySource, PartSource, TRANSFER};
+use super::{
+    TRANSFER,
+    source::{Body, Entries, PartSource},
+};
 use crate::{KeccakBatch, Key};
 use alloy_primitives::{Address, B256, U256};
 use foldhash::{HashMap, HashSet};
@@ -34,14 +37,19 @@ pub(super) struct Balance {
 
 impl Mappings {
     /// The written slots that logs explain, in the order of the entries.
-    pub fn explain(&mut self, part: &PartSource<impl EntrySource>) -> Vec<(B256, Balance)> {
+    pub fn guess<'a>(&mut self, part: &PartSource<impl Entries<'a>>) -> Vec<(B256, Balance)> {
         let mut balances = Vec::new();
-        for (entry, source) in part.entries.iter().enumerate() {
-            for log in source.logs() {
+        for (entry, source) in
+            part.entries.clone().enumerate().filter(|(_, it)| !matches!(it.body, Body::Row(..)))
+        {
+            source.body.logs(&mut Vec::new(), |log| {
                 let holders = log.topics.strip_prefix(&[TRANSFER]).unwrap_or_default().iter();
                 let balance = |holder: &B256| Balance { entry, token: log.address, holder: *holder, base: 0 };
                 balances.extend(holders.filter(|holder| !holder.is_zero()).map(balance));
-            }
+            });
+        }
+        if balances.is_empty() {
+            return Vec::new();
         }
         self.written.clear();
         self.bases.clear();

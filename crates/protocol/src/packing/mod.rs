@@ -25,9 +25,8 @@ mod words;
 mod writer;
 
 pub(crate) use envelope::{compress, decompress};
-pub(crate) use pack::pack;
 pub(crate) use reader::{Reader, Table};
-pub(crate) use source::{EntrySource, PartSource, Seen};
+pub(crate) use source::{EntrySource, PartSource};
 
 use alloy_primitives::{B256, U256, b256};
 
@@ -43,6 +42,8 @@ const CALL_PADDING: [u8; 28] = [0; 28];
 const MAPPING: u8 = 33;
 /// Enough to keep Keccak's lanes full, and few enough to stay in the first cache.
 const HASHES_AT_ONCE: usize = 32;
+/// A thread keeps its buffers for the next part, unless this one took more bytes than this.
+const KEPT_BYTES: usize = 1 << 20;
 
 /// Bits of an entry's first byte.
 mod flag {

@@ -1,50 +1,77 @@
 //! A part's fields, in the order stored.
 
 use super::{
+    KEPT_BYTES,
+    envelope::compress,
     flag,
     mappings::Mappings,
-    source::{EntrySource, Home, PartSource},
+    source::{Body, Entries, EntrySource, Home, PartSource},
+    words::limbs_of,
     writer::{Writer, put_integer},
 };
-use crate::{Call, CallEffects, Chain, ChainSet, Changes, Key, StorageAccess, Value};
+use crate::{
+    CallView, Chain, ChainSet, Changes, EncodedPart, Key, PartInfo, ReceiptDigest, StorageAccess, Totals,
+    Value, origins::Digester,
+};
 use alloy_primitives::{B256, U256};
 use std::cell::RefCell;
 
-/// A thread keeps its buffers for the next part, unless this one took more bytes than this.
-const KEPT_BYTES: usize = 1 << 20;
-
-thread_local! {
-    static BUFFERS: RefCell<(Writer, Mappings)> = RefCell::default();
+#[derive(Default)]
+struct Buffers {
+    writer: Writer,
+    mappings: Mappings,
+    digester: Digester,
+    scratch: Vec<u8>,
 }
 
-pub(crate) fn pack(part: &PartSource<impl EntrySource>) -> Vec<u8> {
-    BUFFERS.with_borrow_mut(|(writer, mappings)| {
-        writer.out.clear();
-        writer.words.start(4 * part.entries.len() + 2 * part.changes.writes.len());
-        let mut explained = mappings.explain(part).into_iter().peekable();
-        // Entries go first, so that the words that they keep repeating get the short places.
-        writer.list(part.entries.iter().enumerate(), |writer, (number, entry)| {
-            while let Some((slot, balance)) = explained.next_if(|(_, balance)| balance.entry == number) {
-                writer.words.add_mapping(&slot, &balance.holder, &B256::with_last_byte(balance.base));
-            }
-            writer.entry(part.chain, entry);
-        });
-        writer.list(part.dropped, |writer, hash| writer.word(hash));
-        let entries = writer.out.len();
-        writer.changes(part.changes);
+thread_local! {
+    static BUFFERS: RefCell<Buffers> = RefCell::default();
+}
 
-        let mut packed = Vec::with_capacity(16 + writer.words.items.len() + writer.out.len());
-        packed.push(part.chain.number());
-        put_integer(&mut packed, part.frame.into());
-        put_integer(&mut packed, writer.words.stored() as u64);
-        for section in [&writer.words.items, &writer.out[entries..], &writer.out[..entries]] {
-            packed.extend_from_slice(section);
-        }
-        if packed.len() > KEPT_BYTES {
-            (*writer, *mappings) = Default::default();
-        }
-        packed
-    })
+impl<'a, E: Entries<'a>> PartSource<'a, E> {
+    /// The part's bytes, and what a frame's header says of them. It adds the `digests` of the entries at home.
+    pub fn encode(self, mut digests: Option<&mut Vec<ReceiptDigest>>) -> (PartInfo, EncodedPart) {
+        BUFFERS.with_borrow_mut(|buffers| {
+            let (Buffers { writer, mappings, digester, scratch }, chain) = (&mut *buffers, self.chain);
+            writer.out.clear();
+            writer.words.start(4 * self.entries.len() + 2 * self.changes.writes.len());
+            let (mut guessed, mut totals) = (mappings.guess(&self).into_iter().peekable(), Totals::default());
+            // Entries go first, so that the words that they keep repeating get the short places.
+            writer.integer(self.entries.len() as u64);
+            for (number, entry) in self.entries.enumerate() {
+                while let Some((slot, balance)) = guessed.next_if(|(_, balance)| balance.entry == number) {
+                    writer.words.add_mapping(&slot, &balance.holder, &B256::with_last_byte(balance.base));
+                }
+                if let Body::Row(_, sheet, row) = entry.body {
+                    sheet.mappings(row, chain, scratch, &mut |slot, preimage| {
+                        writer.words.explain(limbs_of(slot), preimage)
+                    });
+                }
+                let digests = digests.as_mut().filter(|_| entry.home.is_some());
+                let own = writer.entry(chain, &entry, digests.is_some().then_some(&mut *digester), scratch);
+                if let Some(digests) = digests {
+                    digests.push(digester.finish(chain, totals, &entry));
+                }
+                totals += own;
+            }
+            writer.list(self.dropped, |writer, hash| writer.word(hash));
+            let entries = writer.out.len();
+            writer.changes(self.changes);
+
+            scratch.clear();
+            scratch.push(chain.number());
+            put_integer(scratch, self.frame.into());
+            put_integer(scratch, writer.words.stored() as u64);
+            for section in [&writer.words.items, &writer.out[entries..], &writer.out[..entries]] {
+                scratch.extend_from_slice(section);
+            }
+            let encoded = EncodedPart(compress(scratch).into());
+            if scratch.capacity() > KEPT_BYTES {
+                *buffers = Buffers::default();
+            }
+            (PartInfo { chain, hash: encoded.hash(), bytes: encoded.0.len() as u32, totals }, encoded)
+        })
+    }
 }
 
 impl Writer {
@@ -79,7 +106,7 @@ impl Writer {
             Key::Storage(address, slot) => {
                 self.byte(value_kind << 2 | 1);
                 self.address(address);
-                self.number(*slot);
+                self.slot(*slot);
             }
             Key::Code(hash) => {
                 self.byte(value_kind << 2 | 2);
@@ -88,12 +115,19 @@ impl Writer {
         }
     }
 
-    fn entry(&mut self, chain: Chain, entry: &impl EntrySource) {
-        let context = entry.context();
+    /// Gives the entry's totals. The `digester` gets its output and logs.
+    fn entry(
+        &mut self,
+        chain: Chain,
+        entry: &EntrySource,
+        mut digester: Option<&mut Digester>,
+        scratch: &mut Vec<u8>,
+    ) -> Totals {
+        let &EntrySource { rank, context, home, body } = entry;
         let (flags_at, mut flags) = (self.out.len(), if context.success { flag::SUCCESS } else { 0 });
         self.byte(0);
-        self.integer(entry.rank());
-        if let Some(Home { raw, gas_used, output, revisions, took, charge }) = entry.home() {
+        self.integer(rank);
+        if let Some(Home { raw, gas_used, revisions, took, charge }) = home {
             flags |= flag::HOME;
             if !self.rlp(raw) {
                 self.bytes(raw);
@@ -103,7 +137,9 @@ impl Writer {
                 flags |= flag::RLP;
             }
             self.integer(gas_used);
+            let output = body.output(scratch);
             self.bytes(output);
+            digester.iter_mut().for_each(|digester| digester.start(output));
             self.integer(revisions);
             if let Some(took) = took {
                 flags |= flag::TIMED;
@@ -130,32 +166,41 @@ impl Writer {
         }
         self.number(U256::from(context.gas_price));
         self.out[flags_at] = flags;
-        self.list(entry.logs(), |writer, log| {
-            writer.address(&log.address);
-            writer.list(&log.topics, |writer, topic| writer.word(topic));
-            writer.bytes(&log.data);
+        let mut logs = self.start_list();
+        body.logs(scratch, |log| {
+            logs.count += 1;
+            self.address(&log.address);
+            self.list(log.topics, |writer, topic| writer.word(topic));
+            self.bytes(log.data);
+            digester.iter_mut().for_each(|digester| digester.log(log));
         });
-        self.list(entry.calls(), Self::call);
+        let logs = self.end_list(logs);
+        let mut calls = self.start_list();
+        body.calls(scratch, |call| {
+            calls.count += 1;
+            self.call(call);
+        });
+        self.end_list(calls);
+        Totals::of_entry(context, home.map(|home| home.gas_used), logs)
     }
 
-    fn call(&mut self, (call, effects): (&Call, &CallEffects)) {
-        let Call { from_chain, to_chain, request, response, entered, exited, undone, effects: _ } = call;
-        self.byte(request.kind as u8 | (response.outcome as u8) << 2 | u8::from(undone.is_some()) << 4);
-        self.out.extend([from_chain, to_chain, &request.origin_chain].map(|chain| chain.number()));
-        self.address(&request.caller);
-        self.address(&request.to);
-        self.number(request.value);
-        self.integer(request.gas);
-        self.integer(request.depth);
-        self.bytes(&request.input);
-        self.integer(response.gas_used);
-        self.integer((response.gas_refunded << 1 ^ response.gas_refunded >> 63) as u64);
-        self.bytes(&response.output);
-        [entered, exited].into_iter().chain(undone).for_each(|tick| self.integer(*tick));
-        for accesses in [&effects.reads, &effects.writes] {
+    fn call(&mut self, call: &CallView) {
+        self.byte(call.kind as u8 | (call.outcome as u8) << 2 | u8::from(call.undone.is_some()) << 4);
+        self.out.extend(call.chains.map(Chain::number));
+        self.address(&call.caller);
+        self.address(&call.to);
+        self.number(call.value);
+        self.integer(call.gas);
+        self.integer(call.depth);
+        self.bytes(call.input);
+        self.integer(call.gas_used);
+        self.integer((call.gas_refunded << 1 ^ call.gas_refunded >> 63) as u64);
+        self.bytes(call.output);
+        [call.entered, call.exited].into_iter().chain(call.undone).for_each(|tick| self.integer(tick));
+        for accesses in [call.reads, call.writes] {
             self.list(accesses, |writer, StorageAccess { address, slot, value }| {
                 writer.address(address);
-                writer.number(*slot);
+                writer.slot(*slot);
                 writer.number(*value);
             });
         }

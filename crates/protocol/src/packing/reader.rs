@@ -50,7 +50,7 @@ impl Table {
                 _ => return Err(OUT_OF_RANGE.into()),
             };
             rest = reader.rest;
-            preimage.map_or(Ok(()), |places| slots.defer(places, &mut table.words))?;
+            preimage.map_or(Ok(()), |places| slots.defer(places, table.words.len()))?;
             table.words.push(word);
         }
         slots.fill(&mut table.words);
@@ -64,25 +64,43 @@ impl Table {
 
 /// The mappings' slots in a table that are yet to be hashed.
 #[derive(Default)]
-struct Slots {
-    places: Vec<usize>,
-    preimages: KeccakBatch,
+struct Slots(Vec<Slot>);
+
+struct Slot {
+    place: u32,
+    preimage: [u32; 2],
+    /// How many hashes must be worked out before it, one after another.
+    depth: u32,
 }
 
 impl Slots {
-    /// The table's next word is to be the hash of the words at `preimage`.
-    fn defer(&mut self, preimage: [usize; 2], words: &mut [B256]) -> Read<()> {
-        if self.places.len() == HASHES_AT_ONCE || preimage.iter().any(|place| self.places.contains(place)) {
-            self.fill(words);
+    /// The word at `place`, which is the table's next, is to be the hash of the words at `preimage`.
+    fn defer(&mut self, preimage: [usize; 2], place: usize) -> Read<()> {
+        if preimage.iter().any(|earlier| *earlier >= place) {
+            return Err(OUT_OF_RANGE);
         }
-        let [key, base] = preimage.map(|place| words.get(place).ok_or(OUT_OF_RANGE));
-        self.preimages.push(key?.concat_const::<32, 64>(*base?).as_slice());
-        self.places.push(words.len());
+        let preimage = preimage.map(|place| place as u32);
+        let after = |earlier: u32| match self.0.first() {
+            Some(first) if earlier >= first.place => {
+                self.0.binary_search_by_key(&earlier, |slot| slot.place).map_or(0, |at| self.0[at].depth + 1)
+            }
+            _ => 0,
+        };
+        let depth = after(preimage[0]).max(after(preimage[1]));
+        self.0.push(Slot { place: place as u32, preimage, depth });
         Ok(())
     }
 
-    fn fill(&mut self, words: &mut [B256]) {
-        self.places.drain(..).zip(self.preimages.finish()).for_each(|(place, slot)| words[place] = slot);
+    fn fill(mut self, words: &mut [B256]) {
+        self.0.sort_by_key(|slot| slot.depth);
+        let mut preimages = KeccakBatch::default();
+        for slots in self.0.chunk_by(|a, b| a.depth == b.depth).flat_map(|level| level.chunks(HASHES_AT_ONCE))
+        {
+            for [key, base] in slots.iter().map(|slot| slot.preimage.map(|place| &words[place as usize])) {
+                preimages.push(key.concat_const::<32, 64>(*base).as_slice());
+            }
+            slots.iter().zip(preimages.finish()).for_each(|(slot, hash)| words[slot.place as usize] = hash);
+        }
     }
 }
 

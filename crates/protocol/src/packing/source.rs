@@ -1,6 +1,10 @@
 //! What is packed, borrowed from a [`Part`](crate::Part) or straight from the [`Included`] that it would be copied from.
 
-use crate::{Call, CallEffects, Chain, Changes, Charge, Entry, EntryKind, Included, Log, Totals, TxContext};
+use crate::{
+    Call, CallView, Chain, ChainSet, Changes, Charge, Entry, EntryKind, Included, Log, LogView, Row, Sheet,
+    TxContext, receipt::Details,
+};
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{TxHash, keccak256};
 use std::time::Duration;
 
@@ -8,111 +12,123 @@ pub(crate) struct PartSource<'a, E> {
     pub chain: Chain,
     pub frame: u32,
     pub changes: &'a Changes,
-    pub entries: &'a [E],
+    /// Gives each [`EntrySource`].
+    pub entries: E,
     pub dropped: &'a [TxHash],
 }
 
-/// The fields of [`EntryKind::Home`], the CPU time of a long run, and the frame's charge if it is the first.
+pub(crate) trait Entries<'a>: ExactSizeIterator<Item = EntrySource<'a>> + Clone {}
+
+impl<'a, E: ExactSizeIterator<Item = EntrySource<'a>> + Clone> Entries<'a> for E {}
+
+/// The fields of an [`Entry`].
+pub(crate) struct EntrySource<'a> {
+    pub rank: u32,
+    pub context: &'a TxContext,
+    pub home: Option<Home<'a>>,
+    pub body: Body<'a>,
+}
+
+/// Most fields of [`EntryKind::Home`], the CPU time of a long run, and the frame's charge if it is the first.
+#[derive(Clone, Copy)]
 pub(crate) struct Home<'a> {
     pub raw: &'a [u8],
     pub gas_used: u64,
-    pub output: &'a [u8],
     pub revisions: u16,
     pub took: Option<Duration>,
     pub charge: Option<Charge>,
 }
 
-/// The fields of an [`Entry`].
-pub(crate) trait EntrySource {
-    fn rank(&self) -> u32;
-    fn context(&self) -> &TxContext;
-    fn home(&self) -> Option<Home<'_>>;
-    fn logs(&self) -> impl Iterator<Item = &Log> + Clone;
-    /// Each with the effects that stand in for its own.
-    fn calls(&self) -> impl Iterator<Item = (&Call, &CallEffects)> + Clone;
-    /// Whether the context's hash is that of these signed bytes.
-    fn is_hash_of(&self, raw: &[u8]) -> bool;
+/// Where an entry's output, logs and calls are.
+#[derive(Clone, Copy)]
+pub(crate) enum Body<'a> {
+    Entry(&'a Entry),
+    /// These two have every chain's.
+    Built(Chain, &'a [u8], &'a [(Chain, Log)], &'a [Call]),
+    Row(Chain, &'a dyn Sheet, Row<'a>),
+}
 
-    fn totals(&self) -> Totals {
-        let home = self.home();
-        Totals {
-            listed: (self.context().success || home.is_some()).into(),
-            home: home.is_some().into(),
-            logs: self.logs().count() as u64,
-            gas_used: home.map_or(0, |home| home.gas_used),
+impl<'a> EntrySource<'a> {
+    pub fn of(entry: &'a Entry) -> Self {
+        let home = match entry.kind {
+            EntryKind::Home { ref raw, gas_used, revisions, .. } => {
+                Some(Home { raw, gas_used, revisions, took: None, charge: None })
+            }
+            EntryKind::Guest => None,
+        };
+        Self { rank: entry.rank, context: &entry.context, home, body: Body::Entry(entry) }
+    }
+
+    /// A transaction's entry on one chain.
+    #[inline]
+    pub fn seen(
+        chain: Chain,
+        (rank, Included { transaction, executed, revisions }): (u32, &'a Included),
+        took: Option<Duration>,
+        charge: Option<Charge>,
+    ) -> Self {
+        let (context, gas_used, revisions) = (&executed.context, executed.gas_used, *revisions);
+        let home = (chain == context.home).then(|| Home {
+            raw: &transaction.raw,
+            gas_used,
+            revisions,
+            took,
+            charge,
+        });
+        let body = match &executed.details {
+            Details::Built { output, logs, journal } => Body::Built(chain, output, logs, journal),
+            Details::Row(sheet, number) => {
+                Body::Row(chain, &**sheet, Row { number: *number, calldata: transaction.envelope.input() })
+            }
+        };
+        Self { rank, context, home, body }
+    }
+
+    /// Whether the context's hash is that of these signed bytes. A [`Transaction`](crate::Transaction) has its own hash. If
+    /// that is wrong, readers get the right one at home, and verifiers reject any other chain's entry.
+    pub fn is_hash_of(&self, raw: &[u8]) -> bool {
+        !matches!(self.body, Body::Entry(_)) || keccak256(raw) == self.context.hash
+    }
+}
+
+impl<'a> Body<'a> {
+    /// Of an entry at home.
+    pub fn output<'s>(self, scratch: &'s mut Vec<u8>) -> &'s [u8]
+    where
+        'a: 's,
+    {
+        match self {
+            Self::Entry(Entry { kind: EntryKind::Home { output, .. }, .. }) => output,
+            Self::Entry(_) => &[],
+            Self::Built(_, output, ..) => output,
+            Self::Row(_, sheet, row) => sheet.output(row, scratch),
         }
     }
-}
 
-impl EntrySource for Entry {
-    fn rank(&self) -> u32 {
-        self.rank
+    #[inline]
+    pub fn logs(self, scratch: &mut Vec<u8>, mut each: impl FnMut(LogView)) {
+        match self {
+            Self::Entry(entry) => entry.logs.iter().map(LogView::of).for_each(each),
+            Self::Built(chain, _, logs, _) => {
+                logs.iter().filter(|(on, _)| *on == chain).for_each(|(_, log)| each(LogView::of(log)))
+            }
+            Self::Row(chain, sheet, row) => {
+                sheet.logs(row, ChainSet::only(chain), scratch, &mut |_, log| each(log))
+            }
+        }
     }
 
-    fn context(&self) -> &TxContext {
-        &self.context
-    }
-
-    fn home(&self) -> Option<Home<'_>> {
-        let EntryKind::Home { raw, gas_used, output, revisions } = &self.kind else { return None };
-        Some(Home { raw, gas_used: *gas_used, output, revisions: *revisions, took: None, charge: None })
-    }
-
-    fn logs(&self) -> impl Iterator<Item = &Log> + Clone {
-        self.logs.iter()
-    }
-
-    fn calls(&self) -> impl Iterator<Item = (&Call, &CallEffects)> + Clone {
-        self.calls.iter().map(|call| (call, &call.effects))
-    }
-
-    fn is_hash_of(&self, raw: &[u8]) -> bool {
-        keccak256(raw) == self.context.hash
-    }
-}
-
-/// A transaction's entry on one chain.
-#[derive(Clone, Copy)]
-pub(crate) struct Seen<'a> {
-    pub included: &'a Included,
-    pub rank: u32,
-    pub chain: Chain,
-    pub took: Option<Duration>,
-    pub charge: Option<Charge>,
-}
-
-impl EntrySource for Seen<'_> {
-    fn rank(&self) -> u32 {
-        self.rank
-    }
-
-    fn context(&self) -> &TxContext {
-        &self.included.executed.context
-    }
-
-    fn home(&self) -> Option<Home<'_>> {
-        let Included { transaction, executed, revisions } = self.included;
-        (self.chain == executed.context.home).then(|| Home {
-            raw: &transaction.raw,
-            gas_used: executed.gas_used,
-            output: &executed.output,
-            revisions: *revisions,
-            took: self.took,
-            charge: self.charge,
-        })
-    }
-
-    fn logs(&self) -> impl Iterator<Item = &Log> + Clone {
-        self.included.executed.logs.iter().filter(|(on, _)| *on == self.chain).map(|(_, log)| log)
-    }
-
-    fn calls(&self) -> impl Iterator<Item = (&Call, &CallEffects)> + Clone {
-        self.included.executed.journal.iter().filter_map(|call| Some((call, call.effects_for(self.chain)?)))
-    }
-
-    /// A [`Transaction`](crate::Transaction) has its own hash. If that is wrong, readers get the right one at home,
-    /// and verifiers reject any other chain's entry.
-    fn is_hash_of(&self, _: &[u8]) -> bool {
-        true
+    #[inline]
+    pub fn calls(self, scratch: &mut Vec<u8>, mut each: impl FnMut(&CallView)) {
+        match self {
+            Self::Entry(entry) => {
+                entry.calls.iter().for_each(|call| each(&CallView::of(call, &call.effects)))
+            }
+            Self::Built(chain, .., journal) => journal
+                .iter()
+                .filter_map(|call| Some(CallView::of(call, call.effects_for(chain)?)))
+                .for_each(|call| each(&call)),
+            Self::Row(chain, sheet, row) => sheet.calls(row, ChainSet::only(chain), scratch, &mut each),
+        }
     }
 }

@@ -1,11 +1,12 @@
 //! Writes integers, words and bytes.
 
 use super::{
-    words::{Words, limbs},
+    words::{Limbs, Words, limbs, limbs_of},
     *,
 };
 use alloy_primitives::Address;
 use alloy_rlp::Header;
+use std::hint::select_unpredictable;
 
 /// A longer length is more likely some other number.
 const MAX_NESTED: u64 = 4096;
@@ -14,6 +15,29 @@ const MAX_NESTED: u64 = 4096;
 pub(super) struct Writer {
     pub out: Vec<u8>,
     pub words: Words,
+}
+
+/// A list whose length is not known until it has been written.
+pub(super) struct OpenList {
+    start: usize,
+    pub count: u64,
+}
+
+/// The number in the last `len` bytes, of at most 32. It masks a whole word where there is one, which needs no call.
+#[inline(always)]
+fn last_number(bytes: &[u8], len: usize) -> Limbs {
+    static MASKS: [[u8; 32]; 2] = [[0; 32], [0xff; 32]];
+    match bytes.last_chunk() {
+        Some(word) => {
+            let mask = MASKS.as_flattened()[len..].first_chunk().expect("it is a word at most");
+            let (word, mask) = (limbs(word), limbs(mask));
+            [word[0] & mask[0], word[1] & mask[1], word[2] & mask[2], word[3] & mask[3]]
+        }
+        None if len <= 8 => {
+            [0, 0, 0, bytes[bytes.len() - len..].iter().fold(0, |sum, byte| sum << 8 | u64::from(*byte))]
+        }
+        None => limbs(&B256::left_padding_from(&bytes[bytes.len() - len..])),
+    }
 }
 
 #[inline]
@@ -27,17 +51,20 @@ pub(super) fn put_integer(out: &mut Vec<u8>, mut value: u64) {
 
 #[inline(always)]
 pub(super) fn put_place(out: &mut Vec<u8>, place: u32) {
-    match place as usize {
-        ..ONE_BYTE_PLACES => out.push(place as u8),
-        near @ ..TWO_BYTE_PLACES => {
-            let [high, low] = ((near - ONE_BYTE_PLACES) as u16).to_be_bytes();
-            out.extend_from_slice(&[ONE_BYTE_PLACES as u8 + high, low]);
-        }
-        _ => {
-            out.push(FAR_PLACE);
-            out.extend(place.to_le_bytes());
-        }
+    if place as usize >= TWO_BYTE_PLACES {
+        return put_far_place(out, place);
     }
+    // Whether it takes one byte or two is too hard to predict for a branch.
+    let is_short = (place as usize) < ONE_BYTE_PLACES;
+    let long = (place as u16).wrapping_add(255 * ONE_BYTE_PLACES as u16);
+    out.extend_from_slice(&select_unpredictable(is_short, (place as u16) << 8, long).to_be_bytes());
+    out.truncate(out.len() - usize::from(is_short));
+}
+
+#[cold]
+fn put_far_place(out: &mut Vec<u8>, place: u32) {
+    out.push(FAR_PLACE);
+    out.extend(place.to_le_bytes());
 }
 
 impl Writer {
@@ -51,28 +78,70 @@ impl Writer {
         put_integer(&mut self.out, value.into());
     }
 
-    pub fn list<T>(
-        &mut self,
-        items: impl IntoIterator<Item = T, IntoIter: Clone>,
-        mut write: impl FnMut(&mut Self, T),
-    ) {
-        let items = items.into_iter();
-        self.integer(items.clone().count() as u64);
-        items.for_each(|item| write(self, item));
+    #[inline]
+    pub fn list<T>(&mut self, items: &[T], mut write: impl FnMut(&mut Self, &T)) {
+        self.integer(items.len() as u64);
+        items.iter().for_each(|item| write(self, item));
     }
 
     #[inline]
-    pub fn word(&mut self, word: &[u8; 32]) {
-        let place = self.words.place(word);
+    pub fn start_list(&mut self) -> OpenList {
+        self.byte(0);
+        OpenList { start: self.out.len() - 1, count: 0 }
+    }
+
+    /// Gives its length.
+    #[inline]
+    pub fn end_list(&mut self, OpenList { start, count }: OpenList) -> u64 {
+        if count < 0x80 {
+            self.out[start] = count as u8;
+        } else {
+            let mut length = Vec::new();
+            put_integer(&mut length, count);
+            self.out.splice(start..=start, length);
+        }
+        count
+    }
+
+    #[inline(always)]
+    fn limbs(&mut self, [a, b, c, d]: Limbs) {
+        self.put(a, b, c, d);
+    }
+
+    /// Apart, the limbs are passed in registers.
+    #[inline(never)]
+    fn put(&mut self, a: u64, b: u64, c: u64, d: u64) {
+        match self.words.usual_place([a, b, c, d]) {
+            Some(place) => put_place(&mut self.out, place),
+            None => self.put_unusual(a, b, c, d),
+        }
+    }
+
+    #[inline(never)]
+    fn put_unusual(&mut self, a: u64, b: u64, c: u64, d: u64) {
+        let place = self.words.place([a, b, c, d]);
         put_place(&mut self.out, place);
     }
 
-    pub fn number(&mut self, number: U256) {
-        self.word(&number.to_be_bytes());
+    #[inline(always)]
+    pub fn word(&mut self, word: &[u8; 32]) {
+        self.limbs(limbs(word));
     }
 
+    #[inline(always)]
+    pub fn number(&mut self, number: U256) {
+        self.limbs(limbs_of(number));
+    }
+
+    pub fn slot(&mut self, slot: U256) {
+        let place = self.words.place_slot(limbs_of(slot));
+        put_place(&mut self.out, place);
+    }
+
+    #[inline(always)]
     pub fn address(&mut self, address: &Address) {
-        self.word(&address.into_word());
+        let limb = |at: usize| u64::from_be_bytes(*address[at..].first_chunk().expect("it has 20 bytes"));
+        self.limbs([0, limb(0) >> 32, limb(4), limb(12)]);
     }
 
     pub fn bytes(&mut self, bytes: &[u8]) {
@@ -95,11 +164,12 @@ impl Writer {
     }
 
     /// Writes the length and the odd bytes at the start, and returns the whole words that are left.
+    #[inline(always)]
     fn head<'a>(&mut self, bytes: &'a [u8]) -> &'a [u8] {
         self.integer(bytes.len() as u64);
         let (odd, rest) = bytes.split_at(bytes.len() % 32);
         if !odd.is_empty() {
-            self.word(&B256::left_padding_from(odd));
+            self.limbs(last_number(odd, odd.len()));
         }
         rest
     }
@@ -107,7 +177,7 @@ impl Writer {
     /// A signed transaction's length, and then its RLP items with lists flattened. Its type is such an item.
     /// If it is not RLP, nothing is written.
     pub fn rlp(&mut self, mut raw: &[u8]) -> bool {
-        let start = self.out.len();
+        let (start, whole) = (self.out.len(), raw);
         self.integer(raw.len() as u64);
         while !raw.is_empty() {
             // It takes only canonical headers, whose payloads are all there.
@@ -129,7 +199,7 @@ impl Writer {
                 self.byte(item::RANDOM);
                 self.out.extend_from_slice(payload);
             } else {
-                self.word(&B256::left_padding_from(payload));
+                self.limbs(last_number(&whole[..whole.len() - raw.len()], payload.len()));
             }
         }
         true

@@ -73,7 +73,11 @@ impl Fixture {
                 false => machine.execute(&env, &overlay, &transaction).unwrap(),
             };
             overlay.commit(&outcome.access);
-            Included { transaction: transaction.into(), executed: outcome.executed, revisions: fails.into() }
+            Included {
+                transaction: transaction.into(),
+                executed: outcome.executed.into(),
+                revisions: fails.into(),
+            }
         };
         let transactions = transactions.map(execute).collect();
         let changes = overlay.into_changes();

@@ -212,7 +212,7 @@ impl Bench {
             }
             Effect::Publish(Job::Frame { id, batch, redo_cursor, .. }) => {
                 self.transactions.extend(batch.transactions.iter().map(|it| it.transaction.clone()));
-                self.results.extend(batch.transactions.iter().map(|included| included.executed.clone()));
+                self.results.extend(batch.transactions.iter().map(|included| included.to_executed()));
                 self.cursor = redo_cursor;
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
                 self.uncommitted.push((id, batch, redo_cursor));

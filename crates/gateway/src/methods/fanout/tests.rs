@@ -55,9 +55,11 @@ impl Scene {
     fn execute(&mut self, topic: u8, bytes: usize) {
         self.nonce += 1;
         let mut transaction = crossing(self.nonce, true);
-        for (_, log) in &mut transaction.executed.logs {
-            (log.topics, log.data) = (vec![B256::repeat_byte(topic)], vec![0; bytes].into());
-        }
+        transaction.rebuild(|executed| {
+            for (_, log) in &mut executed.logs {
+                (log.topics, log.data) = (vec![B256::repeat_byte(topic)], vec![0; bytes].into());
+            }
+        });
         self.story.execute(vec![transaction]);
     }
 

@@ -17,7 +17,7 @@ fn story(dice: &mut StdRng, matching: ChainSet) -> Story {
                 let address = if matching.contains(chain) && dice.random() { TARGET } else { SIGNER };
                 (chain, Log { address, topics: Vec::new(), data: Default::default() })
             });
-            included.executed.logs = logs.collect();
+            included.rebuild(|executed| executed.logs = logs.collect());
             included
         });
         story.execute(transactions.collect());
@@ -93,7 +93,8 @@ fn a_page_ends_after_many_logs_that_do_not_match_and_a_later_search_skips_them()
     for frame in 0..6 {
         let (mut included, address) = (crossing(frame, true), if frame % 3 == 1 { TARGET } else { SIGNER });
         let log = (HOME, Log { address, topics: Vec::new(), data: Default::default() });
-        included.executed.logs = vec![log; if address == TARGET { 1 } else { PAGE_LOGS / 2 }];
+        included
+            .rebuild(|executed| executed.logs = vec![log; if address == TARGET { 1 } else { PAGE_LOGS / 2 }]);
         story.execute(vec![included]);
     }
     story.seal();

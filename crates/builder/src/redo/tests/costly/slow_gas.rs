@@ -60,7 +60,7 @@ fn a_call_that_does_what_it_did_before_does_not_fail_though_its_frame_gives_no_t
     before.seconds_to_answer(&call);
     let changes = before.frames[0].body.iter().map(|part| part.decode_changes().unwrap()).collect();
     let transactions =
-        vec![Included { transaction: call, executed: before.results[0].clone(), revisions: 0 }];
+        vec![Included { transaction: call, executed: before.results[0].clone().into(), revisions: 0 }];
     let untimed = encode(Batch { transactions, changes, ..Batch::default() });
     let mut bench = redo_frames(with_budget_spent(), &[untimed]);
     bench.finish(&[]);

@@ -65,7 +65,7 @@ impl Bench {
                 overlay.commit(&outcome.access);
                 batch.transactions.push(Included {
                     transaction,
-                    executed: outcome.executed,
+                    executed: outcome.executed.into(),
                     revisions: entry.revisions,
                 });
             }
@@ -130,11 +130,11 @@ fn results_equal_serial_execution_through_two_reorgs() {
             for (hash, old) in before.iter().filter(|(hash, _)| competing.iter().all(|it| it.hash != **hash))
             {
                 assert!(after.get(hash).is_none_or(|new| new.revisions == old.revisions + 1), "seed {seed}");
-                *match after.get(hash).map(|new| &new.executed) {
+                *match after.get(hash).map(Included::to_executed) {
                     None => &mut dropped,
                     Some(new) if new.gas_used == 0 => &mut failed,
                     Some(new) if new.gas_used != old.executed.gas_used => &mut other_paths,
-                    Some(new) if *new != old.executed => &mut changed,
+                    Some(new) if new != old.to_executed() => &mut changed,
                     Some(_) => &mut same,
                 } += 1;
             }
