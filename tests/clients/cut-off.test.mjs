@@ -26,6 +26,9 @@ function dirWith(config) {
   return own;
 }
 
+/** Once gateway 1's is killed, a busy machine soon gives its id to another program. */
+let hasFirstProcess = true;
+
 /**
  * Starts gateway 1 again, with a proxy before each builder and log node. Gives its `/ready`.
  * @param {import("node:test").TestContext} t @param {(name: string) => boolean} isCut
@@ -48,8 +51,11 @@ async function behindProxies(t, isCut, lagMs = () => 0) {
   const own = dirWith(config);
 
   const { pid, metrics } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes.find((/** @type {any} */ node) => node.name === "gateway-1");
-  if (existsSync(`/proc/${pid}`)) process.kill(pid, "SIGKILL");
-  await eventually(() => !existsSync(`/proc/${pid}`));
+  if (hasFirstProcess) {
+    hasFirstProcess = false;
+    process.kill(pid, "SIGKILL");
+    await eventually(() => !existsSync(`/proc/${pid}`));
+  }
   const gateway = spawn(binary, ["node", "--dir", own, "--name", "gateway-1"], { stdio: "ignore" });
   t.after(async () => {
     gateway.kill("SIGKILL");
