@@ -68,6 +68,8 @@ pub struct Setback {
     pub at: Micros,
     /// The gateway whose connection ended while it owed an answer.
     pub lost: Option<GatewayId>,
+    /// The gateway that the client left for its silence.
+    pub silent: Option<GatewayId>,
     /// The client stopped waiting, and sent the transaction again or gave up.
     pub ends_wait: bool,
 }
@@ -310,7 +312,8 @@ impl Loader<'_> {
             Outcome::Unknown(cause) if cause != history::NOT_SENT => {
                 let ends_wait = cause != history::LOST_EARLIER;
                 let lost = (cause == history::LOST || !ends_wait).then_some(gateway);
-                history.setbacks.push(Setback { attempt, at, lost, ends_wait });
+                let silent = (cause == history::SILENT).then_some(gateway);
+                history.setbacks.push(Setback { attempt, at, lost, silent, ends_wait });
             }
             Outcome::Refused(_) | Outcome::Unknown(_) => send.unrefused = send.unrefused.saturating_sub(1),
             Outcome::Revoked => send.told_revoked = true,

@@ -17,11 +17,12 @@ pub fn check(case: Case<'_>, forks: &Forks) {
         let send = &history.sends[*index];
         let (hash, gateway, fate) = (send.hash, asked.gateway, case.fate(send));
         // One that is not final may have been refused or dropped between the two requests.
-        let was_refused = *known_as == TxState::Pending && was_refused_before(history, *index as u32, asked);
+        let is_pending = *known_as == TxState::Pending;
+        let was_refused = is_pending && was_refused_before(history, *index as u32, asked);
         let stayed = *known_as == TxState::Final
             || (fate.is_some() && !was_refused && !send.told_dropped && !ledger.dropped.contains_key(&hash));
         match outcome {
-            Outcome::Refused(cause) if stayed => {
+            Outcome::Refused(cause) if stayed && !(is_pending && was_orphaned(case, *index, asked)) => {
                 report!(
                     tally,
                     KnownRefused,
@@ -69,6 +70,16 @@ fn was_refused_before(history: &History, send: u32, resend: &Asked) -> bool {
     heard(heard_by).last().is_some_and(|(_, at, _)| *at <= given_before)
         && (heard(own_heard_by).any(|&(_, at, gateway)| gateway == resend.gateway && shown <= at)
             || history.unheard.contains(&(send, resend.gateway)))
+}
+
+/// Whether a fault had taken the client from this gateway, which then had nobody to tell of its copy's refusal.
+fn was_orphaned(Case { history, conditions, .. }: Case<'_>, send: usize, resend: &Asked) -> bool {
+    history.setbacks.iter().any(|setback| {
+        history.attempts[setback.attempt].send as usize == send
+            && setback.lost.or(setback.silent) == Some(resend.gateway)
+            && setback.at <= resend.end
+            && conditions.may_disconnect(resend.gateway, setback.at)
+    })
 }
 
 /// When the gateway was last asked for the status before this resend. Older histories need not have that.

@@ -197,6 +197,25 @@ fn a_pending_transaction_may_be_refused_while_its_sender_is_in_doubt() {
 }
 
 #[test]
+fn a_pending_copy_may_be_refused_unheard_only_by_a_gateway_that_a_fault_took_its_client_from() {
+    for (fault, left, known_as, expected) in [
+        (Some("gateway"), 0, TxState::Pending, &[][..]),
+        (Some("gateway"), 0, TxState::Executed, &[KnownRefused]),
+        (Some("gateway"), 1, TxState::Pending, &[KnownRefused]),
+        (None, 0, TxState::Pending, &[KnownRefused]),
+    ] {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        fault.into_iter().for_each(|target| run.kill(target, SECOND));
+        run.answer_from(left, id, Outcome::Unknown(SILENT.into()));
+        resend(&mut run, id, known_as, Outcome::Refused(OVERLOADED.into()));
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
 fn a_resend_that_shared_a_pending_transactions_refusal_is_not_excused_by_any() {
     let refusals = [Outcome::Refused(OVERLOADED.into()), Outcome::Unknown(OVERLOADED.into())];
     for (refusal, is_shared) in refusals.iter().flat_map(|refusal| [(refusal, false), (refusal, true)]) {

@@ -234,6 +234,9 @@ pub const NO_RECEIPT: &str = "it has its hash, and no receipt";
 /// The cause in an [`Outcome::Unknown`] when the connection to the gateway that is waited for ends.
 pub const LOST: &str = "the connection was lost";
 
+/// The cause of an [`Outcome::Unknown`] whose client gave up on a gateway that answered nothing.
+pub const SILENT: &str = "the gateway went silent";
+
 /// The same for a gateway that was no longer waited for, but still owed an answer.
 pub const LOST_EARLIER: &str = "an earlier attempt's connection was lost";
 

@@ -160,7 +160,7 @@ impl Session {
         for gateway in self.gateways.ids() {
             self.gateways.ask(gateway, PING, "flotilla_getStatus", format_args!(""));
             if !self.gateways.answers(gateway) && self.gateways.any_answers() {
-                self.leave(now, gateway, "the gateway went silent");
+                self.leave(now, gateway, crate::history::SILENT);
             }
         }
         std::mem::take(&mut self.unsubscribed).into_iter().for_each(|gateway| self.subscribe(gateway));
