@@ -33,7 +33,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Executing each transaction once](executing-once.md). Partly superseded: keys are now [predicted by the threads that decode](builder-threads.md).
 - [Machine code, and programs for single calls](single-calls.md). Partly superseded: its one thread for each target, by [a schedule](scheduling.md).
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
-- [Scheduling by real conflicts](scheduling.md)
+- [Scheduling by real conflicts](scheduling.md). Superseded: the schedule was [removed](turns.md).
 - [Forecasting counters](forecasts.md)
 - [Joins, sums and postponed reverts](any-contract.md)
 - [Unseen workloads](unseen-workloads.md)
@@ -43,7 +43,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Real workloads, and keys that come from a counter](real-workloads.md)
 - [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md). Superseded by [executing once](executing-once.md). Its reserve of memory is removed.
 - [The builder's threads](builder-threads.md)
-- [The builder's loop at 100,000 a second](overlapped-loop.md)
+- [The builder's loop at 100,000 a second](overlapped-loop.md). Superseded by the next.
+- [One frame, one core](turns.md)
 - [The view, and cold reads](view-and-cold-reads.md)
 - [A builder's first second](cold-start.md)
 - [Relayed reads](relayed-reads.md). Partly superseded by the next entry.

@@ -1,11 +1,12 @@
 //! Turns executed batches into frames, and frames into a record. No I/O.
 //!
 //! Only [`Lister`] and [`Linker`] must see frames in order, and they do little. The costly step between them,
-//! [`Share::encode`], runs for several frames at once.
+//! [`Draft::encode`], runs for several frames at once.
 
 use crate::{
     faults::Faults,
     pending::{Pending, Session},
+    stage::Stage,
 };
 use flotilla_protocol::{
     Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo,
@@ -13,17 +14,7 @@ use flotilla_protocol::{
 };
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use std::{
-    cmp::Reverse,
-    iter::from_fn,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-};
-
-/// A frame gets a thread for each so many entries, which take about a millisecond. Every receipt waits for all of them.
-const ENTRIES_PER_THREAD: usize = 300;
+use std::sync::Arc;
 
 /// Numbers a slot's frames, and lists each key that is read only once in each [run](flotilla_protocol::Changes::ends_run).
 pub struct Lister {
@@ -33,27 +24,14 @@ pub struct Lister {
 }
 
 pub struct Draft {
-    batch: Batch,
+    pub batch: Batch,
     frame: u32,
-}
-
-/// One thread's part in encoding a frame.
-pub enum Share {
-    Of(Arc<Work>),
-    Corrupt(Vec<Part>),
-}
-
-pub struct Work {
-    grouped: Grouped,
-    /// The largest first.
-    chains: Vec<Chain>,
-    next: AtomicUsize,
 }
 
 /// Parts, in any order.
 pub type Body = Vec<(PartInfo, EncodedPart)>;
 
-/// Some of a frame's parts, with the digests of their receipts.
+/// A frame's parts, with the digests of their receipts.
 #[derive(Default)]
 pub struct Encoded {
     pub body: Body,
@@ -67,23 +45,28 @@ pub struct Linker {
 }
 
 /// The gateways that submitted each of a batch's transactions, in any order. A redo's batch has none.
-#[derive(Default)]
-pub struct Submitters(Vec<(usize, SmallVec<[Session; 2]>)>);
+pub struct Submitters {
+    sessions: Vec<(usize, SmallVec<[Session; 2]>)>,
+    ran: Vec<(usize, u64)>,
+}
 
-fn identity(transaction: &Arc<Transaction>) -> usize {
+/// Tells transactions in memory apart without reading them, since they are in other cores' caches.
+pub fn identity(transaction: &Arc<Transaction>) -> usize {
     Arc::as_ptr(transaction).addr()
 }
 
 impl Submitters {
-    /// Neither step reads a transaction, since those are in other cores' caches.
-    pub fn of(included: &[Pending]) -> Self {
-        Self(included.iter().map(|it| (identity(&it.transaction), it.sessions.clone())).collect())
+    /// See [`Summary::ran`](crate::turns::Summary::ran).
+    pub fn of(included: &[Pending], ran: Vec<(usize, u64)>) -> Self {
+        Self {
+            sessions: included.iter().map(|it| (identity(&it.transaction), it.sessions.clone())).collect(),
+            ran,
+        }
     }
 
-    pub fn into_origins(self, batch: &Batch) -> Origins {
-        let (sessions, mut origins) = (HashMap::from_iter(self.0), Origins::default());
-        let transactions = batch.transactions.iter().map(|included| &included.transaction);
-        let named = transactions.map_while(|it| sessions.get(&identity(it))?.split_first());
+    pub fn into_origins(self) -> Origins {
+        let (sessions, mut origins) = (HashMap::from_iter(self.sessions), Origins::default());
+        let named = self.ran.iter().map_while(|(identity, _)| sessions.get(identity)?.split_first());
         named.for_each(|(first, later)| origins.push(*first, later));
         origins
     }
@@ -116,35 +99,23 @@ impl Lister {
 }
 
 impl Draft {
-    /// Splits the work into at most `threads` shares, which may be encoded at once.
-    pub fn share_out(self, faults: &Faults, threads: usize) -> Vec<Share> {
+    /// It frees the batch only after `done`, so that the frame does not wait for that.
+    pub fn encode<T>(self, faults: &Faults, done: impl FnOnce(Encoded) -> T) -> T {
+        let mut encoded = Encoded::default();
         if faults.would_corrupt() {
             let mut parts = self.batch.into_parts(self.frame);
             faults.corrupt(&mut parts);
-            return vec![Share::Corrupt(parts)];
+            encoded.body.extend(parts.iter().map(Part::encode));
+            return done(encoded);
         }
-        let grouped = Grouped::new(self.batch, self.frame);
-        let mut chains = Vec::from_iter(grouped.chains().iter());
-        chains.sort_unstable_by_key(|chain| Reverse(grouped.entries(*chain)));
-        let entries: usize = chains.iter().map(|chain| grouped.entries(*chain)).sum();
-        let work = Arc::new(Work { grouped, chains, next: AtomicUsize::new(0) });
-        (0..(entries / ENTRIES_PER_THREAD).clamp(1, threads)).map(|_| Share::Of(work.clone())).collect()
-    }
-}
-
-impl Share {
-    /// Takes parts until none is left. Whichever share is dropped last frees the batch.
-    pub fn encode(&self) -> Encoded {
-        let mut encoded = Encoded::default();
-        match self {
-            Self::Of(work) => {
-                for &chain in from_fn(|| work.chains.get(work.next.fetch_add(1, Relaxed))) {
-                    encoded.body.push(work.grouped.encode_with(chain, Some(&mut encoded.digests)));
-                }
+        let _grouped = Stage::Encoding.time(|| {
+            let grouped = Grouped::new(self.batch, self.frame);
+            for chain in grouped.chains().iter() {
+                encoded.body.push(grouped.encode_with(chain, Some(&mut encoded.digests)));
             }
-            Self::Corrupt(parts) => encoded.body.extend(parts.iter().map(Part::encode)),
-        }
-        encoded
+            grouped
+        });
+        done(encoded)
     }
 }
 

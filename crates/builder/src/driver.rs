@@ -1,4 +1,4 @@
-//! The execution thread: it feeds the sequencer its inputs, and carries out its effects without waiting.
+//! The sequencer's thread: it feeds the sequencer its inputs, and carries out its effects without waiting.
 
 use crate::{
     effect::Effect,
@@ -7,10 +7,10 @@ use crate::{
     follow::uptime,
     intake::Intake,
     offload::offload,
-    overlap::Inbox,
     run::{KeyReading, Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
     stage::Stage,
+    turns::Workers,
 };
 use flotilla_engine::Pulse;
 use flotilla_protocol::Slot;
@@ -30,7 +30,9 @@ use tokio::{
 const TICK: Duration = Duration::from_millis(20);
 /// How long it takes inputs before it gives execution a turn.
 const INPUT_TIME: Duration = Duration::from_millis(5);
-/// How many lists of transactions are freed together. Each frame leaves two.
+/// The same while workers execute the frames, since one may be waiting for its next.
+const SHORT_INPUT_TIME: Duration = Duration::from_micros(300);
+/// How many lists of transactions are freed together. Each frame leaves one or two.
 const GARBAGE_LISTS: usize = 8;
 /// Shorter turns of the loop are many, and are not recorded.
 const NOTABLE_TURN: Duration = Duration::from_micros(500);
@@ -42,12 +44,13 @@ pub struct Driver {
     pub run: Option<Run>,
     pub key_reading: Option<KeyReading>,
     pub fetcher: Fetcher,
+    pub workers: Workers,
     pub intake: Arc<Intake>,
     pub standing: watch::Sender<Standing>,
     pub window: watch::Sender<RangeInclusive<Slot>>,
     /// From the follower. The thread ends when this closes.
     pub events: mpsc::Receiver<Input>,
-    pub submissions: Inbox,
+    pub submissions: mpsc::Receiver<Input>,
     pub answers: mpsc::Receiver<Input>,
     pub garbage: Vec<Box<dyn Send>>,
 }
@@ -77,7 +80,7 @@ impl Driver {
 
             let (uptime, fed) = (uptime(), Instant::now());
             self.sequencer.keep_time(uptime, fed);
-            self.sequencer.step_beside(&mut self.submissions, fed);
+            self.sequencer.step(fed);
             let now = Instant::now();
             self.sequencer.fetch(now);
             self.perform();
@@ -96,17 +99,16 @@ impl Driver {
 
     /// A redo can keep the shards' answers coming without end, and they go before events and submissions.
     fn feed(&mut self) {
-        // These would not fit in the next frame, and can be taken while that executes.
-        let can_wait = std::mem::take(&mut self.submissions.has_kept_up) && self.sequencer.has_full_frame();
-        if !self.take_inputs(true, !can_wait) {
-            self.take_inputs(false, !can_wait);
+        if !self.take_inputs(true) {
+            self.take_inputs(false);
         }
     }
 
     /// Says whether it took all that were waiting before its time was up.
-    fn take_inputs(&mut self, wants_answers: bool, wants_submissions: bool) -> bool {
-        let deadline = Instant::now() + INPUT_TIME;
-        while let Some(input) = self.next_input(wants_answers, wants_submissions).now_or_never() {
+    fn take_inputs(&mut self, wants_answers: bool) -> bool {
+        let deadline =
+            Instant::now() + if self.sequencer.feeds_workers() { SHORT_INPUT_TIME } else { INPUT_TIME };
+        while let Some(input) = self.next_input(wants_answers, true).now_or_never() {
             self.handle(input);
             if Instant::now() >= deadline {
                 return false;
@@ -128,7 +130,7 @@ impl Driver {
             Some(answer) = self.answers.recv(), if wants_answers => answer,
             Some(event) = self.events.recv() => event,
             Some(chunk) = redo, if wants_redo => Input::Run(RunNews::Redo(chunk)),
-            Some(batch) = self.submissions.next(), if wants_transactions => batch,
+            Some(batch) = self.submissions.recv(), if wants_transactions => batch,
         }
     }
 
@@ -153,6 +155,9 @@ impl Driver {
                 }
                 Effect::ReadOwedKeys(redo) => {
                     self.key_reading = redo.map(|redo| self.runner.read_owed_keys(redo))
+                }
+                Effect::Execute(task) => {
+                    self.workers.give(*task, self.run.as_ref().expect("it is of this run").reporter.clone())
                 }
                 Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job).is_ok()),
                 Effect::Try(attempt) => {
@@ -233,7 +238,6 @@ mod tests {
                 },
                 log,
                 faults: Arc::default(),
-                encoders: 1,
                 standing: standing.subscribe(),
             },
             run: None,
@@ -250,7 +254,8 @@ mod tests {
             window: watch::Sender::new(sequencer.window()),
             sequencer,
             events,
-            submissions: Inbox::new(submissions),
+            submissions,
+            workers: Workers::start(0, &Arc::default()).unwrap().0,
             answers,
             garbage: Vec::new(),
         };

@@ -1,11 +1,17 @@
 //! What the sequencer asks of the world.
 
-use crate::{assembler::Submitters, outbox::StepId, pending::Pending, redo::RedoStart, trial::Attempt};
-use flotilla_protocol::{
-    Batch, Epoch, LogIndex, Refusal, Rules, Settings, Slot, Tip, rpc::builder::Pressure,
+use crate::{
+    assembler::{Draft, Encoded, Submitters},
+    outbox::StepId,
+    pending::Pending,
+    redo::RedoStart,
+    trial::Attempt,
+    turns::Task,
 };
+use flotilla_protocol::{Epoch, LogIndex, Refusal, Rules, Settings, Slot, Tip, rpc::builder::Pressure};
 use flotilla_view::ChainKey;
 use std::ops::RangeInclusive;
+use tokio::sync::oneshot;
 
 pub enum Effect {
     /// Take transactions for this epoch, or for none.
@@ -18,6 +24,8 @@ pub enum Effect {
     Try(Box<Attempt>),
     /// That child is no longer needed.
     EndTrial,
+    /// Have a worker run this, and report to the run.
+    Execute(Box<Task>),
     Publish(Job),
     Fetch {
         window: RangeInclusive<Slot>,
@@ -41,10 +49,17 @@ pub struct RunStart {
     pub redo: Option<RedoStart>,
 }
 
+/// How a frame gets its parts.
+pub enum Packing {
+    Due(Draft),
+    /// By the worker that executed it.
+    Begun(oneshot::Receiver<Encoded>),
+}
+
 pub enum Job {
     Frame {
         id: StepId,
-        batch: Batch,
+        packing: Packing,
         submitters: Submitters,
         redo_cursor: u64,
     },

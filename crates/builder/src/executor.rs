@@ -9,7 +9,9 @@ use crate::{
     steering::Steering,
 };
 use alloy_primitives::TxHash;
-use flotilla_engine::{Clock, Engine, LeftOut, Limits, LongRuns, Options, Outcome, Pulse, Scout, Stats};
+use flotilla_engine::{
+    Clock, Engine, Fork, LeftOut, Limits, LongRuns, Options, Outcome, Pulse, Scout, Stats,
+};
 use flotilla_machine::Env;
 use flotilla_protocol::{Overload, Params, SlotEnv, StateReader, Transaction};
 use flotilla_view::ChainKey;
@@ -116,8 +118,13 @@ impl Executor {
         self.fast.scout()
     }
 
-    pub fn will_schedule(&self, offered: usize) -> bool {
-        self.fast.will_schedule(offered)
+    /// For a worker. `None` if the engine is serial.
+    pub fn fork(&self) -> Option<Fork> {
+        self.fast.fork()
+    }
+
+    pub fn roughness(&self) -> f64 {
+        self.fast.roughness()
     }
 
     pub fn reserving(&self) -> Option<TxHash> {
@@ -194,7 +201,6 @@ impl Executor {
         is_checked: bool,
     ) -> Outcome {
         faults::crash_if_called(self.faults.crash_address(), transactions);
-        metrics::counter!("flotilla_builder_engine_offers_total").increment(transactions.len() as u64);
         let started = Instant::now();
         self.long_runs.clear();
         let Checked { mut outcome, found_fault } = match self.checker.as_ref().filter(|_| is_checked) {
@@ -209,15 +215,10 @@ impl Executor {
                 Checked { outcome, found_fault: false }
             }
         };
-        outcome.batch.note_long_runs(&self.long_runs);
         if found_fault {
             self.replace_engine();
         }
-        Stage::Execution.record(started.elapsed());
-        metrics::counter!("flotilla_builder_engine_microseconds_total")
-            .increment(started.elapsed().as_micros() as u64);
-        metrics::counter!("flotilla_builder_transactions_total")
-            .increment(outcome.batch.transactions.len() as u64);
+        note_call(&mut outcome, (transactions.len(), &self.long_runs), started);
         outcome
     }
 
@@ -231,6 +232,17 @@ impl Executor {
         let spare = spare.unwrap_or_else(|| Engine::serial(self.params.clone()));
         self.fast = spare.with_pulse(self.pulse.clone());
     }
+}
+
+/// Counts a call to the engine that was `offered` so many, and puts the times of its long runs in its batch.
+pub fn note_call(outcome: &mut Outcome, (offered, long_runs): (usize, &LongRuns), started: Instant) {
+    outcome.batch.note_long_runs(long_runs);
+    Stage::Execution.record(started.elapsed());
+    metrics::counter!("flotilla_builder_engine_offers_total").increment(offered as u64);
+    metrics::counter!("flotilla_builder_engine_microseconds_total")
+        .increment(started.elapsed().as_micros() as u64);
+    metrics::counter!("flotilla_builder_transactions_total")
+        .increment(outcome.batch.transactions.len() as u64);
 }
 
 #[cfg(test)]

@@ -4,7 +4,6 @@ use crate::{
     Curfew,
     clock::Clock,
     cold::ColdKeys,
-    overlap::Overlap,
     redo::{FeeRecipient, RUN_AHEAD, RedoStart, TIME_BUDGET},
 };
 use flotilla_lanes::{Pace, Tuning};
@@ -25,7 +24,8 @@ pub struct Head {
     pub view: View,
     /// What the view has yet to take in.
     pub prefetched: Vec<Fetched>,
-    pub overlap: Overlap,
+    /// How many frames can be out at once.
+    pub workers: usize,
     pub cold: ColdKeys,
     pub tuning: Tuning,
     pub pace: Pace,
@@ -63,7 +63,7 @@ impl Head {
             params,
             view,
             prefetched: Vec::new(),
-            overlap: Overlap::default(),
+            workers: 0,
             cold,
             tuning: Tuning::default(),
             pace: Pace::new(Tuning::default()),

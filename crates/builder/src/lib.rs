@@ -1,14 +1,14 @@
 //! The builder, which is also the standby.
 //!
 //! ```text
-//! gateways ─► intake ─► prefetch ─┐                  ┌─► assembler ─► appender ─► log
+//! gateways ─► intake ─► prefetch ─┐                  ┌─► workers ─► appender ─► log
 //! log ──────► follow ─────────────┼─► sequencer ─────┼─► refusals ─► gateways
 //! shards ───► fetch ──────────────┘   (one thread)   └─► fetch ─► shards
 //! ```
 //!
 //! The `sequencer` decides everything and does no I/O. It keeps the `head` (the committed tip and the view),
 //! and while it holds the epoch a `term` (the `pool`, `admission`, the `redo` and the `outbox`). The `driver`
-//! runs it on its own thread, and the engine and the view `overlap` with that. Decoding, encoding and waiting all happen elsewhere.
+//! runs it on its own thread, and workers execute and encode its frames by `turns`. Decoding and waiting happen elsewhere.
 
 mod admission;
 mod assembler;
@@ -32,7 +32,6 @@ mod intake;
 mod lobby;
 mod offload;
 mod outbox;
-mod overlap;
 mod pending;
 mod pool;
 mod prefetch;
@@ -49,6 +48,7 @@ mod testing;
 #[cfg(test)]
 mod tests;
 mod trial;
+mod turns;
 
 pub use curfew::Curfew;
 pub use trial::{TrialCommand, serve_trials};
@@ -61,12 +61,12 @@ use crate::{
     fetch::Fetcher,
     follow::Following,
     intake::{Intake, Trials},
-    overlap::{Inbox, STACK_BYTES},
     prefetch::{Predictor, Prefetcher},
     redo::Loader,
     run::Runner,
     sequencer::{Input, Sequencer},
     trial::{Court, Notices},
+    turns::{STACK_BYTES, Workers},
 };
 use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;
@@ -87,7 +87,6 @@ use tokio::{
 
 /// The length of each of the execution thread's queues, in events, batches or answers.
 const QUEUE: usize = 256;
-const THREADS_FOR_HELPERS: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -148,9 +147,8 @@ async fn serve(
         Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
     sequencer.tune(tuning);
     sequencer.heed(curfew);
-    if spec.threads >= THREADS_FOR_HELPERS {
-        sequencer.start_helpers()?;
-    }
+    sequencer.employ(Workers::count(spec.threads));
+    let (workers, worker_stopped) = Workers::start(Workers::count(spec.threads), &faults)?;
 
     let (standing_sender, standing) = watch::channel(sequencer.standing(Instant::now()));
     let (window_sender, window) = watch::channel(sequencer.window());
@@ -216,11 +214,9 @@ async fn serve(
         standing: standing.clone(),
     };
     let router = log.serve_bodies(router);
-    // The next frame is executing meanwhile, and waits for any helper that loses its core.
-    let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner { runtime: Handle::current(), alarm, log, loader, faults, encoders, standing },
+        runner: Runner { runtime: Handle::current(), alarm, log, loader, faults, standing },
         run: None,
         key_reading: None,
         fetcher,
@@ -228,7 +224,8 @@ async fn serve(
         standing: standing_sender,
         window: window_sender,
         events,
-        submissions: Inbox::new(submissions),
+        submissions,
+        workers,
         answers,
         garbage: Vec::new(),
     })?;
@@ -244,6 +241,7 @@ async fn serve(
         () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
         _ = stopped => Err(Error::Panicked),
+        () = worker_stopped => Err(Error::Panicked),
     }
 }
 

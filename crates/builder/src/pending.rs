@@ -55,8 +55,6 @@ pub struct Pending {
     /// The rounds of fetching that it has waited for after a turn, and [without one](crate::chase).
     pub fetch_rounds: u8,
     pub skipped_turns: u16,
-    /// Of EIP-7702, which act for other signers.
-    pub has_authorizations: bool,
     /// It did not pass its trial, so it must never reach the pool.
     pub is_set_aside: bool,
 }
@@ -68,7 +66,6 @@ impl Pending {
             nonce: transaction.nonce(),
             gas_limit: transaction.envelope.gas_limit() as u32,
             size: transaction.raw.len() as u32,
-            has_authorizations: transaction.envelope.is_eip7702(),
             lane: Lane::default(),
             transaction,
             sessions: smallvec::smallvec![session],

@@ -1,13 +1,13 @@
 //! The tasks behind one run of frames: publishing, heartbeats, and loading a redo.
 
 use crate::{
-    assembler::{Body, Linker, Lister, Share},
-    effect::{Job, RunStart},
+    assembler::{Encoded, Linker},
+    effect::{Job, Packing, RunStart},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
+    offload::offload,
     redo::{Chunk, Loader, OwedKeys, RedoStart},
     sequencer::{RunNews, Standing, seal_id},
-    stage::Stage,
     trial::Attempt,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
@@ -15,20 +15,22 @@ use flotilla_net::Alarm;
 use flotilla_protocol::{Origins, Rules, Seal, Sealing, Settings, Slot};
 use futures::{
     FutureExt, StreamExt,
-    future::{join_all, ready},
+    future::{pending, ready},
     stream,
 };
 use std::{sync::Arc, time::Instant};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, oneshot, watch},
-    task::{JoinSet, spawn_blocking},
+    task::JoinSet,
     time::sleep,
 };
 
 /// How many chunks of a redo wait for the sequencer to want them.
 const LOADED: usize = 2;
-/// How many frames are encoded at once.
+/// How many reports wait for the sequencer before a worker does.
+const NEWS: usize = 64;
+/// How many of the sequencer's own frames are encoded at once.
 const ENCODING: usize = 6;
 
 /// What every run needs.
@@ -39,8 +41,6 @@ pub struct Runner {
     pub log: LogClient,
     pub loader: Loader,
     pub faults: Arc<Faults>,
-    /// The most threads that encode one frame.
-    pub encoders: usize,
     pub standing: watch::Receiver<Standing>,
 }
 
@@ -49,6 +49,7 @@ pub struct Run {
     /// The term bounds this by how far it runs ahead of the log.
     pub jobs: mpsc::UnboundedSender<Job>,
     pub news: mpsc::Receiver<RunNews>,
+    pub reporter: mpsc::Sender<RunNews>,
     pub redo: mpsc::Receiver<Chunk>,
     /// One at a time.
     pub attempts: Option<mpsc::UnboundedSender<Attempt>>,
@@ -63,7 +64,7 @@ pub struct KeyReading {
 
 /// A [`Job`] whose encoding is done.
 enum Step {
-    Frame { body: Body, origins: Origins, redo_cursor: u64 },
+    Frame { encoded: Encoded, origins: Origins, redo_cursor: u64 },
     Seal { next_timestamp: u64, verified: Slot, settings: Option<Settings>, rules: Option<Rules> },
 }
 
@@ -80,7 +81,7 @@ impl Runner {
         let _runtime = self.runtime.enter();
         let RunStart { epoch, tip, redo } = start;
         let (jobs, queued) = mpsc::unbounded_channel();
-        let ((reporter, news), (loader, chunks)) = (mpsc::channel(4), mpsc::channel(LOADED));
+        let ((reporter, news), (loader, chunks)) = (mpsc::channel(NEWS), mpsc::channel(LOADED));
         let (appender, linker) = (self.log.appender(epoch), Linker { epoch, tip });
         // The term hears this before it makes a frame, which would stick.
         let has_room = appender.has_room();
@@ -105,7 +106,7 @@ impl Runner {
             tasks.spawn(self.alarm.guard(court.try_redo(queued, reporter.clone())));
             attempts
         });
-        let runner = self.clone();
+        let (runner, for_workers) = (self.clone(), reporter.clone());
         tasks.spawn(self.alarm.guard(async move {
             let error = tokio::select! {
                 Err(error) = runner.publish(linker, &appender, queued, &reporter) => error,
@@ -118,7 +119,7 @@ impl Runner {
                 _ = reporter.send(RunNews::Failed).await;
             }
         }));
-        Run { jobs, news, redo: chunks, attempts, _tasks: tasks }
+        Run { jobs, news, reporter: for_workers, redo: chunks, attempts, _tasks: tasks }
     }
 
     async fn publish(
@@ -128,25 +129,21 @@ impl Runner {
         mut jobs: mpsc::UnboundedReceiver<Job>,
         reporter: &mpsc::Sender<RunNews>,
     ) -> Result<(), AppendError> {
-        let mut lister = Lister::new(&linker.tip);
         let agreed_rules = self.log.agreed_rules(linker.tip.env().rules);
         let prepare = |job| match job {
-            Job::Frame { id, batch, submitters, redo_cursor } => {
-                let origins = submitters.into_origins(&batch);
-                let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                encode(shares, origins)
-                    .map(move |(body, origins)| (id, Step::Frame { body, origins, redo_cursor }))
-                    .left_future()
+            Job::Frame { id, packing, submitters, redo_cursor } => {
+                let (encoded, origins) = (self.encode(packing), submitters.into_origins());
+                encoded.map(move |encoded| (id, Step::Frame { encoded, origins, redo_cursor })).left_future()
             }
             Job::Seal { id, next_timestamp, verified, settings, rules } => {
-                lister.next_slot();
                 ready((id, Step::Seal { next_timestamp, verified, settings, rules })).right_future()
             }
         };
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, step)) = encoded.next().await {
             match step {
-                Step::Frame { body, origins, redo_cursor } => {
+                Step::Frame { encoded: Encoded { body, digests }, mut origins, redo_cursor } => {
+                    origins.add_digests(&digests);
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
@@ -173,6 +170,22 @@ impl Runner {
         Ok(())
     }
 
+    /// Starts at once.
+    fn encode(&self, packing: Packing) -> impl Future<Output = Encoded> + use<> {
+        let encoded = match packing {
+            Packing::Begun(encoded) => encoded,
+            Packing::Due(draft) => {
+                let ((done, encoded), faults) = (oneshot::channel(), self.faults.clone());
+                tokio::spawn(
+                    self.alarm.guard(offload(move || draft.encode(&faults, |it| _ = done.send(it)))),
+                );
+                encoded
+            }
+        };
+        // A panic stops the builder.
+        async { if let Ok(encoded) = encoded.await { encoded } else { pending().await } }
+    }
+
     async fn beat(
         &self,
         appender: &Appender,
@@ -193,24 +206,4 @@ impl Runner {
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }
-}
-
-/// Starts at once. The frame does not wait for its batch to be freed.
-fn encode(shares: Vec<Share>, mut origins: Origins) -> impl Future<Output = (Body, Origins)> {
-    let started = Instant::now();
-    let start = |share: Share| {
-        let (done, parts) = oneshot::channel();
-        spawn_blocking(move || _ = done.send(share.encode()));
-        parts
-    };
-    join_all(shares.into_iter().map(start)).map(move |shares| {
-        Stage::Encoding.record(started.elapsed());
-        let mut body = Body::new();
-        for share in shares {
-            let share = share.expect("an encoder has panicked");
-            origins.add_digests(&share.digests);
-            body.extend(share.body);
-        }
-        (body, origins)
-    })
 }

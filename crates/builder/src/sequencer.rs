@@ -9,11 +9,11 @@ use crate::{
     effect::Effect,
     executor::Executor,
     head::Head,
-    overlap::{Inbox, Overlap},
     pending::Pending,
     redo::{Chunk, OwedKeys},
     term::Term,
     trial::{Evidence, Finding},
+    turns::Done,
 };
 use alloy_primitives::B256;
 use flotilla_engine::Pulse;
@@ -75,6 +75,7 @@ pub enum Input {
 }
 
 pub enum RunNews {
+    Done(Box<Done>),
     SlotOpened(SlotEnv),
     LogHasRoom(bool),
     Redo(Chunk),
@@ -94,7 +95,7 @@ pub struct Standing {
     pub is_warm: bool,
     /// The newest event that it has applied.
     pub index: LogIndex,
-    /// When the sequencer last ran.
+    /// When the sequencer last ran, or gave out the oldest frame that a worker still has.
     pub stepped: Instant,
     /// When the oldest frame or seal that the log has not confirmed was issued.
     pub waiting_since: Option<Instant>,
@@ -157,7 +158,7 @@ impl Sequencer {
             building: self.term.is_some(),
             is_warm: self.lease.is_some() && self.warming_since.is_none(),
             index: self.head.index,
-            stepped: now,
+            stepped: self.term.as_ref().and_then(Term::executing_since).unwrap_or(now),
             waiting_since: self.term.as_ref().and_then(Term::waiting_since),
         }
     }
@@ -172,9 +173,9 @@ impl Sequencer {
         self.head.view.window(self.head.view.head()).expect("the head is held")
     }
 
-    pub fn start_helpers(&mut self) -> std::io::Result<()> {
-        self.head.overlap = Overlap::start()?;
-        self.head.view.start_helpers()
+    /// Has so many workers execute its frames. Call it before the first input.
+    pub fn employ(&mut self, workers: usize) {
+        self.head.workers = workers;
     }
 
     pub fn pulse(&self) -> Pulse {
@@ -201,27 +202,23 @@ impl Sequencer {
 
     /// Whether new transactions would only wait for the log, so that it need not wake for each batch.
     pub fn awaits_log(&self, now: Instant) -> bool {
-        self.term.as_ref().is_some_and(|term| term.log_holds_until(now).is_some())
+        self.term.as_ref().is_some_and(|term| term.log_holds_until(&self.head, now).is_some())
     }
 
-    pub fn has_full_frame(&self) -> bool {
-        self.term.as_ref().is_some_and(Term::has_full_frame)
+    /// Whether workers rely on its steps, so that those must come often.
+    pub fn feeds_workers(&self) -> bool {
+        self.term.as_ref().is_some_and(|term| term.feeds_workers(&self.head))
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
     }
 
-    #[cfg(test)]
+    /// Starts a frame or seals the slot, if either is due.
     pub fn step(&mut self, now: Instant) {
-        self.step_beside(&mut Inbox::new(tokio::sync::mpsc::channel(1).1), now)
-    }
-
-    /// Executes a frame or seals the slot, if either is due. Meanwhile it may take transactions from `inbox`.
-    pub fn step_beside(&mut self, inbox: &mut Inbox, now: Instant) {
         self.head.view.install_all(&std::mem::take(&mut self.head.prefetched));
         if let Some(term) = &mut self.term {
-            term.step(&mut self.head, &mut self.executor, inbox, now, &mut self.effects);
+            term.step(&mut self.head, &mut self.executor, now, &mut self.effects);
         }
     }
 
@@ -291,6 +288,9 @@ impl Sequencer {
             Input::Stored(slot) => head.view.release(slot),
             Input::Run(news) => match (&mut self.term, news) {
                 (None, _) => {}
+                (Some(term), RunNews::Done(done)) => {
+                    term.done((head, &mut self.executor), done, now, &mut self.effects)
+                }
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),
                 (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
                 (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
@@ -325,8 +325,8 @@ impl Sequencer {
             Event::Sealed { next, .. } => {
                 return self.extend(event, seal_id(next), |head| head.view.seal(), now);
             }
-            Event::Reorg(_)
-            | Event::Epoch(_)
+            Event::Reorg(_) => self.term.iter().for_each(Term::close_turns),
+            Event::Epoch(_)
             | Event::Heartbeat
             | Event::Origins(_)
             | Event::Configured(_)
@@ -378,6 +378,7 @@ impl Sequencer {
     fn step_down(&mut self) {
         if let Some(term) = self.term.take() {
             tracing::info!(epoch = term.epoch, "no longer building");
+            term.close_turns();
             self.head.discard_uncommitted();
             self.head.cold.clear_waiters();
             self.effects.push(Effect::Serve(None));

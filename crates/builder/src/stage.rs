@@ -11,13 +11,17 @@ pub enum Stage {
     Prefetch,
     /// One predicted key that comes while it is waited for. Sampled.
     ColdRead,
-    /// One turn of the sequencer's loop. The next four are within it.
+    /// One turn of the sequencer's loop. The next two are within it.
     Turn,
     Inputs,
     /// Choosing a frame's transactions.
     Offer,
-    /// One call to the engine.
+    /// One call to the engine. The next three are within it.
     Execution,
+    /// Until the frames before it have committed.
+    Waiting,
+    /// From then until the next may commit.
+    InTurn,
     /// Giving its results to the view.
     Writes,
     /// From the start of a frame's execution until the builder sees it committed.
@@ -42,6 +46,8 @@ impl Stage {
             Self::Inputs => "inputs",
             Self::Offer => "offer",
             Self::Execution => "execution",
+            Self::Waiting => "waiting",
+            Self::InTurn => "in_turn",
             Self::Writes => "writes",
             Self::Commit => "commit",
             Self::Encoding => "encoding",

@@ -123,3 +123,19 @@ pub fn submission(it: &Arc<Transaction>) -> Submission {
         expires_at_ms: None,
     }
 }
+
+impl crate::effect::Packing {
+    /// Of a frame that the sequencer executed itself.
+    pub fn batch(&self) -> &flotilla_protocol::Batch {
+        let Self::Due(draft) = self else { panic!("a worker has it") };
+        &draft.batch
+    }
+
+    /// Any worker must have finished.
+    pub fn body(self) -> crate::assembler::Body {
+        match self {
+            Self::Due(draft) => draft.encode(&Default::default(), |encoded| encoded.body),
+            Self::Begun(mut encoded) => encoded.try_recv().unwrap().body,
+        }
+    }
+}

@@ -12,7 +12,7 @@ pub enum Kind {
     Code,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(C, align(32))]
 pub struct Found {
     /// A slot's word or an account's balance.
@@ -46,6 +46,12 @@ impl Found {
             Kind::Storage => Key::Storage(self.address, self.name),
             Kind::Code => Key::Code(self.name.into()),
         }
+    }
+
+    /// The other must be of the same key.
+    #[inline]
+    pub fn has_code_of(&self, other: &Self) -> bool {
+        self.name == other.name
     }
 
     /// Sorts as the key does, apart from ties, and several times faster.

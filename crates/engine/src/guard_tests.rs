@@ -15,11 +15,12 @@ mod random;
 mod themes;
 
 use crate::{
-    Engine, Kind, Stats,
+    Engine, Stats,
     calls::{Effect, Load, Sum},
     library::Library,
     program::{Code, Op, Program, Pure, Slice},
 };
+use parking_lot::{MappedMutexGuard, MutexGuard};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 fn assert_noticed(sabotage: impl Fn(&mut Program)) {
@@ -41,17 +42,15 @@ fn assert_noticed_by(
     play: impl Fn(u64, &dyn Fn(&mut Engine)) -> Result<Stats, String>,
     sabotage: impl Fn(&mut Library),
 ) {
-    let tamper = |engine: &mut Engine| sabotage(library(engine));
+    let tamper = |engine: &mut Engine| sabotage(&mut library(engine));
     let differs = |seed| matches!(catch_unwind(AssertUnwindSafe(|| play(seed, &tamper))), Ok(Err(_)));
     let seed = (0..200).find(|seed| differs(*seed)).expect("no network noticed");
     play(seed, &|_| {}).expect("the same network agrees when the guards are in place");
 }
 
-fn library(engine: &mut Engine) -> &mut Library {
-    let Kind::Parallel(parallel) = &mut engine.kind else {
-        unreachable!("duels tamper with the parallel engine")
-    };
-    &mut parallel.library
+fn library(engine: &mut Engine) -> MappedMutexGuard<'_, Library> {
+    let shared = engine.shared().expect("duels tamper with the parallel engine");
+    MutexGuard::map(shared.memory.lock(), |memory| memory.library_mut())
 }
 
 #[test]

@@ -6,6 +6,8 @@
 //! The parallel engine mostly does not interpret bytecode. It traces each path through a contract once, into a
 //! small guarded program that serves every later transaction on that path. Workers run programs on slightly
 //! stale state, and one committer redoes only the operations that depend on contended values.
+//!
+//! Several threads can each have a [`Fork`] of one engine, and draft whole calls while earlier ones commit.
 
 mod calls;
 mod cells;
@@ -29,6 +31,7 @@ mod routine;
 mod scout;
 mod serial;
 mod trace;
+mod turn;
 mod walk;
 
 #[cfg(test)]
@@ -38,14 +41,15 @@ mod guard_tests;
 
 pub use clock::{Clock, Pulse};
 pub use load::Load;
-pub use options::{Options, Scheduling, Stats};
+pub use options::{Forecasts, Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use scout::Scout;
+pub use turn::{Committed, Turn};
 
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, Key, Params, SlotEnv, StateReader, Transaction};
-use parallel::Parallel;
+use parallel::{Parallel, Shared, target};
 use plain::{Plain, Stopped};
 use std::{io, sync::Arc, time::Duration};
 
@@ -59,6 +63,28 @@ pub struct Engine {
     pulse: Pulse,
     /// Those of a serial engine's last call.
     long_runs: LongRuns,
+}
+
+/// Makes further engines that share a parallel one's programs, helpers and long transactions.
+#[derive(Clone)]
+pub struct Fork {
+    params: Params,
+    shared: Arc<Shared>,
+    clock: Clock,
+    pulse: Pulse,
+}
+
+impl Fork {
+    /// Gives the engine that is `kept` if that is such a one, and otherwise keeps a new one.
+    pub fn engine(self, kept: &mut Option<Engine>) -> &mut Engine {
+        let Self { params, shared, clock, pulse } = self;
+        kept.take_if(|kept| kept.shared().is_none_or(|other| !Arc::ptr_eq(other, &shared)));
+        kept.get_or_insert_with(|| {
+            Engine::new(params, Kind::Parallel(Parallel::new(shared).into()))
+                .with_clock(clock)
+                .with_pulse(pulse)
+        })
+    }
 }
 
 enum Kind {
@@ -80,7 +106,7 @@ impl Engine {
 
     /// Fails if its threads cannot start.
     pub fn parallel(params: Params, options: Options) -> io::Result<Self> {
-        Ok(Self::new(params, Kind::Parallel(Box::new(Parallel::start(options)?))))
+        Ok(Self::new(params, Kind::Parallel(Parallel::new(Shared::start(options)?.into()).into())))
     }
 
     fn new(params: Params, kind: Kind) -> Self {
@@ -101,6 +127,17 @@ impl Engine {
     /// Replaces its own pulse with one that the caller watches.
     pub fn with_pulse(self, pulse: Pulse) -> Self {
         Self { pulse, ..self }
+    }
+
+    /// `None` for a serial engine.
+    pub fn fork(&self) -> Option<Fork> {
+        let Self { params, clock, pulse, .. } = self;
+        let shared = self.shared()?.clone();
+        Some(Fork { params: params.clone(), shared, clock: clock.clone(), pulse: pulse.clone() })
+    }
+
+    fn shared(&self) -> Option<&Arc<Shared>> {
+        if let Kind::Parallel(parallel) = &self.kind { Some(&parallel.shared) } else { None }
     }
 
     /// Executes as many of `transactions` as it can, in order. Each sender's must be in nonce order.
@@ -139,6 +176,40 @@ impl Engine {
         self.call(&Env::new(&self.params, slot), (state, whole), transactions, limits)
     }
 
+    /// Like [`Self::execute`] on the calling thread alone, but it drafts while earlier such calls to forks of this engine go on.
+    /// The results are those of executing at its `turn`, and there are none if that never comes. `expected` are limits like the turn's.
+    ///
+    /// Until then, only those calls' turns may change a value in `state`, and what they write must stay in memory. Other keys
+    /// may come and go.
+    ///
+    /// # Panics
+    ///
+    /// If the engine is serial.
+    pub fn execute_ahead(
+        &mut self,
+        state: &(impl StateReader + Sync),
+        slot: &SlotEnv,
+        transactions: &[Arc<Transaction>],
+        (expected, turn): (Limits, &mut impl Turn),
+    ) -> Option<Outcome> {
+        let Kind::Parallel(parallel) = &mut self.kind else { panic!("a serial engine takes no turns") };
+        let plain = Plain { env: &Env::new(&self.params, slot), clock: &self.clock, pulse: &self.pulse };
+        parallel.execute_ahead((plain, state), transactions, expected, turn)
+    }
+
+    /// The same for a call that drafts only once its turn has begun, and has helpers. No other may be drafting meanwhile.
+    pub fn execute_in_turn(
+        &mut self,
+        state: &(impl StateReader + Sync),
+        slot: &SlotEnv,
+        transactions: &[Arc<Transaction>],
+        turn: &mut impl Turn,
+    ) -> Option<Outcome> {
+        let Kind::Parallel(parallel) = &mut self.kind else { panic!("a serial engine takes no turns") };
+        let plain = Plain { env: &Env::new(&self.params, slot), clock: &self.clock, pulse: &self.pulse };
+        parallel.execute_in_turn((plain, state), transactions, turn)
+    }
+
     fn call(
         &mut self,
         env: &Env,
@@ -157,7 +228,7 @@ impl Engine {
                 limits,
                 &mut self.long_runs,
             ),
-            Kind::Parallel(parallel) => parallel.execute(plain, (state, whole), transactions, limits),
+            Kind::Parallel(parallel) => parallel.execute(plain, (state, whole), transactions, limits, None),
         }
     }
 
@@ -172,7 +243,7 @@ impl Engine {
         let Self { params, kind, clock, pulse, .. } = self;
         let machine = match kind {
             Kind::Serial(machine, _) => machine,
-            Kind::Parallel(parallel) => parallel.machine(),
+            Kind::Parallel(parallel) => &mut parallel.machine,
         };
         let mut begun = None;
         move |transaction| {
@@ -190,7 +261,7 @@ impl Engine {
     pub fn scout(&self) -> Scout {
         match &self.kind {
             Kind::Serial(..) => scout::Guide::default().scout(),
-            Kind::Parallel(parallel) => parallel.guide.scout(),
+            Kind::Parallel(parallel) => parallel.shared.memory.lock().guide.scout(),
         }
     }
 
@@ -201,17 +272,17 @@ impl Engine {
         }
     }
 
-    /// Whether an offer of this size would now be guessed in the order of its conflicts. Different contracts' transactions
-    /// then overlap best if they alternate.
-    pub fn will_schedule(&self, offered: usize) -> bool {
-        matches!(&self.kind, Kind::Parallel(parallel) if parallel.will_schedule(offered))
+    /// About what share of recent transactions whole programs did not serve, or one while anything holds the committer up.
+    /// Calls gain from running ahead only while this is small.
+    pub fn roughness(&self) -> f64 {
+        self.shared().map_or(1.0, |shared| shared.memory.lock().roughness.share())
     }
 
     /// The long transaction that has its keys reserved. It loses them, and so its run, unless it is soon offered again.
     pub fn reserving(&self) -> Option<TxHash> {
         match &self.kind {
             Kind::Serial(..) => None,
-            Kind::Parallel(parallel) => parallel.reserving(),
+            Kind::Parallel(parallel) => parallel.long.reserving,
         }
     }
 
@@ -219,28 +290,25 @@ impl Engine {
     pub fn long_runs(&self) -> LongRuns {
         match &self.kind {
             Kind::Serial(..) => self.long_runs.clone(),
-            Kind::Parallel(parallel) => parallel.long_runs(),
+            Kind::Parallel(parallel) => parallel.long.runs.clone(),
         }
     }
 
     /// Whether a long transaction is running again because it read its slot's number, time or randomness, and that slot ended.
     pub fn needs_slot(&self) -> bool {
-        matches!(&self.kind, Kind::Parallel(parallel) if parallel.needs_slot())
+        matches!(&self.kind, Kind::Parallel(parallel) if parallel.long.needs_slot)
     }
 
     /// For a while, has this transaction's target report missing keys only from the true state. That suits a contract whose calls
     /// steer each other's keys, since a guess on stale state would report keys that are not needed.
     pub fn stop_guessing(&mut self, transaction: &Transaction) {
-        if let Kind::Parallel(parallel) = &mut self.kind {
-            parallel.stop_guessing(transaction);
+        if let Some(shared) = self.shared() {
+            shared.memory.lock().steered.insert(target(transaction));
         }
     }
 
     /// All zeros for a serial engine.
     pub fn stats(&self) -> Stats {
-        match &self.kind {
-            Kind::Serial(..) => Stats::default(),
-            Kind::Parallel(parallel) => parallel.stats,
-        }
+        self.shared().map_or_else(Stats::default, |shared| shared.memory.lock().stats)
     }
 }

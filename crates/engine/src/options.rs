@@ -15,21 +15,18 @@ pub struct Options {
     pub merge_branches: bool,
     /// Whether every function has joins, and not only those whose paths multiply. Tests use that to exercise them.
     pub join_at_once: bool,
-    pub scheduling: Scheduling,
+    pub forecasts: Forecasts,
     /// How many transactions may find no program at one place before the next is traced.
     pub patience: u32,
     /// The memory for whole programs. Those for single calls have as much again.
     pub library_bytes: usize,
 }
 
-/// Which calls are guessed in the order of their conflicts. Tests and benchmarks fix it, so that time plays no part.
+/// Which transactions are guessed on the state that earlier ones are expected to leave. Tests have all be, to exercise that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scheduling {
-    IfFaster,
+pub enum Forecasts {
+    IfNeeded,
     Always,
-    Never,
-    /// None, and every guess is a forecast.
-    Forecasts,
 }
 
 impl Options {
@@ -40,7 +37,7 @@ impl Options {
             use_whole_programs: true,
             merge_branches: true,
             join_at_once: false,
-            scheduling: Scheduling::IfFaster,
+            forecasts: Forecasts::IfNeeded,
             patience: 1,
             library_bytes: 128 << 20,
         }
@@ -62,10 +59,6 @@ pub struct Stats {
     pub aside: u64,
     /// The committer ran the machine.
     pub serial: u64,
-    /// Offers that were guessed in the order of their conflicts.
-    pub scheduled: u64,
-    /// Of those, how many waited for an earlier one.
-    pub waited: u64,
     /// Of those redone, how many by a second draft, made as if another transaction had been first in the slot.
     pub second_drafts: u64,
     /// Of those speculated, how many had sums that had moved.

@@ -45,6 +45,8 @@ pub struct Roll {
     /// Senders that have a transaction waiting.
     waiting: HashSet<(Option<Chain>, Address)>,
     pub left_out: Vec<(usize, LeftOut)>,
+    pub included: u64,
+    pub gas_used: u64,
     /// Of the included transactions' entries.
     weight: u64,
     /// Of their keys.
@@ -67,6 +69,8 @@ impl Roll {
             },
             waiting: HashSet::default(),
             left_out: Vec::new(),
+            included: 0,
+            gas_used: 0,
             weight: 0,
             keys: Load::default(),
             coinbase_used: ChainSet::default(),
@@ -112,11 +116,13 @@ impl Roll {
     /// `keys` covers every transaction so far.
     pub fn include(&mut self, gas_used: u64, weight: u64, keys: Load) {
         self.limits.gas -= gas_used;
+        self.included += 1;
+        self.gas_used += gas_used;
         self.weight += weight;
         self.keys = keys;
     }
 
-    fn load(&self) -> Load {
+    pub fn load(&self) -> Load {
         Load { weight: self.weight + self.keys.weight, ..self.keys }
     }
 

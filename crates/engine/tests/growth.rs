@@ -15,7 +15,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
 use asm::*;
 use duel::{CHAINS, Duel, call, eagerly};
-use flotilla_engine::{Limits, Options, Scheduling};
+use flotilla_engine::{Forecasts, Limits, Options};
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, TX_GAS_CAP, Value};
 use peak_alloc::PeakAlloc;
 use rand::{SeedableRng, rngs::StdRng};
@@ -80,11 +80,11 @@ fn assert_proportional<C: Copy + std::fmt::Debug>(cases: &[C], run: impl Fn(C, u
 }
 
 /// Its one worker never spins for another.
-fn duel(scheduling: Scheduling, join_at_once: bool) -> Duel {
+fn duel(forecasts: Forecasts, join_at_once: bool) -> Duel {
     let use_whole_programs = !join_at_once;
     Duel::with_options(Options {
         threads: NonZeroUsize::MIN,
-        scheduling,
+        forecasts,
         join_at_once,
         use_whole_programs,
         ..eagerly()
@@ -116,7 +116,7 @@ enum Engine {
     /// It traces the large call itself.
     Fresh,
     /// Small calls have taught it the loop.
-    Taught(Scheduling),
+    Taught(Forecasts),
 }
 
 /// A call on `chain` runs `body` so many times, with a counter on the stack that goes down to 1.
@@ -128,11 +128,11 @@ fn assert_loop_is_proportional(chain: Chain, body: Asm) {
         let leg = call(HOME, SYSTEM_ADDRESS, run(&[(chain, CONTRACT, 0, &input)]));
         TxEip1559 { gas_limit: TX_GAS_CAP, ..leg }
     };
-    let taught = [Scheduling::Never, Scheduling::Always, Scheduling::Forecasts].map(Engine::Taught);
+    let taught = [Forecasts::IfNeeded, Forecasts::Always].map(Engine::Taught);
     assert_proportional(&[&[Engine::Fresh], &taught[..]].concat(), |engine, size| {
         let (mut duel, lessons) = match engine {
-            Engine::Fresh => (duel(Scheduling::Never, false), 0),
-            Engine::Taught(scheduling) => (duel(scheduling, true), 12),
+            Engine::Fresh => (duel(Forecasts::IfNeeded, false), 0),
+            Engine::Taught(forecasts) => (duel(forecasts, true), 12),
         };
         duel.install(chain, CONTRACT, &code.0, 1 << 100);
         for number in 0..=size {
@@ -192,9 +192,9 @@ fn calls_to_many_contracts() {
 #[test]
 #[ignore = "needs Valgrind"]
 fn many_senders_of_one_contract() {
-    let ways = [Scheduling::Never, Scheduling::Always, Scheduling::Forecasts];
-    assert_proportional(&ways.map(|way| [(way, ADD), (way, MUL)]).concat(), |(scheduling, op), size| {
-        let mut duel = duel(scheduling, false);
+    let ways = [Forecasts::IfNeeded, Forecasts::Always];
+    assert_proportional(&ways.map(|way| [(way, ADD), (way, MUL)]).concat(), |(forecasts, op), size| {
+        let mut duel = duel(forecasts, false);
         duel.install(HOME, CONTRACT, &asm().load(0).ops(&[CALLER, op, CALLER, ADD]).save(0).0, 0);
         count_frames(&mut duel, size, &call(HOME, CONTRACT, Vec::new()))
     });
@@ -204,7 +204,7 @@ fn many_senders_of_one_contract() {
 #[ignore = "needs Valgrind"]
 fn the_heaviest_transaction_of_each_kind() {
     assert_proportional(&heavy::KINDS, |kind, size| {
-        let mut duel = duel(Scheduling::Never, false);
+        let mut duel = duel(Forecasts::IfNeeded, false);
         for (address, code) in heavy::contracts(FAR) {
             [HOME, FAR].into_iter().for_each(|chain| duel.install(chain, address, &code, 0));
         }

@@ -27,6 +27,8 @@ pub enum Bug {
     StaleConfirmation,
     /// A reorg is acknowledged while a gateway that did not answer may still have its lease.
     HastyReorg,
+    /// The builder commits a frame without looking at what was written while it was drafted.
+    SkippedRefresh,
 }
 
 /// Something that a node has just done.

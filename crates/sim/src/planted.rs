@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use flotilla_probe::Bug::{self, *};
 
-const ALL: [Bug; 9] = [
+const ALL: [Bug; 10] = [
     MissingSync,
     MissingNameSync,
     EarlyBodyAck,
@@ -13,6 +13,7 @@ const ALL: [Bug; 9] = [
     NoFencing,
     StaleConfirmation,
     HastyReorg,
+    SkippedRefresh,
 ];
 
 pub fn named(name: &str) -> Result<Bug> {

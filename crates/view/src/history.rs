@@ -1,9 +1,9 @@
 //! The values that keys have had.
 //!
-//! A key's newest version is in its entry. A write moves the one before to the end of one journal that all keys share,
+//! A key's newest version is in its cell. A write moves the one before to the end of one journal that all keys share,
 //! so it allocates nothing, a rewind reads the journal backwards, and old versions leave from the front.
 
-use crate::{index::EntryId, layers::Stamp};
+use crate::{index::CellId, layers::Stamp};
 use alloy_primitives::U256;
 use flotilla_protocol::{Account, Value};
 use std::{collections::VecDeque, mem};
@@ -34,12 +34,12 @@ pub(crate) struct Version {
     pub value: Stored,
     pub since: Stamp,
     /// The version before this one, and the last one before its stride. They last while `since` is after the horizon.
-    previous: Place,
-    leap: Place,
+    pub previous: Place,
+    pub leap: Place,
 }
 
 pub(crate) struct Replaced {
-    pub entry: EntryId,
+    pub cell: CellId,
     pub version: Version,
 }
 
@@ -85,7 +85,7 @@ impl Stored {
 
 impl Journal {
     #[inline]
-    pub fn write(&mut self, entry: EntryId, newest: &mut Version, value: Stored, since: Stamp) {
+    pub fn write(&mut self, cell: CellId, newest: &mut Version, value: Stored, since: Stamp) {
         let same_stride = newest.since != BASE && newest.since / STRIDE == since / STRIDE;
         let leap = if same_stride { newest.leap } else { self.end };
         let version = mem::replace(newest, Version { value, since, previous: self.end, leap });
@@ -94,7 +94,7 @@ impl Journal {
         }
         let (written, last) = self.chunks.back_mut().expect("there is room");
         *written = since;
-        last.push(Replaced { entry, version });
+        last.push(Replaced { cell, version });
         self.end = self.end.wrapping_add(1);
     }
 
@@ -108,14 +108,14 @@ impl Journal {
         self.find(newest, stamp).map_or(newest, |(chunk, offset)| &mut self.chunks[chunk].1[offset].version)
     }
 
-    /// The entries of the last so many writes.
-    pub fn last(&self, count: usize) -> impl Iterator<Item = EntryId> {
-        self.chunks.iter().flat_map(|(_, chunk)| chunk).rev().take(count).map(|replaced| replaced.entry)
+    /// The cells of the last so many writes.
+    pub fn last(&self, count: usize) -> impl Iterator<Item = CellId> {
+        self.chunks.iter().flat_map(|(_, chunk)| chunk).rev().take(count).map(|replaced| replaced.cell)
     }
 
-    /// Takes back the last write, if `is_abandoned` says so of its entry.
-    pub fn pop_if(&mut self, is_abandoned: impl FnOnce(EntryId) -> bool) -> Option<Replaced> {
-        let replaced = self.chunks.back_mut()?.1.pop_if(|last| is_abandoned(last.entry))?;
+    /// Takes back the last write, if `is_abandoned` says so of its cell.
+    pub fn pop_if(&mut self, is_abandoned: impl FnOnce(CellId) -> bool) -> Option<Replaced> {
+        let replaced = self.chunks.back_mut()?.1.pop_if(|last| is_abandoned(last.cell))?;
         self.chunks.pop_back_if(|(_, last)| last.is_empty());
         self.end = self.end.wrapping_sub(1);
         Some(replaced)

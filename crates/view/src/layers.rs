@@ -35,12 +35,11 @@ pub(crate) struct Layers {
     horizon: Slot,
     /// One for each later slot, the open one last. Each holds the stamp at its start and after each frame.
     slots: VecDeque<Vec<Stamp>>,
-    newest_stamp: Stamp,
 }
 
 impl Layers {
     pub fn new() -> Self {
-        Self { horizon: 0, slots: [vec![0]].into(), newest_stamp: 0 }
+        Self { horizon: 0, slots: [vec![0]].into() }
     }
 
     pub fn horizon(&self) -> Slot {
@@ -68,11 +67,10 @@ impl Layers {
     }
 
     /// Adds a frame to the open slot.
-    pub fn push_frame(&mut self) -> Stamp {
-        self.newest_stamp += 1;
+    pub fn push_frame(&mut self, stamp: Stamp) {
+        assert!(stamp > self.head().stamp, "frames are added in the order written");
         let open = self.slots.len() - 1;
-        self.slots[open].push(self.newest_stamp);
-        self.newest_stamp
+        self.slots[open].push(stamp);
     }
 
     pub fn seal(&mut self) {
@@ -95,9 +93,8 @@ impl Layers {
     }
 
     /// Forgets every layer, and opens the slot after `base`.
-    pub fn restart(&mut self, base: Slot) {
-        self.newest_stamp += 1;
+    pub fn restart(&mut self, base: Slot, stamp: Stamp) {
         self.horizon = base;
-        self.slots = [vec![self.newest_stamp]].into();
+        self.slots = [vec![stamp]].into();
     }
 }

@@ -1,12 +1,14 @@
 //! The head state of all chains: unfinal layers over a cache over shard reads.
 //!
 //! - [`View`] is the state in memory. It does no I/O, and says which keys it lacks.
+//!   A [`Writer`] lets other threads read it and write its frames.
 //! - [`Shards`] asks the chain nodes for those keys, and for witnesses and history.
 //!   In a large cluster some of them [relay](add_relay_routes) its reads to the others.
 //!   A [`Vetter`] checks that their answers are of the log's history.
 //! - [`SharedView`] joins the two for many readers and one writer.
 
 mod cache;
+mod cell;
 mod flight;
 mod groups;
 mod history;
@@ -20,6 +22,7 @@ mod relay;
 mod replicas;
 mod shards;
 mod shared;
+mod spread;
 mod stripe;
 mod table;
 mod vetting;
@@ -27,13 +30,13 @@ mod view;
 mod wanted;
 
 pub use cache::{SizedCache, sized_cache};
-pub use index::Census;
 pub use layers::{Gone, Point};
 pub use pacing::Urgency;
 pub use pieces::{join_pages, join_pieces};
 pub use relay::add_relay_routes;
 pub use shards::{FetchError, Fetched, Shards, Unfetched};
 pub use shared::{LoadError, SharedView, Snapshot};
+pub use table::{Census, Writer, Written};
 pub use vetting::{Distrust, Lineage, Trust, Vetter};
 pub use view::{At, View};
 pub use wanted::Answers;

@@ -1,49 +1,67 @@
 //! A share of the keys in memory, with their versions.
 //!
-//! Entries never move, and the [`Index`] finds them. Nearly all the cost of an update is waiting for memory, so updates
-//! go in batches that load their cache lines together. While the cache is over its budget, a clock hand passes over the
-//! entries in step with updates, and evicts the settled keys that nobody has read since its last pass.
+//! [`Cell`]s never move, and the [`Index`] finds them. Reading a key's newest value takes no lock, because the cell shows
+//! whether the read was sound. Any other read takes the stripe's lock, so even a miss is exact.
+//!
+//! Nearly all the cost of an update is waiting for memory, so updates go in batches that load their cache lines together.
+//! While the cache is over its budget, a clock hand passes over the cells in step with updates, and evicts the settled
+//! keys that nobody has read since its last pass.
 
 use crate::{
+    cell::{Cell, Name},
     history::{Journal, Replaced, Stored, Version},
-    index::{self, BATCH, EntryId, Hash, Index},
+    index::{self, BATCH, CellId, Hash, Index},
     layers::Stamp,
+    spread::Spread,
 };
 use flotilla_protocol::{Chain, Key, Value};
+use foldhash::{HashMap, quality::RandomState};
+use parking_lot::RwLock;
 use std::{
     collections::VecDeque,
+    hash::{BuildHasher, Hasher},
     hint::black_box,
-    mem, ops,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    mem,
+    sync::{OnceLock, atomic::Ordering::Relaxed},
 };
 
-/// Entries are allocated this many at a time.
+/// Cells are allocated this many at a time.
 const PAGE: usize = 1024;
 /// How far the hand may move for each key that is written or fetched.
 const STEPS_PER_UPDATE: usize = 4;
-/// What an entry costs, with its share of the index.
-const ENTRY_BYTES: usize = size_of::<Entry>() + 16;
+/// What a cell costs, with its share of the index.
+const CELL_BYTES: usize = size_of::<Cell>() + 16;
 
-type Update<'a> = (Chain, &'a Key, &'a Value);
+pub(crate) type Update<'a> = (Chain, &'a Key, &'a Value);
 
-/// Two cache lines. It is vacant if its newest value is unknown.
-#[repr(C, align(64))]
-struct Entry {
-    key: Key,
-    chain: Chain,
-    used: AtomicBool,
-    newest: Version,
+pub(crate) struct Stripe {
+    index: Index,
+    pages: Spread<OnceLock<Box<[Cell]>>>,
+    /// Randomly seeded, because clients choose the keys.
+    hasher: RandomState,
+    budget_bytes: usize,
+    /// Whoever changes a cell or the index holds this too.
+    books: Apart<RwLock<Books>>,
 }
+
+/// Shares no cache line with what readers need.
+#[derive(Default)]
+#[repr(align(128))]
+struct Apart<T>(T);
 
 #[derive(Default)]
-struct Entries {
-    pages: Vec<Vec<Entry>>,
-    /// Vacant ones included.
+struct Books {
+    /// How many cells have been used, vacant ones included.
     allocated: usize,
-    vacant: Vec<EntryId>,
+    vacant: Vec<CellId>,
+    /// The newest values that do not fit in their cells, such as code.
+    others: HashMap<CellId, Box<Value>>,
+    journal: Journal,
+    usage: Usage,
+    hand: usize,
 }
 
-/// What the entries take. Pinned ones, written since the horizon, are counted apart, so they cannot squeeze the cache out.
+/// What the cells take. Pinned ones, written since the horizon, are counted apart, so they cannot squeeze the cache out.
 #[derive(Default)]
 struct Usage {
     horizon: Stamp,
@@ -52,68 +70,96 @@ struct Usage {
     pinned: VecDeque<usize>,
 }
 
-/// Aligned, so that threads which update neighbours share no cache line.
-#[repr(align(128))]
-pub(crate) struct Stripe {
-    index: Index,
-    entries: Entries,
-    journal: Journal,
-    usage: Usage,
-    budget_bytes: usize,
-    hand: usize,
-}
-
 impl Stripe {
-    pub fn new(index: Index, budget_bytes: usize) -> Self {
-        let (entries, journal, usage) = Default::default();
-        Self { index, entries, journal, usage, budget_bytes, hand: 0 }
+    pub fn new(budget_bytes: usize) -> Self {
+        let (index, pages, hasher, books) = Default::default();
+        Self { index, pages, hasher, budget_bytes, books }
     }
 
     pub fn len(&self) -> usize {
-        self.entries.allocated - self.entries.vacant.len()
+        let books = self.books.0.read();
+        books.allocated - books.vacant.len()
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.usage.cached
+        self.books.0.read().usage.cached
     }
 
-    pub fn clear(&mut self, horizon: Stamp) {
+    /// It keeps the cells' memory for later keys.
+    pub fn clear(&self, horizon: Stamp) {
+        let mut books = self.books.0.write();
         self.index.clear();
-        (self.entries, self.journal) = Default::default();
-        self.usage = Usage { horizon, ..Usage::default() };
+        *books = Books { usage: Usage { horizon, ..Usage::default() }, ..Books::default() };
     }
 
-    #[inline]
-    pub fn get(&self, chain: Chain, key: &Key, stamp: Stamp) -> &Stored {
-        let Some(id) = self.find(self.index.hash(chain, key), chain, key) else { return &Stored::Unknown };
-        let entry = &self.entries[id];
-        // Storing only when needed keeps a hot key's cache line shared between the reading cores.
-        if !entry.used.load(Relaxed) {
-            entry.used.store(true, Relaxed);
+    #[inline(always)]
+    pub fn hash(&self, Name { head, tail }: &Name) -> Hash {
+        let mut hasher = self.hasher.build_hasher();
+        for [low, high] in [[head[0], head[1]], [tail[0], tail[1]], [tail[2], tail[3]], [head[2], 0]] {
+            hasher.write_u128(u128::from(high) << 64 | u128::from(low));
         }
-        &self.journal.at(&entry.newest, stamp).value
+        hasher.finish()
     }
 
-    /// Loads the index's words for all these hashes, and then their likely entries.
+    #[inline(always)]
+    pub fn get(&self, name: &Name, stamp: Stamp) -> Option<Value> {
+        let hash = self.hash(name);
+        if let Some(cell) = self.likely_cell(hash)
+            && let Some((value, since)) = cell.read(name)
+            && since <= stamp
+        {
+            cell.note_use();
+            return Some(value);
+        }
+        self.get_locked(hash, name, stamp)
+    }
+
+    #[inline(never)]
+    fn get_locked(&self, hash: Hash, name: &Name, stamp: Stamp) -> Option<Value> {
+        let books = self.books.0.read();
+        let id = self.find(hash, name)?;
+        let cell = self.cell(id);
+        cell.note_use();
+        match books.others.get(&id) {
+            Some(value) if cell.since() <= stamp => Some(Value::clone(value)),
+            other => {
+                let newest = cell.version(|| other.expect("it is kept there").clone());
+                books.journal.at(&newest, stamp).value.value()
+            }
+        }
+    }
+
+    /// It takes no lock, and may be wrong.
+    #[inline]
+    pub fn seems_to_have(&self, hash: Hash) -> bool {
+        self.index.candidates(hash).next().is_some()
+    }
+
+    /// Loads the index's words for all these hashes.
+    #[inline]
+    pub fn prefetch_index<'a>(places: impl Iterator<Item = (&'a Self, Hash)>) {
+        index::prefetch(places.map(|(stripe, hash)| (&stripe.index, hash)));
+    }
+
+    /// The same, and then their likely cells.
     #[inline]
     pub fn prefetch<'a>(places: impl Iterator<Item = (&'a Self, Hash)> + Clone) {
-        index::prefetch(places.clone().map(|(stripe, hash)| (stripe.index.segment(hash), hash)));
-        let both_lines = |(stripe, hash): (&Self, Hash)| {
-            Some(stripe.entries[stripe.index.candidates(hash).next()?].both_lines())
-        };
-        black_box(places.filter_map(both_lines).fold(0, u64::wrapping_add));
+        Self::prefetch_index(places.clone());
+        let cells = places.filter_map(|(stripe, hash)| stripe.likely_cell(hash));
+        black_box(cells.map(Cell::touch).fold(0, u64::wrapping_add));
     }
 
-    /// Like [`Self::fill`], it passes over other stripes' keys.
-    pub fn write<'a>(&mut self, writes: impl Iterator<Item = Update<'a>>, stamp: Stamp) {
-        let writes = &self.own(writes);
-        self.journal.trim(self.usage.horizon, 2 * writes.len());
-        self.update(writes, |journal, id, newest, value| journal.write(id, newest, Stored::of(value), stamp));
+    pub fn write(&self, writes: &[Update], stamp: Stamp) {
+        let books = &mut *self.books.0.write();
+        books.journal.trim(books.usage.horizon, 2 * writes.len());
+        self.update(books, writes, |journal, id, newest, value| {
+            journal.write(id, newest, Stored::of(value), stamp)
+        });
     }
 
     /// Takes a shard's values as of `stamp`, except for keys whose history already reaches back that far.
-    pub fn fill<'a>(&mut self, values: impl Iterator<Item = Update<'a>>, stamp: Stamp) {
-        self.update(&self.own(values), |journal, _, newest, value| {
+    pub fn fill(&self, values: &[Update], stamp: Stamp) {
+        self.update(&mut self.books.0.write(), values, |journal, _, newest, value| {
             let version = journal.at_mut(newest, stamp);
             if version.value.is_unknown() {
                 version.value = Stored::of(value);
@@ -121,142 +167,129 @@ impl Stripe {
         });
     }
 
-    fn own<'a>(&self, updates: impl Iterator<Item = Update<'a>>) -> Vec<Update<'a>> {
-        let mut own = Vec::with_capacity(PAGE);
-        updates.filter(|(_, key, _)| self.index.covers(key)).for_each(|update| own.push(update));
-        own
-    }
-
     /// Undoes every write after `stamp`.
-    pub fn rewind(&mut self, stamp: Stamp) {
-        let (mut unknown, mut undone) = ((Vec::new(), Vec::new()), 0usize);
-        while let Some(Replaced { entry: id, version }) =
-            self.journal.pop_if(|id| self.entries[id].newest.since > stamp)
+    pub fn rewind(&self, stamp: Stamp) {
+        let books = &mut *self.books.0.write();
+        let (mut unknown, mut undone) = (Vec::new(), 0usize);
+        while let Some(Replaced { cell, version }) = books.journal.pop_if(|id| self.cell(id).since() > stamp)
         {
             if undone.is_multiple_of(BATCH) {
                 black_box(
-                    self.journal
-                        .last(BATCH)
-                        .map(|id| self.entries[id].both_lines())
-                        .fold(0, u64::wrapping_add),
+                    books.journal.last(BATCH).map(|id| self.cell(id).touch()).fold(0, u64::wrapping_add),
                 );
             }
             undone += 1;
-            let entry = &mut self.entries[id];
-            self.usage.remove(&mem::replace(&mut entry.newest, version));
-            self.usage.add(&entry.newest);
-            if entry.newest.value.is_unknown() {
-                unknown.extend([(self.index.hash(entry.chain, &entry.key), id)]);
-            }
+            unknown.extend(version.value.is_unknown().then_some(cell));
+            self.change(books, cell, |_, newest| *newest = version);
         }
-        self.vacate(unknown);
+        self.vacate(books, unknown);
     }
 
     /// Unpins the keys that were last written at or before `horizon`.
-    pub fn advance_horizon(&mut self, horizon: Stamp) {
-        let Usage { horizon: old, cached, pinned } = &mut self.usage;
+    pub fn advance_horizon(&self, horizon: Stamp) {
+        let Books { journal, usage: Usage { horizon: old, cached, pinned }, .. } = &mut *self.books.0.write();
         let passed = (horizon - mem::replace(old, horizon)) as usize;
         *cached += pinned.drain(..passed.min(pinned.len())).sum::<usize>();
         // Writes trim the journal as they go. This is for when there are none.
-        self.journal.trim(horizon, 16 * PAGE);
+        journal.trim(horizon, 16 * PAGE);
     }
 
-    #[inline]
-    fn find(&self, hash: Hash, chain: Chain, key: &Key) -> Option<EntryId> {
-        self.index
-            .candidates(hash)
-            .find(|id| self.entries[*id].chain == chain && self.entries[*id].key == *key)
+    #[inline(always)]
+    fn try_cell(&self, id: CellId) -> Option<&Cell> {
+        let place = id as usize - 1;
+        self.pages.get(place / PAGE)?.get()?.get(place % PAGE)
+    }
+
+    #[inline(always)]
+    fn cell(&self, id: CellId) -> &Cell {
+        self.try_cell(id).expect("it has been allocated")
+    }
+
+    #[inline(always)]
+    fn likely_cell(&self, hash: Hash) -> Option<&Cell> {
+        self.try_cell(self.index.candidates(hash).next()?)
+    }
+
+    /// The lock must be held.
+    #[inline(always)]
+    fn find(&self, hash: Hash, name: &Name) -> Option<CellId> {
+        self.index.candidates(hash).find(|id| self.cell(*id).has(name))
     }
 
     /// Calls `change` with each key's newest version, which is unknown if the key is new.
-    fn update(&mut self, updates: &[Update], change: impl Fn(&mut Journal, EntryId, &mut Version, &Value)) {
-        self.evict(updates.len());
+    fn update(
+        &self,
+        books: &mut Books,
+        updates: &[Update],
+        change: impl Fn(&mut Journal, CellId, &mut Version, &Value),
+    ) {
+        self.evict(books, updates.len());
         let mut hashes = Vec::with_capacity(BATCH);
         for batch in updates.chunks(BATCH) {
-            hashes.extend(batch.iter().map(|(chain, key, _)| self.index.hash(*chain, key)));
-            Self::prefetch(hashes.iter().map(|hash| (&*self, *hash)));
+            hashes.extend(batch.iter().map(|(chain, key, _)| self.hash(&Name::new(*chain, key))));
+            Self::prefetch(hashes.iter().map(|hash| (self, *hash)));
             for (&(chain, key, value), hash) in batch.iter().zip(hashes.drain(..)) {
-                let id = self.find(hash, chain, key).unwrap_or_else(|| {
-                    let id = self.entries.occupy(chain, key);
-                    self.index.insert(hash, id);
-                    id
-                });
-                let entry = &mut self.entries[id];
-                *entry.used.get_mut() = true;
-                self.usage.remove(&entry.newest);
-                change(&mut self.journal, id, &mut entry.newest, value);
-                self.usage.add(&entry.newest);
+                let name = Name::new(chain, key);
+                let id = self.find(hash, &name).unwrap_or_else(|| self.occupy(books, hash, &name));
+                self.cell(id).note_use();
+                self.change(books, id, |journal, newest| change(journal, id, newest, value));
             }
         }
+    }
+
+    #[inline(always)]
+    fn change(&self, books: &mut Books, id: CellId, change: impl FnOnce(&mut Journal, &mut Version)) {
+        let (cell, Books { others, journal, usage, .. }) = (self.cell(id), books);
+        let mut newest = cell.version(|| others.remove(&id).expect("it is kept there"));
+        usage.remove(&newest);
+        change(journal, &mut newest);
+        usage.add(&newest);
+        if let Some(value) = cell.set(newest) {
+            others.insert(id, value);
+        }
+    }
+
+    /// A cell for the key, with an unknown value.
+    fn occupy(&self, books: &mut Books, hash: Hash, name: &Name) -> CellId {
+        let id = books.vacant.pop().unwrap_or_else(|| {
+            let page = self.pages.get_or_grow(books.allocated / PAGE);
+            page.get_or_init(|| (0..PAGE).map(|_| Cell::default()).collect());
+            books.allocated += 1;
+            CellId::try_from(books.allocated).expect("so many cells would take 512 GiB")
+        });
+        self.cell(id).occupy(name);
+        self.index.insert(hash, id);
+        id
     }
 
     /// The hand stops far short of a lap, so a key that was just fetched is there to be read however small the budget is.
-    fn evict(&mut self, updates: usize) {
-        let mut evicted = (Vec::new(), Vec::new());
-        for _ in 0..(STEPS_PER_UPDATE * updates).min(self.entries.allocated.div_ceil(16)) {
-            if self.usage.cached <= self.budget_bytes {
+    fn evict(&self, books: &mut Books, updates: usize) {
+        let mut evicted = Vec::new();
+        for _ in 0..(STEPS_PER_UPDATE * updates).min(books.allocated.div_ceil(16)) {
+            if books.usage.cached <= self.budget_bytes {
                 break;
             }
-            self.hand = if self.hand < self.entries.allocated { self.hand + 1 } else { 1 };
-            let entry = &mut self.entries[self.hand as EntryId];
-            let is_settled = entry.newest.since <= self.usage.horizon && !entry.newest.value.is_unknown();
-            if is_settled && !mem::take(entry.used.get_mut()) {
-                self.usage.remove(&mem::take(&mut entry.newest));
-                evicted.extend([(self.index.hash(entry.chain, &entry.key), self.hand as EntryId)]);
+            books.hand = if books.hand < books.allocated { books.hand + 1 } else { 1 };
+            let (id, cell) = (books.hand as CellId, self.cell(books.hand as CellId));
+            if cell.since() > books.usage.horizon || cell.is_vacant() {
+                continue;
+            } else if cell.used.load(Relaxed) {
+                cell.used.store(false, Relaxed);
+            } else {
+                self.change(books, id, |_, newest| *newest = Version::default());
+                evicted.push(id);
             }
         }
-        self.vacate(evicted);
+        self.vacate(books, evicted);
     }
 
-    fn vacate(&mut self, evicted: (Vec<Hash>, Vec<EntryId>)) {
-        for (hashes, ids) in evicted.0.chunks(BATCH).zip(evicted.1.chunks(BATCH)) {
-            index::prefetch(hashes.iter().map(|hash| (self.index.segment(*hash), *hash)));
+    fn vacate(&self, books: &mut Books, cells: Vec<CellId>) {
+        for ids in cells.chunks(BATCH) {
+            let hashes = Vec::from_iter(ids.iter().map(|id| self.hash(&self.cell(*id).name())));
+            Self::prefetch_index(hashes.iter().map(|hash| (self, *hash)));
             hashes.iter().zip(ids).for_each(|(hash, id)| self.index.remove(*hash, *id));
         }
-        self.entries.vacant.extend(evicted.1);
-    }
-}
-
-impl Entry {
-    /// Reads a little of each.
-    #[inline]
-    fn both_lines(&self) -> u64 {
-        u64::from(self.chain.number()) ^ self.newest.since
-    }
-}
-
-impl Entries {
-    /// An entry for the key, with an unknown value.
-    fn occupy(&mut self, chain: Chain, key: &Key) -> EntryId {
-        let entry = Entry { key: *key, chain, used: true.into(), newest: Version::default() };
-        if let Some(id) = self.vacant.pop() {
-            self[id] = entry;
-            return id;
-        }
-        if self.allocated.is_multiple_of(PAGE) {
-            self.pages.push(Vec::with_capacity(PAGE));
-        }
-        self.pages[self.allocated / PAGE].push(entry);
-        self.allocated += 1;
-        EntryId::try_from(self.allocated).expect("so many entries would take 512 GiB")
-    }
-}
-
-impl ops::Index<EntryId> for Entries {
-    type Output = Entry;
-
-    #[inline]
-    fn index(&self, id: EntryId) -> &Entry {
-        let place = id as usize - 1;
-        &self.pages[place / PAGE][place % PAGE]
-    }
-}
-
-impl ops::IndexMut<EntryId> for Entries {
-    #[inline]
-    fn index_mut(&mut self, id: EntryId) -> &mut Entry {
-        let place = id as usize - 1;
-        &mut self.pages[place / PAGE][place % PAGE]
+        books.vacant.extend(cells);
     }
 }
 
@@ -283,5 +316,5 @@ impl Usage {
 
 #[inline]
 fn cost(value: &Stored) -> usize {
-    if value.is_unknown() { 0 } else { ENTRY_BYTES + value.heap_bytes() }
+    if value.is_unknown() { 0 } else { CELL_BYTES + value.heap_bytes() }
 }

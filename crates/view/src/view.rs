@@ -1,16 +1,16 @@
 //! The state in memory.
 //!
 //! A view holds every write since the end of one final slot, its *horizon*, and a cache of values as of
-//! the horizon. Each key has one entry, so a read at the head is one lookup.
+//! the horizon. Each key has one cell, so a read at the head is one lookup.
 
 use crate::{
-    Census, ChainKey, Fetched,
+    Census, ChainKey, Fetched, Writer, Written,
     layers::{Gone, Layers, Point, Stamp},
     stripe::Stripe,
-    table::Table,
+    table::{NEWEST, Table},
 };
 use flotilla_protocol::{Chain, Changes, Event, Key, Slot, StateReader, Value};
-use std::{io, ops::RangeInclusive};
+use std::{ops::RangeInclusive, sync::Arc, thread};
 
 /// The horizon stays this many slots behind what shards can serve. That leaves time for reads in flight,
 /// and lets a copy that lags a little answer too.
@@ -18,12 +18,13 @@ const HORIZON_MARGIN: Slot = 1;
 /// Shards that lag this far behind the final slot, or are out of reach, no longer hold the horizon back. Their keys cannot
 /// be fetched until they catch up.
 const MAX_HORIZON_LAG: Slot = 32;
+/// A rewind of more frames than this takes a thread for each stripe.
+const FEW_FRAMES: Stamp = 128;
 
 /// As a [`StateReader`], gives the state at the head.
 pub struct View {
-    table: Table,
+    table: Arc<Table>,
     layers: Layers,
-    head: Stamp,
     final_slot: Slot,
 }
 
@@ -39,12 +40,7 @@ impl View {
     /// log's limit on unfinal slots and `MAX_HORIZON_LAG` bound those.
     pub fn new(cache_mib: u64) -> Self {
         let table = Table::new((cache_mib as usize).saturating_mul(1 << 20));
-        Self { table, layers: Layers::new(), head: 0, final_slot: 0 }
-    }
-
-    /// Starts threads that help with large frames and answers. That takes less time, and a little more CPU.
-    pub fn start_helpers(&mut self) -> io::Result<()> {
-        self.table.start_helpers()
+        Self { table: table.into(), layers: Layers::new(), final_slot: 0 }
     }
 
     /// The oldest slot whose end can be read.
@@ -86,46 +82,24 @@ impl View {
     }
 
     pub fn census(&self) -> Census {
-        self.table.census.clone()
+        Census(self.table.clone())
+    }
+
+    pub fn writer(&self) -> Writer {
+        Writer(self.table.clone())
     }
 
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
-        self.apply_while(frame, &[], || ());
-    }
-
-    /// The same, and [installs](Self::install) answers too. It leaves this thread free for other work if the view has helpers.
-    pub fn apply_while<'a, T>(
-        &mut self,
-        frame: impl IntoIterator<Item = (Chain, &'a Changes)>,
-        answers: &[Fetched],
-        meanwhile: impl FnOnce() -> T,
-    ) -> T {
-        self.head = self.layers.push_frame();
-        self.update(&Vec::from_iter(frame), answers, meanwhile)
-    }
-
-    fn update<T>(
-        &mut self,
-        frame: &[(Chain, &Changes)],
-        answers: &[Fetched],
-        meanwhile: impl FnOnce() -> T,
-    ) -> T {
-        let by_slot = answers.chunk_by(|a, b| a.slot == b.slot);
-        let by_slot = Vec::from_iter(by_slot.filter_map(|all| Some((self.end_of_final(all[0].slot)?, all))));
-        let writes = frame.iter().map(|(_, changes)| changes.writes.len());
-        let count = writes.chain(answers.iter().map(|answer| answer.keys.len())).sum();
-        let update = |stripe: &mut Stripe| {
-            for (end, answers) in &by_slot {
-                let values = answers.iter().flat_map(|answer| answer.keys.iter().zip(&answer.values));
-                stripe.fill(values.map(|((chain, key), value)| (*chain, key, value)), end.stamp);
-            }
-            let writes = frame
-                .iter()
-                .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
-            stripe.write(writes, self.head);
+        let writes = |(chain, changes): (Chain, &'a Changes)| {
+            changes.writes.iter().map(move |(key, value)| (chain, key, value))
         };
-        self.table.side_by_side(count, update, meanwhile)
+        self.adopt(self.table.write(frame.into_iter().flat_map(writes)));
+    }
+
+    /// The same for the oldest that a [`Writer`] has written. Until then its values are at the head, but at no [`Point`].
+    pub fn adopt(&mut self, frame: Written) {
+        self.layers.push_frame(frame.0);
     }
 
     fn end_of_final(&self, slot: Slot) -> Option<Point> {
@@ -167,15 +141,19 @@ impl View {
         }
     }
 
-    /// Undoes everything after `to`, reopening its slot. Refuses to touch a final slot.
+    /// Undoes everything after `to`, reopening its slot. Refuses to touch a final slot. No [`Writer`] may write meanwhile.
     pub fn rewind(&mut self, to: Point) -> Result<(), Gone> {
         self.layers.check(to)?;
         if to.slot() <= self.final_slot {
             return Err(Gone);
         }
+        let (stripes, undone) = (self.table.stripes.iter(), self.head().stamp - to.stamp);
         self.layers.rewind(to);
-        self.table.side_by_side(usize::MAX, |stripe| stripe.rewind(to.stamp), || ());
-        self.head = to.stamp;
+        if undone > FEW_FRAMES {
+            thread::scope(|scope| stripes.for_each(|stripe| _ = scope.spawn(|| stripe.rewind(to.stamp))));
+        } else {
+            stripes.for_each(|stripe| stripe.rewind(to.stamp));
+        }
         Ok(())
     }
 
@@ -190,9 +168,9 @@ impl View {
 
     /// Forgets everything, cached values too, and opens the slot after the final slot `base`.
     pub fn forget(&mut self, base: Slot) {
-        self.layers.restart(base);
-        self.head = self.layers.head().stamp;
-        self.table.stripes.iter_mut().for_each(|stripe| stripe.clear(self.head));
+        let stamp = self.table.next_stamp();
+        self.layers.restart(base, stamp);
+        self.table.stripes.iter().for_each(|stripe| stripe.clear(stamp));
         self.final_slot = base;
     }
 
@@ -203,7 +181,7 @@ impl View {
 
     fn advance_horizon(&mut self, slot: Slot) {
         self.layers.advance_horizon(slot);
-        self.table.stripes.iter_mut().for_each(|stripe| stripe.advance_horizon(self.layers.horizon_stamp()));
+        self.table.stripes.iter().for_each(|stripe| stripe.advance_horizon(self.layers.horizon_stamp()));
     }
 
     /// The final slots at which shards may read the keys that are missing at `point`.
@@ -222,19 +200,24 @@ impl View {
 
     /// The same for answers that nobody waits for.
     pub fn install_all(&mut self, answers: &[Fetched]) {
-        self.update(&[], answers, || ());
+        for answers in answers.chunk_by(|a, b| a.slot == b.slot) {
+            let Some(end) = self.end_of_final(answers[0].slot) else { continue };
+            let values = answers.iter().flat_map(|answer| answer.keys.iter().zip(&answer.values));
+            let values = values.map(|((chain, key), value)| (*chain, key, value));
+            self.table.deal(values, |stripe, values| stripe.fill(values, end.stamp));
+        }
     }
 
     /// Whether the key's value at the head is in memory. Like a read, this keeps it there for longer.
     pub fn contains(&self, chain: Chain, key: &Key) -> bool {
-        !self.table.get(chain, key, self.head).is_unknown()
+        self.get(chain, key).is_some()
     }
 }
 
 impl StateReader for View {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.table.get(chain, key, self.head).value()
+        self.table.get(chain, key, NEWEST)
     }
 
     fn prefetch(&self, keys: &[ChainKey]) {
@@ -245,6 +228,6 @@ impl StateReader for View {
 impl StateReader for At<'_> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.view.table.get(chain, key, self.stamp).value()
+        self.view.table.get(chain, key, self.stamp)
     }
 }

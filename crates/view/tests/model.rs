@@ -4,6 +4,7 @@ use alloy_primitives::{Address, U256};
 use flotilla_protocol::{Account, Chain, Changes, Key, Slot, StateReader, Value};
 use flotilla_view::{ChainKey, Fetched, Gone, Point, View};
 use proptest::prelude::*;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 const KEYS: usize = 12;
 type State = [u64; KEYS];
@@ -174,9 +175,8 @@ fn a_late_answer_cannot_undo_a_write_that_was_evicted_meanwhile() {
 }
 
 #[test]
-fn batches_large_enough_for_several_threads_lose_no_key() {
+fn large_batches_lose_no_key() {
     let mut view = View::new(64);
-    view.start_helpers().unwrap();
     let (keys, values) = (0..6_000).map(|number| (key(number), word(1))).unzip();
     write(&mut view, (4_000..8_000).map(|number| (number, 2)));
     view.install(Fetched { slot: 0, keys, values }).unwrap();
@@ -303,7 +303,6 @@ fn a_census_follows_writes_evictions_and_a_restart() {
 fn removing_their_neighbours_loses_no_pinned_key() {
     const PINNED: std::ops::Range<usize> = 10_000_000..10_020_000;
     let mut view = View::new(0);
-    view.start_helpers().unwrap();
     write(&mut view, PINNED.map(|number| (number, number as u64)));
     let kept = view.head();
     for round in 0..8 {
@@ -338,4 +337,37 @@ fn every_kind_of_value_comes_back_as_it_went_in() {
     seal_and_finalize(&mut view, 3);
     view.release(3);
     assert!(view.cached_bytes() > 900);
+}
+
+/// One thread writes frames, while another's fetches grow the index, move its words and give cells to other keys.
+#[test]
+fn reads_beside_writes_and_evictions_are_whole_and_miss_no_pinned_key() {
+    const PINNED: std::ops::Range<usize> = 10_000_000..10_000_200;
+    const FRAMES: u64 = 400;
+    let value =
+        |number: usize, frame: u64| Value::word(U256::from_limbs([frame, frame, frame, number as u64]));
+    let mut view = View::new(0);
+    let (writer, written) = (view.writer(), AtomicU64::new(0));
+    let write = |frame| {
+        let writes = Vec::from_iter(PINNED.map(|number| (key(number), value(number, frame))));
+        _ = writer.write(writes.iter().map(|((chain, key), value)| (*chain, key, value)));
+        written.store(frame, Ordering::Release);
+    };
+    write(0);
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| (1..=FRAMES).for_each(write));
+        let reading = scope.spawn(|| {
+            for number in PINNED.cycle().take_while(|_| written.load(Ordering::Acquire) < FRAMES) {
+                let (least, found) = (written.load(Ordering::Acquire), read(&writer, number).unwrap());
+                let frame = found.as_word().as_limbs()[0];
+                assert!(frame >= least && found == value(number, frame), "{found:?} after frame {least}");
+                assert!(read(&writer, number % 5_000).is_none_or(|found| found == value(number % 5_000, 1)));
+            }
+        });
+        for first in (0..5_000).step_by(500).cycle().take_while(|_| !writing.is_finished()) {
+            let (keys, values) = (first..first + 500).map(|number| (key(number), value(number, 1))).unzip();
+            view.install(Fetched { slot: 0, keys, values }).unwrap();
+        }
+        reading.join().unwrap();
+    });
 }

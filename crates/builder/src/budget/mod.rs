@@ -3,17 +3,19 @@
 //! Half of each budget is open from the start of a slot, and the rest opens evenly until its seal. So traffic that
 //! could fill a slot at once is slowed, and the pool's other lines keep their turns.
 
+mod meter;
+mod room;
 mod seen;
 
-use flotilla_engine::{Limits, Load, Order};
+pub use meter::{Meter, Usage};
+pub use room::{Room, Spent};
+
+use flotilla_engine::{Limits, Load};
 use flotilla_protocol::{
-    Batch, Chain, Charge, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, LEAST_GAS_PER_KEY, MAX_BLOCK_BYTES,
-    MAX_CODE_BYTES_PER_GAS, MAX_FRAME_GAS, MAX_FRAME_OVERHEAD, MAX_SLOT_BYTES, MAX_SLOT_CODE_BYTES,
-    MAX_SLOT_FOOTPRINT, MAX_SLOT_WEIGHT, MAX_TX_CHAIN_WEIGHT, MAX_TX_CODE_BYTES, MAX_TX_KEYS, MAX_TX_WEIGHT,
-    MAX_WEIGHT_PER_GAS, Params, RecordHeader, Settings, Slot, StateReader, weight,
+    LEAST_GAS_PER_KEY, MAX_BLOCK_BYTES, MAX_CODE_BYTES_PER_GAS, MAX_FRAME_OVERHEAD, MAX_SLOT_BYTES,
+    MAX_SLOT_CODE_BYTES, MAX_SLOT_FOOTPRINT, MAX_SLOT_WEIGHT, MAX_TX_CHAIN_WEIGHT, MAX_TX_CODE_BYTES,
+    MAX_TX_KEYS, MAX_TX_WEIGHT, MAX_WEIGHT_PER_GAS, Params, RecordHeader, Settings, Slot, weight,
 };
-use foldhash::HashSet;
-use seen::Seen;
 use std::{ops::Add, time::Duration};
 
 /// Everyone waits while a budget is overdrawn. So when the heaviest transaction would overdraw one, those that ask
@@ -22,8 +24,6 @@ const LIGHT_GAS: u64 = 1_000_000;
 const USABLE_CODE_BYTES: u64 = MAX_SLOT_CODE_BYTES - MAX_TX_CODE_BYTES;
 /// The most in a frame.
 const PARTS: u64 = flotilla_protocol::MAX_CHAINS as u64;
-/// These take a fiftieth of a slot's footprint even if all count as distinct, so a quiet network does not tell them apart.
-const FEW_LISTINGS: u64 = 1 << 17;
 
 /// What the slot's frames have used, committed or not.
 #[derive(Default)]
@@ -36,13 +36,10 @@ pub struct Budget {
     listings: u64,
     /// At least as many as the distinct ones.
     keys: u64,
-    seen: Seen,
     /// The slot's weight before each frame.
     weights: Vec<u64>,
-    codes: HashSet<(Chain, Key)>,
     /// That of the frames from before this run, in a redo.
     inherited_weight: u64,
-    last_charge: Charge,
 }
 
 /// What a redo's abandoned frames used, so the rest of it will need as much again.
@@ -111,12 +108,7 @@ impl Budget {
     }
 
     pub fn next_slot(&mut self, settings: Option<Settings>) {
-        *self = Self {
-            slot: self.slot + 1,
-            settings: self.settings.max(settings),
-            seen: std::mem::take(&mut self.seen).emptied(),
-            ..Self::default()
-        };
+        *self = Self { slot: self.slot + 1, settings: self.settings.max(settings), ..Self::default() };
     }
 
     /// Whether any transaction could start a frame, however early in the slot.
@@ -126,8 +118,12 @@ impl Budget {
 
     /// The next frame's limits, or `None` if there is no room for one yet. `committed` is the log's open slot.
     pub fn limits(&self, params: &Params, committed: &RecordHeader, until_seal: Duration) -> Option<Limits> {
+        self.room(params, committed, until_seal).limits()
+    }
+
+    pub fn room(&self, params: &Params, committed: &RecordHeader, until_seal: Duration) -> Room {
         let code = opened(USABLE_CODE_BYTES, params, until_seal).saturating_sub(self.load.code_bytes);
-        self.limits_with(params, committed, until_seal, Reserve::default(), code)
+        self.room_with(params, committed, until_seal, Reserve::default(), code)
     }
 
     /// The same for new transactions in a redo, which must leave room for all that it `owes` this slot. None of that
@@ -140,7 +136,7 @@ impl Budget {
         asks: u64,
     ) -> Option<Limits> {
         // Half of any other budget holds two of the heaviest transactions, so new ones get only the first half.
-        let limits = self.limits_with(params, committed, Duration::MAX, owes, u64::MAX)?;
+        let limits = self.room_with(params, committed, Duration::MAX, owes, u64::MAX).limits()?;
         let needed = owes.code_bytes + if asks > LIGHT_GAS { MAX_TX_CODE_BYTES } else { 1 };
         let spare = USABLE_CODE_BYTES.checked_sub(self.load.code_bytes + needed)?;
         let code_bytes = limits.load.code_bytes.min(spare / 16);
@@ -155,14 +151,14 @@ impl Budget {
         })
     }
 
-    fn limits_with(
+    fn room_with(
         &self,
         params: &Params,
         committed: &RecordHeader,
         until_seal: Duration,
         owes: Reserve,
-        code: u64,
-    ) -> Option<Limits> {
+        code_bytes: u64,
+    ) -> Room {
         let open = |most: u64, last_transaction: u64, used: u64| {
             opened(most - last_transaction, params, until_seal).saturating_sub(used)
         };
@@ -175,32 +171,18 @@ impl Budget {
         );
         let (in_block, in_slot) = self.stored(committed);
         let last_in_block = weight::most_bytes(MAX_TX_CHAIN_WEIGHT + MAX_FRAME_OVERHEAD);
-        let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, in_block + owes.block_bytes));
-        let slot =
-            weight::within(open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot + owes.slot_bytes));
-        let slot = slot.min(open(
-            MAX_SLOT_WEIGHT,
-            last_weight,
-            self.load.weight + self.inherited_weight + owes.weight,
-        ));
-
-        let fits_any = memory >= weight::footprint(0, MAX_TX_KEYS, MAX_TX_KEYS, 0)
-            && slot >= MAX_TX_WEIGHT
-            && block >= MAX_TX_CHAIN_WEIGHT
-            && code >= MAX_TX_CODE_BYTES;
-        // The frame may have this much of both, even if all its weight is keys.
-        let each = memory / weight::footprint(0, 1, 1, weight::KEY) * weight::KEY;
-        let load = Load {
-            weight: FRAME_WEIGHT.min(each).min(slot).min(block),
-            code_bytes: FRAME_CODE_BYTES.min(each).min(code),
-        };
-        (load.weight > 0 && load.code_bytes > 0).then(|| Limits {
-            gas: self.gas_left(params).min(MAX_FRAME_GAS),
-            transaction_gas: if fits_any { u64::MAX } else { LIGHT_GAS },
-            load,
-            time: Duration::MAX,
-            order: Order::Free,
-        })
+        Room {
+            gas: self.gas_left(params),
+            memory,
+            block_bytes: open(MAX_BLOCK_BYTES, last_in_block, in_block + owes.block_bytes),
+            slot_bytes: open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot + owes.slot_bytes),
+            weight: open(
+                MAX_SLOT_WEIGHT,
+                last_weight,
+                self.load.weight + self.inherited_weight + owes.weight,
+            ),
+            code_bytes,
+        }
     }
 
     /// In the whole slot, which may be more than one frame can use.
@@ -225,62 +207,16 @@ impl Budget {
         (bytes().max().unwrap_or(0) + uncommitted, bytes().sum::<u64>() + uncommitted)
     }
 
-    /// Counts a frame, apart from its code.
-    pub fn spend(&mut self, batch: &Batch, load: Load) -> NewCode {
-        self.gas += batch.transactions.iter().map(|included| included.executed.gas_used).sum::<u64>();
+    pub fn spend(&mut self, Usage { gas, load, listings, keys }: Usage) {
         self.weights.push(self.load.weight);
-        self.load.weight += load.weight + weight::frame(batch.dropped.len());
-
-        let listings = self.listings;
-        let mut new = NewCode { keys: Vec::new(), most_bytes: load.code_bytes };
-        for (chain, changes) in &batch.changes {
-            let listed = (changes.reads.len() + changes.writes.len()) as u64;
-            self.listings += listed;
-            self.keys += if self.listings < FEW_LISTINGS {
-                listed
-            } else {
-                self.seen.count_new(*chain, changes.keys())
-            };
-            // Code sorts last.
-            let is_code = |key: &&Key| matches!(key, Key::Code(_));
-            let written = changes.writes.iter().rev().map(|(key, _)| key).take_while(is_code);
-            let codes = changes.reads.iter().rev().take_while(is_code).chain(written);
-            // Nearly every frame runs the same few contracts, and a witness holds each once.
-            new.keys.extend(codes.map(|key| (*chain, *key)).filter(|key| self.codes.insert(*key)));
-        }
-        let stated = |amount: u64| amount.try_into().unwrap_or(u32::MAX);
-        self.last_charge = Charge { weight: stated(load.weight), listings: stated(self.listings - listings) };
-        new
-    }
-
-    /// For the last frame to state.
-    pub fn last_charge(&self) -> Charge {
-        self.last_charge
-    }
-
-    pub fn gas(&self) -> u64 {
-        self.gas
+        (self.gas, self.load) = (self.gas + gas, self.load + load);
+        (self.listings, self.keys) = (self.listings + listings, self.keys + keys);
     }
 }
 
 fn opened(usable: u64, params: &Params, until_seal: Duration) -> u64 {
     let left = until_seal.as_millis().min(params.slot_ms.into());
     usable - (u128::from(usable / 2) * left / u128::from(params.slot_ms.max(1))) as u64
-}
-
-/// What a frame is the first of its slot to run.
-#[must_use]
-pub struct NewCode {
-    keys: Vec<(Chain, Key)>,
-    most_bytes: u64,
-}
-
-impl NewCode {
-    /// `state` must have the frame's changes. If it has let some of the code go, the engine's count is no less.
-    pub fn charge(self, budget: &mut Budget, state: &impl StateReader) {
-        let bytes = |(chain, key): &(Chain, Key)| Some(state.get(*chain, key)?.as_code().len() as u64);
-        budget.load.code_bytes += self.keys.iter().map(bytes).sum::<Option<u64>>().unwrap_or(self.most_bytes);
-    }
 }
 
 #[cfg(test)]

@@ -3,17 +3,38 @@
 use super::*;
 use alloy_primitives::{B256, U256};
 use flotilla_machine::MemoryState;
-use flotilla_protocol::{Changes, TX_GAS_CAP, Value};
+use flotilla_protocol::{Batch, Chain, Changes, Key, TX_GAS_CAP, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::collections::VecDeque;
 
 const CHAIN: Chain = Chain::new(1).unwrap();
 const SLOT: Duration = Duration::from_millis(2_500);
 
-fn empty_slot() -> (Params, Budget, RecordHeader) {
+/// A budget with its meter.
+struct Metered(Budget, Meter);
+
+impl Metered {
+    fn new(budget: Budget) -> Self {
+        Self(budget, Meter::default())
+    }
+
+    fn spend(&mut self, batch: &Batch, load: Load, state: &MemoryState) {
+        self.0.spend(self.1.measure(batch, load, state));
+    }
+}
+
+impl std::ops::Deref for Metered {
+    type Target = Budget;
+
+    fn deref(&self) -> &Budget {
+        &self.0
+    }
+}
+
+fn empty_slot() -> (Params, Metered, RecordHeader) {
     let params = Params { slot_ms: SLOT.as_millis() as u64, ..Params::default() };
     let committed = RecordHeader::genesis(&params);
-    (params, Budget::after(&committed), committed)
+    (params, Metered::new(Budget::after(&committed)), committed)
 }
 
 /// Reads the contracts with these numbers, each a mebibyte long.
@@ -39,7 +60,7 @@ fn no_run_of_frames_exceeds_a_budget_however_late_the_log_commits_them() {
                 let weight = near(room.weight + last);
                 let mib = if reads_code { near(room.code_bytes + MAX_TX_CODE_BYTES) >> 20 } else { 0 };
                 let batch = reading(code..code + mib, &mut state);
-                budget.spend(&batch, Load { weight, code_bytes: mib << 20 }).charge(&mut budget, &state);
+                budget.spend(&batch, Load { weight, code_bytes: mib << 20 }, &state);
                 let bytes = if compresses { 100 } else { weight::most_bytes(weight) };
                 (total, block, code) = (total + weight, block + bytes, code + mib);
                 in_flight.push_back(bytes);
@@ -66,7 +87,7 @@ fn fill(mut frame: impl FnMut(u64, &mut RecordHeader) -> Batch) -> u64 {
     let ((params, mut budget, mut committed), mut total) = (empty_slot(), 0);
     while let Some(Limits { load, .. }) = budget.limits(&params, &committed, Duration::ZERO) {
         let (batch, weight) = (frame(load.weight, &mut committed), load.weight + MAX_TX_CHAIN_WEIGHT);
-        budget.spend(&batch, Load { weight, code_bytes: 0 }).charge(&mut budget, &MemoryState::default());
+        budget.spend(&batch, Load { weight, code_bytes: 0 }, &MemoryState::default());
         committed.frames += 1;
         total += weight;
     }
@@ -102,7 +123,7 @@ fn a_slot_holds_a_million_ordinary_transactions() {
         let (new, load) = (u64::from(frame) * 3_000.., Load { weight: 3_100_000, code_bytes: 0 });
         assert!(room.weight >= load.weight, "frame {frame} does not fit");
         let batch = listing((0..3_000).chain(new.take(3_000)));
-        budget.spend(&batch, load).charge(&mut budget, &MemoryState::default());
+        budget.spend(&batch, load, &MemoryState::default());
         committed.frames += 1;
         committed.blocks[frame as usize % 3].bytes += 400_000;
     }
@@ -127,7 +148,7 @@ fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
     let limits = |budget: &Budget, committed: &_, until_seal| budget.limits(&params, committed, until_seal);
     assert_eq!(limits(&budget, &committed, SLOT).unwrap().transaction_gas, u64::MAX);
     while let Some(Limits { load, .. }) = limits(&budget, &committed, SLOT) {
-        budget.spend(&Batch::default(), load).charge(&mut budget, &MemoryState::default());
+        budget.spend(&Batch::default(), load, &MemoryState::default());
         committed.frames += 1;
     }
     assert!(budget.load.weight <= MAX_SLOT_WEIGHT / 2);
@@ -135,7 +156,7 @@ fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
         limits(budget, &committed, SLOT - Duration::from_millis(millis)).map(|limits| limits.transaction_gas)
     };
     assert_eq!([1, 200].map(|millis| gas_after(&budget, millis)), [Some(LIGHT_GAS), Some(u64::MAX)]);
-    budget.next_slot(None);
+    budget.0.next_slot(None);
     assert_eq!(gas_after(&budget, 0), Some(u64::MAX));
 }
 
@@ -143,9 +164,7 @@ fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
 fn code_that_every_frame_runs_counts_once_a_slot() {
     let ((_, mut budget, _), mut state) = (empty_slot(), MemoryState::default());
     for _ in 0..1_000 {
-        budget
-            .spend(&reading(0..8, &mut state), Load { weight: 0, code_bytes: 8 << 20 })
-            .charge(&mut budget, &state);
+        budget.spend(&reading(0..8, &mut state), Load { weight: 0, code_bytes: 8 << 20 }, &state);
     }
     assert_eq!(budget.load.code_bytes, 8 << 20);
 }
@@ -165,9 +184,9 @@ fn new_transactions_leave_a_redo_the_code_that_it_owes_and_take_the_rest() {
     for (owed_mib, asks) in [(0, TX_GAS_CAP), (29, 1_500_000), (150, TX_GAS_CAP), (191, 50_000)] {
         let ((params, mut budget, committed), mut state) = (empty_slot(), MemoryState::default());
         let (owes, mut read) = (Reserve { code_bytes: owed_mib << 20, ..Reserve::default() }, 0);
-        let mut spend = |budget: &mut Budget, mib| {
+        let mut spend = |budget: &mut Metered, mib| {
             let batch = reading(read..read + mib, &mut state);
-            budget.spend(&batch, Load { weight: 0, code_bytes: mib << 20 }).charge(budget, &state);
+            budget.spend(&batch, Load { weight: 0, code_bytes: mib << 20 }, &state);
             read += mib;
         };
         let beside = |budget: &Budget| budget.limits_beside_redo(&params, &committed, owes, asks);
@@ -196,15 +215,36 @@ fn known_n625_sends_pass_the_redo_of_a_slot_that_used_over_half_of_its_bytes() {
 fn takeovers_in_a_redo_keep_a_slot_within_its_weight() {
     let ((params, _, mut committed), mut weight) = (empty_slot(), 0);
     for _ in 0..4 {
-        let mut budget = Budget::in_redo(&committed);
-        budget.inherit((committed.slot(), weight));
+        let mut budget = Metered::new(Budget::in_redo(&committed));
+        budget.0.inherit((committed.slot(), weight));
         while let Some(Limits { load, .. }) =
             budget.limits_beside_redo(&params, &committed, Reserve::default(), 0)
         {
-            budget.spend(&Batch::default(), load).charge(&mut budget, &MemoryState::default());
+            budget.spend(&Batch::default(), load, &MemoryState::default());
             committed.frames += 1;
             weight += load.weight;
         }
     }
     assert!(weight <= MAX_SLOT_WEIGHT, "it weighs {} MiB", weight >> 20);
+}
+
+/// A worker's limits come from the room at its offer, and from what the frames since then said at their commits.
+#[test]
+fn frames_that_are_not_yet_metered_leave_no_more_room_than_they_will() {
+    for seed in 0..20 {
+        let (rng, mut state) = (&mut StdRng::seed_from_u64(seed), MemoryState::default());
+        let ((params, mut budget, committed), mut spent) = (empty_slot(), Spent::default());
+        let (at_offer, mut next) = (budget.room(&params, &committed, SLOT), 0);
+        while let Some(early) = at_offer.after(spent).limits() {
+            let exact = budget.limits(&params, &committed, SLOT).unwrap();
+            assert!(early.load.weight <= exact.load.weight && early.load.code_bytes <= exact.load.code_bytes);
+            assert!(early.transaction_gas <= exact.transaction_gas && early.gas <= exact.gas);
+            let (weight, mib) = (rng.random_range(0..=early.load.weight), rng.random_range(0..=seed));
+            let (load, keys) = (Load { weight, code_bytes: mib << 20 }, weight / weight::KEY);
+            let batch =
+                if mib > 0 { reading(next..next + mib, &mut state) } else { listing(next..next + keys) };
+            budget.spend(&batch, load, &state);
+            (spent, next) = (spent.and_frame(0, load, 0), next + keys + mib);
+        }
+    }
 }

@@ -1,10 +1,9 @@
 use super::{Chase, TURNS_AFTER};
 use crate::{
-    assembler::{Linker, Lister},
+    assembler::Linker,
     cold::ColdKeys,
     effect::{Effect, Job},
     executor::Executor,
-    faults::Faults,
     pending::Pending,
     pool::Pool,
     sequencer::{Input, Sequencer},
@@ -78,14 +77,13 @@ fn start_cold(speed: Speed, calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refus
         for effect in sequencer.take_effects() {
             match effect {
                 Effect::StartRun(run) => {
-                    assembler = Some((Lister::new(&run.tip), Linker { epoch: 1, tip: run.tip }));
+                    assembler = Some(Linker { epoch: 1, tip: run.tip });
                 }
-                Effect::Publish(Job::Frame { id, batch, .. }) => {
+                Effect::Publish(Job::Frame { id, packing, .. }) => {
+                    let batch = packing.batch();
                     assert!(batch.transactions.iter().all(|it| it.executed.context.success));
                     outcomes.extend(batch.transactions.iter().map(|it| (it.transaction.hash, Ok(ms))));
-                    let (lister, linker) = assembler.as_mut().unwrap();
-                    let frame = linker
-                        .frame(lister.draft(batch).share_out(&Faults::default(), 1)[0].encode().body, 0);
+                    let frame = assembler.as_mut().unwrap().frame(packing.body(), 0);
                     id.set(frame.header.hash()).unwrap();
                     inputs.push((ms + 10, logged(Event::Frame(frame.into()))));
                 }

@@ -2,7 +2,6 @@
 
 use super::{Pool, Ticket, Wait};
 use crate::pending::{Pending, Sender};
-use flotilla_protocol::{Batch, Key};
 use std::{collections::BTreeSet, time::Instant};
 
 /// About 65,000 usual transactions. That is at most a quarter of this pool, and of what a gateway can hold.
@@ -38,24 +37,19 @@ impl Early {
 }
 
 impl Pool {
-    /// Ends the waits for nonces that a batch has used for an authorization, or for a delegated account's CREATE.
-    pub fn note_nonces(&mut self, included: &[Pending], batch: &Batch, now: Instant) {
+    /// Ends the waits for nonces that a frame has used. See [`Summary::nonces`](crate::turns::Summary::nonces).
+    pub fn note_nonces(&mut self, nonces: &[(Sender, u64)], now: Instant) {
         if self.early.by_bytes.is_empty() {
             return;
         }
-        let has_authorizations = included.iter().any(|pending| pending.has_authorizations);
-        for (chain, changes) in &batch.changes {
-            for (key, value) in &changes.writes {
-                if let Key::Account(address) = *key
-                    && (has_authorizations || value.as_account().code_hash.is_some())
-                    && let Some(queue) = self.queues.get_mut(&(*chain, address))
-                    && matches!(queue.wait, Wait::Nonce(_))
-                    && queue.transactions[0].nonce <= value.as_account().nonce
-                {
-                    queue.transactions[0].postpone(now);
-                    let number = queue.ticket;
-                    self.resume(Ticket { number, sender: (*chain, address) });
-                }
+        for &(sender, next) in nonces {
+            if let Some(queue) = self.queues.get_mut(&sender)
+                && matches!(queue.wait, Wait::Nonce(_))
+                && queue.transactions[0].nonce <= next
+            {
+                queue.transactions[0].postpone(now);
+                let number = queue.ticket;
+                self.resume(Ticket { number, sender });
             }
         }
     }

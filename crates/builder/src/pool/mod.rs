@@ -17,7 +17,7 @@ mod redo;
 mod tests;
 
 pub use late::Delay;
-pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS, Offer, Settled};
+pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS, Offer};
 
 use crate::pending::{Pending, Sender};
 use flotilla_lanes::{Lines, Tuning};
@@ -86,6 +86,8 @@ pub struct Pool {
     deadline: late::Deadline,
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
+    /// How many offers are out.
+    offers: usize,
     tickets: u64,
     arrivals: u64,
     len: usize,
@@ -111,6 +113,7 @@ impl Pool {
             expiries: Default::default(),
             deadline: Default::default(),
             spare: Vec::new(),
+            offers: 0,
             tickets: 0,
             arrivals: 0,
             len: 0,

@@ -1,13 +1,16 @@
 //! Choosing one frame's transactions, and taking back those that the engine left out.
 
 use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait};
-use crate::pending::{Pending, Sender};
+use crate::{
+    assembler::identity,
+    pending::{Pending, Sender},
+};
 use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
 use flotilla_lanes::LONG_GAS;
-use flotilla_protocol::{Batch, Overload, Refusal, Transaction, rpc::builder::LineId};
+use flotilla_protocol::{Overload, Refusal, Transaction, rpc::builder::LineId};
 use flotilla_view::ChainKey;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use std::{
     cmp::Reverse,
     collections::VecDeque,
@@ -37,6 +40,7 @@ pub struct Offer {
     /// For each of `transactions`, its place if they were listed turn by turn.
     places: Vec<usize>,
     len: usize,
+    most: usize,
     /// How much more gas it may ask for.
     gas: u64,
     bytes: usize,
@@ -63,26 +67,16 @@ pub struct Settled {
 }
 
 impl Offer {
-    pub fn signers(&self) -> HashSet<Address> {
-        self.turns.iter().map(|turn| turn.sender.1).collect()
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn signers(&self) -> impl Iterator<Item = Address> {
+        self.turns.iter().map(|turn| turn.sender.1)
     }
 
     fn is_full(&self) -> bool {
-        self.len >= FRAME_TRANSACTIONS || self.gas == 0 || self.bytes >= FRAME_BYTES
-    }
-
-    /// Deals the lines out in rounds, in which the common line has as many places as all the others. Line after line, each
-    /// contract's transactions would wait for the last of the one before wherever the two share any state.
-    pub fn interleave(&mut self) {
-        let lines = Vec::from_iter(self.turns.chunk_by(|a, b| a.line == b.line));
-        let others = lines.iter().filter(|turns| turns[0].line != LineId::Common).count().max(1);
-        let rounds = lines.into_iter().flat_map(|turns| {
-            let width = if turns[0].line == LineId::Common { others } else { 1 };
-            (0..turns.iter().map(|turn| turn.offered).sum()).map(move |at: usize| at / width)
-        });
-        let mut dealt = Vec::from_iter(rounds.zip(self.places.drain(..).zip(self.transactions.drain(..))));
-        dealt.sort_by_key(|(round, _)| *round);
-        (self.places, self.transactions) = dealt.into_iter().map(|(_, listed)| listed).unzip();
+        self.len >= self.most || self.gas == 0 || self.bytes >= FRAME_BYTES
     }
 
     /// Lists the turns from `first` on, which are one line's, in order of arrival. A sender's keep their nonce order.
@@ -118,12 +112,19 @@ impl Senders {
 }
 
 impl Pool {
-    /// The next transactions, line after line, until they ask for `gas`. If the engine runs out of time, the last lines bear that.
+    #[cfg(test)]
     pub fn offer(&mut self, gas: u64) -> Offer {
+        self.offer_up_to(FRAME_TRANSACTIONS, gas)
+    }
+
+    /// The next transactions, line after line, until they ask for `gas`. If the engine runs out of time, the last lines bear that.
+    pub fn offer_up_to(&mut self, most: usize, gas: u64) -> Offer {
         let order = self.lines.order();
+        // A line is behind if the newest offer has left any of it.
+        order.iter().for_each(|(line, _)| self.lines.turn(*line).latecomers = 0);
+        (self.lines.is_turn_running, self.offers) = (false, self.offers + 1);
         let senders: usize = order.iter().map(|(line, _)| self.lines.queue(*line).len()).sum();
-        let mut offer =
-            Offer { turns: Vec::with_capacity(senders.min(FRAME_TRANSACTIONS)), gas, ..Offer::default() };
+        let mut offer = Offer { turns: Vec::with_capacity(senders.min(most)), most, gas, ..Offer::default() };
         for (line, quota) in order {
             let (first, start) = (offer.turns.len(), offer.len);
             let room = |offer: &Offer| quota - (offer.len - start);
@@ -140,7 +141,6 @@ impl Pool {
             for turn in first..offer.turns.len() {
                 self.extend_turn(turn, room(&offer), &mut offer);
             }
-            self.lines.turn(line).offered = offer.len - start;
             offer.list(first);
         }
         self.lines.is_turn_running = true;
@@ -225,6 +225,7 @@ impl Pool {
             }
             let has_moved = turn.queue.front().is_some_and(|next| self.lines.line_of(next.lane) != turn.line);
             let tally = self.lines.turn(turn.line);
+            tally.offered += turn.offered;
             tally.finished += turn.offered - kept;
             match obstacle {
                 _ if has_moved => {}
@@ -252,18 +253,29 @@ impl Pool {
         for (turn, obstacle) in unfinished.into_iter().rev() {
             self.put_back(turn, obstacle, now, &mut settled);
         }
-        self.lines.end_turn(now);
+        self.offers -= 1;
+        self.end_turn(now);
         settled
     }
 
-    /// Tells the lines what became of the gas limits that looked like long calls'.
-    pub fn note_gas(&mut self, included: &[Pending], batch: &Batch) {
+    /// Those who came after the newest offer are no backlog for as long as that is out.
+    pub fn end_turn(&mut self, now: Instant) {
+        let lines = if self.offers > 0 { self.lines.order() } else { Vec::new() };
+        let late =
+            Vec::from_iter(lines.into_iter().map(|(line, _)| (line, self.lines.turn(line).latecomers)));
+        self.lines.end_turn(now);
+        late.into_iter().for_each(|(line, latecomers)| self.lines.turn(line).latecomers = latecomers);
+        self.lines.is_turn_running = self.offers > 0;
+    }
+
+    /// Tells the lines what became of the gas limits that looked like long calls'. `ran` has each identity's gas.
+    pub fn note_gas(&mut self, included: &[Pending], ran: &[(usize, u64)]) {
         let is_large = |pending: &&Pending| u64::from(pending.gas_limit) > LONG_GAS;
         let lanes: HashMap<_, _> =
-            included.iter().filter(is_large).map(|it| (Arc::as_ptr(&it.transaction), it.lane)).collect();
-        for included in batch.transactions.iter().take_while(|_| !lanes.is_empty()) {
-            if let Some(lane) = lanes.get(&Arc::as_ptr(&included.transaction)) {
-                self.lines.used(*lane, included.executed.gas_used);
+            included.iter().filter(is_large).map(|it| (identity(&it.transaction), it.lane)).collect();
+        for (identity, gas_used) in ran.iter().take_while(|_| !lanes.is_empty()) {
+            if let Some(lane) = lanes.get(identity) {
+                self.lines.used(*lane, *gas_used);
             }
         }
     }
@@ -341,8 +353,7 @@ impl Pool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{address, pending};
-    use flotilla_protocol::rpc::builder::Lane;
+    use crate::testing::pending;
 
     #[test]
     fn those_that_come_while_a_frame_executes_are_no_backlog() {
@@ -354,28 +365,5 @@ mod tests {
             assert_eq!(pool.settle(offer, Vec::new(), now).included.len(), usize::from(turn > 0));
         }
         assert_eq!(pool.lines.backlog().wait(LineId::Common), Duration::ZERO);
-    }
-
-    #[test]
-    fn interleaved_lines_keep_their_own_orders_and_get_their_own_verdicts() {
-        let (now, mut pool) = (Instant::now(), Pool::default());
-        (2..=3).for_each(|lane| pool.lines.separate(Lane(lane)));
-        for (user, count) in [(1, 4), (2, 3), (3, 2)] {
-            for nonce in 0..count {
-                let mut pending = pending(user, nonce, 0, now);
-                pending.lane = Lane(user.into());
-                pool.insert(pending).unwrap();
-            }
-        }
-        let mut offer = pool.offer(u64::MAX);
-        offer.interleave();
-        let name = |transaction: &Transaction| (transaction.signer, transaction.nonce());
-        let expected = [(1, 0), (1, 1), (2, 0), (3, 0), (1, 2), (1, 3), (2, 1), (3, 1), (2, 2)]
-            .map(|(user, nonce)| (address(user), nonce));
-        assert_eq!(Vec::from_iter(offer.transactions.iter().map(|it| name(it))), expected);
-
-        let settled = pool.settle(offer, Vec::from_iter((5..9).map(|place| (place, LeftOut::NoRoom))), now);
-        assert_eq!(settled.included.len(), 5);
-        assert!(settled.included.iter().all(|it| expected[..5].contains(&name(&it.transaction))));
     }
 }

@@ -79,6 +79,15 @@ impl Item {
         self.transaction.as_ref().filter(|_| !self.is_barred)
     }
 
+    /// Accounts for its revoked receipts: in its entry in the batch, or else as dropped.
+    pub fn account(&mut self, entry: Option<usize>, batch: &mut flotilla_protocol::Batch) {
+        batch.dropped.append(&mut self.listed);
+        match entry {
+            Some(at) => batch.transactions[at].revisions = self.revisions,
+            None => batch.dropped.extend(self.revoked.into_iter().cycle().take(self.revisions.into())),
+        }
+    }
+
     pub fn bar_if_among(&mut self, hashes: &[TxHash]) {
         self.is_barred |=
             hashes.iter().any(|hash| self.transaction.as_ref().is_some_and(|it| it.hash == *hash));

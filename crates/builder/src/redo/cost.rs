@@ -112,6 +112,14 @@ impl Cost {
         (old_gas.saturating_sub(INTRINSIC_GAS) / COLD_READ_GAS + SPARE_ROUNDS).min(MAX_FETCH_ROUNDS.into())
     }
 
+    /// Whether it has neither waited nor run long.
+    pub fn is_untouched(&self) -> bool {
+        self.missing.is_empty()
+            && self.rounds + self.copies == 0
+            && (self.reruns + self.paid).is_zero()
+            && !self.has_exceeded
+    }
+
     pub fn is_too_costly(&self) -> bool {
         self.has_exceeded && (self.has_diverged || self.old.is_none())
     }

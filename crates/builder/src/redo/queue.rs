@@ -1,9 +1,10 @@
 //! What is left of a redo, which is dealt with strictly in order. No I/O.
 //!
 //! Each attempt makes at most one frame: of the next transactions that cannot run, or else of the next that can.
+//! While all goes well, it [lends](Lent) the next few frames' to workers instead.
 
 use super::{
-    Chunk, OwedKeys, RedoStart,
+    Chunk, Lent, OwedKeys, RedoStart, Returned,
     chunk::Item,
     cost::TimeBudget,
     probation::{Probation, Verdict},
@@ -16,6 +17,7 @@ use crate::{
 use alloy_primitives::TxHash;
 use flotilla_engine::{Clock, LeftOut, Load, LongRuns, Outcome, Pulse};
 use flotilla_machine::{Env, Overlay};
+use flotilla_probe::threshold;
 use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, SlotEnv, Transaction, weight};
 use flotilla_view::{ChainKey, View};
 use std::{
@@ -29,6 +31,10 @@ use std::{
 /// less for each transaction, and nobody is waiting for any one of these.
 const FRAME_TRANSACTIONS: usize = 2048;
 const FRAME_BYTES: usize = 1 << 20;
+/// The most that are lent for one frame. A frame of new transactions waits for all that are out.
+pub const LENT_TRANSACTIONS: usize = 1024;
+/// After a transaction has had to wait or been charged, the next loan follows so many attempts in a row without either.
+const CLEAN_ATTEMPTS: u8 = 2;
 /// The work on transactions behind one that waits is wasted, but for the keys that they name. So offers shrink to this.
 const SMALLEST_OFFER: usize = 32;
 /// How far beyond the committed cursor a builder executes, and so how many its successor must suspect.
@@ -50,6 +56,10 @@ pub struct RedoQueue {
     issued_to: u64,
     highest_gas_limit: u64,
     items: VecDeque<Item>,
+    /// The first place of each loan that is out, and the items of earlier ones that came to nothing.
+    loans: VecDeque<u64>,
+    unused: Vec<Item>,
+    attempts_to_lend: u8,
     /// The most transactions in the next offer.
     offer_size: usize,
     budget: TimeBudget,
@@ -99,6 +109,9 @@ impl RedoQueue {
             issued_to: start.cursor,
             highest_gas_limit: 0,
             items: VecDeque::new(),
+            loans: VecDeque::new(),
+            unused: Vec::new(),
+            attempts_to_lend: 0,
             offer_size: FRAME_TRANSACTIONS,
             budget: TimeBudget::new(budget, now),
             reviewer: Reviewer::default(),
@@ -110,7 +123,8 @@ impl RedoQueue {
     /// The first place that is still owed, whether or not the log has committed those before it.
     pub fn cursor(&self) -> u64 {
         let unloaded = if self.unloaded > 0 { self.loaded_to } else { self.total };
-        self.items.front().map_or(unloaded, |next| next.place)
+        let out = self.unused.first().map(|first| first.place).or(self.loans.front().copied());
+        out.or(self.items.front().map(|next| next.place)).unwrap_or(unloaded)
     }
 
     pub fn left(&self) -> u64 {
@@ -118,7 +132,7 @@ impl RedoQueue {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.items.is_empty() && self.unloaded == 0
+        self.items.is_empty() && self.unloaded == 0 && self.loans.is_empty()
     }
 
     /// Nothing passes a competing transaction, since no frame lists its keys.
@@ -168,12 +182,61 @@ impl RedoQueue {
         self.items.extend(chunk.items);
     }
 
+    /// Whether a worker can take the next items, given the log's cursor and the first place of a later slot.
+    pub fn can_lend(&self, committed: u64, end: u64) -> bool {
+        let is_calm = self.attempts_to_lend == 0
+            && !self.budget.is_spent()
+            && !self.has_suspects()
+            && !self.owes_competing();
+        let is_worth_it = self.loans.is_empty() || self.unloaded == 0 || self.items.len() >= loan_size();
+        let can_go = |next: &Item| {
+            is_plain(next)
+                && next.place < end
+                && next.place + LENT_TRANSACTIONS as u64 <= committed + RUN_AHEAD
+        };
+        is_calm && is_worth_it && self.items.front().is_some_and(can_go)
+    }
+
+    /// It must be [able to](Self::can_lend).
+    pub fn lend(&mut self, end: u64, now: Instant) -> Lent {
+        self.budget.tick(now);
+        let next = self.items.iter().take(loan_size());
+        let count = fitting(next.take_while(|item| item.place < end && is_plain(item)));
+        self.loans.push_back(self.items[0].place);
+        Lent(self.items.drain(..count).collect())
+    }
+
+    /// For the oldest loan. Gives how many places its frame deals with.
+    pub fn take_back(&mut self, returned: Returned) -> usize {
+        self.loans.pop_front().expect("each loan comes back once");
+        match returned {
+            Returned::Redone(places, charges) => {
+                assert!(self.unused.is_empty(), "nothing passes what is owed");
+                self.budget.pay(charges);
+                if !charges.is_zero() {
+                    self.attempts_to_lend = CLEAN_ATTEMPTS;
+                }
+                self.issued_to = self.cursor();
+                places
+            }
+            Returned::Void(Lent(items)) => {
+                self.attempts_to_lend = CLEAN_ATTEMPTS;
+                self.unused.extend(items);
+                if self.loans.is_empty() {
+                    self.unused.drain(..).rev().for_each(|item| self.items.push_front(item));
+                }
+                0
+            }
+        }
+    }
+
     /// `execute` runs an offer in strict order.
     pub fn attempt(
         &mut self,
         mut setting: Setting,
         execute: impl FnOnce(&[Arc<Transaction>]) -> (Outcome, LongRuns),
     ) -> Progress {
+        assert!(self.loans.is_empty(), "nothing passes what is owed");
         self.budget.tick(setting.now);
         if let Some(verdict) = self.probation.verdict() {
             let has_cleared = matches!(verdict, Verdict::Cleared { count: 1.., .. });
@@ -248,13 +311,7 @@ impl RedoQueue {
         let next = self.items.range(skip..).take(self.offer_size).take_while(|item| item.place < end);
         // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
         black_box(next.clone().flat_map(|item| &item.transaction).map(Arc::strong_count).sum::<usize>());
-        let (mut hashes, mut bytes) = (0, 0);
-        let fits = |(index, item): &(usize, &Item)| {
-            hashes += item.listed.len() + usize::from(item.revisions);
-            bytes += item.transaction.as_ref().map_or(0, |transaction| transaction.raw.len());
-            *index == 0 || (hashes <= FRAME_DROPPED && bytes <= FRAME_BYTES)
-        };
-        next.enumerate().take_while(fits).count()
+        fitting(next)
     }
 
     /// Deals with the next transactions for as long as they cannot run, and says whether it stopped at one that can.
@@ -355,6 +412,11 @@ impl RedoQueue {
             self.resize_offers(0, true);
             return Progress::default();
         }
+        self.attempts_to_lend = if stop.is_some() || !charges.is_zero() {
+            CLEAN_ATTEMPTS
+        } else {
+            self.attempts_to_lend.saturating_sub(1)
+        };
         let lacks_room = stop == Some(LeftOut::NoRoom);
         self.resize_offers(dealt_with.len(), stop.is_some() && !lacks_room);
         let mut progress = Progress { batch, load, lacks_room, ..Progress::default() };
@@ -375,17 +437,34 @@ impl RedoQueue {
         }
     }
 
-    /// Accounts for the next item's revoked receipts: in its entry in the batch, or else as dropped.
+    /// `entry` is the next item's place in the batch, if it has one.
     fn pop_into(&mut self, entry: Option<usize>, progress: &mut Progress) {
-        let (mut item, batch) = (self.items.pop_front().expect("it is loaded"), &mut progress.batch);
-        batch.dropped.append(&mut item.listed);
-        match entry {
-            Some(at) => batch.transactions[at].revisions = item.revisions,
-            None => batch.dropped.extend(item.revoked.into_iter().cycle().take(item.revisions.into())),
-        }
+        let mut item = self.items.pop_front().expect("it is loaded");
+        item.account(entry, &mut progress.batch);
         progress.garbage.extend(item.transaction);
         progress.places += 1;
     }
+}
+
+/// A simulation shrinks it less than other sizes, or its redos would crawl.
+fn loan_size() -> usize {
+    threshold(16 * LENT_TRANSACTIONS).min(LENT_TRANSACTIONS)
+}
+
+/// How many of the first fit in one frame even if all are dropped.
+fn fitting<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
+    let (mut hashes, mut bytes) = (0, 0);
+    let fits = |(index, item): &(usize, &Item)| {
+        hashes += item.listed.len() + usize::from(item.revisions);
+        bytes += item.transaction.as_ref().map_or(0, |transaction| transaction.raw.len());
+        *index == 0 || (hashes <= FRAME_DROPPED && bytes <= FRAME_BYTES)
+    };
+    items.enumerate().take_while(fits).count()
+}
+
+/// Whether it is a revoked transaction that has given no trouble.
+fn is_plain(item: &Item) -> bool {
+    item.runnable().is_some() && item.keeps_nonce && !item.needs_review && item.cost.is_untouched()
 }
 
 impl Setting<'_> {

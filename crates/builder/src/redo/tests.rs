@@ -7,10 +7,9 @@ mod takeovers;
 
 use super::{Chunk, OwedKeys, RUN_AHEAD, RedoStart, Source, Survey, chunk::Content, owed::Gathering};
 use crate::{
-    assembler::{Linker, Lister},
+    assembler::Linker,
     effect::{Effect, Job},
     executor::Executor,
-    faults::Faults,
     pending::Pending,
     sequencer::{Input, RunNews, Sequencer},
     testing::{address, home, sign, sign_abroad, sign_sponsored},

@@ -60,10 +60,15 @@ impl Clients {
         }
     }
 
-    pub fn create(&mut self, rng: &mut StdRng) {
+    /// Payments go to so many `payees`.
+    pub fn create(&mut self, payees: u8, rng: &mut StdRng) {
         if rng.random_ratio(1, 4) {
             let user = rng.random_range(0..USERS);
-            let to = if rng.random() { COUNTER } else { Address::with_last_byte(rng.random_range(100..200)) };
+            let to = if rng.random() {
+                COUNTER
+            } else {
+                Address::with_last_byte(rng.random_range(100..100 + payees))
+            };
             let transaction = testing::sign(user, self.nonces[usize::from(user)], to, 1);
             self.nonces[usize::from(user)] += 1;
             self.by_hash.insert(transaction.hash, self.sent.len());
@@ -114,7 +119,7 @@ impl Clients {
             .nth(rng.random_range(0..24))
             .filter(|sent| sent.given_in == Some(lease.epoch));
         transactions.extend(recent.map(|sent| Pending::new(sent.transaction.clone(), 1, now)));
-        assert!(builder.gateways.try_send(Input::Submitted { epoch: lease.epoch, transactions }).is_ok());
+        builder.submitted.push(Input::Submitted { epoch: lease.epoch, transactions });
     }
 
     pub fn refused(&mut self, log: &Log, through: LogIndex, pending: &Pending, refusal: Refusal) {

@@ -5,22 +5,20 @@ use super::{
     clients::Clients,
     log::{Log, Wire},
     params,
+    workers::Workers,
 };
 use crate::{
-    assembler::{Linker, Lister},
+    assembler::Linker,
     clock::Clock,
     effect::{Effect, Job, RunStart},
     executor::Executor,
     failover::Failover,
-    faults::Faults,
-    overlap::Inbox,
     redo::{Chunk, OwedKeys, RedoStart, Source},
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
 use flotilla_protocol::{ChainIds, Event, Lease, RedoSource, Seal, Sealing, Slot};
 use flotilla_view::{ChainKey, Fetched};
-use futures::FutureExt;
 use rand::{RngExt, rngs::StdRng};
 use std::{
     collections::VecDeque,
@@ -28,14 +26,14 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::mpsc;
 
 pub struct Process {
     pub name: &'static str,
     pub paused_until: Instant,
     pub sequencer: Sequencer,
-    pub gateways: mpsc::Sender<Input>,
-    inbox: Inbox,
+    /// What gateways have sent since its last tick.
+    pub submitted: Vec<Input>,
+    workers: Workers,
     failover: Failover,
     /// What a new follower is given, ahead of the live events.
     replay: VecDeque<Input>,
@@ -45,7 +43,6 @@ pub struct Process {
 }
 
 struct Run {
-    lister: Lister,
     linker: Linker,
     wire: usize,
     news: VecDeque<RunNews>,
@@ -55,16 +52,14 @@ struct Run {
 }
 
 impl Process {
-    pub fn start(name: &'static str, log: &Log, now: Instant) -> Self {
-        let executor = Executor::serial(&params());
-        let (gateways, submissions) = mpsc::channel(2);
+    pub fn start(name: &'static str, (workers, cache_mib): (usize, u64), log: &Log, now: Instant) -> Self {
+        let executor = if workers > 0 { Executor::counting(&params()) } else { Executor::serial(&params()) };
         let mut process = Self {
-            gateways,
-            inbox: Inbox::new(submissions),
+            submitted: Vec::new(),
+            workers: Workers::default(),
             name,
             paused_until: now,
-            // No cache, so that whatever may be evicted is.
-            sequencer: Sequencer::new(name.into(), params(), 0, executor, now),
+            sequencer: Sequencer::new(name.into(), params(), cache_mib, executor, now),
             failover: Failover::new(name.into(), BUILDERS.map(String::from).into()),
             replay: VecDeque::new(),
             next_event: 0,
@@ -72,7 +67,9 @@ impl Process {
             fetches: Vec::new(),
         };
         // Nothing here exceeds its allowance, so nothing may fail even with no budget.
-        process.sequencer.set_redo_budget(Duration::ZERO);
+        // Workers take no part in a redo that has none.
+        process.sequencer.set_redo_budget(Duration::from_secs(workers.min(1) as u64));
+        process.sequencer.employ(workers);
         process.sequencer.handle(Input::Time(Clock::new(Duration::ZERO, log.began)), now);
         process.subscribe(log);
         process
@@ -91,7 +88,7 @@ impl Process {
         if now < self.paused_until {
             return;
         }
-        // The others come while a frame executes, if one does.
+        // The others come after its step.
         if rng.random() {
             self.take_submissions(now);
         }
@@ -101,7 +98,11 @@ impl Process {
                 self.perform(log, clients);
             }
         }
-        self.sequencer.step_beside(&mut self.inbox, now);
+        if let Some(done) = self.workers.tick(rng, &mut log.coverage) {
+            self.run.as_mut().unwrap().news.push_back(RunNews::Done(done.into()));
+        }
+        self.sequencer.wait_for_engine();
+        self.sequencer.step(now);
         self.take_submissions(now);
         self.sequencer.fetch(now);
         self.perform(log, clients);
@@ -119,7 +120,7 @@ impl Process {
     }
 
     fn take_submissions(&mut self, now: Instant) {
-        while let Some(Some(input)) = self.inbox.next().now_or_never() {
+        for input in self.submitted.drain(..) {
             self.sequencer.handle(input, now);
         }
     }
@@ -181,13 +182,16 @@ impl Process {
 
     fn perform(&mut self, log: &mut Log, clients: &mut Clients) {
         for effect in self.sequencer.take_effects() {
+            if let Effect::Serve(_) | Effect::StartRun(_) = effect {
+                self.workers.end_run(&mut log.coverage);
+            }
             match effect {
+                Effect::Execute(task) => self.workers.give(task),
                 Effect::Serve(_) => self.run = None,
                 Effect::StartRun(start) => {
                     let RunStart { epoch, tip, redo: unread } = *start;
                     log.wires.push(Wire { author: self.name, epoch, items: VecDeque::new() });
                     self.run = Some(Run {
-                        lister: Lister::new(&tip),
                         linker: Linker { epoch, tip },
                         wire: log.wires.len() - 1,
                         news: VecDeque::new(),
@@ -217,18 +221,14 @@ fn fetch(owed: (u64, RedoSource), log: &Log) -> Source {
 impl Run {
     fn publish(&mut self, job: Job, log: &mut Log) {
         let item = match job {
-            Job::Frame { id, batch, redo_cursor, .. } => {
-                let frame = self.linker.frame(
-                    self.lister.draft(batch).share_out(&Faults::default(), 1)[0].encode().body,
-                    redo_cursor,
-                );
+            Job::Frame { id, packing, redo_cursor, .. } => {
+                let frame = self.linker.frame(packing.body(), redo_cursor);
                 let header = Arc::new(frame.header.clone());
                 id.set(header.hash()).unwrap();
                 log.bodies.insert(header.hash(), frame.into());
                 Item::Frame { header, holders: vec![0] }
             }
             Job::Seal { id, next_timestamp, verified, settings, rules } => {
-                self.lister.next_slot();
                 let position = self.linker.tip.position();
                 let sealing = Sealing { salt: position.previous, verified };
                 let seal = Seal {

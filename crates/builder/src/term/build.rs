@@ -1,22 +1,17 @@
 //! When to execute a frame and when to seal.
 
-use super::{Term, execute::Turn, is_window_full, redo::Redoing};
+use super::{Term, is_window_full, redo::Redoing};
 use crate::{
-    assembler::Submitters,
     effect::{Effect, Job},
     executor::Executor,
     head::Head,
-    overlap::Inbox,
-    pending::Pending,
     pool::{Delay, FRAME_TRANSACTIONS},
-    stage::Stage,
+    redo::LENT_TRANSACTIONS,
+    turns::Manner,
 };
-use flotilla_engine::{Limits, Outcome};
-use flotilla_protocol::{Batch, Overload, Refusal, SlotEnv};
+use flotilla_protocol::{Overload, Refusal, SlotEnv};
 use std::time::{Duration, Instant};
 
-/// How long one frame may execute.
-const FRAME_TIME: Duration = Duration::from_millis(10);
 /// A frame costs every node much however small it is. So one that is not full waits until the log has confirmed the
 /// others, but only this long after the last began. A slow log stretches that, to keep about so many frames on their way.
 const OVERLAP_AFTER: Duration = Duration::from_millis(4);
@@ -30,18 +25,46 @@ const MAX_OVERDUE: usize = 8;
 const OVERDUE: Duration = Duration::from_millis(200);
 /// A shorter slot lasts up to this long while a long call runs that has lost a result to a seal.
 const HELD_SLOT: Duration = Duration::from_secs(1);
-/// One included transaction in this many has its wait recorded.
-const SAMPLE_EVERY: usize = 61;
+
+/// What a step does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Next {
+    Seal,
+    Redo,
+    New,
+}
 
 impl Term {
     /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
+        let can_start = self.next(head, now).is_some();
         let frames = self.redo_due(head, now).into_iter().chain(self.new_due(head, now));
         frames
             .chain(self.seal_due(head, now))
+            .filter(|due| can_start || *due > now)
             .chain(self.chase.has_work().then_some(now))
-            .chain(self.log_holds_until(now))
+            .chain(self.log_holds_until(head, now))
             .min()
+    }
+
+    /// The first of what is due, unless that must wait for frames that workers have.
+    fn next(&self, head: &Head, now: Instant) -> Option<Next> {
+        let is_due = |due: Option<Instant>| due.is_some_and(|due| due <= now);
+        let (redo, flights) = (self.run.redo.as_ref(), &self.run.flights);
+        let [has_redo, has_new] = [self.redo_due(head, now), self.new_due(head, now)].map(is_due);
+        let (next, can_run_ahead) = if is_due(self.seal_due(head, now)) {
+            (Next::Seal, false)
+        } else if has_redo && (!has_new || redo.is_some_and(|redo| redo.has_turn(self.favours_redo(), now))) {
+            (Next::Redo, redo.is_some_and(|redo| redo.can_lend(head)))
+        } else {
+            (has_new.then_some(Next::New)?, redo.is_none())
+        };
+        let can_join = can_run_ahead && self.manner(head) == Manner::Ahead && flights.has_room(head.workers);
+        (flights.is_empty() || can_join).then_some(next)
+    }
+
+    pub fn feeds_workers(&self, head: &Head) -> bool {
+        head.workers > 0 && (self.run.redo.is_none() || !self.run.flights.is_empty())
     }
 
     fn redo_due(&self, head: &Head, now: Instant) -> Option<Instant> {
@@ -55,26 +78,27 @@ impl Term {
         (self.pool.has_work()
             && (may_be_stale || self.is_recent(head, env, now))
             && !self.is_blocked_by_redo())
-        .then(|| self.run.retry_at.max(self.log_holds_until(now)).unwrap_or(now))
+        .then(|| self.run.retry_at.max(self.log_holds_until(head, now)).unwrap_or(now))
     }
 
     /// Until when a frame of new transactions would wait for the log, if it would.
-    pub fn log_holds_until(&self, now: Instant) -> Option<Instant> {
-        let on_their_way = self.run.frame_began.saturating_duration_since(self.outbox.waiting_since()?);
-        let until = self.run.frame_began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
-        (now < until && !self.has_full_frame()).then_some(until)
+    pub fn log_holds_until(&self, head: &Head, now: Instant) -> Option<Instant> {
+        let (oldest, newest) = self.run.flights.began().unzip();
+        let began = newest.unwrap_or(self.run.frame_began);
+        let on_their_way = began.saturating_duration_since(self.outbox.waiting_since().or(oldest)?);
+        let until = began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
+        (now < until && self.pool.lines.ready() < self.frame_sizes(head).0).then_some(until)
     }
 
     pub fn has_full_frame(&self) -> bool {
         self.pool.lines.ready() >= FRAME_TRANSACTIONS
     }
 
-    /// Issues at most one frame or seal.
+    /// Starts at most one frame, or seals the slot.
     pub fn step(
         &mut self,
         head: &mut Head,
         executor: &mut Executor,
-        inbox: &mut Inbox,
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
@@ -82,10 +106,18 @@ impl Term {
         self.follow_log(now);
         self.give_up_waits(head, now);
         self.pool.expire(now);
-        if self.seal_due(head, now).is_some_and(|due| due <= now) {
-            self.seal(head, now, effects);
-        } else {
-            self.build(head, executor, inbox, now, effects);
+        match self.next(head, now).zip(self.run.env.clone()) {
+            Some((Next::Seal, _)) => self.seal(head, now, effects),
+            Some((Next::Redo, env)) => {
+                self.build_redo(head, executor, env, now, effects);
+                head.cold.hurry();
+            }
+            Some((Next::New, env)) => {
+                self.build_new((head, executor), env, now, effects);
+                self.run.redo.iter_mut().for_each(Redoing::end_turn);
+                head.cold.hurry();
+            }
+            None => {}
         }
         self.gauge.unconfirmed_since = self.outbox.waiting_since();
         let pressure = self.gauge.read(&self.pool, head.pace.is_on(), self.admission.is_halted(), now);
@@ -164,13 +196,17 @@ impl Term {
     fn open_slot(&self, head: &Head, now: Instant) -> Option<&SlotEnv> {
         let is_overdue = self.outbox.waiting_since().is_some_and(|since| now >= since + OVERDUE);
         // A redo's full frames are slow to commit, and it bounds them itself.
-        let redone = self.run.redo_cursor.saturating_sub(head.redo_cursor) as usize / FRAME_TRANSACTIONS;
+        let redone = self.run.redo_cursor.saturating_sub(head.redo_cursor) as usize / LENT_TRANSACTIONS;
         let most = if is_overdue { MAX_OVERDUE + redone } else { MAX_UNCONFIRMED };
-        self.run.env.as_ref().filter(|_| self.outbox.steps() < most && !self.is_closed(head))
+        self.run
+            .env
+            .as_ref()
+            .filter(|_| self.outbox.steps() + self.run.flights.len() < most && !self.is_closed(head))
     }
 
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
         head.view.seal();
+        self.run.flights.turns.books().next_slot();
         self.run.env = None;
         let (next_timestamp, settings) = self.next_slot(head, now);
         self.run.budget.next_slot(settings);
@@ -183,124 +219,6 @@ impl Term {
             settings,
             verified: head.verified,
             rules: self.run.redo.as_ref().map(|redo| redo.rules(head.tip.env())),
-        }));
-    }
-
-    fn build(
-        &mut self,
-        head: &mut Head,
-        executor: &mut Executor,
-        inbox: &mut Inbox,
-        now: Instant,
-        effects: &mut Vec<Effect>,
-    ) {
-        let [has_redo, has_new] =
-            [self.redo_due(head, now), self.new_due(head, now)].map(|due| due.is_some_and(|due| due <= now));
-        let Some(env) = self.run.env.clone().filter(|_| has_redo || has_new) else { return };
-        if has_redo
-            && (!has_new
-                || self.run.redo.as_ref().is_some_and(|redo| redo.has_turn(self.favours_redo(), now)))
-        {
-            self.build_redo(head, executor, &env, now, effects);
-        } else {
-            let is_stalled =
-                self.build_new(head, executor, inbox, &env, now, effects) == 0 || head.pace.room(now) == 0;
-            self.run.retry_at = is_stalled.then_some(now + RETRY_GAP);
-            self.run.redo.iter_mut().for_each(Redoing::end_turn);
-        }
-        head.cold.hurry();
-    }
-
-    /// Returns how many transactions it executed, refused or set aside for their keys.
-    fn build_new(
-        &mut self,
-        head: &mut Head,
-        executor: &mut Executor,
-        inbox: &mut Inbox,
-        env: &SlotEnv,
-        now: Instant,
-        effects: &mut Vec<Effect>,
-    ) -> usize {
-        let gas = head.pace.room(now);
-        let Some(limits) = self.limits(head, now).filter(|_| gas > 0) else {
-            self.pool.lines.end_turn(now);
-            return 0;
-        };
-        let mut offer = Stage::Offer.time(|| self.pool.offer(gas));
-        if executor.will_schedule(offer.transactions.len()) {
-            offer.interleave();
-        }
-        let gas_before = self.run.budget.gas();
-        let (Outcome { batch, wanted, .. }, Turn { mut settled, submitters, arrivals }) =
-            self.execute((head, executor, inbox), (offer, env, limits), now, effects);
-        (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
-        let dealt_with =
-            settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
-        metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
-
-        for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
-            Stage::BeforeExecution.record(now - pending.arrived);
-        }
-        debug_assert!(settled.included.iter().all(|it| env.timestamp < it.expires_at_ms.div_ceil(1000)));
-        if !settled.included.is_empty() {
-            let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
-            head.pace.spend(asked, self.run.budget.gas() - gas_before);
-            self.pool.note_gas(&settled.included, &batch);
-            self.issue(batch, (settled.included, submitters), now, effects);
-        }
-        for (pending, refusal) in settled.refused {
-            self.outbox.refuse(pending, refusal);
-        }
-        settled.shed.into_iter().for_each(|(reason, evicted)| self.shed(evicted, reason));
-        if self.run.redo.is_none() && !settled.missing.is_empty() {
-            executor.form_convoys(&head.view, env, &mut self.pool, &mut settled.missing);
-        }
-        for (waiter, keys) in settled.missing {
-            if let Some(until) = self.passing(&head.view).withheld_until(&keys) {
-                head.cold.warm(&head.view, keys, now);
-                self.pool.await_redo(waiter, until);
-            } else if !head.cold.can_wait_for(&keys, now) {
-                // These show when the shards are back.
-                head.cold.warm(&head.view, keys, now);
-                self.key_failed(waiter);
-            } else {
-                keys.into_iter().for_each(|key| head.cold.want(key, Some(waiter), now));
-            }
-        }
-        head.cold.warm(&head.view, settled.needed_later, now);
-        head.cold.warm(&head.view, wanted, now);
-        let room = self.room(head);
-        arrivals.into_iter().for_each(|pending| self.consider(pending, room));
-        dealt_with
-    }
-
-    /// For a frame of new transactions, or `None` while the slot has no room for one.
-    fn limits(&self, head: &Head, now: Instant) -> Option<Limits> {
-        let (budget, params, committed) = (&self.run.budget, &head.params, head.tip.record());
-        let limits = match self.reserve_for_redo() {
-            Some((owes, asks)) => budget.limits_beside_redo(params, committed, owes, asks),
-            None => budget.limits(params, committed, self.run.seal_at.saturating_duration_since(now)),
-        };
-        Some(Limits { time: FRAME_TIME, ..limits? })
-    }
-
-    /// The view and the budget must have the batch.
-    pub(super) fn issue(
-        &mut self,
-        mut batch: Batch,
-        (included, submitters): (Vec<Pending>, Submitters),
-        now: Instant,
-        effects: &mut Vec<Effect>,
-    ) {
-        batch.charge = Some(self.run.budget.last_charge());
-        self.pool.note_nonces(&included, &batch, now);
-        self.run.frame_began = now;
-        let id = self.outbox.issue(included, now);
-        effects.push(Effect::Publish(Job::Frame {
-            id,
-            batch,
-            submitters,
-            redo_cursor: self.run.redo_cursor,
         }));
     }
 }

@@ -1,99 +1,222 @@
-//! One frame's way through the engine and into the view, and what the pool does meanwhile.
+//! A frame of new transactions, from its offer until that is settled.
+//!
+//! A worker executes it. The sequencer does so itself if it has none, and in a redo, where the engine reads the owed keys.
 
-use super::Term;
+use super::{Term, build::RETRY_GAP, flights::Flight};
 use crate::{
     assembler::Submitters,
-    budget::Budget,
-    effect::Effect,
+    effect::{Effect, Job, Packing},
     executor::Executor,
     head::Head,
-    overlap::Inbox,
     pending::Pending,
-    pool::{Offer, Settled},
-    redo::{FeeRecipient, Passing},
-    sequencer::Input,
+    pool::{FRAME_TRANSACTIONS, Offer},
+    redo::FeeRecipient,
     stage::Stage,
+    turns::{Done, Entry, Made, Manner, Plan, Summary},
 };
-use flotilla_engine::{Limits, Load, Outcome};
+use flotilla_engine::{LeftOut, Limits, Load, Outcome};
+use flotilla_probe::threshold;
 use flotilla_protocol::{Batch, SlotEnv};
-use flotilla_view::{Fetched, View};
-use parking_lot::Mutex;
-use std::{cell::LazyCell, mem::take, time::Instant};
-use tokio::sync::oneshot;
+use flotilla_view::ChainKey;
+use std::{
+    mem::take,
+    time::{Duration, Instant},
+};
 
-/// What became of the pool during a call to the engine.
-pub struct Turn {
-    pub settled: Settled,
-    pub submitters: Submitters,
-    /// New transactions of signers that were on offer. They have yet to be considered.
-    pub arrivals: Vec<Pending>,
+/// How long one frame may execute, or commit if it is drafted ahead.
+const FRAME_TIME: Duration = Duration::from_millis(10);
+/// A frame that runs ahead is full with this many transactions. From a backlog it takes up to the second figure, which
+/// costs every role less.
+const AHEAD: (usize, usize) = (512, 1024);
+/// Frames start to run ahead once fewer than one transaction in so many is [rough](flotilla_engine::Engine::roughness), and
+/// stop at the second figure. Older drafts are spoiled more often.
+const SMOOTH: [usize; 2] = [24, 12];
+/// One included transaction in this many has its wait recorded.
+const SAMPLE_EVERY: usize = 61;
+
+/// What an offer has come to.
+struct Fate {
+    began: Instant,
+    frame: Option<(Entry, Packing)>,
+    left_out: Vec<(usize, LeftOut)>,
+    wanted: Vec<ChainKey>,
 }
 
 impl Term {
-    /// Executes an offer and settles it. The view then has the outcome's changes.
-    pub(super) fn execute(
+    /// Of the next frame that a worker takes. While verifiers set the pace, each must know what the last has used.
+    pub(super) fn manner(&self, head: &Head) -> Manner {
+        let is_paced = head.pace.is_on() && self.run.redo.is_none();
+        if self.is_smooth && head.workers > 1 && !is_paced { Manner::Ahead } else { Manner::Alone }
+    }
+
+    pub(super) fn note_roughness(&mut self, roughness: f64) {
+        self.is_smooth = roughness * (threshold(SMOOTH[usize::from(self.is_smooth)]) as f64) < 1.0;
+    }
+
+    /// How many new transactions fill a frame, and the most that it takes.
+    pub(super) fn frame_sizes(&self, head: &Head) -> (usize, usize) {
+        match self.manner(head) {
+            Manner::Ahead if self.run.redo.is_none() => (threshold(AHEAD.0).max(2), AHEAD.1),
+            _ => (FRAME_TRANSACTIONS, FRAME_TRANSACTIONS),
+        }
+    }
+
+    pub(super) fn build_new(
         &mut self,
-        (head, executor, inbox): (&mut Head, &mut Executor, &mut Inbox),
-        (mut offer, env, limits): (Offer, &SlotEnv, Limits),
+        (head, executor): (&mut Head, &mut Executor),
+        env: SlotEnv,
         now: Instant,
         effects: &mut Vec<Effect>,
-    ) -> (Outcome, Turn) {
+    ) {
+        let (gas, until_seal) = (head.pace.room(now), self.run.seal_at.saturating_duration_since(now));
+        let (budget, params, committed) = (&self.run.budget, &head.params, head.tip.record());
+        let (room, manner) = (budget.room(params, committed, until_seal), self.manner(head));
+        let limits = match self.reserve_for_redo() {
+            Some((owes, asks)) => budget.limits_beside_redo(params, committed, owes, asks),
+            None => room.limits(),
+        };
+        if manner == Manner::Alone && !self.run.flights.is_empty() {
+            // The pace has just come on.
+            return;
+        }
+        let Some(limits) = limits.filter(|_| gas > 0) else {
+            self.pool.end_turn(now);
+            self.run.retry_at = Some(now + RETRY_GAP);
+            return;
+        };
+        let (_, most) = self.frame_sizes(head);
+        let mut offer = Stage::Offer.time(|| self.pool.offer_up_to(most, gas));
         let offered = take(&mut offer.transactions);
-        let run = |executor: &mut Executor, state: Passing| {
-            state.execute(|state| executor.execute((state, state.view), env, &offered, limits, false))
-        };
-        // In a redo the engine reads the pool's owed keys, so the two cannot overlap.
-        let in_redo = self.run.redo.is_some().then(|| match self.is_recent(head, env, now) {
-            true => run(executor, self.passing(&head.view)),
-            false => self.execute_in_stale_slot(&head.view, executor, env, &offered, limits),
-        });
-        let (room, mut budget) = (self.room(head), take(&mut self.run.budget));
-        let ((judged, verdicts), prefetched) = (oneshot::channel(), Mutex::new(Vec::new()));
-        let on_state = || {
-            let mut outcome = in_redo.unwrap_or_else(|| run(executor, Passing::new(&head.view, None)));
-            FeeRecipient::mark_uses(&mut outcome, env);
-            _ = judged.send(take(&mut outcome.left_out));
-            if !outcome.batch.transactions.is_empty() {
-                let prefetched = take(&mut *prefetched.lock());
-                apply(&mut head.view, &mut budget, (&outcome.batch, outcome.load), &prefetched);
-            }
-            outcome
-        };
-        let on_pool = || {
-            let (signers, mut arrivals) = (LazyCell::new(|| offer.signers()), Vec::new());
-            let left_out = inbox.take_until(verdicts, |input| {
-                match input {
-                    Input::Prefetched(fetched) => prefetched.lock().push(fetched),
-                    Input::Submitted { epoch, mut transactions }
-                        if epoch == self.epoch && self.wants_transactions() =>
-                    {
-                        self.receive(&mut transactions, now);
-                        for pending in transactions {
-                            match signers.contains(&pending.sender().1) {
-                                true => arrivals.push(pending),
-                                false => self.consider(pending, room),
-                            }
-                        }
-                    }
-                    other => return Some(other),
-                }
-                None
-            })?;
-            drop(signers);
-            let settled = self.pool.settle(offer, left_out, now);
-            Some(Turn { submitters: Submitters::of(&settled.included), settled, arrivals })
-        };
-        let (outcome, turn) = head.overlap.join(offered.len(), on_state, on_pool);
-        self.run.budget = budget;
-        head.prefetched.extend(prefetched.into_inner());
-        effects.push(Effect::Free(Box::new(offered)));
-        (outcome, turn.expect("the engine has not panicked"))
-    }
-}
+        if let Some(engine) = executor.fork().filter(|_| head.workers > 0 && self.run.redo.is_none()) {
+            let plan = Plan { offer: offered, lent: None, env, engine, manner, room, time: FRAME_TIME };
+            return self.run.flights.start(plan, Some(offer), now, effects);
+        }
 
-/// Gives a batch to the view and the budget.
-pub fn apply(view: &mut View, budget: &mut Budget, (batch, load): (&Batch, Load), prefetched: &[Fetched]) {
-    let changes = batch.changes.iter().map(|(chain, changes)| (*chain, changes));
-    let code = Stage::Writes.time(|| view.apply_while(changes, prefetched, || budget.spend(batch, load)));
-    code.charge(budget, view);
+        let limits = Limits { time: FRAME_TIME, ..limits };
+        let mut outcome = if self.run.redo.is_none() || self.is_recent(head, &env, now) {
+            let passing = self.passing(&head.view);
+            passing.execute(|state| executor.execute((state, state.view), &env, &offered, limits, false))
+        } else {
+            self.execute_in_stale_slot(&head.view, executor, &env, &offered, limits)
+        };
+        FeeRecipient::mark_uses(&mut outcome, &env);
+        let Outcome { batch, left_out, load, wanted, .. } = outcome;
+        let frame = (!batch.transactions.is_empty()).then(|| self.apply(head, batch, load));
+        effects.push(Effect::Free(Box::new(offered)));
+        (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
+        self.settle((head, executor), offer, Fate { began: now, frame, left_out, wanted }, now, effects);
+    }
+
+    /// Gives the view and the books a batch that the sequencer has executed.
+    pub(super) fn apply(&mut self, head: &mut Head, batch: Batch, load: Load) -> (Entry, Packing) {
+        assert!(self.run.flights.is_empty(), "turns commit in order");
+        Stage::Writes
+            .time(|| head.view.apply(batch.changes.iter().map(|(chain, changes)| (*chain, changes))));
+        let summary = Summary::of(&batch);
+        let (draft, usage) = self.run.flights.turns.books().enter(batch, load, &head.view);
+        (Entry { usage, summary }, Packing::Due(draft))
+    }
+
+    /// Takes a worker's report, and settles every offer that is done and follows none that is not.
+    pub fn done(
+        &mut self,
+        (head, executor): (&mut Head, &mut Executor),
+        done: Box<Done>,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.run.flights.note(done);
+        while let Some((Flight { began, offer, held, encoded, .. }, done)) = self.run.flights.land() {
+            let Done { frame, left_out, wanted, returned, reserving, needs_slot, roughness, .. } = done;
+            self.note_roughness(roughness);
+            let frame = frame.map(|Made { written, entry }| {
+                head.view.adopt(written);
+                (entry, Packing::Begun(encoded))
+            });
+            if let Some(returned) = returned {
+                self.redo_returned(returned, frame, began, effects);
+            } else {
+                assert!(
+                    frame.is_some() || left_out.len() == offer.as_ref().map_or(0, Offer::len),
+                    "it was void"
+                );
+                (self.reserving, self.run.is_slot_needed) = (reserving, needs_slot);
+                let offer = offer.expect("its transactions are the pool's");
+                self.settle((head, executor), offer, Fate { began, frame, left_out, wanted }, now, effects);
+                self.reconsider(head, held);
+            }
+            head.cold.hurry();
+        }
+    }
+
+    fn settle(
+        &mut self,
+        (head, executor): (&mut Head, &mut Executor),
+        offer: Offer,
+        Fate { began, frame, left_out, wanted }: Fate,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        let env = self.run.env.clone().expect("no slot is sealed while an offer is out");
+        let mut settled = self.pool.settle(offer, left_out, now);
+        let dealt_with =
+            settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
+        metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
+
+        for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
+            Stage::BeforeExecution.record(began.saturating_duration_since(pending.arrived));
+        }
+        debug_assert!(settled.included.iter().all(|it| env.timestamp < it.expires_at_ms.div_ceil(1000)));
+        if let Some((entry, packing)) = frame {
+            let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
+            head.pace.spend(asked, entry.usage.gas);
+            self.pool.note_gas(&settled.included, &entry.summary.ran);
+            self.issue((entry, packing), settled.included, began, effects);
+        }
+        for (pending, refusal) in settled.refused {
+            self.outbox.refuse(pending, refusal);
+        }
+        settled.shed.into_iter().for_each(|(reason, evicted)| self.shed(evicted, reason));
+        if self.run.redo.is_none() && !settled.missing.is_empty() {
+            executor.form_convoys(&head.view, &env, &mut self.pool, &mut settled.missing);
+        }
+        for (waiter, keys) in settled.missing {
+            if let Some(until) = self.passing(&head.view).withheld_until(&keys) {
+                head.cold.warm(&head.view, keys, now);
+                self.pool.await_redo(waiter, until);
+            } else if !head.cold.can_wait_for(&keys, now) {
+                // These show when the shards are back.
+                head.cold.warm(&head.view, keys, now);
+                self.key_failed(waiter);
+            } else {
+                for key in keys {
+                    // It may have come while a worker had the offer.
+                    match began < now && head.view.contains(key.0, &key.1) {
+                        true => self.pool.answer(waiter),
+                        false => head.cold.want(key, Some(waiter), now),
+                    }
+                }
+            }
+        }
+        head.cold.warm(&head.view, settled.needed_later, now);
+        head.cold.warm(&head.view, wanted, now);
+        let is_stalled = dealt_with == 0 || head.pace.room(now) == 0;
+        self.run.retry_at = is_stalled.then_some(began + RETRY_GAP);
+    }
+
+    /// The view and the books must have the frame, which `began` to execute then.
+    pub(super) fn issue(
+        &mut self,
+        (Entry { usage, summary }, packing): (Entry, Packing),
+        included: Vec<Pending>,
+        began: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.run.budget.spend(usage);
+        self.pool.note_nonces(&summary.nonces, began);
+        self.run.frame_began = began;
+        let submitters = Submitters::of(&included, summary.ran);
+        let (id, redo_cursor) = (self.outbox.issue(included, began), self.run.redo_cursor);
+        effects.push(Effect::Publish(Job::Frame { id, packing, submitters, redo_cursor }));
+    }
 }

@@ -5,6 +5,7 @@
 
 mod build;
 mod execute;
+mod flights;
 mod patience;
 mod pressure;
 mod redo;
@@ -21,8 +22,11 @@ use crate::{
     outbox::Outbox,
     pending::Pending,
     pool::{Fit, Pool, Ticket},
+    turns::Turns,
 };
 use alloy_primitives::{B256, TxHash};
+use flights::Flights;
+use flotilla_engine::LeftOut;
 use flotilla_machine::exit;
 use flotilla_protocol::{ChainIds, Epoch, Overload, Refusal, Rules, SlotEnv};
 use pressure::Gauge;
@@ -50,6 +54,8 @@ pub struct Term {
     trusted: Option<u64>,
     /// The long call for which the engine last had keys reserved.
     reserving: Option<TxHash>,
+    /// Whether frames gain from running ahead.
+    is_smooth: bool,
     /// False while the log's disks are nearly full.
     pub log_has_room: bool,
     /// When the log was last found to have no leader.
@@ -60,6 +66,7 @@ struct Run {
     /// `None` between a seal and the publisher's word on which slot that opened.
     env: Option<SlotEnv>,
     budget: Budget,
+    flights: Flights,
     redo: Option<Redoing>,
     redo_cursor: u64,
     seal_at: Instant,
@@ -96,6 +103,7 @@ impl Run {
         let run = Self {
             env: Some(head.tip.env().clone()),
             budget: if redo.is_some() { Budget::in_redo(head.tip.record()) } else { budget },
+            flights: Flights::new(Turns::new(head.view.writer(), &head.tip)),
             redo: redo.as_ref().map(|start| Redoing::new(start, head, now)),
             redo_cursor: head.redo_cursor,
             seal_at: if may_continue {
@@ -139,6 +147,7 @@ impl Term {
             run: Run::start(epoch, head, trusted, now, effects),
             trusted,
             reserving: None,
+            is_smooth: false,
             log_has_room: true,
             leaderless_at: None,
         }
@@ -147,6 +156,16 @@ impl Term {
     /// When the oldest frame or seal that the log has not confirmed was issued.
     pub fn waiting_since(&self) -> Option<Instant> {
         self.outbox.waiting_since()
+    }
+
+    /// When the oldest frame that a worker still has began.
+    pub fn executing_since(&self) -> Option<Instant> {
+        self.run.flights.began().map(|(oldest, _)| oldest)
+    }
+
+    /// Call it before the view is rewound. The run must then be replaced, or the term dropped.
+    pub fn close_turns(&self) {
+        self.run.flights.turns.close();
     }
 
     pub fn wants_transactions(&self) -> bool {
@@ -179,6 +198,9 @@ impl Term {
     }
 
     fn consider(&mut self, pending: Pending, Room { closed, slot_gas_limit, curfew, ids }: Room) {
+        if let Some(held) = self.run.flights.holder_of(&pending) {
+            return held.push((pending, None));
+        }
         let checked = if u64::from(pending.gas_limit) > slot_gas_limit {
             Err(Refusal::Invalid("exceeds block gas limit".into()))
         } else if curfew.bars(&pending.transaction, ids) && self.pool.fit(&pending) != Fit::Occupied {
@@ -189,6 +211,18 @@ impl Term {
         match checked {
             Ok(()) => self.admit(pending),
             Err(refusal) => self.outbox.refuse(pending, refusal),
+        }
+    }
+
+    /// Each comes with its refusal if a trial has set it aside.
+    fn reconsider(&mut self, head: &Head, held: impl IntoIterator<Item = (Pending, Option<Refusal>)>) {
+        let room = self.room(head);
+        for (pending, refusal) in held {
+            match refusal {
+                Some(refusal) => self.set_aside(pending, refusal),
+                None => self.consider(pending, room),
+            }
+            self.run.retry_at = None;
         }
     }
 
@@ -223,6 +257,9 @@ impl Term {
 
     /// Refuses a transaction that did not pass its trial, unless a copy that did is in the pool.
     pub fn set_aside(&mut self, mut pending: Pending, refusal: Refusal) {
+        if let Some(held) = self.run.flights.holder_of(&pending) {
+            return held.push((pending, Some(refusal)));
+        }
         if self.pool.fit(&pending) == Fit::Occupied {
             match self.pool.insert(pending) {
                 Ok(()) => return,
@@ -254,17 +291,24 @@ impl Term {
     /// Starts a new run at the fork. The log takes nothing more of the old branch, so every outcome that
     /// it had not confirmed is decided again.
     pub fn reorged(&mut self, head: &Head, now: Instant, effects: &mut Vec<Effect>) {
-        self.run = Run::start(self.epoch, head, self.trusted, now, effects);
+        let run = Run::start(self.epoch, head, self.trusted, now, effects);
+        let mut flights = std::mem::replace(&mut self.run, run).flights.abandon();
+        // Each goes back to the front of its lines.
+        for offer in flights.iter_mut().rev().filter_map(|flight| flight.offer.take()) {
+            let left_out = (0..offer.len()).map(|place| (place, LeftOut::NoRoom)).collect();
+            self.pool
+                .settle(offer, left_out, now)
+                .refused
+                .into_iter()
+                .for_each(|(it, why)| self.outbox.refuse(it, why));
+        }
         effects.push(Effect::Free(Box::new(self.pool.end_redo())));
         self.log_has_room = true;
         self.outbox.abandon().into_iter().for_each(|pending| self.admit(pending));
-        for (pending, refusal) in self.outbox.withdraw_refusals() {
-            if pending.is_set_aside {
-                self.set_aside(pending, refusal)
-            } else {
-                self.consider(pending, self.room(head))
-            }
-        }
+        let refused = self.outbox.withdraw_refusals().into_iter();
+        let refused = refused.map(|(pending, refusal)| (pending.is_set_aside.then_some(refusal), pending));
+        self.reconsider(head, refused.map(|(refusal, pending)| (pending, refusal)));
+        self.reconsider(head, flights.into_iter().flat_map(|flight| flight.held));
     }
 
     /// Whether the log takes no frames for now. A frame sent anyway would hold up the seals behind it.

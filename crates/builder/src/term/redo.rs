@@ -1,14 +1,17 @@
 //! A term's part in a redo: its frames, its seals, and when new transactions get a turn.
 
-use super::{Term, build::RETRY_GAP, execute::apply};
+use super::{Term, build::RETRY_GAP};
 use crate::{
     budget::Reserve,
-    effect::Effect,
+    effect::{Effect, Packing},
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, FeeRecipient, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Setting, Slots},
+    redo::{
+        Chunk, FeeRecipient, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Returned, Setting, Slots,
+    },
     trial::Finding,
+    turns::{Entry, Manner, Plan},
 };
 use flotilla_engine::{Limits, Order, Outcome};
 use flotilla_machine::Env;
@@ -91,6 +94,11 @@ impl Redoing {
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let is_blocked = self.queue.blocked_on().iter().any(|key| head.cold.is_wanted(key));
         (self.queue.is_ready(head.redo_cursor) && !is_blocked).then(|| self.retry_at.unwrap_or(now))
+    }
+
+    /// Whether a worker can take its next transactions.
+    pub fn can_lend(&self, head: &Head) -> bool {
+        !self.after_invalid_record && self.queue.can_lend(head.redo_cursor, self.slot_end())
     }
 
     /// The first place that belongs in a later slot than its next.
@@ -188,12 +196,21 @@ impl Term {
         &mut self,
         head: &mut Head,
         executor: &mut Executor,
-        env: &SlotEnv,
+        env: SlotEnv,
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
+        let manner = self.manner(head);
         let Some(redo) = &mut self.run.redo else { return };
         redo.turn_began.get_or_insert(now);
+        if let Some(engine) = executor.fork().filter(|_| manner == Manner::Ahead && redo.can_lend(head)) {
+            let mut lent = redo.queue.lend(redo.slot_end(), now);
+            let room = self.run.budget.room(&head.params, head.tip.record(), Duration::ZERO);
+            let offer = lent.take_offer();
+            let plan = Plan { offer, lent: Some(lent), env, engine, manner, room, time: FRAME_TIME };
+            return self.run.flights.start(plan, None, now, effects);
+        }
+        let env = &env;
         redo.retry_at = Some(now + RETRY_GAP);
         let had_suspects = redo.queue.has_suspects();
         let Progress { places, batch, load, lacks_room, trial, garbage } =
@@ -225,8 +242,7 @@ impl Term {
         effects.extend(trial.map(|attempt| Effect::Try(attempt.into())));
         effects.extend((had_suspects && !redo.queue.has_suspects()).then_some(Effect::EndTrial));
 
-        let is_finished = redo.queue.is_finished();
-        if places == 0 && !is_finished {
+        if places == 0 && !redo.queue.is_finished() {
             // Frames count for more than they take until the log has them.
             if lacks_room && self.outbox.steps() == 0 {
                 tracing::warn!(slot = env.slot, "the redo has overfilled a slot, and goes on in the next");
@@ -234,12 +250,38 @@ impl Term {
             }
             return;
         }
-        (redo.moved_at, redo.retry_at) = (now, None);
+        self.note_roughness(executor.roughness());
+        let frame = self.apply(head, batch, load);
+        self.issue_redone(frame, places, now, effects);
+    }
+
+    /// Takes back what a worker was lent when it `began`.
+    pub(super) fn redo_returned(
+        &mut self,
+        returned: Returned,
+        frame: Option<(Entry, Packing)>,
+        began: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        let places =
+            self.run.redo.as_mut().expect("it lasts while it has lent any").queue.take_back(returned);
+        frame.into_iter().for_each(|frame| self.issue_redone(frame, places, began, effects));
+    }
+
+    fn issue_redone(
+        &mut self,
+        frame: (Entry, Packing),
+        places: usize,
+        began: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        let redo = self.run.redo.as_mut().expect("it has made the frame");
+        let is_finished = redo.queue.is_finished();
+        (redo.moved_at, redo.retry_at) = (began, None);
         self.run.redo_cursor = redo.queue.cursor();
         self.pool.redo_reached(self.run.redo_cursor);
         metrics::counter!("flotilla_builder_redone_total").increment(places as u64);
-        apply(&mut head.view, &mut self.run.budget, (&batch, load), &[]);
-        self.issue(batch, Default::default(), now, effects);
+        self.issue(frame, Vec::new(), began, effects);
         if is_finished {
             tracing::info!(transactions = self.run.redo_cursor, "redone");
             (self.run.redo, self.trusted) = (None, None);

@@ -16,7 +16,7 @@ mod stock;
 use alloy_consensus::TxEnvelope;
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
-use flotilla_engine::{Engine, Limits, Options, Outcome, Scheduling, Stats};
+use flotilla_engine::{Engine, Limits, Options, Outcome, Stats};
 use flotilla_load::Workload;
 use flotilla_protocol::{Batch, Chain, Grouped, Key, SlotEnv, TX_GAS_CAP, Transaction, Value};
 use market::Market;
@@ -70,9 +70,6 @@ struct Args {
     /// Learn only programs for single calls.
     #[arg(long)]
     no_whole_programs: bool,
-    /// Schedule every call, or none. Omitted: whichever is faster.
-    #[arg(long)]
-    schedule: Option<bool>,
     /// Guard every branch.
     #[arg(long)]
     no_merging: bool,
@@ -271,11 +268,6 @@ fn main() {
     let options = Options {
         use_programs: !args.no_programs,
         use_whole_programs: !args.no_whole_programs,
-        scheduling: match args.schedule {
-            None => Scheduling::IfFaster,
-            Some(true) => Scheduling::Always,
-            Some(false) => Scheduling::Never,
-        },
         merge_branches: !args.no_merging,
         ..Options::new(args.threads)
     };

@@ -179,11 +179,12 @@ struct Tree {
 }
 
 /// The trees learned so far.
+#[derive(Clone)]
 pub struct Calls {
     trees: HashMap<Entry, Arc<Tree>>,
     updates: u64,
     /// The gas and the output for each input's hash. What a worker has computed, the committer need not.
-    precompiled: Cache<(Address, B256), (u64, Bytes)>,
+    precompiled: Arc<Cache<(Address, B256), (u64, Bytes)>>,
 }
 
 impl Default for Calls {
@@ -196,7 +197,7 @@ impl Default for Calls {
             .build()
             .expect("the options are valid");
         let precompiled = Cache::with_options(options, UnitWeighter, Default::default(), Default::default());
-        Self { trees: HashMap::default(), updates: 0, precompiled }
+        Self { trees: HashMap::default(), updates: 0, precompiled: precompiled.into() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Each chain's net writes and its other reads, sorted by key, as the machine's overlay gives them.
 
 use super::{CellId, Cells};
-use crate::{found::Kind, mark::Mark, program::Field};
+use crate::{mark::Mark, program::Field};
 use alloy_primitives::B256;
 use flotilla_protocol::{Chain, Changes, Key, MAX_CHAINS};
 use std::{
@@ -20,10 +20,11 @@ impl Cells<'_> {
     /// The cells of each chain that has any, those with the most first.
     pub fn by_chain(&self) -> Vec<(Chain, Vec<CellId>)> {
         let chain = |cell| self.table.mark(cell).chain();
+        let used = || (0..self.table.len()).filter(|cell| !self.table.is_dormant(*cell));
         let mut counts = [0; MAX_CHAINS as usize];
-        (0..self.table.len()).for_each(|cell| counts[chain(cell).index()] += 1);
+        used().for_each(|cell| counts[chain(cell).index()] += 1);
         let mut lists = counts.map(Vec::with_capacity);
-        (0..self.table.len()).for_each(|cell| lists[chain(cell).index()].push(cell));
+        used().for_each(|cell| lists[chain(cell).index()].push(cell));
         let mut lists =
             Vec::from_iter(lists.into_iter().filter_map(|cells| Some((chain(*cells.first()?), cells))));
         lists.sort_unstable_by_key(|(_, cells)| Reverse(cells.len()));
@@ -62,15 +63,8 @@ impl Cells<'_> {
     }
 
     fn entry(&self, cell: CellId) -> Entry {
-        let first = self.first(cell);
-        let differs = |field| self.table.get(cell, field).is_some_and(|now| now != first.field(field));
-        let is_write = match first.kind {
-            Kind::Account => [Field::Nonce, Field::Balance, Field::CodeHash].into_iter().any(differs),
-            Kind::Storage => differs(Field::Word),
-            Kind::Code => self.codes.contains_key(&cell),
-        };
-        let (high, low) = first.leading_bits();
-        Entry { rank: (is_write, high, low), cell }
+        let (high, low) = self.first(cell).leading_bits();
+        Entry { rank: (self.is_net_write(cell), high, low), cell }
     }
 
     /// Other cores wrote these cells and their origins, and this way they arrive together.

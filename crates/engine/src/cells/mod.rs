@@ -127,7 +127,7 @@ impl<'c> Cells<'c> {
     /// Of the changes so far.
     #[inline]
     pub fn load(&self) -> Load {
-        Load { weight: u64::from(self.table.len()) * weight::KEY, code_bytes: 0 } + self.code
+        Load { weight: self.table.used() as u64 * weight::KEY, code_bytes: 0 } + self.code
     }
 
     /// Gives the origin of the first of these. The others' follow.
@@ -153,6 +153,52 @@ impl<'c> Cells<'c> {
     #[inline]
     pub fn written(&self, slot: Slot) -> Option<Value> {
         self.now(slot.filter(|cell| self.table.is_written(*cell))?)
+    }
+
+    /// Before any commit, compares what a guess `saw` with the true state. If that differs, the key gets a dormant cell with the
+    /// true value, as if this call had written it. So the guess is put right like any other that is stale.
+    #[inline]
+    pub fn refresh(&mut self, mark: Mark, saw: &Found, state: &impl StateReader) {
+        let cell = match self.find(mark) {
+            Some(cell) => cell,
+            // A hash names its code for good.
+            None if saw.kind == Kind::Code => return,
+            None => {
+                // What has been written is in memory.
+                let Some(value) = state.get(saw.chain, &saw.key()) else { return };
+                let found = Found::new(saw.chain, &saw.key(), &value);
+                if found == *saw {
+                    return;
+                }
+                let cell = self.open_marked(mark, || found);
+                self.table.make_dormant(cell);
+                self.set(cell, &value);
+                cell
+            }
+        };
+        if !self.first(cell).has_code_of(saw) {
+            self.table.set(cell, Field::CodeHash, self.first(cell).field(Field::CodeHash));
+        }
+    }
+
+    /// In no order.
+    pub fn net_writes(&self) -> impl Iterator<Item = (Mark, Key, Value)> {
+        let written = (0..self.table.len()).filter(|cell| self.table.is_written(*cell));
+        let cells = written.chain(self.codes.keys().copied()).filter(|cell| self.is_net_write(*cell));
+        cells.map(|cell| {
+            (self.table.mark(cell), self.first(cell).key(), self.now(cell).expect("it is written"))
+        })
+    }
+
+    #[inline]
+    fn is_net_write(&self, cell: CellId) -> bool {
+        let first = self.first(cell);
+        let differs = |field| self.table.get(cell, field).is_some_and(|now| now != first.field(field));
+        match first.kind {
+            Kind::Account => [Field::Nonce, Field::Balance, Field::CodeHash].into_iter().any(differs),
+            Kind::Storage => differs(Field::Word),
+            Kind::Code => self.codes.contains_key(&cell),
+        }
     }
 
     /// Applies a transaction that the machine ran, apart from its tip.
@@ -184,7 +230,7 @@ impl<'c> Cells<'c> {
         };
         for read in 0..count {
             let cell = cell(self, read);
-            self.table.set_only_paid(cell, false);
+            self.table.note_use(cell);
         }
         for (read, value) in writes {
             let cell = cell(self, read);
@@ -207,9 +253,9 @@ impl<'c> Cells<'c> {
 
     /// `before` is the coinbase's account from before the call.
     pub fn open_coinbase(&mut self, tip: &Tip, before: &Value) {
-        let known = self.table.len();
+        let used = self.table.used();
         let cell = self.open(tip.chain, &tip.key(), before);
-        self.table.set_only_paid(cell, cell == known);
+        self.table.set_only_paid(cell, self.table.used() > used);
         self.table.set(cell, Field::Balance, self.field(cell, Field::Balance));
         self.coinbases[tip.chain.index()] = Some(cell);
     }
@@ -224,7 +270,7 @@ impl<'c> Cells<'c> {
     pub fn coinbase_used(&self, env: &Env) -> ChainSet {
         let is_used = |chain: &Chain| {
             self.find(Mark::new(*chain, &Key::Account(env.coinbase)))
-                .is_some_and(|cell| !self.table.is_only_paid(cell))
+                .is_some_and(|cell| !self.table.is_only_paid(cell) && !self.table.is_dormant(cell))
         };
         ChainSet::first(MAX_CHAINS).iter().filter(is_used).collect()
     }

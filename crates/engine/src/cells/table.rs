@@ -22,6 +22,8 @@ struct Cell {
     with_code: bool,
     /// Whether it is a coinbase's account that has had no use but to be paid.
     is_only_paid: bool,
+    /// It only says what an earlier call wrote, and no included transaction has used it.
+    is_dormant: bool,
 }
 
 /// A write, and what the field held if it had been written before.
@@ -31,6 +33,13 @@ pub struct Change {
     pub old: Option<U256>,
 }
 
+/// How far a table had grown at some point.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    cells: CellId,
+    woken: usize,
+}
+
 pub struct Table {
     index: HashTable<CellId>,
     cells: Vec<Cell>,
@@ -38,6 +47,9 @@ pub struct Table {
     code_hashes: HashMap<CellId, U256>,
     /// Those since the first [point](Self::point).
     changes: Option<Vec<Change>>,
+    /// How many cells began dormant, and those that are no longer.
+    seeds: usize,
+    woken: Vec<CellId>,
 }
 
 #[inline]
@@ -52,12 +64,30 @@ fn bit(field: Field) -> u8 {
 impl Table {
     pub fn with_capacity(cells: usize) -> Self {
         let index = HashTable::with_capacity(cells);
-        Self { index, cells: Vec::with_capacity(cells), code_hashes: HashMap::default(), changes: None }
+        Self {
+            index,
+            cells: Vec::with_capacity(cells),
+            code_hashes: HashMap::default(),
+            changes: None,
+            seeds: 0,
+            woken: Vec::new(),
+        }
     }
 
     #[inline]
     pub fn len(&self) -> CellId {
         self.cells.len() as CellId
+    }
+
+    /// How many are not dormant.
+    #[inline]
+    pub fn used(&self) -> usize {
+        self.cells.len() - self.seeds + self.woken.len()
+    }
+
+    #[inline]
+    pub fn extent(&self) -> Extent {
+        Extent { cells: self.len(), woken: self.woken.len() }
     }
 
     #[inline(always)]
@@ -72,8 +102,9 @@ impl Table {
         let mark_of = |cell: &CellId| cells[*cell as usize].mark;
         match index.entry(mark.hash(), |cell| mark_of(cell) == mark, |cell| mark_of(cell).hash()) {
             Entry::Occupied(entry) => {
-                cells[*entry.get() as usize].is_only_paid = false;
-                *entry.get()
+                let cell = *entry.get();
+                self.note_use(cell);
+                cell
             }
             Entry::Vacant(entry) => {
                 let cell = *entry.insert(cells.len() as CellId).get();
@@ -85,14 +116,36 @@ impl Table {
                     written: 0,
                     with_code: false,
                     is_only_paid: false,
+                    is_dormant: false,
                 });
                 cell
             }
         }
     }
 
-    /// Forgets the cells from `len` on, none of which may have been written.
-    pub fn truncate(&mut self, len: CellId) {
+    #[inline(always)]
+    pub(super) fn note_use(&mut self, id: CellId) {
+        let cell = &mut self.cells[id as usize];
+        cell.is_only_paid = false;
+        if std::mem::take(&mut cell.is_dormant) {
+            self.woken.push(id);
+        }
+    }
+
+    /// For a cell that has just been added.
+    pub(super) fn make_dormant(&mut self, cell: CellId) {
+        self.cells[cell as usize].is_dormant = true;
+        self.seeds += 1;
+    }
+
+    #[inline]
+    pub fn is_dormant(&self, cell: CellId) -> bool {
+        self.cells[cell as usize].is_dormant
+    }
+
+    /// Takes back the opening of cells since then, none of which may have been written meanwhile.
+    pub fn truncate(&mut self, Extent { cells: len, woken }: Extent) {
+        self.woken.drain(woken..).for_each(|cell| self.cells[cell as usize].is_dormant = true);
         for (id, cell) in (len..).zip(self.cells.drain(len as usize..)) {
             self.index.find_entry(cell.mark.hash(), |other| *other == id).expect("it is indexed").remove();
         }

@@ -12,7 +12,6 @@ use alloy_primitives::{B256, U256};
 use flotilla_machine::{Hashed, Touch};
 use flotilla_protocol::{Account, Chain, Key, StateReader, Value};
 
-const MANY_STEPS: u64 = 256;
 const SMALL_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Default)]
@@ -52,19 +51,6 @@ impl Trail {
 
     pub fn guessed(&self) -> Vec<Mark> {
         self.marks.iter().zip(&self.is_guessed).filter(|(_, is)| **is).map(|(mark, _)| *mark).collect()
-    }
-
-    /// Whether one of its writes only adds to a sum that has room for many more such steps. The signer's has a nonce too.
-    pub fn is_small_step(&self, (read, after): &(usize, Value)) -> bool {
-        let found = &self.found[*read];
-        let field = if found.kind == Kind::Storage { Field::Word } else { Field::Balance };
-        let (before, step) = (found.field(field), field.of(after).wrapping_sub(found.field(field)));
-        *read > 0
-            && self.rooms.admit(
-                *read,
-                &before,
-                &before.wrapping_add(step.wrapping_mul(U256::from(MANY_STEPS))),
-            )
     }
 
     pub fn written_keys(&self) -> impl Iterator<Item = (Chain, Key)> {

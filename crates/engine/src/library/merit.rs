@@ -24,7 +24,7 @@ impl Tally {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Merit {
     /// How many reviews ago it was last of use.
     pub idle: u32,

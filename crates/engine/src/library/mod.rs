@@ -1,6 +1,8 @@
 //! The programs learned so far, arranged so that a failed guard leads to the next one worth trying.
 //!
 //! The arrangement is only a guide. Each program checks everything that it relies on.
+//!
+//! Calls that overlap each keep the library as they found it. A copy shares its programs, so it costs little.
 
 mod merit;
 
@@ -15,7 +17,7 @@ use alloy_primitives::B256;
 use flotilla_protocol::{Key, StateReader};
 use foldhash::{HashMap, HashSet};
 use merit::Merit;
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 /// The most programs that one transaction tries.
 const MAX_DEPTH: u8 = 8;
@@ -57,28 +59,34 @@ pub struct Path {
     /// The first path under the same entry.
     pub root: PathId,
     depth: u8,
-    /// For a root, how many paths it has and how they have done.
-    family: u32,
+}
+
+/// How many paths a root has, and how they have done.
+#[derive(Clone, Copy, Default)]
+struct Family {
+    paths: u32,
     merit: Merit,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Library {
     /// Counts evictions of paths, after which their numbers may be given to others.
     pub edition: u64,
     /// The edition in which it was last emptied.
     first_edition: u64,
     pub calls: Calls,
-    paths: Vec<Option<Path>>,
+    paths: Vec<Option<Arc<Path>>>,
+    /// By root.
+    families: Vec<Family>,
     vacant: Vec<PathId>,
     routes: HashMap<Fork, PathId>,
-    recipes: Recipes,
+    recipes: Arc<Recipes>,
     /// Of the paths.
     bytes: usize,
     capacity: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Recipes {
     numbers: HashMap<Recipe, u32>,
     next: u32,
@@ -95,8 +103,8 @@ impl Library {
         self.paths[id as usize].as_ref().expect("it has not been evicted")
     }
 
-    fn path_mut(&mut self, id: PathId) -> &mut Path {
-        self.paths[id as usize].as_mut().expect("it has not been evicted")
+    fn family(&self, root: PathId) -> &Family {
+        &self.families[root as usize]
     }
 
     /// Every path's number is below this.
@@ -113,7 +121,7 @@ impl Library {
     pub fn start(&self, facts: &Facts, state: &impl StateReader) -> Result<PathId, Option<Fork>> {
         let target = state.get(facts.context.home, &Key::Account(facts.to)).unwrap_or_default();
         let mut id = self.route(Fork::entry(facts, target.as_account().code_hash))?;
-        if self.path(id).merit.is_resting() {
+        if self.family(id).merit.is_resting() {
             return Err(None);
         }
         while let Err(exit) = self.path(id).program.shape.check(facts) {
@@ -128,17 +136,17 @@ impl Library {
 
     /// The root of a fork's entry, if that has enough paths to be judged by how they do.
     pub fn mature_root(&self, fork: Fork) -> Option<PathId> {
-        Some(self.lineage(fork)?.0).filter(|root| self.path(*root).family >= MATURE_FAMILY)
+        Some(self.lineage(fork)?.0).filter(|root| self.family(*root).paths >= MATURE_FAMILY)
     }
 
     /// Whether enough of an entry's drafts are spoiled to prepare each for a rerun.
     pub fn is_fragile(&self, root: PathId) -> bool {
-        self.path(root).merit.is_fragile
+        self.family(root).merit.is_fragile
     }
 
     fn has_room(&self, fork: Fork) -> bool {
         self.lineage(fork)
-            .is_none_or(|(root, depth)| depth < MAX_DEPTH && self.path(root).family < MAX_FAMILY)
+            .is_none_or(|(root, depth)| depth < MAX_DEPTH && self.family(root).paths < MAX_FAMILY)
     }
 
     pub fn add(
@@ -154,43 +162,49 @@ impl Library {
         let id = self.vacant.pop().unwrap_or_else(|| (self.paths.len() as PathId, self.paths.push(None)).0);
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
         self.bytes += bytes(&program, &slice);
-        let opening = opening.map(|opening| self.recipes.number(opening));
-        let (weight, merit) = (program.effects.weight(), Merit::default());
-        self.paths[id as usize] =
-            Some(Path { weight, opening, program, slice, root, depth, family: 0, merit });
-        self.path_mut(root).family += 1;
+        let opening = opening.map(|opening| Arc::make_mut(&mut self.recipes).number(opening));
+        let weight = program.effects.weight();
+        self.paths[id as usize] = Some(Path { weight, opening, program, slice, root, depth }.into());
+        self.families.resize(self.paths.len(), Family::default());
+        self.families[root as usize].paths += 1;
         self.routes.insert(fork, id);
         Some(id)
     }
 
     pub fn replace_slice(&mut self, id: PathId, slice: Slice) {
         self.bytes = self.bytes + slice.bytes() - self.path(id).slice.bytes();
-        self.path_mut(id).slice = slice;
+        let old = self.path(id);
+        let path = Path { program: old.program.clone(), slice, opening: old.opening.clone(), ..*old };
+        self.paths[id as usize] = Some(path.into());
     }
 
     /// `tallies` is by root, and starts again.
     pub fn review(&mut self, tallies: &mut [Tally]) {
-        for (path, tally) in self.paths.iter_mut().zip(tallies) {
-            path.iter_mut().filter(|path| path.family > 0).for_each(|root| root.merit.review(*tally));
+        for (family, tally) in self.families.iter_mut().zip(tallies) {
+            if family.paths > 0 {
+                family.merit.review(*tally);
+            }
             *tally = Tally::default();
         }
     }
 
-    /// If it is full, evicts the entries that have been idle longest until a quarter of it is free. Gives their number, and their paths.
-    pub fn make_room(&mut self) -> Option<(usize, HashSet<PathId>)> {
-        if self.bytes <= self.capacity {
-            return None;
-        }
+    pub fn is_full(&self) -> bool {
+        self.bytes > self.capacity
+    }
+
+    /// Evicts the entries that have been idle longest until a quarter of it is free. Gives their number, and their paths.
+    pub fn make_room(&mut self) -> (usize, HashSet<PathId>) {
         let mut ids = Vec::from_iter(self.routes.values().map(|id| (self.path(*id).root, *id)));
-        ids.sort_unstable_by_key(|(root, id)| (Reverse(self.path(*root).merit.idle), Reverse(*root), *id));
+        ids.sort_unstable_by_key(|(root, id)| (Reverse(self.family(*root).merit.idle), Reverse(*root), *id));
         let (mut entries, mut evicted) = (0, HashSet::default());
         for family in ids.chunk_by(|a, b| a.0 == b.0) {
             if self.bytes <= self.capacity / 4 * 3 {
                 break;
             }
             for (_, id) in family {
-                let Path { program, slice, .. } = self.paths[*id as usize].take().expect("it has one route");
-                self.bytes -= bytes(&program, &slice);
+                let path = self.paths[*id as usize].take().expect("it has one route");
+                self.bytes -= bytes(&path.program, &path.slice);
+                self.families[*id as usize] = Family::default();
                 self.vacant.push(*id);
                 evicted.insert(*id);
             }
@@ -199,24 +213,29 @@ impl Library {
         self.routes.retain(|_, id| !evicted.contains(id));
         let recipes =
             HashSet::from_iter(self.paths.iter().flatten().filter_map(|path| Some(path.opening.as_ref()?.0)));
-        self.recipes.numbers.retain(|_, number| recipes.contains(number));
+        Arc::make_mut(&mut self.recipes).numbers.retain(|_, number| recipes.contains(number));
         self.edition += 1;
-        Some((entries, evicted))
+        (entries, evicted)
     }
 
     #[cfg(test)]
     pub fn tamper(&mut self, change: impl Fn(&mut Program)) {
-        for path in self.paths.iter_mut().flatten() {
+        for path in self.paths.iter_mut().flatten().map(|path| Arc::get_mut(path).unwrap()) {
             change(&mut path.program);
             path.program.compile();
-            path.opening = Opening::new(&path.program).map(|opening| self.recipes.number(opening));
+            path.opening =
+                Opening::new(&path.program).map(|opening| Arc::make_mut(&mut self.recipes).number(opening));
             path.slice = Slice::new(&path.program, &Vec::from_iter(path.slice.covered()));
         }
     }
 
     #[cfg(test)]
     pub fn tamper_with_slices(&mut self, change: impl Fn(&Program, &mut Slice)) {
-        self.paths.iter_mut().flatten().for_each(|path| change(&path.program, &mut path.slice));
+        self.paths
+            .iter_mut()
+            .flatten()
+            .map(|path| Arc::get_mut(path).unwrap())
+            .for_each(|path| change(&path.program, &mut path.slice));
     }
 
     /// Gives the paths that it had.

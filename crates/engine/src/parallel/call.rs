@@ -9,15 +9,22 @@ use super::{
     commit::{Committer, Drafted, Notes, Verdicts},
     drafting::Findings,
     ending::{Ending, Latch},
+    forecast::Steps,
     guess::{Guess, Scratch, Setting},
     lookahead::{self, Line},
     postponed::Postponed,
-    schedule::{Schedule, Steps},
+    shared::Serial,
 };
-use crate::{cells::Current, prefetch::prefetch, program::Openings, roll::Roll};
+use crate::{
+    cells::{Cells, Current},
+    mark::Mark,
+    prefetch::prefetch,
+    program::Openings,
+    roll::Roll,
+};
 use alloy_consensus::Transaction as _;
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rayon::ThreadPool;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -79,26 +86,46 @@ impl<'a> Chunk<'a> {
         chunks
     }
 
+    /// Once it is guessed, [refreshes](Cells::refresh) each key that was read and `may_be_stale`.
+    pub fn refresh(&self, cells: &mut Cells, state: &impl StateReader, may_be_stale: impl Fn(Mark) -> bool) {
+        let (_, Findings { drafts, found, .. }) = self.findings.get().expect("it is guessed");
+        assert_eq!(drafts.marks.len(), found.len(), "each mark has its key");
+        let mut refresh = |mark, saw: &_| cells.refresh(mark, saw, state);
+        let drafted = drafts.marks.iter().zip(found).filter(|(mark, _)| may_be_stale(**mark));
+        drafted.for_each(|(mark, saw)| refresh(*mark, saw));
+        self.guesses.wait().lock().0.iter().for_each(|guess| guess.visit_reads(&may_be_stale, &mut refresh));
+    }
+
     /// Puts together the receipts of a call that has run, and gives each thread its buffers back.
-    pub fn join(chunks: Vec<Self>, scratch: &mut [Mutex<Scratch>]) -> Vec<Included> {
+    pub fn join(chunks: Vec<Self>, scratch: &[Arc<Mutex<Scratch>>]) -> Vec<Included> {
         let mut transactions = Vec::with_capacity(chunks.iter().map(|chunk| chunk.transactions.len()).sum());
         for chunk in chunks {
             transactions.append(&mut chunk.included.into_inner().unwrap_or_default());
             if let Some(((thread, findings), guesses)) =
                 chunk.findings.into_inner().zip(chunk.guesses.into_inner())
             {
-                scratch[thread].get_mut().give_back((findings, guesses.into_inner().1));
+                scratch[thread].lock().give_back((findings, guesses.into_inner().1));
             }
         }
         transactions
     }
 }
 
+pub type Write<'w> = &'w mut dyn FnMut(&Cells, &Roll);
+
+pub struct Ran {
+    pub changes: BTreeMap<Chain, Changes>,
+    pub roll: Roll,
+    pub notes: Notes,
+}
+
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
     pool: &'c ThreadPool,
+    /// The calling thread's, and one for each thread of the pool that may help.
+    scratch: &'c [Arc<Mutex<Scratch>>],
+    offer: &'a [Arc<Transaction>],
     chunks: &'c [Chunk<'a>],
-    schedule: &'c Schedule<'a>,
     /// The last call's, and whether no helper has taken them yet.
     lines: (&'c [Line], AtomicBool),
     /// How many the work seems worth at the start.
@@ -126,39 +153,48 @@ impl<T: Default> Drop for Release<'_, T> {
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     pub fn new(
         setting: &'c Setting<'a, S>,
-        pool: &'c ThreadPool,
-        chunks: &'c [Chunk<'a>],
-        schedule: &'c Schedule<'a>,
+        (pool, scratch): (&'c ThreadPool, &'c [Arc<Mutex<Scratch>>]),
+        (offer, chunks): (&'a [Arc<Transaction>], &'c [Chunk<'a>]),
         lines: &'c [Line],
     ) -> Self {
+        let guessed = chunks.partition_point(|chunk| chunk.guesses.get().is_some());
         Self {
             setting,
             pool,
-            threads: if schedule.len() > 0 {
-                usize::MAX
-            } else {
-                threads_for(chunks.len(), USUAL_CHUNK_TIME).max(1) + lines.len().min(1)
-            },
-            schedule,
+            scratch,
+            threads: threads_for(chunks.len(), USUAL_CHUNK_TIME).max(1) + lines.len().min(1),
+            offer,
             chunks,
-            next: AtomicUsize::new(0),
+            next: AtomicUsize::new(guessed),
             committed: AtomicUsize::new(0),
             all_committed: Latch::default(),
             gone: AtomicUsize::new(0),
-            left_behind: Mutex::default(),
+            left_behind: Mutex::new((0..guessed).collect()),
             lines: (lines, AtomicBool::new(!lines.is_empty())),
             postponed: OnceLock::new(),
             ending: OnceLock::new(),
         }
     }
 
-    /// `scratch` has one item for the calling thread, and one for each thread of the pool.
-    pub fn run(
+    /// Guesses on the calling thread, until that has [worked](crate::Clock::worked) so long. Another call with the same
+    /// chunks goes on from there.
+    pub fn guess_until(self, until: Duration) {
+        let (scratch, mut own) = (&mut *self.scratch[0].lock(), VecDeque::new());
+        let has_time = || until == Duration::MAX || self.setting.plain.clock.worked() < until;
+        while self.guess_next(0, &mut own, scratch).is_some() && has_time() {}
+    }
+
+    /// It gives `serial` to `end_commit` as soon as every transaction has its fate. `write` runs while helpers finish.
+    pub fn run<'g>(
         self,
-        scratch: &[Mutex<Scratch>],
-        mut committer: Committer<'c, 'a, S>,
-    ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
+        mut serial: MutexGuard<'g, Serial>,
+        start: (Cells<'c>, Roll),
+        end_commit: impl FnOnce(MutexGuard<'g, Serial>, &Cells, &Roll, &mut Notes),
+        write: Option<Write>,
+    ) -> Ran {
+        let scratch = self.scratch;
         let (mut roll, notes) = self.pool.in_place_scope(|scope| {
+            let mut committer = Committer::new((self.setting, self.offer), &mut serial, start);
             let _release = (Release(&self.ending), Release(&self.postponed));
             let _set = self.all_committed.guard();
             let mut threads = 1;
@@ -192,17 +228,14 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 postponed.help(self.setting, scratch);
                 (cells, notes.postponed) = postponed.settle(self.setting.state, &mut roll);
             }
+            end_commit(serial, &cells, &roll, &mut notes);
             roll.coinbase_used = cells.coinbase_used(self.setting.plain.env);
             let chains =
                 cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
-            let offered = |index: usize| {
-                let chunk = &self.chunks[self.chunks.partition_point(|chunk| chunk.start <= index) - 1];
-                &chunk.transactions[index - chunk.start]
-            };
             let Setting { time, isolate, plain, options, .. } = *self.setting;
             let (mut lines, mut deadline) = (Vec::new(), Duration::ZERO);
             if time != Duration::MAX && !roll.left_out.is_empty() {
-                lines = Line::among(&roll.left_out, offered, !isolate);
+                lines = Line::among(&roll.left_out, |index| &self.offer[index], !isolate);
                 deadline = plain.clock.now().saturating_add(time / lookahead::SHARE);
                 if isolate
                     && options.threads.get() > 1
@@ -221,7 +254,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             });
             self.postponed.get_or_init(Postponed::default);
             self.all_committed.set();
-            recruit(ending.threads());
+            recruit(ending.threads() + usize::from(write.is_some() && ending.threads() > 1));
+            write.zip(ending.cells.as_ref()).into_iter().for_each(|(write, cells)| write(cells, &roll));
             self.finish(own, scratch);
             (roll, notes)
         });
@@ -233,11 +267,11 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             .into_iter()
             .filter_map(|(chain, _, changes)| Some((chain, changes.into_inner()?)))
             .collect();
-        (changes, roll, notes)
+        Ran { changes, roll, notes }
     }
 
     #[inline(never)]
-    fn commit(&self, number: usize, committer: &mut Committer<'c, 'a, S>, scratch: &mut Scratch) {
+    fn commit(&self, number: usize, committer: &mut Committer<'c, 'a, '_, S>, scratch: &mut Scratch) {
         let chunk = &self.chunks[number];
         let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
         let started = Instant::now();
@@ -271,9 +305,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             let (turn, guess) = ((chunk.start + at, transaction), &mut guesses[at]);
             let [own, own_hashes] = findings.own(at);
             (drafted.own, drafted.hashes) = (own, &hashes[own_hashes]);
-            if let Some(scheduled) = self.schedule.take(turn.0, self.setting, scratch) {
-                (*guess, drafted.own.start) = (committer.adopt(scheduled), drafted.own.end);
-            } else if let Guess::Supplied(supplied) = guess {
+            if let Guess::Supplied(supplied) = guess {
                 *guess = committer.adopt(std::mem::take(supplied));
             }
             committer.take_turn(turn, guess, &mut drafted, scratch);
@@ -287,9 +319,6 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             let deadline = plain.clock.now().saturating_add(*time / lookahead::SHARE);
             self.lines.0.iter().for_each(|line| line.run(self.setting, *state, deadline, scratch));
         }
-        // In a scheduled call this only takes on their receipts.
-        while self.schedule.len() > 0 && self.guess_next(thread, &mut own, scratch).is_some() {}
-        self.schedule.help(self.setting, scratch);
         let mut is_guessing = true;
         loop {
             let committed = self.committed.load(Ordering::Acquire);
@@ -322,8 +351,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         own.push_back(number);
         let (clock, deadlines) = (self.setting.plain.clock, &self.setting.deadlines);
         let started = clock.now();
-        // A schedule makes its own guesses.
-        let is_late = self.schedule.len() > 0 || deadlines.stops_new_work();
+        let is_late = deadlines.stops_new_work();
         let starts = if is_late { Vec::new() } else { self.setting.open(chunk.transactions, scratch) };
         let is_hurried = || self.setting.isolate && clock.has_reached(started + CHUNK_TIME);
         let has_forecasts = !is_late && self.setting.has_forecasts();

@@ -33,8 +33,8 @@ pub struct Contention {
 struct Streaks(HashMap<Contract, u32>);
 
 impl Contention {
-    /// `in_vain` counts each target's guesses that were of no use. Says whether the next call has new forecasts.
-    pub fn judge_guesses(&mut self, in_vain: HashMap<Contract, usize>, included: &[Included]) -> bool {
+    /// `in_vain` counts each target's guesses that were of no use.
+    pub fn judge_guesses(&mut self, in_vain: HashMap<Contract, usize>, included: &[Included]) {
         let mut fresh = Vec::new();
         self.misled.next_call([]);
         let percent =
@@ -53,7 +53,6 @@ impl Contention {
         self.lapsed = self.forecast.iter().collect();
         self.forecast.next_call(fresh.iter().copied());
         self.lapsed.retain(|target| !self.forecast.contains(target));
-        !fresh.is_empty()
     }
 
     /// The same for programs for single calls.

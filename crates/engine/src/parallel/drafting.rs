@@ -209,8 +209,10 @@ impl<'a, S: StateReader> Setting<'a, S> {
         }
         // A draft holds the values from before the call, and only a redo can make up for having read others.
         let restore = |found: &mut Found| {
-            let value = self.state.get(found.chain, &found.key());
-            value.map(|value| *found = Found::new(found.chain, &found.key(), &value)).is_some()
+            let Some(value) = self.state.get(found.chain, &found.key()) else { return false };
+            let seen = std::mem::replace(found, Found::new(found.chain, &found.key(), &value));
+            // An earlier call may have written it since the run.
+            seen.has_code_of(found)
         };
         let is_usable = second != first
             && found[start..].iter_mut().all(restore)

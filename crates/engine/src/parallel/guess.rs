@@ -3,17 +3,19 @@
 use super::{
     commit::Verdicts,
     drafting::{Findings, NoStart, Start},
+    forecast::{Foretold, Sums},
     postponed::Setbacks,
-    schedule::{Scheduled, Sums},
     shares::{Marked, target},
     trailing::Mode,
 };
 use crate::{
-    LeftOut, Options, Scheduling,
+    Forecasts, LeftOut, Options,
     calls::{self, Calls, Route},
     cells::Trail,
     facts::Facts,
+    found::Found,
     library::{Fork, Library},
+    mark::Mark,
     plain::{Plain, Stopped},
     prefetch::prefetch,
     program::{Openings, Registers},
@@ -23,7 +25,7 @@ use crate::{
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{TxHash, U256};
-use flotilla_machine::{Machine, Outcome};
+use flotilla_machine::{Machine, Outcome, Touch};
 use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction};
 use foldhash::HashSet;
 use std::{
@@ -114,8 +116,6 @@ pub enum Guess<'a> {
     Skipped(Option<Fork>),
     /// The worker did not try at all.
     Unguessed,
-    /// Its target has run out of time in a schedule.
-    Excess,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
     /// The former, with a trail in place of its touches and its receipt, and where a whole program is lacking.
@@ -123,7 +123,7 @@ pub enum Guess<'a> {
     /// The committer's own run of those programs. Its record is among the chunk's verdicts.
     Rerun(Executed),
     /// A plain one from a forecast, which the committer has yet to adopt.
-    Supplied(Box<Scheduled<'a>>),
+    Supplied(Box<Foretold<'a>>),
 }
 
 /// Where a program for a single call was lacking, and where a whole one was.
@@ -134,6 +134,33 @@ impl<'a> Guess<'a> {
     pub fn facts(&self) -> &Facts<'a> {
         let Self::Drafted(facts) = self else { unreachable!("it has drafts") };
         facts
+    }
+
+    /// Gives `visit` each value that it relies on and whose mark is chosen, apart from those of drafts.
+    pub fn visit_reads(&self, is_chosen: &impl Fn(Mark) -> bool, visit: &mut impl FnMut(Mark, &Found)) {
+        match self {
+            Self::Trailed(_, trail, _) => {
+                let reads = trail.marks.iter().zip(&trail.found).filter(|(mark, _)| is_chosen(**mark));
+                reads.for_each(|(mark, found)| visit(*mark, found));
+            }
+            Self::Plain(outcome, _) => {
+                for Touch { chain, key, before, .. } in &outcome.access.touches {
+                    let mark = Mark::new(*chain, key);
+                    if is_chosen(mark) {
+                        visit(mark, &Found::new(*chain, key, before));
+                    }
+                }
+            }
+            Self::Supplied(foretold) => foretold.0.visit_reads(is_chosen, visit),
+            Self::Rerun(_) => unreachable!("it has not been committed"),
+            Self::None
+            | Self::Missing(_)
+            | Self::Long(_)
+            | Self::Aside
+            | Self::Drafted(_)
+            | Self::Skipped(_)
+            | Self::Unguessed => {}
+        }
     }
 }
 
@@ -161,7 +188,6 @@ pub struct Setting<'a, S> {
     pub options: Options,
     /// Whether others may pass a transaction that is throttled.
     pub isolate: bool,
-    pub is_scheduled: bool,
 }
 
 impl<'a, S: StateReader> Setting<'a, S> {
@@ -181,7 +207,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if !self.aside.is_empty() && self.aside.contains(&transaction.hash) {
             return Some(NoStart::Aside);
         }
-        if self.options.scheduling == Scheduling::Forecasts {
+        if self.options.forecasts == Forecasts::Always {
             return Some(NoStart::Forecast);
         }
         (!self.forecast.is_empty() && self.forecast.contains(&target(transaction)))
@@ -189,12 +215,12 @@ impl<'a, S: StateReader> Setting<'a, S> {
     }
 
     pub fn has_forecasts(&self) -> bool {
-        !self.forecast.is_empty() || self.options.scheduling == Scheduling::Forecasts
+        !self.forecast.is_empty() || self.options.forecasts == Forecasts::Always
     }
 
     /// Whether a worker is to leave it to the committer if it needs the machine.
     pub fn is_futile(&self, transaction: &Transaction) -> bool {
-        self.isolate && !self.is_scheduled && self.futile.contains(&target(transaction))
+        self.isolate && self.futile.contains(&target(transaction))
     }
 
     /// `start` is from [`Self::open`]. A worker that is `hurried` leaves to the committer whatever no whole program covers.

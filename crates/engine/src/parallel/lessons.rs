@@ -11,7 +11,7 @@ use crate::{
     scout::Guide,
 };
 use foldhash::{HashMap, HashSet};
-use std::io;
+use std::{io, sync::Arc};
 
 const MAX_JOBS: usize = 64;
 const MAX_GAPS: usize = 1 << 16;
@@ -104,30 +104,30 @@ impl Lessons {
     }
 
     /// Takes in what the threads have finished. With `wait`, that is everything that they were given.
-    pub fn collect(&mut self, wait: bool, library: &mut Library, guide: &mut Guide, stats: &mut Stats) {
+    pub fn collect(&mut self, wait: bool, library: &mut Arc<Library>, guide: &mut Guide, stats: &mut Stats) {
         while let Some((name @ (edition, id), slice)) = self.slicer.collect(wait) {
             self.being_sliced.remove(&name);
             if edition == library.edition {
-                library.replace_slice(id, slice);
+                Arc::make_mut(library).replace_slice(id, slice);
             }
         }
         while let Some(Learned { edition, fork, result }) =
             self.learners.iter_mut().find_map(|learner| learner.collect(wait))
         {
             match result {
-                Ok(_) if edition != library.edition_of(fork) => continue,
+                Ok(_) if edition != library.edition_of(fork) => {}
                 Ok(Programs::Calls(growth)) => {
                     stats.fragments += growth.fragments as u64;
                     stats.fragment_bytes += growth.bytes as u64;
                     stats.joins += growth.joins as u64;
                     stats.evicted += growth.evicted as u64;
-                    library.calls.update(&growth);
+                    Arc::make_mut(library).calls.update(&growth);
                 }
                 Ok(Programs::Whole(whole)) => {
                     let (program, slice, opening, mut sketch) = *whole;
                     stats.programs += 1;
                     stats.program_bytes += library::bytes(&program, &slice) as u64;
-                    if let Some(id) = library.add(fork, program, slice, opening) {
+                    if let Some(id) = Arc::make_mut(library).add(fork, program, slice, opening) {
                         sketch.opening.clone_from(&library.path(id).opening);
                         guide.announce(fork, id, sketch);
                     }
@@ -142,7 +142,8 @@ impl Lessons {
             }
             self.gaps.remove(&fork);
         }
-        if let Some((entries, paths)) = library.make_room() {
+        if library.is_full() {
+            let (entries, paths) = Arc::make_mut(library).make_room();
             stats.evicted += entries as u64;
             guide.withdraw(paths);
             self.gaps.retain(|fork, _| matches!(fork, Fork::Call(_)));

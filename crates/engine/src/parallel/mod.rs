@@ -1,8 +1,10 @@
-//! Parallel execution with one committer.
+//! Parallel execution with one committer at a time.
 //!
-//! Workers take chunks of the offer and [draft](drafting) or [guess](guess) each result on the state from before
-//! the call. Close behind them, the [committer](commit) puts those right in order. The workers then build the
-//! receipts. Between calls, the library takes in what the [learner] has traced.
+//! Workers take chunks of the offer and [draft](drafting) or [guess](guess) each result. The [committer](commit) puts
+//! those right in order, and the workers then build the receipts. Between commits, the library takes in what the
+//! [learner] has traced.
+//!
+//! A call either has the engine to itself and recruits helpers, or keeps to one thread and runs ahead of its turn.
 
 mod aside;
 mod call;
@@ -11,155 +13,77 @@ mod contention;
 mod crew;
 mod drafting;
 mod ending;
+mod forecast;
 mod guess;
 mod learner;
 mod lessons;
 mod lookahead;
 mod postponed;
-mod schedule;
+mod recent;
+mod roughness;
 mod shadow;
+mod shared;
 mod shares;
 mod trailing;
 
+pub use shared::Shared;
 pub use shares::{Contract, target};
 
 use crate::{
-    LeftOut, Limits, Options, Order, Outcome, Scheduling, Stats,
-    cells::Cells,
-    library::{Library, Tally},
-    plain::Plain,
-    read_ahead::ReadAhead,
-    roll::Roll,
-    scout::Guide,
+    Committed, Limits, LongRuns, Outcome, Turn, cells::Cells, library::Library, plain::Plain, roll::Roll,
 };
 use alloy_primitives::TxHash;
-use aside::Aside;
-use call::{Call, Chunk};
-use commit::{Buffers, Committer, Notes};
-use contention::Contention;
-
+use call::{Call, Chunk, Ran, Write};
+use commit::Notes;
 use flotilla_machine::Machine;
-use flotilla_protocol::{Batch, StateReader, Transaction};
-use guess::{Scratch, Setting};
-use lessons::Lessons;
+use flotilla_probe::{Bug, is_planted};
+use flotilla_protocol::{Batch, Included, StateReader, Transaction};
+use guess::Scratch;
 use lookahead::Line;
-use parking_lot::Mutex;
-use postponed::Setbacks;
-use rayon::{ThreadPool, ThreadPoolBuilder};
-use schedule::{Choice, Habits, Schedule, Timing};
-use shares::{Marked, Shares};
-use std::{io, sync::Arc, time::Duration};
+use parking_lot::{Mutex, MutexGuard};
+use roughness::Going;
+use shared::{Advice, Serial};
+use std::{
+    sync::{
+        Arc,
+        atomic::Ordering::{Acquire, Release},
+    },
+    time::Duration,
+};
 
 /// How many keys of its own a transaction tends to bring to a call.
 const USUAL_KEYS: usize = 6;
-/// A schedule does about twice the work.
-const LEAST_THREADS_TO_SCHEDULE: usize = 3;
-/// A call says little of the next while one in this many of its transactions lacks programs that may yet come.
-const LEARNING_SHARE: usize = 20;
-/// The library reviews its entries after this many calls.
-const REVIEW_CALLS: u64 = 8;
+/// A call that runs ahead may guess for this many times its limit, in CPU time.
+const AHEAD_TIME: u32 = 3;
 
+/// One calling thread's share of an engine.
 pub struct Parallel {
-    options: Options,
-    pool: ThreadPool,
-    /// One for the calling thread, and one for each helper.
-    scratch: Vec<Mutex<Scratch>>,
-    pub library: Library,
-    /// What the library's programs take to be constant.
-    constants: Option<flotilla_machine::Env>,
-    lessons: Lessons,
-    /// By root, since the last review.
-    tallies: Vec<Tally>,
-    calls: u64,
-    pub guide: Guide,
-    aside: Aside,
-    shares: Shares,
-    futile: Marked,
-    /// Never futile, since their guesses at least find missing keys.
-    cold: Marked,
-    read_ahead: ReadAhead,
-    /// Those that the last call had no time for.
-    lines: Vec<Line>,
-    steered: Marked,
-    long: Marked,
-    contention: Contention,
-    choice: Choice,
-    habits: Habits,
-    setbacks: Setbacks,
-    pub stats: Stats,
+    pub shared: Arc<Shared>,
+    /// The calling thread's, and then each helper's.
+    scratch: Vec<Arc<Mutex<Scratch>>>,
+    /// For runs outside any call.
+    pub machine: Machine,
+    pub long: LongWork,
+}
+
+/// What was aside when this thread last committed. See [`crate::Engine`] for each.
+#[derive(Default)]
+pub struct LongWork {
+    pub runs: LongRuns,
+    pub reserving: Option<TxHash>,
+    pub needs_slot: bool,
 }
 
 impl Parallel {
-    pub fn start(options: Options) -> io::Result<Self> {
-        let helpers = options.threads.get() - 1;
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(helpers.max(1))
-            .thread_name(|at| format!("engine-{at}"))
-            .start_handler(|at| flotilla_workers::cores::pin(1 + at));
-
-        Ok(Self {
-            options,
-            pool: pool.build().map_err(io::Error::other)?,
-            scratch: (0..options.threads.get()).map(|_| Mutex::default()).collect(),
-            library: Library::new(options.library_bytes),
-            constants: None,
-            lessons: Lessons::start()?,
-            tallies: Vec::new(),
-            calls: 0,
-            guide: Guide::default(),
-            aside: Aside::start(options.threads.get())?,
-            shares: Shares::default(),
-            futile: Marked::default(),
-            cold: Marked::default(),
-            read_ahead: ReadAhead::default(),
-            lines: Vec::new(),
-            steered: Marked::default(),
-            long: Marked::default(),
-            contention: Contention::default(),
-            choice: Choice::default(),
-            habits: Habits::default(),
-            setbacks: Setbacks::default(),
-            stats: Stats::default(),
-        })
+    pub fn new(shared: Arc<Shared>) -> Self {
+        let scratch = [Arc::default()].into_iter().chain(shared.helpers.iter().cloned()).collect();
+        Self { shared, scratch, machine: Machine::default(), long: LongWork::default() }
     }
 
-    pub fn wait_for_background(&mut self) {
-        self.aside.wait();
-        self.collect(true);
-    }
-
-    fn collect(&mut self, wait: bool) {
-        self.lessons.collect(wait, &mut self.library, &mut self.guide, &mut self.stats);
-    }
-
-    /// The calling thread's.
-    pub fn machine(&mut self) -> &mut Machine {
-        &mut self.scratch[0].get_mut().machine
-    }
-
-    pub fn long_runs(&self) -> crate::LongRuns {
-        self.aside.long_runs().collect()
-    }
-
-    pub fn stop_guessing(&mut self, transaction: &Transaction) {
-        self.steered.insert(target(transaction));
-    }
-
-    pub fn needs_slot(&self) -> bool {
-        self.aside.needs_slot()
-    }
-
-    pub fn reserving(&self) -> Option<TxHash> {
-        self.aside.reservation.holder()
-    }
-
-    pub fn will_schedule(&self, offered: usize) -> bool {
-        match self.options.scheduling {
-            Scheduling::IfFaster => {
-                self.options.threads.get() >= LEAST_THREADS_TO_SCHEDULE && self.choice.schedules(offered)
-            }
-            fixed => fixed == Scheduling::Always,
-        }
+    pub fn wait_for_background(&self) {
+        let mut serial = self.shared.serial.lock();
+        serial.aside.wait();
+        serial.collect(&mut self.shared.memory.lock(), true);
     }
 
     pub fn execute<S: StateReader + Sync>(
@@ -168,126 +92,155 @@ impl Parallel {
         (state, whole): (&S, &impl StateReader),
         transactions: &[Arc<Transaction>],
         limits: Limits,
+        write: Option<Write>,
     ) -> Outcome {
-        let (env, roll) = (plain.env, Roll::new(limits, plain.clock));
-        if !self.constants.as_ref().is_some_and(|known| known.has_constants_of(env)) {
-            self.constants = Some(env.clone());
-            self.guide.withdraw(self.library.clear());
-            self.lessons.forget_gaps();
-        }
-        self.calls += 1;
-        if self.calls.is_multiple_of(REVIEW_CALLS) {
-            self.library.review(&mut self.tallies);
-        }
-        self.collect(false);
-        self.tallies.resize(self.library.path_ids(), Tally::default());
-        self.guide.publish(env, state);
-        let isolate = limits.order != Order::Strict && limits.time != Duration::MAX;
-        self.shares.start_call(isolate.then_some(limits.time), transactions.len());
+        let (shared, roll) = (&*self.shared, Roll::new(limits, plain.clock));
+        let (mut serial, mut memory) = (shared.serial.lock(), shared.memory.lock());
+        let aside = serial.start_call(&mut memory, (plain, whole), limits, transactions.len());
+        memory.guide.publish(plain.env, state);
+        let (advice, lines) = (memory.advice(shared.options), std::mem::take(&mut memory.lines));
+        drop(memory);
 
-        let is_scheduled = self.will_schedule(transactions.len());
-        let Self {
-            options,
-            pool,
-            scratch,
-            library,
-            lessons,
-            tallies,
-            aside,
-            shares,
-            futile,
-            long,
-            contention,
-            stats,
-            ..
-        } = self;
-        let schedule =
-            if is_scheduled { Schedule::new(transactions, &self.habits) } else { Schedule::default() };
-        let started = plain.clock.beside().now();
-        let setting = Setting {
-            plain,
-            state,
-            library,
-            futile,
-            aside: aside.start_call(plain, whole, limits, long),
-            long,
-
-            steered: &self.steered,
-            setbacks: &self.setbacks,
-            forecast: &contention.forecast,
-            uncovered: &contention.uncovered,
-            time: limits.time,
-            deadlines: roll.deadlines.clone(),
-            options: *options,
-            is_scheduled,
-            isolate,
-        };
-        scratch.iter_mut().for_each(|scratch| scratch.get_mut().sums.clear());
-        let (notes, buffers) = (Notes::default(), Buffers::default());
+        let setting = advice.setting((plain, state), (limits, roll.deadlines.clone()), aside);
+        self.scratch.iter().for_each(|scratch| scratch.lock().sums.clear());
         let (chunks, cells) =
             (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
-        let committer = Committer {
-            setting: &setting,
-            cells,
-            shares,
-            aside,
-            lessons,
-            tallies,
-            stats,
-            roll,
-            notes,
-            buffers,
-            offer: transactions,
-            postponed: Vec::new(),
-        };
-        let (changes, roll, notes) =
-            Call::new(&setting, pool, &chunks, &schedule, &self.lines).run(scratch, committer);
-        let others = Chunk::join(chunks, scratch);
-        let (report, garbage) = schedule.finish();
-        self.stats.postponed += notes.postponed.included.len() as u64;
-        self.setbacks.next_call(&notes.postponed);
-        let included = notes.postponed.merge(others, &roll.left_out);
-        let batch = Batch { transactions: included, changes, ..Batch::default() };
-
-        let entries = scratch.iter_mut().flat_map(|scratch| scratch.get_mut().entries.drain()).collect();
-        let mut wanted = self.read_ahead.after_call(state, &batch, (&roll.left_out, &entries));
-        self.guide.note_misses(transactions, &roll.left_out, &entries);
-        wanted.extend(std::mem::replace(&mut self.lines, notes.lines).into_iter().flat_map(Line::into_keys));
-        let outcome = Outcome { wanted, ..roll.into_outcome(batch) };
-        let time = plain.clock.beside().now().saturating_sub(started);
-
-        let (mut starts_forecasts, is_one_chain) = (false, report.is_one_chain);
-        if is_scheduled {
-            self.stats.scheduled += transactions.len() as u64;
-            self.stats.waited += report.transactions.iter().filter(|(_, it)| it.has_waited).count() as u64;
-            self.pool.spawn(|| drop(garbage));
-            self.habits.next_call(report, &notes.in_vain);
-        } else {
-            starts_forecasts = self.contention.judge_guesses(notes.in_vain, &outcome.batch.transactions);
-            self.contention.judge_programs(notes.uncovered, &outcome.batch.transactions);
-        }
-        self.steered.next_call([]);
-        self.cold.next_call(notes.cold);
-        self.futile.next_call(notes.futile);
-        self.cold.iter().for_each(|target| self.futile.remove(&target));
-        self.long.next_call(notes.long);
-        self.stats.recompiled += self.lessons.cover(&self.library, notes.contended) as u64;
-        let included = &outcome.batch.transactions;
-        let is_learning = starts_forecasts || notes.awaiting_programs > included.len() / LEARNING_SHARE;
-        let (gas, rerun_gas) =
-            (included.iter().map(|included| included.executed.gas_used).sum(), notes.rerun_gas);
-        let is_cut_short = (outcome.left_out.iter())
-            .any(|(_, why)| matches!(why, LeftOut::NoRoom | LeftOut::Throttled { .. }));
-        self.choice.learn(Timing {
-            offered: transactions.len(),
-            time,
-            gas,
-            rerun_gas,
-            is_learning,
-            is_cut_short,
-            is_one_chain,
-        });
-
+        let call = Call::new(&setting, (&shared.pool, &self.scratch), (transactions, &chunks), &lines);
+        let ran = call.run(
+            serial,
+            (cells, roll),
+            |serial, _, roll, notes| self.long = end_commit(shared, serial, &advice.library, (roll, notes)),
+            write,
+        );
+        let others = Chunk::join(chunks, &self.scratch);
+        let mut outcome = self.conclude(state, (transactions, advice), (ran, others), false);
+        outcome.wanted.extend(lines.into_iter().flat_map(Line::into_keys));
         outcome
+    }
+
+    pub fn execute_in_turn<S: StateReader + Sync>(
+        &mut self,
+        (plain, state): (Plain, &S),
+        transactions: &[Arc<Transaction>],
+        turn: &mut impl Turn,
+    ) -> Option<Outcome> {
+        let limits = turn.begin()?;
+        let mut write = |cells: &Cells, roll: &Roll| {
+            let writes =
+                Vec::from_iter(cells.net_writes().map(|(mark, key, value)| (mark.chain(), key, value)));
+            turn.write(Committed::new(&writes, roll));
+        };
+        let outcome = self.execute(plain, (state, state), transactions, limits, Some(&mut write));
+        turn.end();
+        Some(outcome)
+    }
+
+    pub fn execute_ahead<S: StateReader + Sync>(
+        &mut self,
+        (plain, state): (Plain, &S),
+        transactions: &[Arc<Transaction>],
+        expected: Limits,
+        turn: &mut impl Turn,
+    ) -> Option<Outcome> {
+        let (shared, scratch) = (&*self.shared, &self.scratch[..1]);
+        let since = shared.turns.load(Acquire);
+        let mut memory = shared.memory.lock();
+        memory.guide.publish(plain.env, state);
+        let advice = memory.advice_ahead(shared.options, plain.env);
+        drop(memory);
+
+        let chunks = Chunk::split(transactions);
+        scratch[0].lock().sums.clear();
+        // A thread that has only lost its core must not leave its work to the committer.
+        let until = plain.clock.worked().saturating_add(expected.time.saturating_mul(AHEAD_TIME));
+        for (time, until) in [(Duration::MAX, until), (Duration::ZERO, Duration::MAX)] {
+            let deadlines = Roll::new(Limits { time, ..expected }, plain.clock).deadlines;
+            let setting = advice.setting((plain, state), (expected, deadlines), Default::default());
+            Call::new(&setting, (&shared.pool, scratch), (transactions, &chunks), &[]).guess_until(until);
+        }
+        let mut cells = Cells::with_capacity(USUAL_KEYS * transactions.len());
+        let mut writes = Vec::with_capacity(USUAL_KEYS * transactions.len());
+
+        let limits = turn.begin()?;
+        let (mut serial, roll) = (shared.serial.lock(), Roll::new(limits, plain.clock));
+        let aside = serial.start_call(&mut shared.memory.lock(), (plain, state), limits, transactions.len());
+        let last = shared.turns.load(Acquire);
+        if last > since && !is_planted(Bug::SkippedRefresh) {
+            let may_be_stale = |mark| serial.recent.may_have(mark, (since, last));
+            chunks.iter().for_each(|chunk| chunk.refresh(&mut cells, state, may_be_stale));
+        }
+        let setting = advice.setting((plain, state), (limits, roll.deadlines.clone()), aside);
+        let call = Call::new(&setting, (&shared.pool, scratch), (transactions, &chunks), &[]);
+        let ran = call.run(
+            serial,
+            (cells, roll),
+            |mut serial, cells, roll, notes| {
+                for (mark, key, value) in cells.net_writes() {
+                    serial.recent.note(mark, last + 1);
+                    writes.push((mark.chain(), key, value));
+                }
+                self.long = end_commit(shared, serial, &advice.library, (roll, notes));
+                // It is counted before the next turn can begin, but only once the state has the writes.
+                turn.write(Committed::new(&writes, roll));
+                shared.turns.store(last + 1, Release);
+                turn.end();
+            },
+            None,
+        );
+        let others = Chunk::join(chunks, scratch);
+        Some(self.conclude(state, (transactions, advice), (ran, others), true))
+    }
+
+    /// Makes the outcome, and remembers what the call has taught.
+    fn conclude(
+        &self,
+        state: &impl StateReader,
+        (offer, advice): (&[Arc<Transaction>], Advice),
+        (Ran { changes, roll, mut notes }, others): (Ran, Vec<Included>),
+        has_run_ahead: bool,
+    ) -> Outcome {
+        drop(advice);
+        let scratch = &self.scratch[..if has_run_ahead { 1 } else { self.scratch.len() }];
+        let entries =
+            scratch.iter().flat_map(|scratch| std::mem::take(&mut scratch.lock().entries)).collect();
+        let mut memory = self.shared.memory.lock();
+        if !has_run_ahead {
+            Arc::make_mut(&mut memory.setbacks).next_call(&notes.postponed);
+        }
+        let transactions = std::mem::take(&mut notes.postponed).merge(others, &roll.left_out);
+        let batch = Batch { transactions, changes, ..Batch::default() };
+        let wanted = memory.read_ahead.after_call(state, &batch, (&roll.left_out, &entries));
+        memory.guide.note_misses(offer, &roll.left_out, &entries);
+        memory.lines = std::mem::take(&mut notes.lines);
+        memory.end_call(notes, &batch.transactions, has_run_ahead);
+        Outcome { wanted, ..roll.into_outcome(batch) }
+    }
+}
+
+/// `library` is the edition that the call used.
+fn end_commit(
+    shared: &Shared,
+    mut serial: MutexGuard<Serial>,
+    library: &Library,
+    (roll, notes): (&Roll, &mut Notes),
+) -> LongWork {
+    let (Serial { lessons, aside, shares, stats, .. }, mut memory) = (&mut *serial, shared.memory.lock());
+    stats.postponed += notes.postponed.included.len() as u64;
+    if library.edition == memory.library().edition {
+        stats.recompiled += lessons.cover(memory.library(), notes.contended.drain()) as u64;
+    }
+    let going = Going {
+        included: roll.included,
+        drafted: stats.redone - memory.stats.redone,
+        gas: roll.gas_used,
+        rerun_gas: notes.rerun_gas,
+        is_held_up: aside.is_busy() || (shares.is_enforced() && !shares.is_quiet()),
+    };
+    memory.roughness.note(going);
+    memory.stats = *stats;
+    LongWork {
+        runs: aside.long_runs().collect(),
+        reserving: aside.reservation.holder(),
+        needs_slot: aside.needs_slot(),
     }
 }

@@ -43,7 +43,7 @@ pub struct Job<'a> {
 }
 
 /// What is not to be postponed again.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Setbacks {
     transactions: HashSet<TxHash>,
     targets: Marked,

@@ -88,7 +88,7 @@ impl Shares {
 }
 
 /// Targets of which something has lately been seen.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Marked(HashMap<Contract, u8>);
 
 impl Marked {

@@ -1,8 +1,8 @@
 //! A worker's run of a transaction that no whole program covers. It leaves a trail of what it read.
 
 use super::{
+    forecast::Sums,
     guess::{Guess, Scratch, Setting},
-    schedule::{Sums, Versions},
 };
 use crate::{
     calls::Purpose,
@@ -26,8 +26,6 @@ pub enum Mode<'v> {
     First,
     /// The same, only to learn what it uses. It must run again.
     Rehearsal,
-    /// On what those before this place in the offer have written, and else on what its first run found.
-    Second(&'v Versions, usize, Hints<'v>),
     /// On the state from before the call, moved by the steps of earlier rehearsals.
     Forecast(&'v Sums),
     /// On the true state at a point of the call, and only on programs.
@@ -62,7 +60,6 @@ impl<S: StateReader> StateReader for Source<'_, S> {
                     .advanced((chain, key), &value)
                     .map_or((value, false), |it| (it, true))
             }
-            Mode::Second(versions, index, first) => or_recalled(versions.get(mark, index).cloned(), first)?,
             Mode::Past(past, point, first) => or_recalled(past.get(mark, point), first)?,
             Mode::Forecast(sums) => or_recalled(sums.foretell((mark, key), before), Hints::default())?,
         };
@@ -86,7 +83,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
     ) -> Result<Outcome, Guess<'a>> {
         let purpose = match mode {
             Mode::Rehearsal => Purpose::Rehearsal,
-            Mode::First | Mode::Second(..) | Mode::Forecast(_) => Purpose::Guess,
+            Mode::First | Mode::Forecast(_) => Purpose::Guess,
             Mode::Past(..) => Purpose::Result,
         };
         let (mut trail, base) = (std::mem::take(&mut scratch.trail), Hopeful::new(self.state, MAX_GUESSES));

@@ -4,13 +4,13 @@ use crate::{
     asm::*,
     duel::{CHAINS, Duel, call, user},
 };
-use flotilla_engine::Scheduling;
+use flotilla_engine::Forecasts;
 use flotilla_protocol::SYSTEM_ADDRESS;
 
 #[test]
 fn payments_and_legs_to_no_code_are_served_by_programs() {
     for use_whole_programs in [true, false] {
-        let mut duel = Duel::with(use_whole_programs, Scheduling::Never);
+        let mut duel = Duel::with(use_whole_programs, Forecasts::IfNeeded);
         for (data, success, logs) in [(&[1][..], false, 0), (&[], true, 2)] {
             let by_programs = |duel: &Duel| {
                 let stats = duel.parallel.stats();

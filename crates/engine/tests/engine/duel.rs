@@ -1,17 +1,21 @@
 //! Gives the same transactions to the parallel and the serial engine, and compares all that they say.
 
+#[path = "overlap.rs"]
+mod overlap;
+
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::{
     Encodable2718,
     eip2930::{AccessList, AccessListItem},
 };
 use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
-use flotilla_engine::{Engine, LeftOut, Limits, Options, Outcome, Scheduling};
+use flotilla_engine::{Engine, Forecasts, LeftOut, Limits, Options, Outcome};
 use flotilla_machine::{Env, MemoryState};
 use flotilla_protocol::{
     Account, Batch, Chain, ChainIds, EntryKind, Grouped, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS,
     SlotEnv, StateReader, Totals, Transaction, Value, genesis::Genesis, weight,
 };
+use overlap::overlap;
 use std::{
     collections::{HashMap, HashSet},
     num::NonZeroUsize,
@@ -26,6 +30,8 @@ pub struct Duel {
     pub serial: Engine,
     pub slot: SlotEnv,
     pub state: MemoryState,
+    /// Whether the parallel engine takes each frame as two calls, and drafts the second before the first commits.
+    pub drafts_ahead: bool,
     nonces: HashMap<(Chain, Address), u64>,
 }
 
@@ -48,7 +54,7 @@ pub fn eager(params: &Params) -> Engine {
 }
 
 pub fn eagerly() -> Options {
-    Options { patience: 0, scheduling: Scheduling::Never, ..Options::new(NonZeroUsize::new(3).unwrap()) }
+    Options { patience: 0, ..Options::new(NonZeroUsize::new(3).unwrap()) }
 }
 
 /// Runs `body` on a thread of its own. A rayon worker that waited for an engine itself would meanwhile start
@@ -147,11 +153,11 @@ fn assert_load_covers_parts(Outcome { batch, load, .. }: &Outcome, state: &Memor
 impl Duel {
     /// Sixteen users are rich on every chain.
     pub fn new() -> Self {
-        Self::with(true, Scheduling::Never)
+        Self::with(true, Forecasts::IfNeeded)
     }
 
-    pub fn with(use_whole_programs: bool, scheduling: Scheduling) -> Self {
-        Self::with_options(Options { use_whole_programs, scheduling, ..eagerly() })
+    pub fn with(use_whole_programs: bool, forecasts: Forecasts) -> Self {
+        Self::with_options(Options { use_whole_programs, forecasts, ..eagerly() })
     }
 
     pub fn with_options(options: Options) -> Self {
@@ -161,6 +167,7 @@ impl Duel {
             slot: RecordHeader::genesis(&params).child(0, 1_800_000_000),
             serial: Engine::serial(params),
             state: MemoryState::default(),
+            drafts_ahead: false,
             nonces: HashMap::new(),
         };
         for chain in CHAINS {
@@ -192,6 +199,16 @@ impl Duel {
 
     /// Executes and applies one frame, and lets the parallel engine finish learning from it.
     pub fn try_frame(&mut self, offer: &[Arc<Transaction>]) -> Result<Outcome, String> {
+        if self.drafts_ahead {
+            let (first, second) = offer.split_at(offer.len() / 3);
+            let (mut left_out, mut last) = (Vec::new(), Outcome::default());
+            for (offer, parallel) in [first, second].into_iter().zip(overlap(self, [first, second])) {
+                last = self.serial.execute(&self.state, &self.slot, offer, Limits::NONE);
+                self.judge(&parallel, &last)?;
+                left_out.append(&mut last.left_out);
+            }
+            return Ok(Outcome { left_out, ..last });
+        }
         let parallel = self.parallel.execute(&self.state, &self.slot, offer, Limits::NONE);
         let serial = self.serial.execute(&self.state, &self.slot, offer, Limits::NONE);
         self.judge(&parallel, &serial).map(|()| serial)

@@ -6,7 +6,7 @@ use crate::{
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
-use flotilla_engine::{Limits, Scheduling};
+use flotilla_engine::{Forecasts, Limits};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
 use std::sync::{
@@ -74,7 +74,7 @@ impl StateReader for Runs<'_> {
 fn forecasts_that_are_often_wrong_stop_doubling_the_work_and_stay_stopped() {
     let tripled = asm().load(0).ops(&[CALLVALUE]).if_zero(asm().push(3).ops(&[MUL]));
     let sale = tripled.ops(&[CALLVALUE, ADD, DUP1]).save(0).ops(&[CALLER, SWAP1, SSTORE]);
-    let mut duel = Duel::with(false, Scheduling::Never);
+    let mut duel = Duel::with(false, Forecasts::IfNeeded);
     duel.install(CHAINS[0], CONTRACT, &sale.0, 0);
     let runs = Vec::from_iter((1..=30).map(|frame| {
         let size = if frame % 5 == 0 { 1 } else { FRAME };
@@ -101,7 +101,7 @@ impl StateReader for Without<'_> {
 fn a_sender_who_waits_for_a_key_spoils_nobody_elses_forecast() {
     let sale =
         asm().ops(&[CALLVALUE, SLOAD, POP]).load(0).ops(&[CALLVALUE, ADD, DUP1]).save(0).finish(RETURN);
-    let mut duel = Duel::with(false, Scheduling::Forecasts);
+    let mut duel = Duel::with(false, Forecasts::Always);
     duel.install(CHAINS[0], CONTRACT, &sale.0, 0);
     duel.state.set(CHAINS[0], Key::Storage(CONTRACT, U256::ZERO), Value::word(U256::ONE));
     let offer = payments(&mut duel, 1..=48);

@@ -9,7 +9,7 @@ use crate::{
 use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256, keccak256};
-use flotilla_engine::{Clock, Engine, LeftOut, Limits, Options, Order, Pulse, Scheduling};
+use flotilla_engine::{Clock, Engine, LeftOut, Limits, Options, Order, Pulse};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{
     Chain, EXPIRY_ADDRESS, Key, Params, Refusal, StateReader, TX_GAS_CAP, Transaction, Value,
@@ -276,26 +276,6 @@ fn only_a_storms_excess_is_throttled() {
         storm = left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
     }
     assert!(throttled > 0);
-}
-
-#[test]
-fn a_schedule_throttles_the_contract_that_took_the_time_and_not_a_bystander_after_it() {
-    let options = Options { scheduling: Scheduling::Always, ..Options::new(NonZeroUsize::MIN) };
-    let mut throttled = HashSet::new();
-    for storm in (20..90).step_by(3) {
-        let duel = &mut duel();
-        let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
-        duel.parallel = Engine::parallel(params, options).unwrap().with_clock(Clock::stepping(STEP));
-        duel.install(HOME, OTHER, &until_spent(asm(), asm().ops(&[PUSH0, BLOCKHASH, BLOBHASH, POP])).0, 0);
-        let mut offer = Vec::from_iter((0..storm).map(|_| send(duel, 0, GRINDER, 150_000)));
-        offer.extend([1, 1].map(|sender| send(duel, sender, OTHER, 150_000)));
-        for (_, why) in frame(duel, &offer, Limits { time: 10 * FREE.time, ..FREE }) {
-            if let LeftOut::Throttled { contract, .. } = why {
-                throttled.insert(contract);
-            }
-        }
-    }
-    assert_eq!(throttled, HashSet::from([GRINDER]));
 }
 
 /// Why a call at the gas cap is left out in the end, if it is, when a slot ends after every frame or, if seals `wait`,

@@ -3,7 +3,7 @@
 use super::{asm::*, duel::*};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
-use flotilla_engine::{Scheduling, Stats};
+use flotilla_engine::{Forecasts, Stats};
 use flotilla_machine::{proxy, proxy_of};
 use flotilla_protocol::{ChainIds, Transaction};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -131,7 +131,7 @@ fn random_contracts_cost_the_engine_little_more_than_their_gas() {
 #[test]
 fn slow_arithmetic_is_left_to_the_machine_which_can_be_stopped() {
     let fragments = |op| {
-        let (mut duel, callee) = (Duel::with(false, Scheduling::Never), user(20));
+        let (mut duel, callee) = (Duel::with(false, Forecasts::IfNeeded), user(20));
         let body = repeated(10, |_| {
             asm().ops(&[DUP1, NOT, SWAP1, DUP1, op]).ops(&[XOR][..usize::from(op != MULMOD)])
         });

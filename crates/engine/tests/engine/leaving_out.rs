@@ -6,7 +6,7 @@ use crate::{
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
-use flotilla_engine::{Clock, LeftOut, Limits, Order, Scheduling, Stats};
+use flotilla_engine::{Clock, Forecasts, LeftOut, Limits, Order, Stats};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{Chain, Key, Refusal, StateReader, Transaction, Value};
 use std::{sync::Arc, time::Duration};
@@ -35,7 +35,7 @@ fn count(sender: u8, nonce: u64, slot: u64) -> Arc<Transaction> {
     signed(user(sender), TxEip1559 { nonce, ..call(HOME, COUNTER, U256::from(slot).to_be_bytes_vec()) })
 }
 
-/// Checks the serial engine, and the parallel one both before and after it has a program for the counter, with a schedule
+/// Checks the serial engine, and the parallel one both before and after it has a program for the counter, with forecasts
 /// and without.
 fn assert_left_out(
     offer: &[Arc<Transaction>],
@@ -43,9 +43,9 @@ fn assert_left_out(
     in_memory: fn(&Key) -> bool,
     expected: &[(usize, LeftOut)],
 ) {
-    let play = |scheduling| play(Duel::with(true, scheduling), offer, limits, in_memory, expected);
-    assert!(play(Scheduling::Never).redone > 0);
-    assert!(play(Scheduling::Always).fragments > 0);
+    let play = |forecasts| play(Duel::with(true, forecasts), offer, limits, in_memory, expected);
+    assert!(play(Forecasts::IfNeeded).redone > 0);
+    assert!(play(Forecasts::Always).fragments > 0);
 }
 
 fn play(
@@ -97,7 +97,7 @@ fn wrong_nonces_and_poor_senders_are_refused_and_hold_up_nobody() {
 /// Its first transaction leaves it too little for the second, whose guess saw the balance from before.
 #[test]
 fn a_guess_does_not_stand_for_a_sender_who_has_since_become_too_poor() {
-    let mut duel = Duel::with(false, Scheduling::Never);
+    let mut duel = Duel::with(false, Forecasts::IfNeeded);
     duel.install(HOME, user(40), &[], 90_000_001);
     duel.frame(&[count(0, 0, 0)]);
     let outcome = duel.frame(&[count(0, 1, 0), count(0, 2, 0), count(40, 0, 0), count(40, 1, 0)]);
@@ -108,7 +108,7 @@ fn a_guess_does_not_stand_for_a_sender_who_has_since_become_too_poor() {
 /// A probe reverts with the counter and with an account's balance, unless the counter is 10. A call with no data counts.
 #[test]
 fn a_revert_is_postponed_only_while_nothing_depends_on_it() {
-    let mut duel = Duel::with(false, Scheduling::Never);
+    let mut duel = Duel::with(false, Forecasts::IfNeeded);
     // By the wall clock, a worker that lost its core would hurry and make no guess to postpone.
     duel.parallel = duel.parallel.with_clock(Clock::stepping(Duration::from_micros(1)));
     let count = asm().load(0).push(1).ops(&[ADD]).save(0).ops(&[STOP]);

@@ -3,7 +3,7 @@
 use crate::{asm::*, duel::*};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, TxKind, U256};
-use flotilla_engine::Scheduling;
+use flotilla_engine::Forecasts;
 use flotilla_protocol::TX_GAS_CAP;
 
 const REGISTRY: Address = Address::repeat_byte(0xc0);
@@ -12,8 +12,8 @@ const READERS: u64 = 300;
 /// Readers learn the new address only in their second runs, so they do not wait for its creation. That writes many
 /// slots, and so takes a while to be published.
 #[test]
-fn a_scheduled_reader_never_sees_a_new_account_without_its_code() {
-    let (mut duel, home) = (Duel::with(false, Scheduling::Always), CHAINS[0]);
+fn a_forecast_reader_never_sees_a_new_account_without_its_code() {
+    let (mut duel, home) = (Duel::with(false, Forecasts::Always), CHAINS[0]);
     let store = asm().ops(&[PUSH0, CALLDATALOAD]).save(0).ops(&[STOP]);
     let measure = asm().load(0).ops(&[EXTCODESIZE]).finish(RETURN);
     duel.install(home, REGISTRY, &asm().ops(&[CALLDATASIZE, ISZERO]).if_zero(store).then(measure).0, 0);

@@ -2,21 +2,18 @@
 
 use crate::{
     asm::*,
-    duel::{CHAINS, Duel, apart, call, difference, eagerly, signed, user},
+    duel::{CHAINS, Duel, apart, call, difference, eagerly, user},
     random::play,
     themes::{SUMS, THEMES, Theme, counting_down},
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolError;
-use flotilla_engine::{Engine, Limits, Options, Scheduling, Stats};
+use flotilla_engine::{Forecasts, Limits, Options, Stats};
 use flotilla_machine::{COIN_LOG_ADDRESS, IChains, Outcome};
-use flotilla_protocol::{CallKind, Key, Params};
+use flotilla_protocol::{CallKind, Key};
 use rayon::prelude::*;
-use std::{
-    num::NonZeroUsize,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 type Rule = (&'static str, fn(&Outcome) -> bool);
 
@@ -244,49 +241,15 @@ fn a_path_that_only_workers_take_is_learned() {
     assert_eq!(redone, 6);
 }
 
-/// Each call writes to a key that its contract's counter gives, so no worker's guess is of use.
-#[test]
-fn a_schedule_spares_the_committer_contended_contracts_whether_related_or_not() {
-    for are_related in [false, true] {
-        let mut duel = Duel::new();
-        let options = Options {
-            patience: 0,
-            scheduling: Scheduling::Always,
-            ..Options::new(NonZeroUsize::new(6).unwrap())
-        };
-        duel.parallel =
-            Engine::parallel(Params { chains: 3, base_fee: 7, ..Params::default() }, options).unwrap();
-        let (contracts, shared) =
-            ([0xc0, 0xc1, 0xc2, 0xc3].map(Address::repeat_byte), Address::repeat_byte(0xcc));
-        let count = || asm().load(0).push(1).ops(&[ADD, DUP1]).save(0).ops(&[CALLER, SWAP1, SSTORE]);
-        let relation = asm().ops(&[PUSH0; 5]).address(shared).ops(&[GAS, CALL]);
-        let code = if are_related { count().then(relation) } else { count() };
-        duel.install(CHAINS[0], shared, &count().0, 0);
-        contracts.iter().for_each(|contract| duel.install(CHAINS[0], *contract, &code.0, 0));
-        for frame in 0..20 {
-            let send = |number: u8| {
-                duel.sign(user(number % 16), call(CHAINS[0], contracts[usize::from(number % 4)], Vec::new()))
-            };
-            let offer = Vec::from_iter((0..100).map(send));
-            // The committer refuses it, so nothing may rely on what it would write.
-            let early = TxEip1559 { nonce: 1 << 20, ..call(CHAINS[0], contracts[0], Vec::new()) };
-            let early = (frame == 19).then(|| signed(user(15), early));
-            duel.frame(&Vec::from_iter(early.into_iter().chain(offer)));
-        }
-        let stats = duel.parallel.stats();
-        assert!(stats.speculated >= 1900, "{stats:?}");
-    }
-}
-
-/// The committer has no room for one transaction, whose count those after it have read in the schedule or the
+/// The committer has no room for one transaction, whose count those after it have read in the
 /// forecast. If it is the first, the call has not written the counter at all.
 #[test]
-fn a_scheduled_guess_that_saw_a_write_which_never_came_is_not_committed() {
-    let ways = [(Scheduling::Always, true), (Scheduling::Forecasts, true), (Scheduling::Forecasts, false)];
-    for (place, (scheduling, has_programs)) in
+fn a_forecast_that_saw_a_write_which_never_came_is_not_committed() {
+    let ways = [(Forecasts::Always, true), (Forecasts::Always, false)];
+    for (place, (forecasts, has_programs)) in
         [0, 5].into_iter().flat_map(|place| ways.map(|way| (place, way)))
     {
-        let (mut duel, counter) = (Duel::with(false, scheduling), Address::repeat_byte(0xc0));
+        let (mut duel, counter) = (Duel::with(false, forecasts), Address::repeat_byte(0xc0));
         duel.install(
             CHAINS[0],
             counter,
@@ -311,20 +274,4 @@ fn a_scheduled_guess_that_saw_a_write_which_never_came_is_not_committed() {
         let reruns = if has_programs { stats.composed } else { stats.serial };
         assert_eq!((ours.left_out.len(), reruns), (1, 11 - u64::from(place)));
     }
-}
-
-#[test]
-fn a_packed_total_makes_nobody_wait_in_a_schedule() {
-    let (mut duel, market) = (Duel::with(false, Scheduling::Always), Address::repeat_byte(0xc0));
-    let price = asm().ops(&[CALLVALUE, SLOAD]).push(3).ops(&[MUL, CALLER, ADD, CALLVALUE, SSTORE]);
-    let total = asm().load(99).push(128).ops(&[SHR]).push(7).ops(&[ADD]).push(128).ops(&[SHL]);
-    duel.install(CHAINS[0], market, &price.then(total).load(99).push(u64::MAX).ops(&[AND, OR]).save(99).0, 1);
-    let [.., before, after] = [(); 3].map(|()| {
-        let trade =
-            |number| TxEip1559 { value: U256::from(1 + number % 8), ..call(CHAINS[0], market, Vec::new()) };
-        let offer = Vec::from_iter((0..16).map(|number| duel.sign(user(number), trade(number))));
-        duel.frame(&offer);
-        duel.parallel.stats()
-    });
-    assert_eq!((after.waited - before.waited, after.speculated - before.speculated), (8, 16));
 }

@@ -13,7 +13,7 @@ use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
-use flotilla_engine::{Engine, Options, Scheduling, Stats};
+use flotilla_engine::{Engine, Forecasts, Options, Stats};
 use flotilla_machine::{IChains, Machine, Outcome, Overlay, proxy, proxy_of};
 use flotilla_protocol::{Account, Chain, ChainIds, Key, Params, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -26,7 +26,7 @@ const CALL_AREA: u64 = 0x100;
 const INPUT_BYTES: u64 = 4 + 4 * 32;
 
 /// Plays one seed's network. `between_frames` may do anything to the parallel engine. With an odd seed, that has
-/// only programs for single calls. With every other odd one, it schedules every call. A few forecast, or choose by timing.
+/// only programs for single calls. A few forecast every call. Half draft ahead of their turns.
 /// Some cut every function at its branches, and some keep evicting programs.
 /// `watch` sees each transaction's result. With a theme, some frames start with no keys in memory.
 pub fn play(
@@ -38,19 +38,15 @@ pub fn play(
     // Reruns are postponed only in frames with a time limit, and for senders who have no other transaction there.
     let (senders, cold_share) = if theme == Some(Theme::Reverts) { (16, 0.6) } else { (6, 0.1) };
     let mut machine = Machine::new();
-    let scheduling = match seed % 16 {
-        3 | 7 | 11 | 15 => Scheduling::Always,
-        5 | 9 => Scheduling::Forecasts,
-        13 | 14 => Scheduling::IfFaster,
-        _ => Scheduling::Never,
-    };
+    let forecasts = if [5, 9].contains(&(seed % 16)) { Forecasts::Always } else { Forecasts::IfNeeded };
     let mut duel = random.network(Duel::with_options(Options {
         use_whole_programs: seed.is_multiple_of(2),
         join_at_once: seed % 3 == 1,
-        scheduling,
+        forecasts,
         library_bytes: if seed % 7 == 6 { 400 << 10 } else { eagerly().library_bytes },
         ..eagerly()
     }));
+    duel.drafts_ahead = seed % 4 >= 2;
     for _ in 0..if theme.is_some() { 3 * FRAMES } else { FRAMES } {
         let code = proxy::code(CHAINS[2], user(3), ChainIds::TEST);
         duel.install(random.pick(&CHAINS[..2]), users_proxy(), &code, random.pick(&[0, 9, 9]));

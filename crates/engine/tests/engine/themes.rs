@@ -7,7 +7,7 @@ use super::{
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
-use flotilla_engine::{Engine, Options, Scheduling, Stats};
+use flotilla_engine::{Engine, Options, Stats};
 use flotilla_protocol::{Key, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::ops::Range;
@@ -74,12 +74,9 @@ fn hashed(word: Asm) -> Asm {
 /// One contract of nothing but sums, which each sender calls once a frame. So only they decide whether a guess stands.
 pub fn play_sums(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
     let (mut random, contract) = (Random(StdRng::seed_from_u64(seed), None), Address::repeat_byte(0xc0));
-    let mut duel = Duel::with_options(Options {
-        use_whole_programs: false,
-        join_at_once: seed % 4 == 3,
-        scheduling: if seed % 5 == 4 { Scheduling::Always } else { Scheduling::Never },
-        ..eagerly()
-    });
+    let mut duel =
+        Duel::with_options(Options { use_whole_programs: false, join_at_once: seed % 4 == 3, ..eagerly() });
+    duel.drafts_ahead = seed % 5 == 4;
     let layout = (!seed.is_multiple_of(3)).then(|| random.pick(&LAYOUTS));
     let code = (0..random.0.random_range(1..4)).fold(asm(), |code, _| {
         code.then(match layout {

@@ -4,7 +4,7 @@ use crate::{
     duel::{Cache, difference, eager},
     market::Market,
 };
-use flotilla_engine::{Engine, LeftOut, Limits, Options, Scheduling, Stats};
+use flotilla_engine::{Engine, LeftOut, Limits, Options, Stats};
 use flotilla_load::Workload;
 use flotilla_protocol::Key;
 use std::{collections::HashSet, num::NonZeroUsize, time::Duration};
@@ -132,21 +132,15 @@ fn tidewater_from_an_empty_cache() {
 /// Calls are short of time and offers have gaps, so every way to a result meets transactions that are left out.
 #[test]
 fn bots_in_calls_that_leave_transactions_out() {
-    let stats = bots_with_gaps(Scheduling::Never);
+    let stats = bots_with_gaps();
     assert!(stats.composed > 2 * stats.serial && stats.postponed > 500, "{stats:?}");
 }
 
-#[test]
-fn bots_in_scheduled_calls_that_leave_transactions_out() {
-    let stats = bots_with_gaps(Scheduling::Always);
-    assert!(stats.speculated > 2 * (stats.composed + stats.serial), "{stats:?}");
-}
-
-fn bots_with_gaps(scheduling: Scheduling) -> Stats {
+fn bots_with_gaps() -> Stats {
     let mut workload = Workload::parse(include_str!("../../../../workloads/bots.toml")).unwrap();
     workload.scale(0.005);
     let mut market = Market::open(workload);
-    let options = Options { patience: 0, scheduling, ..Options::new(NonZeroUsize::new(6).unwrap()) };
+    let options = Options { patience: 0, ..Options::new(NonZeroUsize::new(6).unwrap()) };
     let mut parallel = Engine::parallel(market.params.clone(), options).unwrap();
     let (mut serial, mut waiting) = (Engine::serial(market.params.clone()), Vec::new());
     for number in 0..60 {

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{
+    effect::Packing,
     outbox::StepId,
     trial::{Attempt, Finding},
 };
@@ -28,7 +29,7 @@ pub struct Bench {
     pub after_invalid_record: bool,
     /// Whether the log commits frames.
     pub commits: bool,
-    pub uncommitted: Vec<(StepId, Batch, u64)>,
+    pub uncommitted: Vec<(StepId, Packing, u64)>,
     /// Those of the next branch.
     pub settings: Option<flotilla_protocol::Settings>,
     pub timestamp: u64,
@@ -40,7 +41,7 @@ pub struct Bench {
     pub state: fn(&Key) -> Value,
     /// One of these is submitted before each step.
     pub stream: VecDeque<Arc<Transaction>>,
-    pub assembler: Option<(Lister, Linker)>,
+    pub assembler: Option<Linker>,
     pub child: Option<Box<dyn FnMut(Attempt) -> Finding>>,
 }
 
@@ -207,15 +208,15 @@ impl Bench {
             Effect::StartRun(start) => {
                 self.uncommitted.clear();
                 (self.start, self.taken) = (start.redo, self.ahead.take());
-                self.assembler =
-                    Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
+                self.assembler = Some(Linker { epoch: start.epoch, tip: start.tip });
             }
-            Effect::Publish(Job::Frame { id, batch, redo_cursor, .. }) => {
+            Effect::Publish(Job::Frame { id, packing, redo_cursor, .. }) => {
+                let batch = packing.batch();
                 self.transactions.extend(batch.transactions.iter().map(|it| it.transaction.clone()));
                 self.results.extend(batch.transactions.iter().map(|included| included.to_executed()));
                 self.cursor = redo_cursor;
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
-                self.uncommitted.push((id, batch, redo_cursor));
+                self.uncommitted.push((id, packing, redo_cursor));
                 if self.commits {
                     self.commit();
                 }
@@ -243,9 +244,9 @@ impl Bench {
 
     /// The log commits every frame of this run that it has been sent.
     pub fn commit(&mut self) {
-        let Some((lister, linker)) = &mut self.assembler else { return };
-        for (id, batch, redo_cursor) in self.uncommitted.drain(..) {
-            let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode().body;
+        let Some(linker) = &mut self.assembler else { return };
+        for (id, packing, redo_cursor) in self.uncommitted.drain(..) {
+            let body = packing.body();
             let frame = Arc::new(linker.frame(body, redo_cursor));
             id.set(frame.header.hash()).unwrap();
             self.frames.push(frame.clone());

@@ -99,6 +99,11 @@ impl Aside {
         self.entries.values().any(|entry| entry.needs_slot && self.now < entry.offered + LAPSES_AFTER)
     }
 
+    /// Whether it holds a transaction that is still being offered.
+    pub fn is_busy(&self) -> bool {
+        self.entries.values().any(|entry| self.now < entry.offered + LAPSES_AFTER)
+    }
+
     pub fn wait(&mut self) {
         self.threads.wait();
     }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 /// A rerun that spends less takes no longer than postponing it.
 const LEAST_POSTPONED_GAS: u64 = 60_000;
 
-impl<'a, S: StateReader> Committer<'_, 'a, S> {
+impl<'a, S: StateReader> Committer<'_, 'a, '_, S> {
     /// It reuses the guess's lookups and hashes, and falls back on the machine.
     pub(super) fn by_calls(
         &mut self,
@@ -62,8 +62,8 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         self.stats.composed += 1;
         self.notes.rerun_gas += outcome.executed.gas_used;
         // A plain guess has at least done the work of any precompiles.
-        let was_scheduled = hints.is_guessed.iter().skip(1).any(|is| *is);
-        if was_guessed && (was_scheduled || scratch.calls.precompile_gas == 0) {
+        let was_forecast = hints.is_guessed.iter().skip(1).any(|is| *is);
+        if was_guessed && (was_forecast || scratch.calls.precompile_gas == 0) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
         }
         *guess = if outcome.access.touches.is_empty() {

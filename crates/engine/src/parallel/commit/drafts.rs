@@ -62,7 +62,7 @@ pub enum Setback {
     Spoiled(Option<Contract>),
 }
 
-impl<S: StateReader> Committer<'_, '_, S> {
+impl<S: StateReader> Committer<'_, '_, '_, S> {
     /// A walk that found no program was wasted, unless its entry is still being learned.
     pub fn count_dead_ends(&mut self, dead_ends: &[(PathId, Option<Fork>)]) {
         for (root, fork) in dead_ends {
@@ -83,7 +83,7 @@ impl<S: StateReader> Committer<'_, '_, S> {
     ) -> Result<Option<Setback>, LeftOut> {
         let mut setback = None;
         for at in drafted.own.clone() {
-            let known = self.cells.table.len();
+            let known = self.cells.table.extent();
             let result = self.by_draft(transaction, (drafted, at), || guess.facts(), may_take_time, regs);
             if let Ok(None) = result {
                 return result;

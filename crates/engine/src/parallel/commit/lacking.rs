@@ -16,7 +16,7 @@ const MAX_TRACED_GAS: [u64; 2] = [6_000_000, 1_000_000];
 /// An entry whose paths mostly fail waits this many times as long to learn another.
 const RELUCTANCE: u32 = 32;
 
-impl<S: StateReader> Committer<'_, '_, S> {
+impl<S: StateReader> Committer<'_, '_, '_, S> {
     pub(super) fn is_unlearnable(&self, fork: Option<Fork>) -> bool {
         fork.is_none_or(|fork| self.lessons.has_given_up(fork))
     }
@@ -30,8 +30,6 @@ impl<S: StateReader> Committer<'_, '_, S> {
         let setting = self.setting;
         for (fork, most) in lacking.into_iter().zip(MAX_TRACED_GAS) {
             let Some(fork) = fork.filter(|_| outcome.gas_spent <= most) else { continue };
-            self.notes.awaiting_programs +=
-                usize::from(matches!(fork, Fork::Call(_)) && !self.lessons.has_given_up(fork));
             let is_poor =
                 setting.library.mature_root(fork).is_some_and(|root| self.tallies[root as usize].is_poor());
             let patience = setting.options.patience * if is_poor { RELUCTANCE } else { 1 };

@@ -11,11 +11,12 @@ pub use drafts::{Drafted, Verdicts};
 
 use super::{
     aside::{Aside, Progress},
+    forecast::Foretold,
     guess::{Guess, Lacking, Scratch, Setting},
     lessons::Lessons,
     lookahead::Line,
     postponed::{Job, Settled},
-    schedule::Scheduled,
+    shared::Serial,
     shares::{Contract, Shares, target},
 };
 use crate::{
@@ -34,15 +35,15 @@ use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value, weight};
 use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
-pub struct Committer<'c, 'a, S> {
+pub struct Committer<'c, 'a, 's, S> {
     pub setting: &'c Setting<'a, S>,
     pub cells: Cells<'c>,
-    pub shares: &'c mut Shares,
-    pub aside: &'c mut Aside,
-    pub lessons: &'c mut Lessons,
+    pub shares: &'s mut Shares,
+    pub aside: &'s mut Aside,
+    pub lessons: &'s mut Lessons,
     /// By root.
-    pub tallies: &'c mut [Tally],
-    pub stats: &'c mut Stats,
+    pub tallies: &'s mut [Tally],
+    pub stats: &'s mut Stats,
     pub roll: Roll,
     pub notes: Notes,
     pub buffers: Buffers,
@@ -64,8 +65,6 @@ pub struct Notes {
     pub uncovered: HashMap<Contract, usize>,
     /// Of the transactions that the committer ran in full.
     pub rerun_gas: u64,
-    /// Transactions that ran in the machine, and may soon have programs.
-    pub awaiting_programs: usize,
     pub postponed: Settled,
     /// Those that the call had no time for.
     pub lines: Vec<Line>,
@@ -82,7 +81,29 @@ pub struct Buffers {
     last_indexes: HashMap<(Chain, Address), usize>,
 }
 
-impl<'a, S: StateReader> Committer<'_, 'a, S> {
+impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
+    pub fn new(
+        (setting, offer): (&'c Setting<'a, S>, &'a [Arc<Transaction>]),
+        Serial { shares, aside, lessons, tallies, stats, .. }: &'s mut Serial,
+        (cells, roll): (Cells<'c>, Roll),
+    ) -> Self {
+        let (notes, buffers, postponed) = Default::default();
+        Self {
+            setting,
+            cells,
+            shares,
+            aside,
+            lessons,
+            tallies,
+            stats,
+            roll,
+            notes,
+            buffers,
+            offer,
+            postponed,
+        }
+    }
+
     /// Commits the transaction by one of its drafts, or else leaves in `guess` its true result, or nothing if it is left out.
     #[inline]
     pub fn take_turn(
@@ -155,8 +176,8 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
     }
 
     /// A guess is checked only against the keys that this call has written, since a worker's sees the rest as they are.
-    /// So one from a schedule is of no use if it saw a write that never came.
-    pub fn adopt(&self, (guess, supplied): Scheduled<'a>) -> Guess<'a> {
+    /// So one from a forecast is of no use if it saw a write that never came.
+    pub fn adopt(&self, (guess, supplied): Foretold<'a>) -> Guess<'a> {
         let is_written = |mark: &Mark| self.cells.written(self.cells.find(*mark)).is_some();
         if supplied.iter().all(is_written) { guess } else { Guess::Skipped(None) }
     }
@@ -174,7 +195,9 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 _ => return self.by_machine(transaction, guess, [None; 2], None, scratch),
             },
             Guess::Plain(outcome, _) => {
-                if self.stale_places(outcome).next().is_none() && self.nonce_is_next(transaction) {
+                if self.stale_places(outcome).next().is_none()
+                    && self.next_nonce(transaction) == Some(transaction.nonce())
+                {
                     return self.commit_plain(transaction, outcome).map(|()| self.stats.speculated += 1);
                 }
                 contended(self.stale_places(outcome))
@@ -184,10 +207,6 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 Some(stale) => contended([(stale.chain, stale.key())].into_iter()),
             },
             Guess::Supplied(_) | Guess::Rerun(_) => unreachable!("it has been adopted, and not yet rerun"),
-            Guess::Excess => {
-                let (chain, contract) = target(transaction);
-                return Err(LeftOut::Throttled { chain, contract });
-            }
             Guess::Aside if !self.nonce_is_next(transaction) => {
                 return self.by_machine(transaction, guess, [None; 2], None, scratch);
             }
@@ -334,10 +353,15 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         outcome.access.touches.iter().filter(is_stale).map(|touch| (touch.chain, touch.key))
     }
 
-    fn nonce_is_next(&self, transaction: &Transaction) -> bool {
+    /// `None` if its sender's account is not in memory, even if it was for a guess.
+    fn next_nonce(&self, transaction: &Transaction) -> Option<u64> {
         let sender =
             Current(&self.cells, self.setting.state).get(transaction.home, &Key::Account(transaction.signer));
-        sender.is_none_or(|sender| sender.as_account().nonce == transaction.nonce())
+        Some(sender?.as_account().nonce)
+    }
+
+    fn nonce_is_next(&self, transaction: &Transaction) -> bool {
+        self.next_nonce(transaction).is_none_or(|next| next == transaction.nonce())
     }
 
     fn commit_plain(&mut self, transaction: &Transaction, outcome: &Outcome) -> Result<(), LeftOut> {

@@ -47,7 +47,7 @@ impl Bench {
 
     /// Checks each frame as a verifier would, and gives all results.
     fn replay(&self) -> HashMap<TxHash, Included> {
-        let env = Env::new(&Params::default(), self.assembler.as_ref().unwrap().1.tip.env());
+        let env = Env::new(&Params::default(), self.assembler.as_ref().unwrap().tip.env());
         let (mut machine, mut state) = (Machine::new(), Serial::default());
         let (mut results, mut listed) = (HashMap::default(), HashSet::default());
         for frame in &self.frames {

@@ -19,6 +19,9 @@ use flotilla_protocol::{Account, Key, StateReader, Transaction, Value};
 use foldhash::HashMap;
 use std::{ops::Range, sync::Arc};
 
+/// A result from the machine, and the keys for which it saw values that were foretold.
+pub type Foretold<'a> = (Guess<'a>, Vec<Mark>);
+
 /// What is added to a slot's word, or to an account's balance and nonce. It wraps, so it may be negative.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Step {
@@ -102,8 +105,9 @@ impl Steps {
             Err(guess) => return Err(guess),
         }
         let (home, sender) = (transaction.home, Key::Account(transaction.signer));
-        let earlier =
-            transaction.nonce() - setting.state.get(home, &sender).unwrap_or_default().as_account().nonce;
+        let earlier = transaction
+            .nonce()
+            .wrapping_sub(setting.state.get(home, &sender).unwrap_or_default().as_account().nonce);
         let rehearsal =
             Rehearsal { steps: first..self.all.len(), sender: (Mark::new(home, &sender).hash(), earlier) };
         Ok(self.rehearsals.push_mut(rehearsal).clone())

@@ -1,0 +1,189 @@
+//! One frame's way through a worker.
+
+use super::{Entry, Shared, Summary, relay::Leg};
+use crate::{
+    assembler::Encoded,
+    budget::{Room, Spent},
+    executor::note_call,
+    faults::{self, Faults},
+    redo::{FeeRecipient, Lent, Returned},
+    stage::Stage,
+};
+use alloy_primitives::TxHash;
+use flotilla_engine::{Committed, Engine, Fork, LeftOut, Limits, Load, Order, Outcome, Turn};
+use flotilla_protocol::{SlotEnv, Transaction};
+use flotilla_view::{ChainKey, Written};
+use parking_lot::MutexGuard;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::sync::oneshot;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    /// It keeps to one thread, and is drafted while others that run ahead commit.
+    Ahead,
+    /// No other frame is out, and it recruits the engine's helpers.
+    Alone,
+}
+
+/// What the sequencer decides of a frame.
+pub struct Plan {
+    pub offer: Vec<Arc<Transaction>>,
+    /// The redo's items, if the offer is of those.
+    pub lent: Option<Lent>,
+    pub env: SlotEnv,
+    pub engine: Fork,
+    pub manner: Manner,
+    pub room: Room,
+    pub time: Duration,
+}
+
+pub struct Task {
+    pub(super) plan: Plan,
+    pub(super) turn: u64,
+    pub(super) shared: Arc<Shared>,
+    /// What the plan's room already counts of the baton's total.
+    pub(super) settled: Spent,
+    pub(super) commit: Leg<Spent>,
+    pub(super) entry: Leg<()>,
+    pub(super) encoder: oneshot::Sender<Encoded>,
+}
+
+/// What became of a task. If it is void it has had no effect, and nor has any later one that was out with it.
+#[derive(Default)]
+pub struct Done {
+    pub turn: u64,
+    pub(super) spent: Spent,
+    pub frame: Option<Made>,
+    pub left_out: Vec<(usize, LeftOut)>,
+    pub wanted: Vec<ChainKey>,
+    pub returned: Option<Returned>,
+    /// See the [`Engine`]'s methods of these names.
+    pub reserving: Option<TxHash>,
+    pub needs_slot: bool,
+    pub roughness: f64,
+}
+
+pub struct Made {
+    pub written: Written,
+    pub entry: Entry,
+}
+
+/// The part of a task that one frame at a time does.
+struct Commit<'a, F> {
+    plan: &'a Plan,
+    shared: &'a Shared,
+    settled: Spent,
+    before_waiting: Option<F>,
+    /// `None` once its turn has ended.
+    leg: Option<Leg<Spent>>,
+    /// With when that began.
+    open: Option<(MutexGuard<'a, bool>, Instant)>,
+    /// The baton. `None` if it is void.
+    spent: Option<Spent>,
+    written: Option<Written>,
+}
+
+impl Task {
+    /// `engine` is the one that this thread keeps. It calls `before_waiting` for its turn, and `report` before it encodes.
+    pub fn run(
+        self,
+        (engine, faults): (&mut Option<Engine>, &Faults),
+        before_waiting: impl FnOnce(),
+        report: impl FnOnce(Done),
+    ) {
+        let Self { mut plan, turn, shared, settled, commit, entry, encoder } = self;
+        let (engine, cells, started) = (plan.engine.clone().engine(engine), &shared.cells, Instant::now());
+        faults::crash_if_called(faults.crash_address(), &plan.offer);
+        let mut commit = Commit {
+            plan: &plan,
+            shared: &shared,
+            settled,
+            before_waiting: Some(before_waiting),
+            leg: Some(commit),
+            open: None,
+            spent: None,
+            written: None,
+        };
+        let Plan { env, offer, room, .. } = &plan;
+        let outcome = match plan.manner {
+            Manner::Ahead => engine.execute_ahead(cells, env, offer, (plan.limits(*room), &mut commit)),
+            Manner::Alone => engine.execute_in_turn(cells, env, offer, &mut commit),
+        };
+        let (spent, written) = (commit.spent, commit.written.take());
+        drop(commit);
+        let Some((mut outcome, spent)) = outcome.zip(spent) else {
+            return report(Done {
+                turn,
+                returned: plan.lent.map(|lent| lent.give_back(plan.offer)),
+                roughness: engine.roughness(),
+                ..Done::default()
+            });
+        };
+        let long_runs = engine.long_runs();
+        note_call(&mut outcome, (plan.offer.len(), &long_runs), started);
+        FeeRecipient::mark_uses(&mut outcome, &plan.env);
+        let Outcome { mut batch, left_out, load, wanted, .. } = outcome;
+        let returned = plan.lent.take().map(|lent| lent.account(&mut batch, &left_out, &long_runs));
+        let summary = Summary::of(&batch);
+
+        let Some(()) = entry.take() else { return };
+        let entered = written.map(|written| (written, shared.books.lock().enter(batch, load, cells)));
+        entry.pass(());
+        let (frame, draft) = entered
+            .map(|(written, (draft, usage))| (Made { written, entry: Entry { usage, summary } }, draft))
+            .unzip();
+        let (reserving, needs_slot, roughness) =
+            (engine.reserving(), engine.needs_slot(), engine.roughness());
+        report(Done { turn, spent, frame, left_out, wanted, returned, reserving, needs_slot, roughness });
+        if let Some(draft) = draft {
+            draft.encode(faults, |encoded| _ = encoder.send(encoded));
+        }
+    }
+}
+
+impl Plan {
+    /// With no room, they let no transaction in.
+    fn limits(&self, room: Room) -> Limits {
+        let limits = room.limits().unwrap_or(Limits { load: Load::default(), ..Limits::NONE });
+        Limits {
+            time: self.time,
+            order: if self.lent.is_some() { Order::Strict } else { Order::Free },
+            ..limits
+        }
+    }
+}
+
+impl<F: FnOnce()> Turn for Commit<'_, F> {
+    fn begin(&mut self) -> Option<Limits> {
+        (self.before_waiting.take()?)();
+        let spent = Stage::Waiting.time(|| self.leg.as_ref()?.take())?;
+        self.open = Some((Some(self.shared.is_open.lock()).filter(|is_open| **is_open)?, Instant::now()));
+        self.spent = Some(spent);
+        Some(self.plan.limits(self.plan.room.after(spent - self.settled)))
+    }
+
+    fn write(&mut self, Committed { writes, left_out, gas_used, load }: Committed) {
+        let lent = self.plan.lent.as_ref();
+        if lent.is_some() && !Lent::accepts(left_out) {
+            self.spent = None;
+        } else if lent.is_some() || left_out.len() < self.plan.offer.len() {
+            let writes = writes.iter().map(|(chain, key, value)| (*chain, key, value));
+            self.written = Some(Stage::Writes.time(|| self.shared.cells.write(writes)));
+            let dropped = lent.map_or(0, Lent::most_dropped);
+            self.spent = self.spent.map(|spent| spent.and_frame(gas_used, load, dropped));
+        }
+    }
+
+    fn end(&mut self) {
+        let began = self.open.take().expect("its turn has begun").1;
+        if let Some((leg, spent)) = self.leg.take().zip(self.spent) {
+            leg.pass(spent);
+        }
+        Stage::InTurn.record(began.elapsed());
+        metrics::counter!("flotilla_builder_turn_microseconds_total")
+            .increment(began.elapsed().as_micros() as u64);
+    }
+}

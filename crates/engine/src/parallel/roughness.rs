@@ -1,0 +1,47 @@
+//! How far recent calls were from the kind that one thread gets through quickly.
+
+/// About so many of the latest transactions count.
+const WINDOW: f64 = 2048.0;
+/// A rerun counts as one transaction for each so much gas.
+const RERUN_GAS: u64 = 100_000;
+/// A call whose transactions use more than this on average takes too long, even on programs.
+const HEAVY_GAS: u64 = 300_000;
+
+/// What one call did.
+pub struct Going {
+    pub included: u64,
+    /// Of those, how many by whole programs.
+    pub drafted: u64,
+    pub gas: u64,
+    pub rerun_gas: u64,
+    /// A contract took much of the committer's time, or a long transaction is aside.
+    pub is_held_up: bool,
+}
+
+/// Both fade.
+pub struct Roughness {
+    all: f64,
+    rough: f64,
+}
+
+impl Default for Roughness {
+    fn default() -> Self {
+        Self { all: 1.0, rough: 1.0 }
+    }
+}
+
+impl Roughness {
+    pub fn note(&mut self, Going { included, drafted, gas, rerun_gas, is_held_up }: Going) {
+        let heavy = if gas > included * HEAVY_GAS { included } else { 0 };
+        let rough = (included - drafted).max(rerun_gas / RERUN_GAS).max(heavy);
+        let kept = WINDOW / (WINDOW + included as f64);
+        (self.all, self.rough) = (kept * self.all + included as f64, kept * self.rough + rough as f64);
+        if is_held_up {
+            self.rough = self.all;
+        }
+    }
+
+    pub fn share(&self) -> f64 {
+        self.rough / self.all
+    }
+}
