@@ -111,6 +111,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Can one verifier keep up with chain 7?](verifying-a-hot-chain.md)
 - [A faster plain machine that owes nothing to the engine](code-in-blocks.md)
 - [Verifying from outside](outside-verification.md)
+- [Auditors and attesters with no state](stateless-attesters.md)
 
 ## Gateways and clients
 

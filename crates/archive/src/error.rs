@@ -109,6 +109,11 @@ impl ArchiveError {
         self.finding() == Finding::Absent
     }
 
+    /// Whether the same call is worth another try.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Store(_) | Self::Silent | Self::BadSector(_))
+    }
+
     pub fn is_cold(&self) -> bool {
         matches!(self, Self::Cold(_))
     }

@@ -119,6 +119,12 @@ impl Archive {
         }
     }
 
+    /// The folders in a folder, in the first archive that answers.
+    pub async fn folders_in(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
+        let folder = self.object(folder);
+        Ok(self.on_any(|store| store.list(&folder)).await?.folders)
+    }
+
     /// Gives every archive each version of an object that may be the whole one. Says its size, and how often it wrote.
     async fn scrub_object(&self, path: &Path) -> Result<(u64, u64), ArchiveError> {
         let reads = self.on_each(|store| async move { Ok(store.read_whole(path).await) }).await?;

@@ -105,7 +105,12 @@ impl Archive {
 
     /// All of a record, checked against its header.
     pub async fn record(&self, slot: Slot) -> Result<(SlotInfo, Record), ArchiveError> {
-        self.on_any(|store| self.stored(store, slot).record()).await
+        self.on_any(|store| self.stored(store, slot).record(None)).await
+    }
+
+    /// The same, with one chain's block alone.
+    pub async fn block(&self, slot: Slot, chain: Chain) -> Result<Record, ArchiveError> {
+        Ok(self.on_any(|store| self.stored(store, slot).record(Some(chain))).await?.1)
     }
 
     /// It may be of any history.
@@ -230,8 +235,12 @@ impl Stored<'_> {
         Ok(info)
     }
 
-    async fn record(self) -> Result<(SlotInfo, Record), ArchiveError> {
-        let ((info, layout), mut blocks) = (self.index().await?, BTreeMap::new());
+    async fn record(self, only: Option<Chain>) -> Result<(SlotInfo, Record), ArchiveError> {
+        let ((info, mut layout), mut blocks) = (self.index().await?, BTreeMap::new());
+        layout.retain(|(chain, _)| only.is_none_or(|only| only == *chain));
+        if layout.is_empty() {
+            return Err(self.damaged("it lacks a chain"));
+        }
         self.read_blocks(&info, &layout, |group| blocks.extend(group)).await?;
         Ok((info.clone(), Record { header: info.header, blocks }))
     }

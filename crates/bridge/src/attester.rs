@@ -1,4 +1,4 @@
-//! An attester signs, for anyone who asks, what its own follower and its own Ethereum node show.
+//! An attester signs, for anyone who asks, what its own [`History`] and its own Ethereum node show.
 //!
 //! | GET | Reply |
 //! |---|---|
@@ -11,14 +11,13 @@
 //! | `/checkpoint/<slot>` | An [`Attestation`] of that slot's checkpoint, for the portal's present round |
 
 use crate::{
-    Backing, Deployment, Error, Key, Result,
-    abi::{Portal, queue_digest},
+    Backing, Deployment, Error, History, Key, Result,
+    abi::{Bridge, Checkpoint, Portal, queue_digest},
     owed::Progress,
     quorum::Attestation,
     turns::Turns,
     watch::Watch,
 };
-use alloy_eips::BlockNumberOrTag::Finalized;
 use alloy_primitives::B256;
 use alloy_sol_types::SolValue;
 use axum::{
@@ -38,8 +37,9 @@ pub(crate) const RECENT_S: u64 = 600;
 const THREADS: usize = 4;
 
 pub struct Attester {
-    /// Its gateway must be the attester's own follower.
+    /// Only its Ethereum side is asked.
     pub deployment: Deployment,
+    pub history: Arc<dyn History>,
     pub params: Params,
     pub key: Key,
     pub backing: Backing,
@@ -92,15 +92,41 @@ impl Attester {
 
     /// In seconds, from the slot's end to the start of the newest. So an outage alone makes no slot old.
     pub(crate) fn age(&self, slot: Slot) -> Result<u64> {
-        let newest = self.deployment.home.header(Finalized)?;
-        if slot >= newest.number.to() {
+        let newest = self.history.newest()?;
+        if slot >= newest.slot {
             return Ok(0);
         }
-        Ok(newest.timestamp.saturating_sub(self.deployment.home.header((slot + 1).into())?.timestamp).to())
+        Ok(newest.timestamp.saturating_sub(self.history.slot(slot + 1)?.timestamp))
     }
 
     fn record(&self) -> Result<(Slot, B256)> {
-        self.deployment.home.slot(Finalized).map(|record| (record.slot.to(), record.hash))
+        self.history.newest().map(|newest| (newest.slot, newest.hash))
+    }
+
+    /// What a final slot's checkpoint is if no exit is owed.
+    fn checkpoint_of(&self, slot: Slot) -> Result<Checkpoint> {
+        let record = self.history.slot(slot)?;
+        let Bridge::summaryReturn { delivered, queue_hash, withdrawals, withdrawal_root } =
+            self.history.read(&Bridge::summaryCall {}, slot)?;
+        Ok(Checkpoint {
+            slot,
+            delivered,
+            served: delivered,
+            withdrawals,
+            record_hash: record.hash,
+            state_roots: record.state_roots,
+            queue_hash,
+            withdrawal_root,
+        })
+    }
+
+    /// Whether its history has the checkpoint. `served` is left out, since attesters may excuse different exits.
+    pub(crate) fn has_checkpoint(&self, posted: &Checkpoint) -> Result<bool> {
+        if posted.slot > self.newest()? {
+            return Err(Error::Unreached(posted.slot));
+        }
+        let own = Checkpoint { served: posted.served, ..self.checkpoint_of(posted.slot)? };
+        Ok(own.abi_encode() == posted.abi_encode())
     }
 
     fn queue(&self, count: u64) -> Result<Attestation> {
@@ -115,7 +141,7 @@ impl Attester {
         if self.age(slot)? > RECENT_S {
             return Err(Error::OldSlot(slot));
         }
-        let (mut checkpoint, head) = (deployment.checkpoint_of(slot)?, deployment.ethereum.head()?);
+        let (mut checkpoint, head) = (self.checkpoint_of(slot)?, deployment.ethereum.head()?);
         let delivered = checkpoint.delivered;
         if checkpoint.queue_hash != deployment.queue_hash(head, delivered)? {
             return Err(Error::OtherQueue);

@@ -1,18 +1,17 @@
 //! Whether a genesis holds only what the portal backs. An attester signs nothing for one that does not.
 
 use crate::{
-    BRIDGE, COIN, Deployment, HOME, Result, Version,
+    BRIDGE, COIN, Deployment, Error, HOME, Imports, Result, Version,
     abi::{Bridge, Message, Portal},
+    contract::Contract,
     quorum::ATTESTERS,
+    rpc::decode_returns,
 };
-use alloy_eips::BlockNumberOrTag::{Finalized, Latest};
+use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{Address, B256, U256, b256, keccak256};
-use alloy_sol_types::SolValue;
+use alloy_sol_types::{SolCall, SolValue};
 use flotilla_machine::proxy_of;
-use flotilla_protocol::{
-    Key, Params,
-    genesis::{Genesis, GenesisAccount},
-};
+use flotilla_protocol::{Account, Chain, ChainSet, Key, MAX_CHAINS, Params, Value, genesis::Genesis};
 use serde_json::json;
 use std::{collections::HashSet, sync::OnceLock};
 
@@ -33,8 +32,14 @@ pub enum Unbacked {
     TestNetwork,
     #[error("the bridge's code is not one that a release builds: its hash is {0}")]
     Code(B256),
-    #[error("genesis has imported chains, whose coin and contracts an attester cannot check")]
-    Imported,
+    #[error(
+        "chain {0} was imported, and this attester has not seen its dump: run `flotilla bridge check-import`"
+    )]
+    Unchecked(Chain),
+    #[error(
+        "chain 1's import has an account at the bridge's address, {BRIDGE}. Import it again --without that"
+    )]
+    Occupied,
     #[error("genesis gives the bridge storage that its constructor does not")]
     Storage,
     #[error("genesis has a contract at the bridge's proxy, which could mint any token")]
@@ -47,37 +52,35 @@ pub enum Unbacked {
 pub struct Backing {
     /// Besides the reserve. A test network's is not counted.
     coin: Option<U256>,
-    has_imports: bool,
-    bridge: GenesisAccount,
+    imports: Option<Imports>,
+    bridge: Contract,
     proxy: Address,
-    /// All that have code or a nonce on any chain.
+    /// All that are listed with code or a nonce, on any chain.
     contracts: HashSet<Address>,
     has_passed: OnceLock<()>,
 }
 
 impl Backing {
-    pub fn of(genesis: &Genesis, params: &Params, is_test_network: bool) -> Self {
-        let (mut coin, mut contracts) = (U256::ZERO, HashSet::new());
+    /// # Panics
+    /// Unless `imports` has just the chains that genesis imports.
+    pub fn of(genesis: &Genesis, params: &Params, is_test_network: bool, imports: Option<Imports>) -> Self {
+        assert!(imports.iter().flat_map(|imports| &imports.chains).eq(&genesis.imported));
+        let supplies = genesis.imported.values().map(|imported| imported.supply);
+        let (mut coin, mut contracts) = (supplies.fold(U256::ZERO, U256::saturating_add), HashSet::new());
         for chain in params.all_chains().iter() {
             for (key, value) in genesis.state(chain) {
                 if let Key::Account(address) = key
                     && (chain, address) != (HOME, BRIDGE)
                 {
-                    let account = value.as_account();
-                    coin = coin.saturating_add(account.balance);
-                    contracts.extend((account.nonce > 0 || account.code_hash.is_some()).then_some(address));
+                    coin = coin.saturating_add(value.as_account().balance);
+                    contracts.extend(is_contract(&value).then_some(address));
                 }
             }
         }
         Self {
             coin: (!is_test_network).then_some(coin),
-            has_imports: !genesis.imported.is_empty(),
-            bridge: genesis
-                .chain_alloc
-                .get(&HOME)
-                .and_then(|home| home.get(&BRIDGE))
-                .cloned()
-                .unwrap_or_default(),
+            imports,
+            bridge: Contract::of(genesis, params),
             proxy: proxy_of(HOME, BRIDGE, params.chain_ids),
             contracts,
             has_passed: OnceLock::new(),
@@ -89,21 +92,24 @@ impl Backing {
         if self.has_passed.get().is_some() {
             return Ok(());
         }
-        if self.has_imports {
-            Err(Unbacked::Imported)?;
+        if let Some(imports) = &self.imports {
+            imports.check_dumps()?;
+            if imports.has(ChainSet::only(HOME), BRIDGE, |account| *account != Value::Absent)? {
+                Err(Unbacked::Occupied)?;
+            }
         }
         let (ethereum, portal) = (&deployment.ethereum, deployment.config.portal);
         match (self.coin, deployment.genesis_coin()?) {
             (Some(coin), backed) if coin > backed => Err(Unbacked::Coin { coin, backed })?,
             (None, _) if ethereum.number("eth_chainId", json!([]))? == MAINNET => Err(Unbacked::TestNetwork)?,
-            _ if self.contracts.contains(&self.proxy) => Err(Unbacked::Proxy)?,
+            _ if self.has_contract(self.proxy)? => Err(Unbacked::Proxy)?,
             _ => {}
         }
-        let code = hash_without(&self.bridge.code, portal);
+        let code = hash_without(&self.bridge.account.code, portal);
         if !BRIDGE_CODES.contains(&code) {
             Err(Unbacked::Code(code))?;
         }
-        for (slot, word) in &self.bridge.storage {
+        for (slot, word) in &self.bridge.account.storage {
             let is_right = match *slot {
                 QUEUE_HASH_SLOT => B256::from(*word) == deployment.id()?,
                 _ => *word == U256::ONE && names_first_attester(deployment, *slot)?,
@@ -117,18 +123,30 @@ impl Backing {
     }
 
     /// The portal pays no token before a checkpoint has its first deposit, so refusing that one protects all deposits.
-    pub(crate) fn check_tokens(&self, deployment: &Deployment, messages: &[Message]) -> Result<()> {
+    pub(crate) fn check_tokens(&self, messages: &[Message]) -> Result<()> {
         let tokens: HashSet<_> =
             messages.iter().map(|message| message.token).filter(|it| *it != COIN).collect();
         for token in tokens {
-            // A follower that is behind, or has lost its gateway, has no latest block.
-            let wrapped = deployment.home.read(BRIDGE, &Bridge::wrappedCall { token }, Finalized)?;
-            if self.contracts.contains(&wrapped) {
+            let output = self
+                .bridge
+                .call(Bridge::wrappedCall { token }.abi_encode().into(), |_| Err(Error::NoAnswer))?;
+            if self.has_contract(decode_returns::<Bridge::wrappedCall>(&output)?)? {
                 Err(Unbacked::Token(token))?;
             }
         }
         Ok(())
     }
+
+    fn has_contract(&self, address: Address) -> Result<bool> {
+        let is_imported = |imports: &Imports| imports.has(ChainSet::first(MAX_CHAINS), address, is_contract);
+        Ok(self.contracts.contains(&address) || self.imports.as_ref().map_or(Ok(false), is_imported)?)
+    }
+}
+
+/// No other account can have storage.
+fn is_contract(account: &Value) -> bool {
+    let Account { nonce, code_hash, .. } = account.as_account();
+    nonce > 0 || code_hash.is_some()
 }
 
 /// Whether this is the place, in the bridge's `isAttester`, of an attester that the portal began with.
@@ -153,22 +171,4 @@ fn hash_without(code: &[u8], portal: Address) -> B256 {
         blanked[start..][..found.len()].fill(0);
     }
     keccak256(blanked)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Config, Error};
-
-    #[test]
-    fn a_genesis_with_an_imported_chain_is_unbacked() {
-        let chain = json!({
-            "block": 1, "stateRoot": B256::ZERO, "manifest": B256::ZERO, "supply": "0x0", "leftOut": [], "replaces": [],
-        });
-        let imported = [(HOME, serde_json::from_value(chain).unwrap())].into();
-        let backing = Backing::of(&Genesis { imported, ..Genesis::default() }, &Params::default(), false);
-        let (ethereum, gateway, attesters) = Default::default();
-        let config = Config { version: Version::NEWEST, portal: Address::ZERO, ethereum, gateway, attesters };
-        assert!(matches!(backing.check(&Deployment::new(config)), Err(Error::Unbacked(Unbacked::Imported))));
-    }
 }

@@ -1,15 +1,15 @@
 //! One portal and its network: deploying it, and reading both sides.
 
 use crate::{
-    BRIDGE, Config, Error, HOME, Key, Network, Node, Result, Version,
+    Archived, BRIDGE, Config, Error, HOME, Key, Network, Node, Result, Version,
     abi::{Bridge, Checkpoint, Portal, declaration},
     head::Header,
     rpc::{Receipt, calling},
 };
 use alloy_consensus::TxEip1559;
-use alloy_eips::BlockNumberOrTag::{self, Finalized};
-use alloy_primitives::{Address, B256, Bytes, TxKind, U256, keccak256};
-use alloy_sol_types::{SolCall, SolConstructor, SolValue};
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::{Address, B256, Bytes, TxKind, U256};
+use alloy_sol_types::{SolCall, SolConstructor};
 use flotilla_protocol::{Chain, Params, RecordHash, Slot};
 use serde::Deserialize;
 use serde_json::json;
@@ -54,19 +54,22 @@ pub struct Deployment {
     pub(crate) home: Node,
     /// The folder that keeps the queue's messages.
     pub(crate) kept: Option<PathBuf>,
+    /// It stands in for the gateway in claims, refunds and escapes.
+    pub(crate) archived: Option<Archived>,
 }
 
-fn connect(config: &Config, chain: Chain) -> Node {
-    Node::new(Network::Flotilla, format!("{}/chain/{chain}", config.gateway.trim_end_matches('/')))
+pub(crate) fn connect(gateway: &str, chain: Chain) -> Node {
+    Node::new(Network::Flotilla, format!("{}/chain/{chain}", gateway.trim_end_matches('/')))
 }
 
 impl Deployment {
     pub fn new(config: Config) -> Self {
         Self {
             ethereum: Node::new(Network::Ethereum, config.ethereum.clone()),
-            home: connect(&config, HOME),
+            home: connect(&config.gateway, HOME),
             config,
             kept: None,
+            archived: None,
         }
     }
 
@@ -78,6 +81,10 @@ impl Deployment {
     /// For an attester, which must outlast its node's logs.
     pub fn keeping_messages(self, folder: PathBuf) -> Self {
         Self { kept: Some(folder), ..self }
+    }
+
+    pub fn with_archive(self, archived: Option<Archived>) -> Self {
+        Self { archived, ..self }
     }
 
     /// The hash of the empty queue, which the bridge's storage has at genesis.
@@ -130,35 +137,20 @@ impl Deployment {
         Ok(last - U256::from(!is_payable))
     }
 
+    /// Its slot is 0 if there is none.
+    pub(crate) fn payable_checkpoint(&self, at: Header) -> Result<(U256, Checkpoint)> {
+        let number = self.last_payable(at)?;
+        Ok((number, self.portal_at(at, Portal::checkpointsCall { number })?))
+    }
+
+    /// The slot whose state a freeze would pay out, unless a later checkpoint comes first. It is 0 if there is none.
+    pub fn payable_slot(&self) -> Result<Slot> {
+        Ok(self.payable_checkpoint(self.ethereum.head()?)?.1.slot)
+    }
+
     pub(crate) fn last_posted_at(&self, at: Header) -> Result<u64> {
         let number = self.portal_at(at, Portal::lastCheckpointCall {})?;
         self.portal_at(at, Portal::postedAtCall { number })
-    }
-
-    /// What a final slot's checkpoint is if no exit is owed.
-    pub(crate) fn checkpoint_of(&self, slot: Slot) -> Result<Checkpoint> {
-        let record = self.home.slot(slot.into())?;
-        let Bridge::summaryReturn { delivered, queue_hash, withdrawals, withdrawal_root } =
-            self.summary(slot.into())?;
-        Ok(Checkpoint {
-            slot,
-            delivered,
-            served: delivered,
-            withdrawals,
-            record_hash: record.hash,
-            state_roots: keccak256(record.state_roots().concat()),
-            queue_hash,
-            withdrawal_root,
-        })
-    }
-
-    /// Whether this node's history has the checkpoint. `served` is left out, since attesters may excuse different exits.
-    pub(crate) fn has_checkpoint(&self, posted: &Checkpoint) -> Result<bool> {
-        if posted.slot > self.home.slot(Finalized)?.slot.to() {
-            return Err(Error::Unreached(posted.slot));
-        }
-        let own = Checkpoint { served: posted.served, ..self.checkpoint_of(posted.slot)? };
-        Ok(own.abi_encode() == posted.abi_encode())
     }
 
     pub(crate) fn portal<C: SolCall>(&self, call: C) -> Result<C::Return> {
@@ -187,7 +179,7 @@ impl Deployment {
     }
 
     pub(crate) fn chain(&self, chain: Chain) -> Node {
-        connect(&self.config, chain).with_outbox(self.ethereum.outbox.clone())
+        connect(&self.config.gateway, chain).with_outbox(self.ethereum.outbox.clone())
     }
 
     /// Only a gateway gives them.

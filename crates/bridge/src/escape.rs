@@ -1,12 +1,12 @@
 //! Taking a balance out of a frozen portal, by a proof against the last checkpoint's state.
 
 use crate::{
-    BRIDGE, COIN, Deployment, Error, Key, Result,
-    abi::{Bridge, Holding, Portal},
+    BRIDGE, COIN, Deployment, Error, Key, Node, Result,
+    abi::{Bridge, Checkpoint, Holding, Portal},
 };
 use alloy_eips::BlockNumberOrTag::Number;
 use alloy_primitives::{Address, B256, Bytes, U64, U256, eip191_hash_message, keccak256};
-use alloy_sol_types::SolValue;
+use alloy_sol_types::{SolCall, SolValue};
 use flotilla_protocol::{Chain, Key as StateKey, Shard, Slot, Value, codec};
 use flotilla_trie::{
     Access, Accesses, BucketHasher, EMPTY_ROOT, Leaf, WITNESS_VERSION, combine, verify, within,
@@ -33,32 +33,33 @@ impl Deployment {
         self.send_to_portal(holder, Portal::escapeCall { holding, signature }).map(|_| amount)
     }
 
-    /// The last checkpoint's slot, and a balance then, which is not zero.
+    /// The last checkpoint, and a balance then, which is not zero.
     pub(crate) fn last_balance(
         &self,
         chain: Chain,
         token: Address,
         holder: Address,
-    ) -> Result<(Slot, Holding)> {
-        let (slot, _) = self.checkpointed_record()?.ok_or(Error::NoBalance)?;
-        let holding = self.holding(chain, slot, token, holder)?;
-        if holding.amount.is_zero() { Err(Error::NoBalance) } else { Ok((slot, holding)) }
+    ) -> Result<(Checkpoint, Holding)> {
+        let last = self.last_checkpoint_at(self.ethereum.present()?)?;
+        last.record().ok_or(Error::NoBalance)?;
+        let holding = self.holding(&last, chain, token, holder)?;
+        if holding.amount.is_zero() { Err(Error::NoBalance) } else { Ok((last, holding)) }
     }
 
     pub(crate) fn holding(
         &self,
+        at: &Checkpoint,
         chain: Chain,
-        slot: Slot,
         token: Address,
         holder: Address,
     ) -> Result<Holding> {
         let key = if token == COIN {
             StateKey::Account(holder)
         } else {
-            let wrapped = self.home.read(BRIDGE, &Bridge::wrappedCall { token }, Number(slot))?;
+            let wrapped = self.read_bridge(at, &Bridge::wrappedCall { token })?;
             StateKey::Storage(wrapped, keccak256((holder, U256::ZERO).abi_encode()).into())
         };
-        let (value, siblings) = self.prove(chain, slot, key)?;
+        let (value, siblings) = self.prove(at, chain, key)?;
         let account = value.as_account();
         Ok(Holding {
             chain: chain.number(),
@@ -66,33 +67,60 @@ impl Deployment {
             amount: if token == COIN { account.balance } else { value.as_word() },
             nonce: account.nonce,
             code_hash: account.code_hash.unwrap_or_default(),
-            state_roots: self.home.slot(slot.into())?.state_roots(),
+            state_roots: self.state_roots(at)?,
             siblings,
         })
     }
 
-    /// An account or a word at the end of a slot, and its siblings.
-    pub(crate) fn prove(&self, chain: Chain, slot: Slot, key: StateKey) -> Result<(Value, Vec<B256>)> {
-        let request = match key {
-            StateKey::Account(account) => json!([account, [], U64::from(slot)]),
-            StateKey::Storage(account, place) => json!([account, [B256::from(place)], U64::from(slot)]),
-            _ => return Err(Error::ProofFormat),
-        };
-        let Reply { proof } = self.chain(chain).request("flotilla_getProof", request)?;
-        open(chain, &proof, key).ok_or(Error::ProofFormat)
+    fn read_bridge<C: SolCall>(&self, at: &Checkpoint, call: &C) -> Result<C::Return> {
+        match &self.archived {
+            Some(archived) => archived.read(at, call),
+            None => self.home.read(BRIDGE, call, Number(at.slot)),
+        }
+    }
+
+    pub(crate) fn state_roots(&self, at: &Checkpoint) -> Result<Vec<B256>> {
+        match &self.archived {
+            Some(archived) => archived.state_roots(at),
+            None => Ok(self.home.slot(at.slot.into())?.state_roots()),
+        }
+    }
+
+    /// An account or a word at a checkpoint, and its siblings.
+    pub(crate) fn prove(&self, at: &Checkpoint, chain: Chain, key: StateKey) -> Result<(Value, Vec<B256>)> {
+        if let Some(archived) = &self.archived {
+            return archived.prove(at, chain, key);
+        }
+        let witnesses = witnesses_from(&self.chain(chain), at.slot, key)?;
+        open(chain, &witnesses, key, &proved_with(key)).ok_or(Error::ProofFormat)
     }
 }
 
-/// A key's value, and its siblings from the root down, from each shard's witness of that key and its account.
-fn open(chain: Chain, witnesses: &[Bytes], key: StateKey) -> Option<(Value, Vec<B256>)> {
+/// Each shard's witness of a key and its account. They are not checked.
+pub(crate) fn witnesses_from(node: &Node, slot: Slot, key: StateKey) -> Result<Vec<Bytes>> {
+    let request = match key {
+        StateKey::Account(account) => json!([account, [], U64::from(slot)]),
+        StateKey::Storage(account, place) => json!([account, [B256::from(place)], U64::from(slot)]),
+        _ => return Err(Error::ProofFormat),
+    };
+    Ok(node.request::<Reply>("flotilla_getProof", request)?.proof)
+}
+
+/// A key's value, and its siblings from the root down, from each shard's witness of some keys that include it.
+pub(crate) fn open(
+    chain: Chain,
+    witnesses: &[Bytes],
+    key: StateKey,
+    accesses: &Accesses,
+) -> Option<(Value, Vec<B256>)> {
     let bits = (0..=u8::BITS as u8).find(|bits| 1 << bits == witnesses.len())?;
-    let (accesses, own) = (proved_with(key), Shard::of(chain, bits, &key.path()));
+    let own = Shard::of(chain, bits, &key.path());
     let data = witnesses[usize::from(own.index)].strip_prefix(&[WITNESS_VERSION])?;
     let mut reader = Reader { data, sought: key.path(), ..Reader::default() };
     reader.tags = reader.sized()?;
     reader.subtree(bits.into(), within(accesses.all(), own))?;
 
-    let root = |(shard, witness): (Shard, &Bytes)| Some(verify(shard, witness, &accesses).ok()?.before);
+    let root = |(shard, witness): (Shard, &Bytes)| Some(verify(shard, witness, accesses).ok()?.before);
     let roots: Vec<_> = Shard::all(chain, bits).zip(witnesses).map(root).collect::<Option<_>>()?;
     for height in 0..bits {
         let sibling = combine(roots.chunks(1 << height).nth(usize::from(own.index >> height ^ 1))?);
@@ -105,7 +133,7 @@ fn open(chain: Chain, witnesses: &[Bytes], key: StateKey) -> Option<(Value, Vec<
     Some((reader.value, reader.siblings))
 }
 
-fn proved_with(key: StateKey) -> Accesses {
+pub(crate) fn proved_with(key: StateKey) -> Accesses {
     match key {
         StateKey::Storage(account, _) => Accesses::reading(&[key, StateKey::Account(account)]),
         _ => Accesses::reading(&[key]),
@@ -124,10 +152,10 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    /// Every length here is under 128, and so takes one byte.
     fn sized(&mut self) -> Option<&'a [u8]> {
-        let length = *self.data.split_off_first()?;
-        self.data.split_off(..usize::from(length))
+        let sized;
+        (sized, self.data) = postcard::take_from_bytes(self.data).ok()?;
+        Some(sized)
     }
 
     fn tag(&mut self) -> Option<u8> {
@@ -171,6 +199,10 @@ mod tests {
     use super::*;
     use crate::HOME;
     use flotilla_trie::{MemoryState, prefix};
+
+    fn open(chain: Chain, witnesses: &[Bytes], key: StateKey) -> Option<(Value, Vec<B256>)> {
+        super::open(chain, witnesses, key, &proved_with(key))
+    }
 
     fn key(number: u64) -> StateKey {
         match number {

@@ -1,9 +1,12 @@
-//! The programs around `contracts/bridge`. They speak only public JSON-RPC, and each can be killed at any time.
+//! The programs around `contracts/bridge`. They hold no key of the network, and each can be killed at any time.
 
 mod abi;
+mod archived;
 mod attester;
+mod audit;
 mod backing;
 mod config;
+mod contract;
 mod credits;
 mod deployment;
 mod escape;
@@ -12,6 +15,8 @@ mod exposure;
 mod fees;
 mod force;
 mod head;
+mod history;
+mod imports;
 mod key;
 mod lateness;
 mod outbox;
@@ -29,13 +34,17 @@ mod veto;
 mod watch;
 
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
+pub use archived::Archived;
 pub use attester::Attester;
+pub use audit::Audit;
 pub use backing::Backing;
 pub use config::{Config, Version};
 pub use deployment::{Deployment, Terms, deploy};
 pub use exit::highest_base_fee;
 pub use exposure::Exposure;
 pub use head::unix_time;
+pub use history::{Followed, History};
+pub use imports::Imports;
 pub use key::Key;
 pub use lateness::Leeway;
 pub use relayer::relay;
@@ -141,6 +150,34 @@ pub enum Error {
     NotAttester(Address),
     #[error("{0}")]
     BadRotation(&'static str),
+    #[error("the last payable checkpoint has no withdrawal by transaction {0}")]
+    NotCheckpointed(TxHash),
+    #[error("the bridge's code does not answer this")]
+    NoAnswer,
+    #[error("the export of slot {0} is wrong: {1}")]
+    WrongExport(Slot, Box<flotilla_exports::Wrong>),
+    #[error("the gateway has other final records than the exports, so this attester signs no checkpoint")]
+    Disputed,
+    #[error("this attester had not yet seen an exit at slot {0}. Ask for a later one")]
+    Unwatched(Slot),
+    #[error("the gateway's proof does not lead to this attester's root")]
+    FalseProof,
+    #[error("cannot start from the last checkpoint: {0}")]
+    NoStart(&'static str),
+    #[error("the attester's store is damaged. Remove its audit/ folder, and start it with --from-checkpoint")]
+    DamagedNotes,
+    #[error("the attester's store needs a newer release")]
+    NewerNotes,
+    #[error("cannot write to {path}: {1}", path = .0.display())]
+    Notes(std::path::PathBuf, std::io::Error),
+    #[error("cannot open the attester's store: {0}")]
+    Open(#[from] flotilla_chain::Error),
+    #[error("the attester's store failed: {0}")]
+    Database(#[from] fjall::Error),
+    #[error(transparent)]
+    Exports(#[from] flotilla_exports::Error),
+    #[error(transparent)]
+    Import(#[from] flotilla_import::Error),
     #[error(transparent)]
     Unbacked(#[from] backing::Unbacked),
 }

@@ -1,9 +1,8 @@
 //! How an attester finds the first exit that is owed. There can be any number, so no request loses its work.
 
-use crate::{Attester, Result, exit};
+use crate::{Attester, Result, exit, history::Failure};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Slot, Transaction};
-use serde_json::{Value, json};
 use std::{collections::BTreeMap, ops::Range};
 
 /// So many messages are held at once, and looked at again after a failure.
@@ -53,7 +52,7 @@ impl Attester {
             *progress = Progress { start: indexes.start, backed: indexes.start, served: BTreeMap::new() };
         }
         for indexes in steps(progress.backed..indexes.end) {
-            self.backing.check_tokens(&self.deployment, &self.deployment.messages(indexes.clone())?)?;
+            self.backing.check_tokens(&self.deployment.messages(indexes.clone())?)?;
             progress.backed = indexes.end;
         }
         progress.advance(slot, indexes.end, |indexes| self.first_owed(indexes, slot))
@@ -70,21 +69,11 @@ impl Attester {
     }
 
     fn is_owed(&self, exit: &Transaction, slot: Slot) -> Result<bool> {
-        let chain = self.deployment.chain(exit.home);
-        let judged_at =
-            exit::judged_at(slot, chain.request("eth_getTransactionReceipt", json!([exit.hash]))?);
-        if !exit::can_run(exit, chain.account(exit.signer, judged_at.into())?)
-            || self.is_excused(exit.hash)?
-        {
-            return Ok(false);
-        }
-        if judged_at == slot {
-            return Ok(true);
-        }
-        // Its failed entry is honest if its signer's code gave the coin away earlier in the same slot.
-        let trace: Value =
-            chain.request("debug_traceTransaction", json!([exit.hash, {"tracer": "callTracer"}]))?;
-        Ok(trace["insufficientFunds"] != true)
+        let could_run = match self.history.failure(exit, slot)? {
+            Some(Failure { signer, was_funded }) => was_funded && exit::can_run(exit, signer),
+            None => exit::can_run(exit, self.history.signer(exit, slot)?),
+        };
+        Ok(could_run && !self.is_excused(exit.hash)?)
     }
 
     /// By its hash, since anyone can post the same exit under a new number.

@@ -23,13 +23,13 @@ impl Deployment {
         if index >= last.delivered {
             return Ok(false);
         }
-        let (credit, siblings) = self.prove(HOME, last.slot, credit_key(index))?;
+        let (credit, siblings) = self.prove(&last, HOME, credit_key(index))?;
         if credit.as_word().is_zero() {
             return Ok(false);
         }
         self.require(Version::V2)?;
         let (index, message) = (U256::from(index), message.clone());
-        let state_roots = self.home.slot(last.slot.into())?.state_roots();
+        let state_roots = self.state_roots(&last)?;
         self.send_to_portal(key, Portal::refundCreditCall { index, message, state_roots, siblings })
             .map(|_| true)
     }
@@ -64,9 +64,13 @@ impl Deployment {
     /// Pays the trustee a contract's balance at the last checkpoint, and gives the amount.
     pub fn recover(&self, trustee: &Key, chain: Chain, token: Address, holder: Address) -> Result<U256> {
         self.require(Version::V2)?;
-        let (slot, it) = self.last_balance(chain, token, holder)?;
-        let (amount, account) = (it.amount, self.holding(chain, slot, COIN, holder)?);
-        let code = self.chain(chain).request("eth_getCode", json!([holder, U64::from(slot)]))?;
+        let (last, it) = self.last_balance(chain, token, holder)?;
+        let amount = it.amount;
+        let account = if token == COIN { it.clone() } else { self.holding(&last, chain, COIN, holder)? };
+        let code = match &self.archived {
+            Some(archived) => archived.prove(&last, chain, StateKey::Code(account.code_hash))?.0.as_code(),
+            None => self.chain(chain).request("eth_getCode", json!([holder, U64::from(last.slot)]))?,
+        };
         self.send_to_portal(trustee, Portal::recoverCall { holder, it, account, code }).map(|_| amount)
     }
 
@@ -79,8 +83,11 @@ impl Deployment {
         (home, target): (Chain, Address),
     ) -> Result<U256> {
         self.require(Version::V3)?;
-        let ids = ChainIds {
-            base: self.home.number("eth_chainId", json!([]))?.saturating_sub(HOME.number().into()),
+        let ids = match &self.archived {
+            Some(archived) => archived.params.chain_ids,
+            None => ChainIds {
+                base: self.home.number("eth_chainId", json!([]))?.saturating_sub(HOME.number().into()),
+            },
         };
         let (_, it) = self.last_balance(chain, token, proxy_of(home, target, ids))?;
         let (amount, chain_id) = (it.amount, U256::from(home.id(ids)));

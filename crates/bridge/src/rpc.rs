@@ -52,7 +52,7 @@ pub(crate) struct Receipt {
     pub status: U64,
     pub block_number: U64,
     pub block_hash: Option<B256>,
-    logs: Vec<Log>,
+    pub logs: Vec<Log>,
 }
 
 /// A reply of `flotilla_getSlot` for a verified slot.
@@ -181,6 +181,11 @@ impl Node {
     }
 }
 
+/// Of a call to the bridge that no node has answered.
+pub(crate) fn decode_returns<C: SolCall>(output: &[u8]) -> Result<C::Return> {
+    C::abi_decode_returns(output).or(Err(Error::NoAnswer))
+}
+
 fn is_revert(error: &Value) -> bool {
     error["code"] == 3 || error.to_string().to_lowercase().contains("revert")
 }
@@ -200,12 +205,13 @@ fn explain(error: &Value) -> String {
     }
 }
 
+pub(crate) fn events<E: SolEvent>(logs: &[Log], contract: Address) -> impl Iterator<Item = E> {
+    logs.iter().filter(move |log| log.address == contract).filter_map(|log| E::decode_log_data(log).ok())
+}
+
 impl Receipt {
     pub fn events<E: SolEvent>(&self, contract: Address) -> impl Iterator<Item = E> {
-        self.logs
-            .iter()
-            .filter(move |log| log.address == contract)
-            .filter_map(|log| E::decode_log_data(log).ok())
+        events(&self.logs, contract)
     }
 }
 

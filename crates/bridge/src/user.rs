@@ -4,10 +4,10 @@ use crate::{
     BRIDGE, COIN, Deployment, Error, Key, Result,
     abi::{Bridge, Portal, allowanceCall, approveCall},
     exit,
-    rpc::{Receipt, calling},
+    rpc::{Receipt, calling, events},
 };
 use alloy_eips::BlockNumberOrTag::{Finalized, Latest, Pending};
-use alloy_primitives::{Address, TxHash, U256};
+use alloy_primitives::{Address, Log, TxHash, U256};
 use alloy_sol_types::SolCall;
 use flotilla_protocol::Chain;
 use serde_json::{Value, json};
@@ -82,14 +82,23 @@ impl Deployment {
 
     /// The indexes of the withdrawals that a transaction made. It must be final, since a reorg can change them.
     pub fn withdrawals_of(&self, hash: TxHash) -> Result<Vec<u64>> {
+        let logs = match &self.archived {
+            Some(archived) => archived.logs_of(&self.payable_checkpoint(self.ethereum.head()?)?.1, hash)?,
+            None => self.final_logs_of(hash)?,
+        };
+        let indexes = Vec::from_iter(
+            events::<Bridge::Withdrawn>(&logs, BRIDGE).map(|event| event.index.saturating_to()),
+        );
+        if indexes.is_empty() { Err(Error::NoEffect(hash)) } else { Ok(indexes) }
+    }
+
+    fn final_logs_of(&self, hash: TxHash) -> Result<Vec<Log>> {
         let status: Value = self.home.request("flotilla_getTransactionStatus", json!([hash]))?;
         if status["state"] != "final" {
             return Err(Error::NotFinal(hash, status["state"].to_string()));
         }
         let receipt: Option<Receipt> = self.home.request("eth_getTransactionReceipt", json!([hash]))?;
-        let events = receipt.iter().flat_map(|receipt| receipt.events::<Bridge::Withdrawn>(BRIDGE));
-        let indexes = Vec::from_iter(events.map(|event| event.index.saturating_to()));
-        if indexes.is_empty() { Err(Error::NoEffect(hash)) } else { Ok(indexes) }
+        Ok(receipt.map(|receipt| receipt.logs).unwrap_or_default())
     }
 
     /// Gives how much of the withdrawal the daily cap has left unpaid.
@@ -103,15 +112,17 @@ impl Deployment {
         index: u64,
         call: impl FnOnce(Portal::claimCall) -> C,
     ) -> Result<(U256, Receipt)> {
-        let number = self.last_payable(self.ethereum.head()?)?;
-        let count = self.portal(Portal::checkpointsCall { number })?.withdrawals;
-        if index >= count {
+        let (number, checkpoint) = self.payable_checkpoint(self.ethereum.head()?)?;
+        if index >= checkpoint.withdrawals {
             return Err(Error::NotPayable(index));
         }
         let index = U256::from(index);
-        // A checkpoint's slot is final, and once the network has ended a follower has no latest block.
-        let Bridge::proveReturn { withdrawal, proof } =
-            self.home.read(BRIDGE, &Bridge::proveCall { index, count: U256::from(count) }, Finalized)?;
+        let prove = Bridge::proveCall { index, count: U256::from(checkpoint.withdrawals) };
+        let Bridge::proveReturn { withdrawal, proof } = match &self.archived {
+            Some(archived) => archived.read(&checkpoint, &prove)?,
+            // A checkpoint's slot is final, and once the network has ended a follower has no latest block.
+            None => self.home.read(BRIDGE, &prove, Finalized)?,
+        };
         let amount = withdrawal.amount;
         let receipt =
             self.send_to_portal(key, call(Portal::claimCall { number, index, withdrawal, proof }))?;

@@ -37,7 +37,8 @@ impl Attester {
     /// A forger would name a slot that nobody has, so a checkpoint that stays in doubt is vetoed too.
     pub(crate) fn judge_waiting(&self, verdict: &Verdict) -> Result<()> {
         let (deployment, head) = (&self.deployment, self.deployment.ethereum.head()?);
-        let waiting = deployment.waiting(head)?.filter(|it| it.digest != *verdict.confirmed.lock());
+        let is_open = |it: &Waiting| it.digest != *verdict.confirmed.lock() || self.history.is_disputed();
+        let waiting = deployment.waiting(head)?.filter(is_open);
         let Some(Waiting { number, checkpoint, digest }) = waiting else { return Ok(()) };
         let age = head.timestamp.to::<u64>().saturating_sub(deployment.last_posted_at(head)?);
         let delay = deployment.portal_at(head, Portal::delayCall {})?;
@@ -67,7 +68,7 @@ impl Attester {
         if self.objects {
             return Ok(Some("this attester objects to all"));
         }
-        if !self.deployment.has_checkpoint(checkpoint)? {
+        if !self.has_checkpoint(checkpoint)? {
             return Ok(Some("it differs from this attester's history"));
         }
         // True checkpoints of old slots would keep the network taking payments that a freeze then voids. An honest one
@@ -77,7 +78,7 @@ impl Attester {
         }
         self.backing.check(&self.deployment)?;
         let messages = self.deployment.messages(delivered_before..checkpoint.delivered)?;
-        self.backing.check_tokens(&self.deployment, &messages).map(|()| None)
+        self.backing.check_tokens(&messages).map(|()| None)
     }
 }
 

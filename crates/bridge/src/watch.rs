@@ -12,6 +12,7 @@ use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{B256, U256};
 use serde_json::json;
 use std::{
+    ops::Range,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -40,9 +41,16 @@ pub(crate) struct Watch {
 impl Watch {
     pub(crate) fn run(&self, attester: &Attester) -> ! {
         let Attester { deployment, key, .. } = attester;
-        let (mut kept, mut agreed) = (B256::ZERO, 0);
+        let (mut kept, mut expected, mut agreed) = (B256::ZERO, None, 0);
         thread::scope(|scope| {
             scope.spawn(|| repeat("keep the queue's messages", || keep_messages(deployment, &mut kept)));
+            if attester.history.needs_notice() {
+                scope.spawn(|| {
+                    repeat("prove the accounts that have signed exits", || {
+                        expect_exits(attester, &mut expected)
+                    })
+                });
+            }
             if deployment.config.version >= Version::V3 {
                 scope.spawn(|| {
                     repeat("judge the waiting checkpoint", || attester.judge_waiting(&self.verdict))
@@ -59,7 +67,8 @@ impl Watch {
     }
 
     /// A false checkpoint can pay for ever, so `agreed` never passes one.
-    fn look(&self, Attester { deployment, key, .. }: &Attester, agreed: &mut u64) -> Result<()> {
+    fn look(&self, attester: &Attester, agreed: &mut u64) -> Result<()> {
+        let Attester { deployment, key, history, .. } = attester;
         let head = deployment.ethereum.present()?;
         self.delay.store(deployment.portal_at(head, Portal::delayCall {})?, Relaxed);
         self.posted_at.store(deployment.last_posted_at(head)?, Relaxed);
@@ -74,7 +83,8 @@ impl Watch {
         // A pause or a reorg may have replaced the newest that it has compared.
         for number in (*agreed).min(last).max(1)..=last {
             let posted = posted(deployment, head, number)?;
-            match deployment.has_checkpoint(&posted) {
+            // One that started from a checkpoint trusts those before it.
+            match if posted.slot < history.first() { Ok(true) } else { attester.has_checkpoint(&posted) } {
                 Ok(true) => {
                     *agreed = number;
                     continue;
@@ -154,21 +164,37 @@ fn posted(deployment: &Deployment, at: Header, number: u64) -> Result<Checkpoint
     deployment.portal_at(at, Portal::checkpointsCall { number: U256::from(number) })
 }
 
-/// Fetches all that a checkpoint or a refund may still need. `kept` is the queue's hash when it last had them all.
-fn keep_messages(deployment: &Deployment, kept: &mut B256) -> Result<()> {
+/// The messages that a checkpoint or a refund may still need, and the queue's hash after them.
+fn needed(deployment: &Deployment) -> Result<(Range<u64>, B256)> {
     let head = deployment.ethereum.head()?;
     let count = deployment.portal_at(head, Portal::queueLengthCall {})?;
-    let hash = deployment.queue_hash(head, count)?;
+    // A pause can drop the last checkpoint.
+    let last: u64 = deployment.portal_at(head, Portal::lastCheckpointCall {})?.saturating_to();
+    Ok((posted(deployment, head, last.saturating_sub(1))?.served..count, deployment.queue_hash(head, count)?))
+}
+
+/// `kept` is the queue's hash when it last had them all.
+fn keep_messages(deployment: &Deployment, kept: &mut B256) -> Result<()> {
+    let (indexes, hash) = needed(deployment)?;
     if hash != *kept {
-        // A pause can drop the last checkpoint.
-        let last: u64 = deployment.portal_at(head, Portal::lastCheckpointCall {})?.saturating_to();
-        deployment.messages(posted(deployment, head, last.saturating_sub(1))?.served..count)?;
+        deployment.messages(indexes)?;
         *kept = hash;
     }
     Ok(())
 }
 
-fn repeat(duty: &str, mut attempt: impl FnMut() -> Result<()>) -> ! {
+/// An exit is on Ethereum for a quarter of an hour before the network can take it, so a history hears of it in time.
+fn expect_exits(attester: &Attester, expected: &mut Option<(Range<u64>, B256)>) -> Result<()> {
+    let needed = needed(&attester.deployment)?;
+    if expected.as_ref() != Some(&needed) {
+        let exits = attester.deployment.exits(&attester.params, needed.0.clone())?;
+        let is_ready = attester.history.expect(exits.map(|(_, exit)| (exit.home, exit.signer)).collect())?;
+        *expected = is_ready.then_some(needed);
+    }
+    Ok(())
+}
+
+pub(crate) fn repeat(duty: &str, mut attempt: impl FnMut() -> Result<()>) -> ! {
     loop {
         if let Err(error) = attempt() {
             tracing::warn!(%error, "cannot {duty}");

@@ -15,7 +15,7 @@ use crate::{
 use fjall::Database;
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -32,6 +32,33 @@ pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> 
     link_older_journals(store)?;
     let opened = open_despite_tear(&dir, open);
     check_uncut(store).and(opened)
+}
+
+/// The database of a program that is no chain node. Every batch must be synced, so that a power cut can tear only the last.
+pub fn open_or_create(dir: &Path, cache_bytes: u64) -> Result<Database> {
+    // With more workers, one of them spins whenever another is compacting.
+    let open = |dir: &Path| Database::builder(dir).cache_size(cache_bytes).worker_threads(1).open();
+    let parent = dir.parent().expect("a database is in a folder");
+    fs::create_dir_all(parent).at(parent)?;
+    // Once it is open, the database has a lock of its own.
+    let lock = File::open(parent).at(parent)?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => return Err(fjall::Error::Locked.into()),
+        locked => locked.map_err(std::io::Error::from).at(parent)?,
+    }
+    // One that is half made never opens, so it gets its name last. 0.4.0 could leave one with no tables.
+    if entries(&dir.join("keyspaces"))?.is_empty() {
+        let draft = dir.with_extension("new");
+        for leftover in [dir, &draft] {
+            if leftover.try_exists().at(leftover)? {
+                fs::remove_dir_all(leftover).at(leftover)?;
+            }
+        }
+        drop(open(&draft)?);
+        fs::rename(draft, dir).at(dir).and_then(|()| sync(parent))?;
+    }
+    check_table_lists(dir)?;
+    open_despite_tear(dir, || open(dir))
 }
 
 /// A cut leaves no trace, and the database may then remove the journal. So each first gets a second name, which ends

@@ -20,6 +20,7 @@
 
 pub mod genesis;
 
+mod archived;
 mod archivist;
 mod blocks;
 mod bookmark;
@@ -52,8 +53,9 @@ mod transfer;
 mod window;
 mod witnesses;
 
+pub use archived::ArchivedSnapshot;
 pub use census::{Census, CensusError};
-pub use database::{check_table_lists, open_despite_tear};
+pub use database::open_or_create;
 pub use error::Error;
 pub use label::check_network;
 pub use ledger::Ledger;

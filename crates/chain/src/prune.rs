@@ -1,6 +1,7 @@
 //! Deletes old snapshots, and the state and index that no other snapshot or chain node names, while the network runs.
 //!
-//! 1. Each shard's snapshots are deleted from before its newest [`KEPT`] whole ones.
+//! 1. Each shard's snapshots are deleted from before its newest [`KEPT`] whole ones, but for as many that an escape would
+//!    start from.
 //! 2. What nothing names is [retired](flotilla_archive::retired_name). From then on a writer makes a new copy.
 //! 3. Two more [censuses](Census) show what was taken on before that. If they have the same tenures, no manifest was on
 //!    its way between nodes when the first ended, so the first lacks none.
@@ -15,7 +16,7 @@ use crate::{
     snapshot::{SNAPSHOTS, shard_of_folder, snapshot_belongs_to, snapshot_folder, snapshot_slots},
 };
 use flotilla_archive::{Archive, ArchiveError, retired_name};
-use flotilla_protocol::Shard;
+use flotilla_protocol::{Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeSet;
 
@@ -45,19 +46,21 @@ pub struct Pruned {
     pub objects: usize,
 }
 
-/// No other process may be pruning as this `runner`. It takes over any claim that one has left.
+/// No other process may be pruning as this `runner`. It takes over any claim that one has left. `escapes_at` is the
+/// slot of a bridge's last payable checkpoint, or 0.
 pub async fn prune(
     archive: &Archive,
     runner: &str,
+    escapes_at: Slot,
     census: impl AsyncFn() -> std::result::Result<Census, CensusError>,
     is_dry_run: bool,
 ) -> Result<Pruned> {
     if is_dry_run {
-        return sweep(archive, census, true).await;
+        return sweep(archive, escapes_at, census, true).await;
     }
     let claimed = async {
         archive.claim_pruning(runner).await?;
-        sweep(archive, census, false).await
+        sweep(archive, escapes_at, census, false).await
     };
     let (pruned, released) = (claimed.await, archive.release_pruning(runner).await);
     pruned.and_then(|pruned| Ok(released.map(|()| pruned)?))
@@ -65,11 +68,12 @@ pub async fn prune(
 
 async fn sweep(
     archive: &Archive,
+    escapes_at: Slot,
     census: impl AsyncFn() -> std::result::Result<Census, CensusError>,
     is_dry_run: bool,
 ) -> Result<Pruned> {
     let mut candidates = objects_in(archive, str::to_owned).await?;
-    let (needs, outdated) = (census().await?.objects, outdated_snapshots(archive).await?);
+    let (needs, outdated) = (census().await?.objects, outdated_snapshots(archive, escapes_at).await?);
     let named = named_by_snapshots(archive, &outdated).await?;
     let is_idle = |name: &String| !needs.contains(name) && !named.contains(name);
     if is_dry_run {
@@ -120,22 +124,24 @@ async fn snapshots(archive: &Archive) -> Result<Vec<(Shard, BTreeSet<String>)>> 
 }
 
 /// Those of genesis stay, since nothing else may have that state. So do those that are seen to be another history's.
-async fn outdated_snapshots(archive: &Archive) -> Result<BTreeSet<String>> {
+async fn outdated_snapshots(archive: &Archive, escapes_at: Slot) -> Result<BTreeSet<String>> {
     let mut outdated = BTreeSet::new();
     for (shard, names) in snapshots(archive).await? {
         let dated =
             BTreeSet::from_iter(names.iter().filter_map(|name| Some((snapshot_slots(name)?.0, name))));
-        let mut whole = 0;
+        let (mut whole, mut for_escapes) = (0, 0);
         for (slot, name) in dated.into_iter().rev().filter(|(slot, _)| *slot > 0) {
             let is_own = match archive.info(slot).await {
                 Err(error) if error.is_loss() || error.is_cold() => None,
                 info => Some(snapshot_belongs_to(name, &info?.header)),
             };
-            if whole == KEPT && is_own != Some(false) {
+            let is_wanted = whole < KEPT || slot <= escapes_at && for_escapes < KEPT;
+            if !is_wanted && is_own != Some(false) {
                 outdated.insert(format!("{}/{name}", snapshot_folder(shard)));
             } else if is_own == Some(true) && check_snapshot(archive, shard, name).await? == Soundness::Whole
             {
                 whole += 1;
+                for_escapes += usize::from(slot <= escapes_at);
             }
         }
     }

@@ -130,7 +130,7 @@ pub(crate) async fn read_snapshot(
     }
 }
 
-async fn whole(archive: &Archive, name: String) -> Result<Option<bytes::Bytes>, ArchiveError> {
+pub(crate) async fn whole(archive: &Archive, name: String) -> Result<Option<bytes::Bytes>, ArchiveError> {
     archive.whole_object(&name, |bytes| snapshot::is_named_by(&name, bytes)).await
 }
 

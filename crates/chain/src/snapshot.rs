@@ -47,7 +47,7 @@ pub struct Snapshot {
     pub slot: Slot,
     pub size: Size,
     pub index: Manifest,
-    slices: Grid,
+    pub slices: Grid,
     /// For each slice.
     objects: Vec<Vec<B256>>,
 }
@@ -143,6 +143,10 @@ impl Snapshot {
         Some(snapshot)
             .filter(is_sound)
             .ok_or_else(|| DecodeError::malformed("its slices are not the shard's"))
+    }
+
+    pub fn objects_of(&self, slice: usize) -> impl Iterator<Item = String> {
+        self.objects[slice].iter().map(state_object)
     }
 
     pub fn state_objects(&self) -> impl Iterator<Item = String> {

@@ -184,7 +184,7 @@ impl ClusterDir {
                 .map(|hash| B256::new(hash.into()))
                 .with_context(|| format!("cannot read {}", path.display()))
         };
-        Ok(codec::digest("genesis", &(hash(self.genesis_file())?, hash(self.population_file())?)))
+        Ok(genesis_hash([hash(self.genesis_file())?, hash(self.population_file())?]))
     }
 
     /// Refuses genesis files other than those that the network was planned with.
@@ -338,7 +338,7 @@ impl ClusterDir {
     }
 }
 
-/// A chain node's way to its genesis. It asks from a thread of its own.
+/// A way to the genesis for those who ask from a thread of their own, and only if they must.
 pub struct GenesisSource(pub ClusterDir, pub tokio::runtime::Handle);
 
 impl flotilla_chain::genesis::Source for GenesisSource {
@@ -346,6 +346,11 @@ impl flotilla_chain::genesis::Source for GenesisSource {
         let _runtime = self.1.enter();
         Ok(self.0.genesis_state(chains).map_err(|error| crate::explain(&error))?.into())
     }
+}
+
+/// From the hashes of `genesis.json` and `population.json`.
+pub fn genesis_hash([genesis, population]: [B256; 2]) -> B256 {
+    codec::digest("genesis", &(genesis, population))
 }
 
 fn split_options(url: &str) -> (&str, &str) {

@@ -57,14 +57,18 @@ pub fn listed_state(genesis: Genesis, population: Option<Population>) -> Box<dyn
     }
 }
 
+pub fn store(url: Option<&str>) -> Result<Store> {
+    let url = url.context("this network's chains were imported, and nothing names the URL of their state: that is `state` in config.toml, or else --state")?;
+    Ok(Store::open(url, S3Keys::from_env())?)
+}
+
 pub fn with_imports(
     genesis: Genesis,
     population: Option<Population>,
     url: Option<&str>,
 ) -> Result<WithImports> {
-    let url = url.context("this network's chains were imported, and nothing names the URL of their state: that is `state` in config.toml, or a follower's --state")?;
     let hashes = Vec::from_iter(genesis.imported.iter().map(|(chain, imported)| (*chain, imported.manifest)));
-    Ok(WithImports::new(listed_state(genesis, population), Store::open(url, S3Keys::from_env())?, hashes)?)
+    Ok(WithImports::new(listed_state(genesis, population), store(url)?, hashes)?)
 }
 
 /// All of slot 0.

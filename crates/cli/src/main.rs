@@ -26,6 +26,7 @@ mod origin;
 mod pauses;
 mod revocations_file;
 mod roster_file;
+mod scratch;
 mod startup;
 mod well_known;
 
@@ -75,7 +76,9 @@ enum Command {
     Restore(restore::Args),
     /// Write one record with its roots and witnesses
     Export(export::Args),
-    /// Replay one slot from its witnesses, which come from an export or a gateway
+    /// Store each final slot's export, for auditors and attesters that hold no state
+    Publish(publish::Args),
+    /// Replay one slot from an export or a gateway, or every slot that `publish` has stored
     Verify(verify::Args),
     /// Verify every final record with no keys, keep all history, and serve reads
     Follow(follow::Args),
@@ -121,6 +124,7 @@ fn main() {
         Command::Vouch(args) => block_on(vouch::run(args)),
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Export(args) => block_on(export::run(args)),
+        Command::Publish(args) => block_on(publish::run(args)),
         Command::Verify(args) => verify::run(args),
         Command::Follow(args) => block_on(follow::run(args)),
         Command::Bridge(args) => bridge::run(args),

@@ -102,10 +102,6 @@ pub struct Blueprint<'a> {
 
 impl Origin {
     pub fn blueprint(&self) -> Result<Blueprint<'_>> {
-        ensure!(
-            self.state.is_none() || !self.bridge,
-            "--bridge cannot be used with --state: attesters cannot check that a portal backs imported coin and tokens"
-        );
         let population = self.population()?;
         let chains =
             population.as_ref().map_or(self.chains.unwrap_or(MAX_CHAINS), |population| population.chains);
@@ -264,8 +260,7 @@ impl Blueprint<'_> {
         }
         cluster.params.first_block = self.first_block(&heights)?;
         if origin.bridge {
-            bridged::add_to(&mut genesis, dir, &cluster.params, self.is_test_network())
-                .context("--bridge")?;
+            bridged::add_to(&mut genesis, dir, &cluster, self.is_test_network()).context("--bridge")?;
         }
         genesis.check_supply(cluster.params.all_chains())?;
         dir.create(cluster, &genesis, population.as_ref())

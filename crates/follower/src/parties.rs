@@ -6,7 +6,7 @@ use alloy_eips::Decodable2718;
 use alloy_primitives::Address;
 use alloy_sol_types::{SolEvent, sol};
 use flotilla_gateway::Listing;
-use flotilla_machine::{COIN_LOG_TOPIC, Machine, abi::Function};
+use flotilla_machine::{Access, COIN_LOG_TOPIC, Machine, abi::Function};
 use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Links, Log, RecordHeader, Rules, SYSTEM_ADDRESS};
 use flotilla_verifier::{Invalid, Recovery, Witnessed, replay_chain_observed};
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ pub fn replay_listing<'a>(
     witnessed: &Witnessed,
 ) -> Result<(Links, Vec<Row<'a>>), Invalid> {
     let (params, chain, rows) = (&store.scope.params, witnessed.block.chain, Mutex::new(Vec::new()));
-    let list = |frame, entry: &Entry, machine: &Machine| {
+    let list = |frame, entry: &Entry, machine: &Machine, _: &Access| {
         if entry.is_listed() {
             let listing =
                 Listing { hash: entry.context.hash, chain, slot: header.slot(), frame, rank: entry.rank };

@@ -69,10 +69,7 @@ impl Follower {
 
     fn check_header(&self, header: &RecordHeader, published: &[RootPair]) -> Result<(), Wrong> {
         let (params, env) = (&self.store.scope.params, &header.env);
-        let child = self.newest.child(env.branch.max(self.newest.env.branch), env.timestamp);
-        if *env != child.upgraded(env.rules).configured(env.settings).salted(env.salt)
-            || header.sealing.verified >= env.slot
-        {
+        if !header.extends(&self.newest) {
             Err(Wrong::Unlinked)
         } else if [header.blocks.len(), published.len()] != [usize::from(params.chains); 2] {
             Err(Wrong::Chains)

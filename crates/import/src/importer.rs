@@ -11,7 +11,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256};
 use flotilla_chain::leaves;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, codec};
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -57,7 +57,8 @@ pub struct Progress {
 }
 
 pub struct Import<'a> {
-    pub store: &'a Store,
+    /// With none, it only works out the manifest.
+    pub store: Option<&'a Store>,
     pub chain: Chain,
     pub block: u64,
     /// The operator's word that the dump need not have its state root.
@@ -78,7 +79,7 @@ impl Import<'_> {
         let scratch = Scratch { dir: self.scratch, sort_bytes: self.limits.sort_bytes };
         // Otherwise a wrong directory would show only once the dump had filled the buffers.
         tempfile::tempfile_in(self.scratch)?;
-        let was_begun = self.store.begin(self.chain)?;
+        let was_begun = self.store.map(|store| store.begin(self.chain)).transpose()?;
 
         let accounts = Accounts::new(scratch, &pool, &self.without);
         let summary = self.deal(dump, &accounts, threads);
@@ -89,9 +90,9 @@ impl Import<'_> {
             let root = pool.install(|| roots::root(ethereum, size_of::<Address>(), repeated))?;
             self.check(&summary, root, &tally).map(|()| root)
         });
-        if checked.is_err() && !was_begun {
+        if let (Err(_), Some(store), Some(false)) = (&checked, self.store, was_begun) {
             // If this fails too, the mark only makes `plan` ask for a finished import.
-            _ = self.store.unmark(self.chain);
+            _ = store.unmark(self.chain);
         }
         let (state_root, parts) = (checked?, leaves.into_parts());
 
@@ -102,7 +103,9 @@ impl Import<'_> {
         let Tally { supply, exposed, left_out, .. } = tally;
         let (exposed, left_out) = (Vec::from_iter(exposed), Vec::from_iter(left_out));
         let manifest = Manifest { block: self.block, state_root, left_out, supply, exposed, parts };
-        Ok((self.store.finish(self.chain, &manifest)?, manifest))
+        let bytes = codec::encode(&manifest);
+        let hash = codec::hash_bytes(&bytes);
+        self.store.map_or(Ok(()), |store| store.finish(self.chain, hash, bytes)).map(|()| (hash, manifest))
     }
 
     fn deal(&self, dump: impl Read, accounts: &Accounts, threads: usize) -> Result<Summary> {
@@ -171,9 +174,9 @@ impl Import<'_> {
         let mut upload = |piece: Vec<u8>| {
             let first_path = B256::from_slice(&piece[..32]);
             part.bytes += piece.len() as u64;
-            let (hash, upload) = self.store.put_leaves(self.chain, piece.into());
+            let hash = codec::hash_bytes(&piece);
             part.pieces.push(Piece { first_path, hash });
-            uploads.push_back(upload);
+            uploads.extend(self.store.map(|store| store.put_leaves(self.chain, hash, piece.into())));
             uploads.drain(..uploads.len().saturating_sub(OBJECTS_AT_ONCE)).try_for_each(block_on)
         };
         spool.for_each_sorted(&mut |leaf| {

@@ -11,6 +11,14 @@ use flotilla_protocol::{
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 impl Store {
+    /// An imported account, which is absent if the import has none there.
+    pub fn account(&self, chain: Chain, manifest: &Manifest, address: Address) -> Result<Value> {
+        let path = Key::Account(address).path();
+        let piece =
+            self.leaves(chain, Vec::from_iter(manifest.piece_for(&path).copied())).next().transpose()?;
+        Ok(piece.and_then(|piece| Indexed::new(piece).get(&path)).unwrap_or_default())
+    }
+
     /// Those of the addresses at which an import has an account.
     pub fn accounts_among(
         &self,

@@ -48,10 +48,6 @@ fn manifest_name(chain: Chain, hash: B256) -> String {
     name_of(chain, &format!("manifests/{hash:x}"))
 }
 
-fn may_pass(error: &ArchiveError) -> bool {
-    matches!(error, ArchiveError::Store(_) | ArchiveError::Silent | ArchiveError::BadSector(_))
-}
-
 impl Store {
     /// Contacts nothing.
     pub fn open(url: &str, keys: Option<S3Keys>) -> Result<Self> {
@@ -72,7 +68,7 @@ impl Store {
     fn get(&self, name: String, hash: B256) -> Started<Bytes> {
         let this = self.clone();
         self.start(async move {
-            match (|| this.folder.get(&name)).retry(RETRIES).sleep(sleep).when(may_pass).await {
+            match (|| this.folder.get(&name)).retry(RETRIES).sleep(sleep).when(ArchiveError::may_pass).await {
                 Ok(bytes) if codec::hash_bytes(&bytes) == hash => Ok(bytes),
                 Ok(_) => Err(this.lost(name, "damaged")),
                 Err(error) if error.is_not_found() => Err(this.lost(name, "missing")),
@@ -84,7 +80,11 @@ impl Store {
     fn put(&self, name: String, bytes: Bytes) -> Started<()> {
         let folder = self.folder.clone();
         self.start(async move {
-            Ok((|| folder.put(&name, bytes.clone())).retry(RETRIES).sleep(sleep).when(may_pass).await?)
+            Ok((|| folder.put(&name, bytes.clone()))
+                .retry(RETRIES)
+                .sleep(sleep)
+                .when(ArchiveError::may_pass)
+                .await?)
         })
     }
 
@@ -109,18 +109,15 @@ impl Store {
         self.once(async move |folder| folder.delete(&name_of(chain, UNFINISHED)).await)
     }
 
-    pub(crate) fn put_leaves(&self, chain: Chain, bytes: Bytes) -> (B256, Started<()>) {
-        let hash = codec::hash_bytes(&bytes);
-        (hash, self.put(leaves_name(chain, hash), bytes))
+    pub(crate) fn put_leaves(&self, chain: Chain, hash: B256, bytes: Bytes) -> Started<()> {
+        self.put(leaves_name(chain, hash), bytes)
     }
 
-    /// All its leaves must be stored. Gives its hash.
-    pub(crate) fn finish(&self, chain: Chain, manifest: &Manifest) -> Result<B256> {
-        let bytes = codec::encode(manifest);
-        let hash = codec::hash_bytes(&bytes);
+    /// All its leaves must be stored.
+    pub(crate) fn finish(&self, chain: Chain, hash: B256, bytes: Vec<u8>) -> Result<()> {
         block_on(self.put(manifest_name(chain, hash), bytes.into()))?;
         block_on(self.put(name_of(chain, NEWEST), format!("{hash}\n").into()))?;
-        self.unmark(chain).map(|()| hash)
+        self.unmark(chain)
     }
 
     pub fn manifest(&self, chain: Chain, hash: B256) -> Result<Manifest> {

@@ -104,7 +104,7 @@ impl Place {
     ) -> Result<(B256, Manifest), Error> {
         let (store, scratch, progress) = (&self.store, self.dir.path(), &Progress::default());
         let mut import = Import {
-            store,
+            store: Some(store),
             chain: CHAIN,
             block: 7,
             is_edited: false,

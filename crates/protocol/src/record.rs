@@ -280,6 +280,14 @@ impl RecordHeader {
         self.blocks.iter().fold(0, |sum, block| sum.saturating_add(block.totals.gas_used))
     }
 
+    /// Whether this record may come next after `parent`.
+    pub fn extends(&self, parent: &Self) -> bool {
+        let env = &self.env;
+        let child = parent.child(env.branch.max(parent.env.branch), env.timestamp);
+        *env == child.upgraded(env.rules).configured(env.settings).salted(env.salt)
+            && self.sealing.verified < env.slot
+    }
+
     /// The slot that opens on top of this record, under the same rules and settings.
     pub fn child(&self, branch: Branch, timestamp: u64) -> SlotEnv {
         let kept = &self.env.ancestors[self.env.ancestors.len().saturating_sub(BLOCK_HASH_WINDOW - 1)..];

@@ -6,7 +6,7 @@ use crate::{
     signers::transactions,
     versions::Versions,
 };
-use flotilla_machine::{Env, Machine, Overlay};
+use flotilla_machine::{Access, Env, Machine, Overlay};
 use flotilla_protocol::{
     Chain, Entry, Key, Links, Params, Part, RecordHeader, StateReader, Transaction, Value, weight,
 };
@@ -35,8 +35,8 @@ pub fn replay_chain(
     replay_chain_observed(params, header, witnessed, recovery, None)
 }
 
-/// Hears each entry, with its frame and the machine that has just replayed it, in any order.
-pub type Observer<'a> = &'a (dyn Fn(u32, &Entry, &Machine) + Sync);
+/// Hears each entry, with its frame, the machine that has just replayed it and what it touched, in any order.
+pub type Observer<'a> = &'a (dyn Fn(u32, &Entry, &Machine, &Access) + Sync);
 
 pub fn replay_chain_observed(
     params: &Params,
@@ -126,7 +126,7 @@ impl<'a> Frames<'a> {
             let access = machine
                 .replay(env, &state, part.chain, entry, transaction)
                 .map_err(|error| Fault::Diverged(entry.context.hash, error.to_string()))?;
-            self.observer.inspect(|observe| observe(part.frame, entry, machine));
+            self.observer.inspect(|observe| observe(part.frame, entry, machine, &access));
             state.commit(&access);
         }
         let changes = state.into_changes().remove(&part.chain).unwrap_or_default();

@@ -5,7 +5,8 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::LogError;
 use flotilla_protocol::{
-    Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, Record, RecordHash, Shard, Slot, UnknownRules, broken_link,
+    Chain, Links, MAX_CHAINS, MAX_SHARD_BITS, Params, Record, RecordHash, Shard, Slot, UnknownRules,
+    broken_link,
 };
 use flotilla_trie::WitnessError;
 use futures::future::try_join_all;
@@ -79,6 +80,11 @@ impl Trusted {
     }
 }
 
+fn check_links(links: &[(Chain, Links)]) -> Result<(), ExportError> {
+    let broken = broken_link(&links.iter().map(|(chain, links)| (*chain, links)).collect());
+    broken.map_or(Ok(()), |(one, other)| Err(Fault::BrokenLink(other).on(one).into()))
+}
+
 impl Export {
     /// Fetches a slot from a running cluster, or gives `None` if it is not verified yet.
     pub async fn fetch(sources: &Sources, slot: Slot) -> Result<Option<Self>, FetchError> {
@@ -120,16 +126,26 @@ impl Export {
         chains.iter().try_for_each(|witnessed| self.check_root_after(witnessed))
     }
 
+    /// Replays every chain alone, as verifiers do, and checks that they agree on their calls.
+    pub fn verify_chains(
+        &self,
+        replay: impl Fn(&Witnessed) -> Result<Links, Invalid> + Sync,
+    ) -> Result<(), ExportError> {
+        let verify = |block| {
+            let witnessed = self.witnessed(block)?;
+            let links = replay(&witnessed)?;
+            self.check_root_after(&witnessed).map(|()| (witnessed.block.chain, links))
+        };
+        check_links(&crate::block::in_order(self.blocks()?.into_par_iter().with_max_len(1).map(verify))?)
+    }
+
     /// Replays one chain alone, and checks that the other blocks tell the same story of their calls to it.
     pub fn verify_chain(&self, chain: Chain) -> Result<(), ExportError> {
         let blocks = self.blocks()?;
         let links = crate::block::in_order(
             blocks.par_iter().map(|block| block.links().map(|links| (block.chain, links))),
         )?;
-        if let Some((one, other)) = broken_link(&links.iter().map(|(chain, links)| (*chain, links)).collect())
-        {
-            return Err(Fault::BrokenLink(other).on(one).into());
-        }
+        check_links(&links)?;
         let block = blocks.into_iter().nth(chain.index()).ok_or(ExportError::NoSuchChain(chain))?;
         let witnessed = self.witnessed(block)?;
         replay_chain(&self.trusted.params, &self.record.header, &witnessed, crate::Recovery::Reference)?;

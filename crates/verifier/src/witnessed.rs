@@ -1,7 +1,7 @@
 //! A block together with the state that its witnesses prove.
 
 use crate::{Block, chain_replay::Frames, versions::Versions};
-use flotilla_protocol::ChainRoots;
+use flotilla_protocol::{ChainRoots, Key, Value};
 use flotilla_trie::Transition;
 
 pub struct Witnessed {
@@ -21,6 +21,11 @@ impl Witnessed {
         let old = shards.into_iter().flat_map(|shard| shard.old);
         let versions = Versions::new(&block.parts, block.accesses.all().len(), old);
         Self { block, roots, versions }
+    }
+
+    /// A key's values before the block and after it, if the block lists it.
+    pub fn ends_of(&self, key: &Key) -> Option<[&Value; 2]> {
+        Some([self.frames().before_frame(0, key)?, self.frames().before_frame(u32::MAX, key)?])
     }
 
     pub(crate) fn frames(&self) -> Frames<'_> {

@@ -155,7 +155,7 @@ export async function without(names, run, flags = []) {
   } finally {
     for (const victim of victims) {
       const log = openSync(join(DIR, `logs/${victim.name}.log`), "a");
-      const child = spawn(BINARY, [...victim.command.slice(1), ...flags], { stdio: ["ignore", log, log], env: { FLOTILLA_PARENT: `${process.pid}` } });
+      const child = spawn(BINARY, [...victim.command.slice(1), ...flags], { stdio: ["ignore", log, log], env: { ...process.env, FLOTILLA_PARENT: `${process.pid}` } });
       closeSync(log);
       child.unref();
       victim.pid = child.pid ?? assert.fail();

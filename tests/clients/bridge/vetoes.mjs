@@ -120,6 +120,8 @@ test("a builder that cannot read Ethereum takes payments only on the lease that 
   await pass(DELAY);
   await eventually(takesPayments);
   const [file, builders] = [`${DIR}/bridge.json`, ["builder-0", "builder-1"]];
+  // The standby reads the portal at its own times.
+  await eventually(() => builders.every((name) => JSON.parse(readFileSync(`${DIR}/data/${name}/curfew.json`, "utf8")).until > Date.now() / 1000));
   t.after(() => writeFileSync(file, JSON.stringify(config)));
   writeFileSync(file, JSON.stringify({ ...config, ethereum: await faultyNode(t, () => assert.fail()) }));
   /** @param {(name: string) => Promise<void>} whileDown */

@@ -21,7 +21,7 @@ impl Rig {
     }
 
     async fn prune(&self, is_dry_run: bool) -> Result<Pruned, PruneError> {
-        prune(self.log.archive.as_ref().unwrap(), "first", async || self.census().await, is_dry_run).await
+        prune(self.log.archive.as_ref().unwrap(), "first", 0, async || self.census().await, is_dry_run).await
     }
 
     /// With no other copy to ask, and no genesis.
@@ -79,7 +79,7 @@ async fn what_a_node_takes_on_while_the_archive_is_pruned_stays_readable() {
             census.tenures.extend(is_disturbed.then_some(number));
             Ok(census)
         };
-        assert_eq!(prune(archive, "first", census, false).await.is_err(), is_disturbed);
+        assert_eq!(prune(archive, "first", 0, census, false).await.is_err(), is_disturbed);
         let found = rig.log.client("whole").get_object(name, None, |_| true).await.ok();
         assert_eq!(found, stays.then(|| bytes.clone()));
     }
@@ -89,14 +89,14 @@ async fn what_a_node_takes_on_while_the_archive_is_pruned_stays_readable() {
 async fn a_run_that_has_paused_keeps_others_out_and_only_its_own_runner_takes_over() {
     let rig = Rig::with_old_snapshots().await;
     let archive = rig.log.archive.as_ref().unwrap();
-    let run_as = async |runner| prune(archive, runner, async || rig.census().await, false).await;
+    let run_as = async |runner| prune(archive, runner, 0, async || rig.census().await, false).await;
     let paused = tokio::sync::Notify::new();
     let pause = async || {
         paused.notify_one();
         std::future::pending().await
     };
     tokio::select! {
-        outcome = prune(archive, "first", pause, false) => panic!("{outcome:?}"),
+        outcome = prune(archive, "first", 0, pause, false) => panic!("{outcome:?}"),
         () = paused.notified() => {}
     }
 
@@ -108,4 +108,25 @@ async fn a_run_that_has_paused_keeps_others_out_and_only_its_own_runner_takes_ov
     assert!(rig.snapshots(all_shards()[0]).len() > 3);
     assert!(run_as("first").await.unwrap().snapshots > 0);
     run_as("second").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_keeps_the_snapshots_from_which_a_checkpoint_is_proved() {
+    let mut rig = Rig::with_old_snapshots().await;
+    let shard = all_shards()[0];
+    rig.advance_until("it has six", async |rig: &Rig| rig.snapshots(shard).len() >= 6).await;
+    let mut before = rig.snapshots(shard);
+    before.sort();
+    let name_of = |place: usize| before[place].file_name().unwrap().to_str().unwrap();
+    let slot_of = |place| flotilla_chain::snapshot_slots(name_of(place)).unwrap().0;
+    let (archive, escapes_at) = (rig.log.archive.as_ref().unwrap(), slot_of(2));
+    prune(archive, "first", escapes_at, async || rig.census().await, false).await.unwrap();
+
+    let usable = Vec::from_iter((0..before.len()).filter(|place| slot_of(*place) <= escapes_at));
+    let (old, kept) = usable.split_at(usable.len() - 2);
+    assert!(old.iter().all(|place| !before[*place].exists()));
+    for &place in kept {
+        let soundness = flotilla_chain::check_snapshot(archive, shard, name_of(place)).await.unwrap();
+        assert_eq!(soundness, flotilla_chain::Soundness::Whole);
+    }
 }

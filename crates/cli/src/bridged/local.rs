@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_primitives::{B256, U64, U256};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_bridge::{Config, Deployment, Key, Network, Node, Terms};
+use flotilla_bridge::{Config, Deployment, Imports, Key, Network, Node, Terms};
 use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
 use serde_json::json;
 use std::{
@@ -101,14 +101,25 @@ impl LocalBridge {
         self.url(ANVIL_PORT)
     }
 
-    /// Starts the attesters and the relayer, and lists them in `bridge/processes.json`.
-    pub async fn serve(&mut self) -> Result<()> {
+    /// Starts the attesters and the relayer, and lists them in `bridge/processes.json`. With `exports` the attesters hold no
+    /// state, and a publisher runs too.
+    pub async fn serve(&mut self, exports: Option<&str>) -> Result<()> {
         let (mut listed, ports) = (Vec::new(), ATTESTER_PORTS.map(|offset| self.port + offset));
+        if let Some(url) = exports {
+            listed.push(self.run("publisher", &["publish", "--to", url])?);
+        }
+        let imported = self.dir.genesis()?.imported;
         for (number, port) in ports.into_iter().enumerate() {
             let name = format!("attester-{number}");
-            let data = format!("--data-dir={}", own(&self.dir, &name).display());
-            let (port, reads) =
-                (format!("--port={port}"), format!("--follower-port={}", port + FOLLOWER_PORT));
+            let data = own(&self.dir, &name);
+            // Whoever made these imports runs these attesters too.
+            for (&chain, imported) in &imported {
+                Imports::note_checked(&super::import_notes(&data), chain, imported)?;
+            }
+            let reads = exports.map_or(format!("--follower-port={}", port + FOLLOWER_PORT), |url| {
+                format!("--exports={url}")
+            });
+            let (data, port) = (format!("--data-dir={}", data.display()), format!("--port={port}"));
             listed.push(self.spawn(&name, &["attest", &self.key_flag(&name), &data, &port, &reads])?);
         }
         self.until(|| ports.iter().all(|port| TcpStream::connect((LOOPBACK, *port)).is_ok())).await?;
@@ -134,8 +145,12 @@ impl LocalBridge {
     }
 
     fn spawn(&mut self, name: &str, arguments: &[&str]) -> Result<serde_json::Value> {
+        self.run(name, &[&["bridge"], arguments].concat())
+    }
+
+    fn run(&mut self, name: &str, arguments: &[&str]) -> Result<serde_json::Value> {
         let dir = self.dir.path().to_str().context("the cluster's directory name is not UTF-8")?;
-        self.processes.spawn(name, &[&["bridge"], arguments, &["--dir", dir]].concat(), None)
+        self.processes.spawn(name, &[arguments, &["--dir", dir]].concat(), None)
     }
 
     async fn until(&mut self, is_done: impl Fn() -> bool) -> Result<()> {

@@ -10,14 +10,14 @@
 pub mod curfew;
 pub mod local;
 
-use crate::{cluster_dir::ClusterDir, files, well_known};
+use crate::{cluster_dir::ClusterDir, files, imported, well_known};
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_bridge::{
-    BRIDGE, Backing, Config, Deployment, Exposure, HOME, Key, Node, RESERVE, Terms, Version,
+    BRIDGE, Backing, Config, Deployment, Exposure, HOME, Imports, Key, Node, RESERVE, Terms, Version,
 };
 use flotilla_protocol::{
-    Params,
+    cluster::Cluster,
     genesis::{Genesis, GenesisAccount},
 };
 use flotilla_restore::{Consent, Point};
@@ -108,8 +108,13 @@ pub fn deploy(
 }
 
 /// Adds the bridge and its reserve to a genesis that is otherwise whole.
-pub fn add_to(genesis: &mut Genesis, dir: &ClusterDir, params: &Params, is_test_network: bool) -> Result<()> {
-    let deployment = Deployment::new(config(dir)?);
+pub fn add_to(
+    genesis: &mut Genesis,
+    dir: &ClusterDir,
+    cluster: &Cluster,
+    is_test_network: bool,
+) -> Result<()> {
+    let (deployment, params) = (Deployment::new(config(dir)?), &cluster.params);
     let chains = deployment.chains()?;
     ensure!(chains == params.chains, "the portal was deployed for --chains {chains}");
     ensure!(deployment.checkpointed_record()?.is_none(), "the portal already serves another network");
@@ -131,7 +136,27 @@ pub fn add_to(genesis: &mut Genesis, dir: &ClusterDir, params: &Params, is_test_
         replaced.is_none() && !genesis.alloc.contains_key(&BRIDGE),
         "--alloc lists the bridge's address, {BRIDGE}"
     );
-    Ok(Backing::of(genesis, params, is_test_network).check(&deployment)?)
+    Ok(backing(genesis, cluster, is_test_network, None)?.check(&deployment)?)
+}
+
+/// Where an attester with this data directory notes what it has checked of imported chains.
+pub fn import_notes(data_dir: &Path) -> PathBuf {
+    data_dir.join("imports")
+}
+
+/// An attester has a `data_dir`.
+pub fn backing(
+    genesis: &Genesis,
+    cluster: &Cluster,
+    is_test_network: bool,
+    data_dir: Option<&Path>,
+) -> Result<Backing> {
+    let imports = || {
+        let (chains, notes) = (genesis.imported.clone(), data_dir.map(import_notes));
+        anyhow::Ok(Imports { chains, store: imported::store(cluster.state.as_deref())?, notes })
+    };
+    let imports = (!genesis.imported.is_empty()).then(imports).transpose()?;
+    Ok(Backing::of(genesis, &cluster.params, is_test_network, imports))
 }
 
 fn in_genesis(dir: &ClusterDir) -> Option<GenesisAccount> {

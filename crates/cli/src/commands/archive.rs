@@ -1,6 +1,6 @@
 //! `flotilla archive`: gives an archive its id, or prunes it.
 
-use crate::{archives, cluster_dir::ClusterDir, operator::Operator};
+use crate::{archives, bridged, cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_archive::{Archive, Location, S3Keys, init};
 use flotilla_chain::{Census, Pruned};
@@ -50,7 +50,12 @@ async fn prune(location: &Location, dir: &ClusterDir, is_dry_run: bool) -> Resul
     let (archive, log) = (Archive::of(&operator.cluster)?.expect("it names one"), operator.log());
     let census = async || Census::take(&log, &operator.net).await;
     let (_lock, runner) = lock_pruning(dir)?;
-    let Pruned { snapshots, objects } = flotilla_chain::prune(&archive, &runner, census, is_dry_run).await?;
+    let payable = || bridged::own_deployment(dir)?.map_or(Ok(0), |bridge| anyhow::Ok(bridge.payable_slot()?));
+    let payable =
+        payable().context("cannot read the bridge's last checkpoint, whose snapshots escapes need")?;
+    let escapes_at = operator.cluster.params.first_block.nearest_slot(payable);
+    let Pruned { snapshots, objects } =
+        flotilla_chain::prune(&archive, &runner, escapes_at, census, is_dry_run).await?;
     let verb = if is_dry_run { "would delete" } else { "deleted" };
     println!("{verb} {snapshots} snapshots and {objects} objects of state and index in {archive}");
     Ok(())

@@ -65,6 +65,7 @@ pub async fn run(args: Args) -> Result<()> {
         port: Some(port),
         vouch_time: false,
         bridge_delay_s: None,
+        exports: None,
         origin,
         size: args.size,
     })

@@ -1,28 +1,23 @@
 //! `flotilla bridge`: deploying, running and using a bridge to Ethereum.
 
+mod archived;
+mod attest;
 mod recovery;
 mod rotate;
 
 use crate::{
     bridged::{self, read_hex},
     cluster_dir::ClusterDir,
-    export_rpc::Gateway,
-    local::{self, LOOPBACK},
+    local,
     operator::Operator,
 };
 use alloy_primitives::{Address, TxHash, U64, U256};
 use anyhow::{Context, Result, ensure};
-use flotilla_bridge::{Attester, Backing, COIN, Config, Deployment, Key, Network, Node, Terms, Version};
-use flotilla_follower::{Follower, Scope, Store};
+use archived::FromArchive;
+use flotilla_bridge::{COIN, Config, Deployment, Key, Network, Node, Terms, Version};
 use flotilla_protocol::{Chain, MAX_CHAINS};
 use serde_json::json;
-use std::{
-    net::{IpAddr, SocketAddr},
-    path::PathBuf,
-    sync::Arc,
-    thread,
-    time::Duration,
-};
+use std::{path::PathBuf, thread, time::Duration};
 
 const GUARD_INTERVAL: Duration = Duration::from_secs(3);
 /// Of anvil and Hardhat's node.
@@ -35,7 +30,9 @@ pub enum Args {
     /// Deploy a portal on Ethereum, for `plan --bridge` in the same directory
     Deploy(Deploy),
     /// Verify every final record, and sign deposits and checkpoints
-    Attest(Attest),
+    Attest(attest::Args),
+    /// Make an imported chain's state again from its dump, as an attester must once before it signs
+    CheckImport(attest::CheckImport),
     /// Carry deposits and checkpoints across. Anyone may
     Relay(Signer),
     /// Replace up to two attesters, or the trustee. Three attesters approve, and then the owner gives 14 days' notice
@@ -64,6 +61,8 @@ pub enum Args {
         take_back: bool,
         #[command(flatten)]
         signer: Signer,
+        #[command(flatten)]
+        source: FromArchive,
     },
     /// Have a frozen portal give back a deposit that its last checkpoint lacks, or has as a credit
     Refund {
@@ -71,9 +70,16 @@ pub enum Args {
         message: u64,
         #[command(flatten)]
         signer: Signer,
+        #[command(flatten)]
+        source: FromArchive,
     },
-    /// Have a frozen portal pay the key's balance at its last checkpoint. Name a follower as --gateway
-    Escape(Asset),
+    /// Have a frozen portal pay the key's balance at its last checkpoint. Give --archive, or a follower as --gateway
+    Escape {
+        #[command(flatten)]
+        asset: Asset,
+        #[command(flatten)]
+        source: FromArchive,
+    },
     #[command(flatten)]
     Recovery(recovery::Args),
     /// Run the anvil of `up --bridge` alone, as `restore` needs
@@ -152,30 +158,6 @@ pub struct Deploy {
     chains: u8,
 }
 
-#[derive(clap::Args)]
-pub struct Attest {
-    #[command(flatten)]
-    signer: Signer,
-    /// Where the history is kept
-    #[arg(long)]
-    data_dir: PathBuf,
-    /// Serve signatures on this port
-    #[arg(long)]
-    port: u16,
-    /// Serve a follower's JSON-RPC on this port
-    #[arg(long, value_name = "PORT")]
-    follower_port: u16,
-    /// Listen on this address
-    #[arg(long, default_value = LOOPBACK)]
-    host: IpAddr,
-    /// Count these messages' exits as served, if a reorg made them fail through no fault of the builder
-    #[arg(long, value_name = "N,N", value_delimiter = ',')]
-    excuse: Vec<u64>,
-    /// Veto every checkpoint. Two attesters that do so stop the network, and a week later let its portal freeze
-    #[arg(long)]
-    veto_all: bool,
-}
-
 fn attester(text: &str) -> Result<(Address, String)> {
     let (address, url) = text.split_once('=').context("expected an address, `=` and a URL")?;
     Ok((address.parse()?, url.into()))
@@ -213,7 +195,8 @@ pub fn run(args: Args) -> Result<()> {
 fn dispatch(args: Args) -> Result<()> {
     match args {
         Args::Deploy(args) => deploy(args)?,
-        Args::Attest(args) => crate::block_on(attest(args))?,
+        Args::Attest(args) => crate::block_on(attest::run(args))?,
+        Args::CheckImport(args) => crate::block_on(attest::check_import(args))?,
         Args::Anvil { dir, port } => bridged::local::become_anvil(&dir, port)?,
         Args::Relay(signer) => {
             // It needs no outbox, since the contracts take nothing of a relayer's twice.
@@ -242,15 +225,15 @@ fn dispatch(args: Args) -> Result<()> {
             println!("{hash}");
             eprintln!("Give that hash to `flotilla bridge claim` after the next checkpoint's delay.");
         }
-        Args::Claim { hash, take_back, signer } => claim(hash, take_back, &signer)?,
+        Args::Claim { hash, take_back, signer, source } => claim(hash, take_back, source.open(&signer)?)?,
         Args::Recovery(args) => recovery::run(args)?,
-        Args::Refund { message, signer } => {
-            let (deployment, key) = signer.open()?;
+        Args::Refund { message, signer, source } => {
+            let (deployment, key) = source.open(&signer)?;
             deployment.refund(&key, message)?;
             println!("message {message} is refunded");
         }
-        Args::Escape(Asset { signer, chain, token }) => {
-            let (deployment, key) = signer.open()?;
+        Args::Escape { asset: Asset { signer, chain, token }, source } => {
+            let (deployment, key) = source.open(&signer)?;
             println!("{} is paid to {}", deployment.escape(&key, chain, token)?, key.address());
         }
     }
@@ -281,8 +264,7 @@ fn guard(dir: &ClusterDir) -> Result<()> {
 }
 
 /// One withdrawal that fails does not hold up the others.
-fn claim(hash: TxHash, take_back: bool, signer: &Signer) -> Result<()> {
-    let (deployment, key) = signer.open()?;
+fn claim(hash: TxHash, take_back: bool, (deployment, key): (Deployment, Key)) -> Result<()> {
     let mut failures = Vec::new();
     for index in deployment.withdrawals_of(hash)? {
         let outcome = if take_back {
@@ -341,28 +323,4 @@ fn deploy(
         "That is the portal. Anyone can freeze it for good by posting a message that no checkpoint serves within seven days."
     );
     Ok(())
-}
-
-/// Unlike `follow`, it takes the genesis from its own files.
-async fn attest(
-    Attest { signer, data_dir, port, follower_port, host, excuse, veto_all }: Attest,
-) -> Result<()> {
-    super::node::start_logging();
-    let (mut config, key, params) = (signer.config()?, read_hex(&signer.key)?, signer.dir.cluster()?.params);
-    let listen = |port| super::follow::listen(SocketAddr::new(host, port));
-    let (reads, signatures) = (listen(follower_port).await?, listen(port).await?);
-    let scope = Scope { chains: params.all_chains(), params: params.clone() };
-    let store = Arc::new(Store::open(&data_dir.join("follower"), || anyhow::Ok(scope.clone()))?);
-    ensure!(store.scope == scope, "{} follows another network, or only some chains", data_dir.display());
-    let follower = Follower::resume(store.clone(), || signer.dir.genesis_state(store.scope.chains))?;
-
-    let gateway =
-        Gateway::new(std::mem::replace(&mut config.gateway, format!("http://{}", reads.local_addr()?)));
-    let backing = Backing::of(&signer.dir.genesis()?, &params, signer.dir.population()?.is_some());
-    let deployment = Deployment::new(config).keeping_messages(data_dir.join("messages"));
-    let attester = Attester { backing, deployment, params, key, excused: excuse, objects: veto_all };
-    tokio::select! {
-        failed = super::follow::serve(reads, store, follower, gateway) => failed,
-        never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},
-    }
 }

@@ -44,6 +44,7 @@ pub async fn run(Args { port }: Args) -> Result<()> {
         port,
         vouch_time: false,
         bridge_delay_s: None,
+        exports: None,
         origin,
         size: up::Size::default(),
     })

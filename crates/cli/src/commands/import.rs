@@ -1,13 +1,13 @@
 //! `flotilla import`: from another chain's dump to the objects that `plan --state` starts from.
 
-use alloy_primitives::Address;
+use crate::scratch;
+use alloy_primitives::{Address, B256};
 use anyhow::{Context, Result};
 use flotilla_archive::{Location, S3Keys};
-use flotilla_import::{Import, Limits, Progress, Store};
+use flotilla_import::{Import, Limits, Manifest, Progress, Store};
 use flotilla_protocol::{Chain, FirstBlock};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use std::{
-    env,
     fs::{self, File},
     io::{self, ErrorKind, Read},
     path::{Path, PathBuf},
@@ -44,37 +44,76 @@ pub struct Args {
     scratch: Option<PathBuf>,
 }
 
-/// The dump, and its size if that is known.
-fn open(path: &Path) -> io::Result<(Box<dyn Read + Send>, Option<u64>)> {
-    if path == "-" {
-        return Ok((Box::new(io::stdin()), None));
+pub struct Job {
+    pub store: Option<Store>,
+    pub chain: Chain,
+    pub block: u64,
+    pub without: Vec<Address>,
+    pub is_edited: bool,
+    pub scratch: Option<PathBuf>,
+}
+
+pub struct Dump {
+    file: PathBuf,
+    bytes: Box<dyn Read + Send>,
+    size: Option<u64>,
+}
+
+impl Dump {
+    pub fn open(file: PathBuf) -> Result<Self> {
+        if file == Path::new("-") {
+            return Ok(Self { file, bytes: Box::new(io::stdin()), size: None });
+        }
+        let opened = File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        let size = Some(opened.metadata()?).filter(|it| it.is_file()).map(|it| it.len());
+        Ok(Self { file, bytes: Box::new(opened), size })
     }
-    let file = File::open(path)?;
-    let size = Some(file.metadata()?).filter(|it| it.is_file()).map(|it| it.len());
-    Ok((Box::new(file), size))
+}
+
+/// Creates the directory that a `--to` names, if it names one.
+pub fn create_destination(url: &str) -> Result<()> {
+    let location = Location::parse(url)?;
+    let Some(dir) = location.directory() else { return Ok(()) };
+    let made = fs::create_dir(dir)
+        .or_else(|it| if it.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(it) });
+    made.with_context(|| format!("cannot create {}", dir.display()))
 }
 
 pub async fn run(Args { file, chain, block, to, without, edited, scratch }: Args) -> Result<()> {
+    let dump = Dump::open(file)?;
+    create_destination(&to)?;
+    let store = Some(Store::open(&to, S3Keys::from_env())?);
+    let (hash, manifest, accounts) =
+        read(dump, Job { store, chain, block, without, is_edited: edited, scratch }).await?;
+    println!(
+        "imported chain {chain} at block {block}: {accounts} accounts, {} keys, {}\nstate root {}\nmanifest {hash}",
+        manifest.keys(),
+        HumanBytes(manifest.bytes()),
+        manifest.state_root
+    );
+    for address in manifest.exposed {
+        eprintln!(
+            "Anyone can spend the coin of {address}. A real network needs it left out, with --without."
+        );
+    }
+    Ok(())
+}
+
+/// Shows its progress. Gives the manifest's hash, the manifest, and the number of accounts.
+pub async fn read(Dump { file, bytes: dump, size }: Dump, job: Job) -> Result<(B256, Manifest, u64)> {
+    let Job { store, chain, block, without, is_edited, scratch } = job;
     // A sort keeps a file open for each of its parts.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    let (dump, size) = open(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    if let Some(dir) = Location::parse(&to)?.directory() {
-        let made = fs::create_dir(dir)
-            .or_else(|it| if it.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(it) });
-        made.with_context(|| format!("cannot create {}", dir.display()))?;
-    }
-    // /tmp is often memory.
-    let scratch = scratch.or(env::var_os("TMPDIR").map(PathBuf::from)).unwrap_or("/var/tmp".into());
-    let (store, progress, read) =
-        (Store::open(&to, S3Keys::from_env())?, Arc::new(Progress::default()), ProgressBar::hidden());
+    let (progress, read, scratch) =
+        (Arc::new(Progress::default()), ProgressBar::hidden(), scratch::or_default(scratch));
     let (dump, shared) = (read.wrap_read(dump), progress.clone());
     let mut import = spawn_blocking(move || {
         let (without, limits) = (without.into_iter().collect(), Limits::default());
         Import {
-            store: &store,
+            store: store.as_ref(),
             chain,
             block,
-            is_edited: edited,
+            is_edited,
             without,
             scratch: &scratch,
             limits,
@@ -113,17 +152,5 @@ pub async fn run(Args { file, chain, block, to, without, edited, scratch }: Args
     };
     drop(bar);
     let (hash, manifest) = imported.with_context(|| file.display().to_string())?;
-    println!(
-        "imported chain {chain} at block {block}: {} accounts, {} keys, {}\nstate root {}\nmanifest {hash}",
-        progress.accounts.load(Relaxed),
-        manifest.keys(),
-        HumanBytes(manifest.bytes()),
-        manifest.state_root
-    );
-    for address in manifest.exposed {
-        eprintln!(
-            "Anyone can spend the coin of {address}. A real network needs it left out, with --without."
-        );
-    }
-    Ok(())
+    Ok((hash, manifest, progress.accounts.load(Relaxed)))
 }

@@ -1,6 +1,7 @@
 //! One module for each subcommand.
 
 pub mod archive;
+pub mod audit;
 pub mod bench;
 pub mod bridge;
 pub mod check;
@@ -13,6 +14,7 @@ pub mod mark;
 pub mod node;
 pub mod params;
 pub mod plan;
+pub mod publish;
 pub mod remove;
 pub mod reorg;
 pub mod report;

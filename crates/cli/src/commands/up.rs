@@ -41,6 +41,9 @@ pub struct Args {
     /// How long a new portal's checkpoints wait before they pay [default: 3]
     #[arg(long, value_name = "S", requires = "bridge", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub bridge_delay_s: Option<u64>,
+    /// Publish exports to this s3:// or file:// URL, and have the bridge's attesters follow those with no state
+    #[arg(long, value_name = "URL", requires = "bridge")]
+    pub exports: Option<String>,
     #[command(flatten, next_help_heading = "Nodes of a new cluster")]
     pub size: Size,
 }
@@ -83,13 +86,13 @@ pub struct Size {
 
 pub async fn run(mut args: Args) -> Result<()> {
     let interrupted = local::interrupted()?;
-    let dir = args.dir.path().display().to_string();
+    let (dir, exports) = (args.dir.path().display().to_string(), args.exports.take());
     let mut bridge = if args.origin.bridge { Some(start_bridge(&mut args).await?) } else { None };
     let (mut local, cluster) = start(args).await?;
     let serve = async {
         local.ready().await?;
         if let Some(bridge) = &mut bridge {
-            bridge.serve().await?;
+            bridge.serve(exports.as_deref()).await?;
             eprintln!(
                 "An anvil at {} stands in for Ethereum. {dir}/bridge.json names its portal.",
                 bridge.ethereum()

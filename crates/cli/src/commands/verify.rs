@@ -1,5 +1,7 @@
-//! `flotilla verify`: replays one slot with no state and no keys, from an export or a public gateway.
+//! `flotilla verify`: replays one slot with no state and no keys, from an export or a public gateway. See [`audit`] for
+//! every slot.
 
+use super::audit;
 use crate::{export_dir, export_rpc};
 use anyhow::{Context, Result, ensure};
 use flotilla_protocol::{Chain, Slot, codec::DecodeError};
@@ -13,7 +15,7 @@ use std::{
 #[derive(clap::Args)]
 pub struct Args {
     /// A directory that `flotilla export` wrote
-    #[arg(value_name = "EXPORT", required_unless_present = "gateway", conflicts_with = "gateway")]
+    #[arg(value_name = "EXPORT", required_unless_present_any = ["gateway", "exports"], conflicts_with = "gateway")]
     export: Option<PathBuf>,
     /// Fetch the slot from this gateway, such as http://127.0.0.1:8545
     #[arg(long, value_name = "URL", requires = "slot", value_parser = crate::gateway_url::parse)]
@@ -27,6 +29,8 @@ pub struct Args {
     /// Replay only this chain, from its own witness and the journal
     #[arg(long, value_name = "N")]
     chain: Option<Chain>,
+    #[command(flatten, next_help_heading = "Every slot")]
+    audit: audit::Args,
 }
 
 fn read(export: &Path, chain: Option<Chain>) -> Result<Export> {
@@ -36,7 +40,7 @@ fn read(export: &Path, chain: Option<Chain>) -> Result<Export> {
 }
 
 /// A file that cannot be read, or that needs a newer release, says nothing about the record.
-fn verdict(error: anyhow::Error) -> anyhow::Error {
+pub fn verdict(error: anyhow::Error) -> anyhow::Error {
     let is_unjudged = error.is::<io::Error>()
         || matches!(error.downcast_ref(), Some(ExportError::Rules(_) | ExportError::Version(_)))
         || matches!(error.downcast_ref(), Some(ExportError::Witness(_, WitnessError::Version(_))))
@@ -44,7 +48,10 @@ fn verdict(error: anyhow::Error) -> anyhow::Error {
     error.context(if is_unjudged { "not checked" } else { "invalid" })
 }
 
-pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
+pub fn run(Args { export, gateway, slot, rebuild, chain, audit }: Args) -> Result<()> {
+    if let Some(url) = audit.exports.clone() {
+        return crate::block_on(audit::run(url, audit));
+    }
     let export = match gateway.zip(slot) {
         Some((url, slot)) => export_rpc::fetch(url, slot, chain, rebuild).context("not checked")?,
         None => read(&export.context("name an export or a gateway")?, chain)?,
@@ -58,6 +65,11 @@ pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
     chain
         .map_or_else(|| export.verify(), |chain| export.verify_chain(chain))
         .map_err(|error| verdict(error.into()))?;
+    report(&export, chain);
+    Ok(())
+}
+
+pub fn report(export: &Export, chain: Option<Chain>) {
     let header = &export.record.header;
     let (scope, transactions) = match chain {
         Some(chain) => (format!("chain {chain}"), header.blocks[chain.index()].totals.listed),
@@ -68,5 +80,4 @@ pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
         export.trusted.params.first_block.number(header.slot()),
         header.hash()
     );
-    Ok(())
 }

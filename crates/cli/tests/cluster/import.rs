@@ -26,11 +26,11 @@ use std::{
 
 const HEIGHT: u64 = 20_000_000;
 const HOME: Chain = Chain::new(1).unwrap();
-const VAULT: Address = Address::repeat_byte(0x77);
+pub const VAULT: Address = Address::repeat_byte(0x77);
 const SLOTS: u64 = 5_000;
 
 /// The vault adds the block's number to its slot 1. The dump has its own factory, and a development account.
-fn accounts() -> Alloc {
+pub fn accounts() -> Alloc {
     let storage = (1..=SLOTS).map(|n| (U256::from(n), U256::from(n * n))).collect();
     let vault = GenesisAccount { storage, ..GenesisAccount::contract("0x6001544301600155".parse().unwrap()) };
     let user = GenesisAccount {
@@ -47,7 +47,7 @@ fn accounts() -> Alloc {
 }
 
 /// One account a line.
-fn dump(accounts: &Alloc) -> String {
+pub fn dump(accounts: &Alloc) -> String {
     let root = state_root_unhashed(accounts.iter().map(
         |(&address, GenesisAccount { balance, nonce, code, storage })| {
             let storage_root =
@@ -71,7 +71,7 @@ fn dump(accounts: &Alloc) -> String {
     format!("{}\n{}", json!({"root": root}), String::from_iter(accounts.iter().map(line)))
 }
 
-fn import(file: impl AsRef<Path>, chain: &str, block: u64, url: &str) -> Command {
+pub fn import(file: impl AsRef<Path>, chain: &str, block: u64, url: &str) -> Command {
     let mut import = flotilla(&["import", "--chain", chain, "--block", &block.to_string(), "--to", url]);
     import.arg(file.as_ref());
     import
@@ -215,7 +215,6 @@ fn plan_holds_imported_state_to_the_checks_of_listed_state() {
     exits(0, import(&file, "2", HEIGHT, &url).args(["--without", &public]));
     assert!(planned(1, &["--chains", "1"]).contains("has only 1"));
     assert!(planned(1, &["--first-block", "9"]).contains("below block 20000000"));
-    assert!(planned(1, &["--bridge"]).contains("cannot be used with --state"));
     with("vault", VAULT, U256::ONE);
     assert!(planned(1, &["--alloc", "vault"]).contains("another flag lists it too"));
     with("half", Address::ZERO, U256::ONE << 254);

@@ -9,6 +9,7 @@ mod commands;
 mod dashboard;
 mod directory;
 mod examples;
+mod exports;
 mod extracts;
 mod failed_entries;
 mod first_block;

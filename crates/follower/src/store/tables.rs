@@ -3,11 +3,7 @@
 use crate::Error;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use rayon::prelude::*;
-use std::{
-    fs::{self, File, TryLockError},
-    ops::Deref,
-    path::Path,
-};
+use std::{ops::Deref, path::Path};
 
 /// For each database.
 const CACHE_BYTES: u64 = 256 << 20;
@@ -40,21 +36,8 @@ impl Deref for Table {
 
 impl Databases {
     pub fn open(dir: &Path) -> Result<Self, Error> {
-        fs::create_dir_all(dir)?;
-        // Once they are open, the databases have locks of their own.
-        let parent = File::open(dir)?;
-        parent.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::InUse,
-            TryLockError::Error(error) => error.into(),
-        })?;
         let recover = |folder| {
-            let dir = dir.join(folder);
-            if !is_created(&dir)? {
-                create(&dir)?;
-                parent.sync_all()?;
-            }
-            flotilla_chain::check_table_lists(&dir)?;
-            flotilla_chain::open_despite_tear(&dir, || open(&dir)).map_err(|error| match error {
+            flotilla_chain::open_or_create(&dir.join(folder), CACHE_BYTES).map_err(|error| match error {
                 flotilla_chain::Error::Database(fjall::Error::Locked) => Error::InUse,
                 error => error.into(),
             })
@@ -76,29 +59,6 @@ impl Databases {
         self.0[1..].par_iter().zip(rest).try_for_each(|(database, rows)| write(database, rows))?;
         write(&self.0[0], state)
     }
-}
-
-fn open(dir: &Path) -> fjall::Result<Database> {
-    // With more workers, one of them spins whenever another is compacting.
-    Database::builder(dir).cache_size(CACHE_BYTES).worker_threads(1).open()
-}
-
-/// False for what 0.4.0 left if it was killed while making a database, which has no tables.
-fn is_created(dir: &Path) -> Result<bool, Error> {
-    let tables = dir.join("keyspaces");
-    Ok(tables.try_exists()? && fs::read_dir(tables)?.next().is_some())
-}
-
-/// A database that is half made never opens, so it gets its name last.
-fn create(dir: &Path) -> Result<(), Error> {
-    let draft = dir.with_extension("new");
-    for leftover in [dir, &draft] {
-        if leftover.try_exists()? {
-            fs::remove_dir_all(leftover)?;
-        }
-    }
-    drop(open(&draft)?);
-    Ok(fs::rename(draft, dir)?)
 }
 
 fn write(database: &Database, mut rows: Vec<Row>) -> Result<(), Error> {

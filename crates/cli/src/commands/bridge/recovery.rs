@@ -1,6 +1,6 @@
 //! The commands for a network that has ended, and for money that no user's key can claim.
 
-use super::{Asset, Signer};
+use super::{Asset, FromArchive, Signer};
 use alloy_primitives::Address;
 use anyhow::Result;
 use flotilla_protocol::Chain;
@@ -18,7 +18,7 @@ pub enum Args {
         #[command(flatten)]
         signer: Signer,
     },
-    /// Have a frozen portal pay the trustee a contract's balance. Name a follower as --gateway
+    /// Have a frozen portal pay the trustee a contract's balance. Give --archive, or a follower as --gateway
     Recover {
         /// Its address on Flotilla
         contract: Address,
@@ -27,6 +27,8 @@ pub enum Args {
         proxy_from: Option<Chain>,
         #[command(flatten)]
         asset: Asset,
+        #[command(flatten)]
+        source: FromArchive,
     },
 }
 
@@ -50,8 +52,8 @@ pub fn run(args: Args) -> Result<()> {
                 false => println!("the vote is cast, and a trustee needs three"),
             }
         }
-        Args::Recover { contract, proxy_from, asset: Asset { signer, chain, token } } => {
-            let (deployment, key) = signer.open()?;
+        Args::Recover { contract, proxy_from, asset: Asset { signer, chain, token }, source } => {
+            let (deployment, key) = source.open(&signer)?;
             let amount = match proxy_from {
                 Some(home) => deployment.recover_proxy(&key, chain, token, (home, contract))?,
                 None => deployment.recover(&key, chain, token, contract)?,

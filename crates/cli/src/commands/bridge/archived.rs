@@ -1,0 +1,48 @@
+//! `--archive`, for the commands that take money out when no node runs.
+
+use super::Signer;
+use crate::{cluster_dir::GenesisSource, scratch};
+use anyhow::{Context, Result};
+use flotilla_archive::{Archive, Folder, Location, S3Keys};
+use flotilla_bridge::{Archived, Deployment, Key};
+use flotilla_exports::Past;
+use std::path::PathBuf;
+use tokio::runtime::Runtime;
+
+#[derive(clap::Args)]
+pub struct FromArchive {
+    /// Read the checkpoint's state from this s3:// or file:// archive, and ask no node. DIR must also have config.toml, genesis.json and population.json
+    #[arg(long, value_name = "URL", conflicts_with = "gateway")]
+    archive: Option<String>,
+    /// A directory with room for one shard's writes since its snapshot [default: $TMPDIR, or /var/tmp]
+    #[arg(long, value_name = "DIR", requires = "archive")]
+    scratch: Option<PathBuf>,
+}
+
+impl FromArchive {
+    pub fn open(self, signer: &Signer) -> Result<(Deployment, Key)> {
+        let (deployment, key) = signer.open()?;
+        let Some(url) = self.archive else { return Ok((deployment, key)) };
+        crate::commands::node::start_logging();
+        // It lasts as long as the command.
+        let runtime = Box::leak(Box::new(Runtime::new()?)).handle();
+        let (dir, urls) = (&signer.dir, [runtime.block_on(with_id(url))?]);
+        let params = dir.cluster()?.params;
+        let archive = Archive::open(&urls, S3Keys::from_env(), &params)?;
+        let genesis = GenesisSource(dir.clone(), runtime.clone());
+        let past =
+            Past::new(archive, params.clone(), genesis, scratch::or_default(self.scratch), runtime.clone());
+        Ok((deployment.with_archive(Some(Archived::new(past, &dir.genesis()?, params))), key))
+    }
+}
+
+/// Any copy will do, since what it gives is held to the checkpoint.
+async fn with_id(url: String) -> Result<String> {
+    let location = Location::parse(&url)?;
+    if location.id.is_some() {
+        return Ok(url);
+    }
+    let id = Folder::open(&url, S3Keys::from_env())?.get("id").await;
+    let id = id.with_context(|| format!("cannot read {url} as an archive"))?;
+    Ok(location.url_with_id(String::from_utf8_lossy(&id).trim()))
+}

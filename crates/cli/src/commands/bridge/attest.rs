@@ -1,0 +1,175 @@
+//! `flotilla bridge attest`, and what it needs of imported chains.
+
+use super::Signer;
+use crate::{
+    bridged::{self, read_hex},
+    cluster_dir::ClusterDir,
+    commands::{follow, import, node},
+    export_rpc::Gateway,
+    local::LOOPBACK,
+    scratch,
+};
+use anyhow::{Context, Result, ensure};
+use flotilla_archive::S3Keys;
+use flotilla_bridge::{Attester, Audit, Deployment, Followed, History, Imports};
+use flotilla_exports::{Exports, Feed, Tip, genesis_roots};
+use flotilla_follower::{Follower, Scope, Store};
+use flotilla_protocol::{Chain, Params};
+use futures::{FutureExt, future::LocalBoxFuture};
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+};
+use tokio::{
+    net::TcpListener,
+    runtime::Handle,
+    task::{block_in_place, spawn_blocking},
+};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    signer: Signer,
+    /// Where it keeps what it has verified
+    #[arg(long)]
+    data_dir: PathBuf,
+    /// Serve signatures on this port
+    #[arg(long)]
+    port: u16,
+    /// Verify what `flotilla publish` stores at this s3:// or file:// URL, and hold no state
+    #[arg(long, value_name = "URL")]
+    exports: Option<String>,
+    /// At the first start, trust the portal's last payable checkpoint and go on from there, and not from genesis
+    #[arg(long, requires = "exports", conflicts_with = "follower_port")]
+    from_checkpoint: bool,
+    /// A directory with room for one chain's genesis, at the first start [default: $TMPDIR, or /var/tmp]
+    #[arg(long, value_name = "DIR", requires = "exports", conflicts_with = "follower_port")]
+    scratch: Option<PathBuf>,
+    /// Hold all state and history instead, and serve a follower's JSON-RPC on this port
+    #[arg(long, value_name = "PORT", required_unless_present = "exports", conflicts_with = "exports")]
+    follower_port: Option<u16>,
+    /// Listen on this address
+    #[arg(long, default_value = LOOPBACK)]
+    host: IpAddr,
+    /// Count these messages' exits as served, if a reorg made them fail through no fault of the builder
+    #[arg(long, value_name = "N,N", value_delimiter = ',')]
+    excuse: Vec<u64>,
+    /// Veto every checkpoint. Two attesters that do so stop the network, and a week later let its portal freeze
+    #[arg(long)]
+    veto_all: bool,
+}
+
+#[derive(clap::Args)]
+pub struct CheckImport {
+    /// The dump that `flotilla import` was given. `-` is standard input
+    file: PathBuf,
+    /// The chain that started with this state
+    #[arg(long, value_name = "N")]
+    chain: Chain,
+    #[command(flatten)]
+    dir: ClusterDir,
+    /// That of `bridge attest`
+    #[arg(long)]
+    data_dir: PathBuf,
+    /// A directory on a disk, with room for up to three times the state [default: $TMPDIR, or /var/tmp]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+}
+
+/// A history, and what keeps it up until it fails.
+type Running = (Arc<dyn History>, LocalBoxFuture<'static, Result<()>>);
+
+/// Unlike `follow`, it takes the genesis from its own files.
+pub async fn run(args: Args) -> Result<()> {
+    node::start_logging();
+    let Args { signer, data_dir, host, .. } = &args;
+    let (config, key, cluster) = (signer.config()?, read_hex(&signer.key)?, signer.dir.cluster()?);
+    let listen = |port| follow::listen(SocketAddr::new(*host, port));
+    let signatures = listen(args.port).await?;
+    let is_test_network = signer.dir.population()?.is_some();
+    let backing = bridged::backing(&signer.dir.genesis()?, &cluster, is_test_network, Some(data_dir))?;
+    let (gateway, params) = (config.gateway.clone(), cluster.params);
+    let deployment = Deployment::new(config).keeping_messages(data_dir.join("messages"));
+    let (history, running) = match (&args.exports, args.follower_port) {
+        (Some(url), _) => block_in_place(|| audit(&args, url, &deployment, &params, gateway))?,
+        (None, port) => follow(&args, listen(port.context("give --exports")?).await?, &params, gateway)?,
+    };
+    let attester =
+        Attester { backing, deployment, history, params, key, excused: args.excuse, objects: args.veto_all };
+    tokio::select! {
+        failed = running => failed,
+        never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},
+    }
+}
+
+fn audit(
+    args: &Args,
+    url: &str,
+    deployment: &Deployment,
+    params: &Params,
+    gateway: String,
+) -> Result<Running> {
+    let dir = &args.signer.dir;
+    let mut feed = Feed::new(Exports::of(url, S3Keys::from_env(), params.clone())?, Handle::current());
+    let start = || {
+        if args.from_checkpoint {
+            return Ok(deployment.checkpointed_tip(params, &mut feed)?);
+        }
+        let (genesis, scratch) =
+            (dir.genesis_state(params.all_chains())?, scratch::or_default(args.scratch.clone()));
+        anyhow::Ok(Tip::genesis(params, genesis_roots(&*genesis, params, &scratch)?))
+    };
+    let audit =
+        Arc::new(Audit::open(&args.data_dir.join("audit"), &dir.genesis()?, params.clone(), gateway, start)?);
+    let history = audit.clone();
+    let following = spawn_blocking(move || audit.follow(feed));
+    let running = async {
+        let Err(error) = following.await?;
+        let has_expired =
+            matches!(error, flotilla_bridge::Error::Exports(flotilla_exports::Error::Expired { .. }));
+        ensure!(
+            !has_expired,
+            "{error}. Remove the audit/ folder of --data-dir, and start with --from-checkpoint"
+        );
+        Err(error.into())
+    };
+    Ok((history, running.boxed_local()))
+}
+
+fn follow(
+    Args { signer, data_dir, .. }: &Args,
+    reads: TcpListener,
+    params: &Params,
+    gateway: String,
+) -> Result<Running> {
+    let scope = Scope { chains: params.all_chains(), params: params.clone() };
+    let store = Arc::new(Store::open(&data_dir.join("follower"), || anyhow::Ok(scope.clone()))?);
+    ensure!(store.scope == scope, "{} follows another network, or only some chains", data_dir.display());
+    let follower = Follower::resume(store.clone(), || signer.dir.genesis_state(store.scope.chains))?;
+    let history = Arc::new(Followed::new(format!("http://{}", reads.local_addr()?)));
+    Ok((history, follow::serve(reads, store, follower, Gateway::new(gateway)).boxed_local()))
+}
+
+pub async fn check_import(CheckImport { file, chain, dir, data_dir, scratch }: CheckImport) -> Result<()> {
+    let imported =
+        dir.genesis()?.imported.remove(&chain).with_context(|| format!("chain {chain} was not imported"))?;
+    let (block, without) = (imported.block, imported.left_out.clone());
+    // The manifest's hash shows whether the dump is whole.
+    let job = import::Job { store: None, chain, block, without, is_edited: true, scratch };
+    let (hash, manifest, _) = import::read(import::Dump::open(file)?, job).await?;
+    ensure!(
+        hash == imported.manifest,
+        "this dump does not give the state that genesis names for chain {chain}"
+    );
+    ensure!(
+        manifest.supply == imported.supply,
+        "chain {chain} has {} wei, but genesis says {}",
+        manifest.supply,
+        imported.supply
+    );
+    Imports::note_checked(&bridged::import_notes(&data_dir), chain, &imported)?;
+    println!("chain {chain} starts from this dump, whose state root is {}", manifest.state_root);
+    Ok(())
+}

@@ -1,0 +1,339 @@
+//! `publish` and `verify --exports`, on an S3 server.
+
+use crate::{
+    harness::{Cluster, Follower, Restarted, exits, flotilla, slot_of, until},
+    import::{VAULT, accounts, dump, import},
+};
+use alloy_primitives::{Address, B256, U256};
+use flotilla_archive::Folder;
+use flotilla_exports::Exports;
+use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
+use flotilla_log_server::testing::S3Server;
+use flotilla_protocol::{Chain, ChainIds, Key, Shard, Value};
+use flotilla_trie::MemoryState;
+use flotilla_verifier::{Block, Export, RootPair};
+use serde_json::json;
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+use tokio::runtime::Runtime;
+
+const HEIGHT: u64 = 1_000;
+const FIRST_BLOCK: u64 = HEIGHT + 1;
+const IMPORTED: Chain = Chain::new(1).unwrap();
+const OTHER: Chain = Chain::new(2).unwrap();
+
+struct Rig {
+    cluster: Cluster,
+    server: S3Server,
+    runtime: Runtime,
+    bucket: Folder,
+}
+
+/// A command that runs on, and what it has printed.
+struct Running {
+    process: Restarted,
+    output: PathBuf,
+}
+
+impl Running {
+    fn start(mut command: Command, output: &Path) -> Self {
+        let file = || File::options().create(true).append(true).open(output).unwrap();
+        let process = Restarted(command.stdin(Stdio::null()).stdout(file()).stderr(file()).spawn().unwrap());
+        Self { process, output: output.into() }
+    }
+
+    fn printed(&self) -> String {
+        fs::read_to_string(&self.output).unwrap()
+    }
+
+    fn prints(&mut self, text: &str) {
+        until(&format!("{} has {text:?}", self.output.display()), || {
+            assert!(self.process.0.try_wait().unwrap().is_none(), "it ended: {}", self.printed());
+            self.printed().contains(text).then_some(())
+        });
+    }
+
+    fn verifies(&mut self, number: u64) {
+        self.prints(&format!("valid: slot {number},"));
+    }
+}
+
+/// Each slot that is reported, with its record's hash.
+fn reported(printed: &str) -> Vec<(u64, String)> {
+    let parse = |line: &str| {
+        let number = line.strip_prefix("valid: slot ")?.split_once(',')?.0.parse().ok()?;
+        Some((number, line.rsplit_once(' ')?.1.into()))
+    };
+    printed.lines().filter_map(parse).collect()
+}
+
+fn name_of(number: u64) -> String {
+    format!("exports/slots/{:012}", number - FIRST_BLOCK)
+}
+
+impl Rig {
+    /// Chain 1 is imported, and has four shards.
+    fn new(slot_ms: &str) -> Self {
+        let (server, mut cluster) = (S3Server::start(), Cluster::stopped());
+        let (state, file) = (server.url("state"), cluster.dir.path().join("dump"));
+        fs::write(&file, dump(&accounts())).unwrap();
+        exits(0, &mut import(&file, "1", HEIGHT, &state));
+        let places = ["--state", &state, "--archive", &server.url("archive"), "--slot-ms", slot_ms];
+        let size =
+            ["--chains", "2", "--hot", "1=4", "--builders", "1", "--gateways", "1", "--state-slots", "32"];
+        cluster.resume(&[&places[..], &size].concat());
+        let bucket = Folder::open(&server.url("public"), Some(S3Server::keys())).unwrap();
+        Self { cluster, server, runtime: Runtime::new().unwrap(), bucket }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.cluster.dir.path().join(name)
+    }
+
+    fn publisher(&self, name: &str, flags: &[&str]) -> Running {
+        let mut publish = self.cluster.command(&["publish", "--to", &self.server.url("public")]);
+        publish.args(flags);
+        Running::start(publish, &self.path(name))
+    }
+
+    fn verify(&self, flags: &[&str]) -> Command {
+        let mut verify = flotilla(&[
+            "verify",
+            "--exports",
+            &self.server.url("public"),
+            "--state",
+            &self.server.url("state"),
+        ]);
+        verify.args(flags);
+        verify
+    }
+
+    fn auditor(&self) -> Running {
+        Running::start(
+            self.verify(&["--follow", "--data-dir", self.path("audit").to_str().unwrap()]),
+            &self.path("audit.log"),
+        )
+    }
+
+    /// A transaction on each chain. Gives the last one's block, once it is final.
+    fn send(&self, round: u64) -> u64 {
+        let (gateway, payee) = (self.cluster.gateway(0), Address::with_last_byte(100 + round as u8));
+        let sign =
+            |call: Unsigned, nonce| call.sign(dev_accounts()[0], nonce, &mut Signer::new(0), ChainIds::TEST);
+        gateway.send(&sign(Unsigned::new(IMPORTED, VAULT, 0, Vec::new(), 100_000), 5 + round));
+        let payment = sign(Unsigned::new(OTHER, payee, 7, Vec::new(), 100_000), round);
+        let number = slot_of(&gateway.send(&payment));
+        gateway.reaches("final", &payment);
+        number
+    }
+
+    fn exports(&self) -> Exports {
+        self.runtime.block_on(Exports::open(&self.server.url("public"), Some(S3Server::keys()))).unwrap()
+    }
+
+    fn export(&self, number: u64) -> Export {
+        self.runtime.block_on(self.exports().get(number - FIRST_BLOCK)).unwrap().unwrap()
+    }
+
+    /// As if they had expired. It restarts the cluster.
+    fn delete_witnesses(&mut self, through: u64) {
+        fn visit(folder: &Path, last: u64) -> usize {
+            let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+            let is_old = |path: &Path| {
+                path.file_stem()
+                    .and_then(|name| name.to_str()?.parse().ok())
+                    .is_some_and(|slot: u64| slot <= last)
+            };
+            let deleted = |path: PathBuf| match folder.ends_with("witnesses") {
+                true => usize::from(is_old(&path) && fs::remove_file(path).is_ok()),
+                false => visit(&path, last),
+            };
+            paths.map(deleted).sum()
+        }
+        let last = through - FIRST_BLOCK;
+        until("chain nodes have stored it", || {
+            (self.cluster.status()["final_slot"].as_u64()? > last + 20).then_some(())
+        });
+        self.cluster.stop();
+        assert!(visit(&self.path("data"), last) > 0);
+        self.cluster.resume(&[]);
+    }
+
+    /// Every slot through this one, in order, with a follower's hashes and roots. A crash may repeat one.
+    fn assert_audited(&self, printed: &str, last: u64) {
+        let follower = Follower::of(&self.cluster, &["--state", &self.server.url("state")]);
+        let mut reported = reported(printed);
+        reported.dedup();
+        assert!(
+            reported
+                .iter()
+                .map(|(number, _)| *number)
+                .take_while(|number| *number <= last)
+                .eq(FIRST_BLOCK + 1..=last)
+        );
+        for (number, hash) in reported.into_iter().take_while(|(number, _)| *number <= last) {
+            let slot = follower.gateway.call(IMPORTED, "flotilla_getSlot", json!([format!("{number:#x}")]));
+            assert_eq!(slot["hash"], hash);
+            if number % 16 == 0 || number == last {
+                let roots = slot["blocks"].as_array().unwrap().iter().map(|block| block["stateRoot"].clone());
+                assert!(roots.eq(self.export(number).trusted.roots.values().map(|roots| json!(roots.after))));
+            }
+        }
+    }
+}
+
+#[test]
+fn an_auditor_verifies_every_slot_through_crashes_and_believes_no_bad_object() {
+    let rig = Rig::new("300");
+    assert!(exits(1, &mut rig.verify(&[])).contains("has no exports"));
+    let (mut first, mut second) = (rig.publisher("first.log", &[]), rig.publisher("second.log", &[]));
+    first.prints("ready");
+    second.prints("ready");
+    let (mut auditor, busy) = (rig.auditor(), rig.send(0));
+    auditor.verifies(busy);
+    drop(first);
+    auditor.verifies(rig.send(1));
+    drop((second, auditor));
+    let last = rig.send(2);
+    let (publisher, mut auditor) = (rig.publisher("third.log", &[]), rig.auditor());
+    auditor.verifies(last);
+    assert_eq!(auditor.printed().matches(&format!("slot {},", FIRST_BLOCK + 1)).count(), 1, "it began again");
+    rig.assert_audited(&auditor.printed(), last);
+    drop((publisher, auditor));
+
+    let (name, exports, true_export) = (name_of(busy), rig.exports(), rig.export(busy));
+    let bytes = rig.runtime.block_on(rig.bucket.get(&name)).unwrap();
+    let stops = |why: &str| {
+        let printed = exits(1, &mut rig.verify(&[]));
+        assert!(printed.contains(why), "{printed}");
+        assert_eq!(reported(&printed).pop().map_or(FIRST_BLOCK, |(number, _)| number), busy - 1);
+    };
+    let mut damaged = bytes.to_vec();
+    damaged[bytes.len() / 2] ^= 1;
+    let swapped = rig.runtime.block_on(rig.bucket.get(&name_of(busy + 1))).unwrap();
+    for object in [damaged.into(), bytes.slice(..bytes.len() - 1), swapped] {
+        rig.runtime.block_on(rig.bucket.put(&name, object)).unwrap();
+        stops("damaged or misplaced");
+    }
+
+    // This one verifies by itself, since it starts from a state in which the payer is richer.
+    let mut richer = true_export.clone();
+    let (accesses, payer) =
+        (Block::decode(&richer.record, OTHER).unwrap().accesses, dev_accounts()[0].address);
+    let whole = Shard { chain: OTHER, bits: 0, index: 0 };
+    let old = flotilla_trie::verify(whole, &richer.witnesses[&OTHER][0], &accesses).unwrap().old;
+    let mut state = MemoryState::from_iter(
+        old.into_iter().chain([(Key::Storage(payer, U256::ONE), Value::word(U256::MAX))]),
+    );
+    richer.witnesses.insert(OTHER, vec![state.witness(whole, &accesses).into()]);
+    let before = state.root();
+    state.apply(&accesses);
+    richer.trusted.roots.insert(OTHER, RootPair { before, after: state.root() });
+    richer.verify().unwrap();
+    let mut misstated = true_export.clone();
+    misstated.trusted.roots.get_mut(&OTHER).unwrap().after = B256::repeat_byte(1);
+    let mut forked = true_export.clone();
+    std::sync::Arc::make_mut(&mut forked.record.header).env.parent = B256::repeat_byte(1);
+    for (forged, why) in [
+        (richer, "does not start from the root"),
+        (misstated, "does not lead to"),
+        (forked, "does not extend"),
+    ] {
+        rig.runtime.block_on(exports.put(forged)).unwrap();
+        stops(&format!("invalid: slot {busy}"));
+        stops(why);
+    }
+
+    rig.runtime.block_on(rig.bucket.delete(&name)).unwrap();
+    stops("is missing, though later ones are there");
+    let refused = exits(
+        1,
+        rig.verify(&["--dir", rig.path("").to_str().unwrap()]).env("AWS_SECRET_ACCESS_KEY", "wrong"),
+    );
+    assert!(refused.contains("not checked") && !refused.contains("has no exports"), "{refused}");
+
+    let mut waiting = Running::start(rig.verify(&["--follow"]), &rig.path("waiting.log"));
+    waiting.verifies(busy - 1);
+    let _mender = rig.publisher("fourth.log", &[]);
+    waiting.verifies(last);
+    assert_eq!(rig.export(busy), true_export);
+}
+
+#[test]
+fn a_gap_is_filled_from_the_archive_and_old_exports_expire() {
+    let mut rig = Rig::new("100");
+    let early = rig.send(0);
+    rig.delete_witnesses(early);
+    let mut publisher = rig.publisher("first.log", &[]);
+    publisher.prints("ready");
+    assert!(publisher.printed().contains("rebuilding witnesses"));
+    let mut auditor = rig.auditor();
+    auditor.verifies(rig.send(1));
+
+    // With a snapshot of every shard, it needs no genesis.
+    let archive = Folder::open(&rig.server.url("archive"), Some(S3Server::keys())).unwrap();
+    let list = |folder: &str| rig.runtime.block_on(archive.list(folder)).unwrap();
+    let snapshots = format!("{}/shards/snapshots", list("").folders[0]);
+    until("every shard has a snapshot", || (list(&snapshots).folders.len() == 5).then_some(()));
+    auditor.verifies(rig.send(2));
+    drop(publisher);
+    let [_, late] = [3, 4].map(|round| rig.send(round));
+    rig.delete_witnesses(late);
+    let state = Folder::open(&rig.server.url("state"), Some(S3Server::keys())).unwrap();
+    let pieces = rig.runtime.block_on(state.list("imported/1/leaves")).unwrap().objects;
+    let piece = format!("imported/1/leaves/{}", pieces[0]);
+    let bytes = rig.runtime.block_on(state.get(&piece)).unwrap();
+    rig.runtime.block_on(state.delete(&piece)).unwrap();
+    let mut publisher = rig.publisher("second.log", &[]);
+    publisher.prints("ready");
+    assert!(publisher.printed().contains("rebuilding witnesses"));
+    let last = rig.send(5);
+    auditor.verifies(last);
+    rig.runtime.block_on(state.put(&piece, bytes)).unwrap();
+    rig.assert_audited(&auditor.printed(), last);
+
+    drop(publisher);
+    let _publisher = rig.publisher("third.log", &["--keep-days", "0.0001"]);
+    until("the first export is deleted", || {
+        rig.runtime
+            .block_on(rig.bucket.get(&name_of(FIRST_BLOCK + 1)))
+            .is_err_and(|error| error.is_not_found())
+            .then_some(())
+    });
+    assert!(exits(1, &mut rig.verify(&[])).contains("--trust-slot"));
+    let newest = rig.send(6);
+    auditor.verifies(newest + 1);
+    let mut late =
+        Running::start(rig.verify(&["--follow", "--trust-slot", &newest.to_string()]), &rig.path("late.log"));
+    late.verifies(newest + 1);
+    assert_eq!(reported(&late.printed())[0].0, newest + 1);
+}
+
+#[test]
+fn exports_that_a_restore_gave_up_are_replaced_and_stop_an_auditor_that_had_them() {
+    let mut rig = Rig::new("300");
+    let mut publisher = rig.publisher("first.log", &[]);
+    publisher.prints("ready");
+    let busy = rig.send(0);
+    let mut auditor = rig.auditor();
+    auditor.verifies(busy + 2);
+    drop(auditor);
+    rig.cluster.stop();
+    fs::remove_dir_all(rig.path("data")).unwrap();
+    let archive = Folder::open(&rig.server.url("archive"), Some(S3Server::keys())).unwrap();
+    let list = |folder: &str| rig.runtime.block_on(archive.list(folder)).unwrap();
+    let network = list("").folders.remove(0);
+    for name in list(&network).objects.iter().filter(|name| **name >= format!("{:012}", busy - FIRST_BLOCK)) {
+        rig.runtime.block_on(archive.delete(&format!("{network}/{name}"))).unwrap();
+    }
+    exits(0, &mut rig.cluster.command(&["restore", "--force"]));
+    rig.cluster.resume(&[]);
+
+    publisher.prints("not of the log's history");
+    Running::start(rig.verify(&["--follow"]), &rig.path("new.log")).verifies(busy + 30);
+    let stopped = exits(1, &mut rig.verify(&["--follow", "--data-dir", rig.path("audit").to_str().unwrap()]));
+    assert!(stopped.contains("another network or history"), "{stopped}");
+}

@@ -1,0 +1,71 @@
+//! Checking a network without holding its state.
+//!
+//! A [`Publisher`] stores each final slot with its witnesses in [`Exports`]. An auditor reads them through a [`Feed`], and
+//! moves its [`Tip`] past each. [`Past`] gives any final slot's state from the archive, for the witnesses that chain nodes
+//! no longer have, and for proofs when no node runs.
+
+mod envelope;
+mod feed;
+mod past;
+mod publisher;
+mod store;
+mod tip;
+
+pub use feed::Feed;
+pub use past::{Past, Words, genesis_roots};
+pub use publisher::Publisher;
+pub use store::{Exports, GenesisFiles};
+pub use tip::{FailedEntry, Tip, Touched, Verified, Wrong};
+
+use flotilla_archive::ArchiveError;
+use flotilla_protocol::{Chain, codec::DecodeError, genesis::Unreadable};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// None of these shows that a record is wrong, or that an object is absent. Slots are named as their blocks are.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Store(#[from] ArchiveError),
+    #[error("{0} has no exports; `flotilla publish` writes them")]
+    NoExports(String),
+    #[error("{0} has the exports of another network")]
+    OtherNetwork(String),
+    #[error("{0} is damaged or misplaced. Delete it and restart a publisher, which writes it again")]
+    Damaged(String),
+    #[error("{0} is whole, but in a format that this release cannot read: {1}")]
+    Format(String, DecodeError),
+    #[error("the export of slot {0} is missing, though later ones are there. A publisher fills such a gap")]
+    Gap(u64),
+    #[error("the export of slot {slot} is no longer kept: they begin at slot {first}")]
+    Expired { slot: u64, first: u64 },
+    #[error("the saved progress is damaged, or is another network's")]
+    Progress,
+    #[error(transparent)]
+    Fetch(#[from] flotilla_verifier::FetchError),
+    #[error("the log does not give slot {0} as final")]
+    NotFinal(u64),
+    #[error("the witnesses of slot {0} are gone, and no archive has that slot yet to rebuild them from")]
+    NotArchived(u64),
+    #[error("the archive's snapshots and records do not lead to the root of chain {chain}")]
+    WrongState { chain: Chain, snapshots: Vec<String> },
+    #[error("the archive's record of slot {0} is not of this history")]
+    OtherHistory(u64),
+    #[error("a record in the archive is malformed: {0}")]
+    Record(#[from] flotilla_verifier::Invalid),
+    #[error("cannot read the genesis: {0}")]
+    Genesis(Unreadable),
+    #[error("cannot use the scratch directory: {0}")]
+    Scratch(#[from] std::io::Error),
+}
+
+impl From<flotilla_log::LogError> for Error {
+    fn from(error: flotilla_log::LogError) -> Self {
+        Self::Fetch(error.into())
+    }
+}
+
+/// Does work that blocks, or takes long, off the async threads.
+async fn in_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await.map_err(ArchiveError::from)?)
+}

@@ -1,0 +1,156 @@
+//! One network's exports, at an archive's kind of URL.
+//!
+//! | Object under `exports/` | Holds |
+//! |---|---|
+//! | `genesis.json`, `population.json` | the files of those names |
+//! | `params.json` | the network's parameters. It is written after those |
+//! | `slots/<slot>` | a final record, its roots and its witnesses, in an [envelope](crate::envelope) |
+//! | `first/<slot>` | nothing. The highest names the first slot that is kept, and is written before any below it is deleted |
+
+use crate::{Error, Result, envelope, in_thread};
+use bytes::Bytes;
+use flotilla_archive::{Folder, S3Keys};
+use flotilla_protocol::{Chain, MAX_CHAINS, Params, Record, Slot, codec::DecodeError};
+use flotilla_verifier::{Export, RootPair, Trusted};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+const PARAMS: &str = "exports/params.json";
+const GENESIS: &str = "exports/genesis.json";
+const POPULATION: &str = "exports/population.json";
+const SLOTS: &str = "exports/slots";
+const FIRST: &str = "exports/first";
+
+type Stored = (BTreeMap<Chain, RootPair>, Record, BTreeMap<Chain, Vec<Bytes>>);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Exports {
+    folder: Arc<Folder>,
+    pub params: Params,
+}
+
+#[derive(Clone)]
+pub struct GenesisFiles {
+    pub genesis: Bytes,
+    pub population: Bytes,
+}
+
+fn name_in(folder: &str, slot: Slot) -> String {
+    format!("{folder}/{slot:012}")
+}
+
+async fn find(folder: &Folder, name: &str) -> Result<Option<Bytes>> {
+    match folder.get(name).await {
+        Err(error) if error.is_not_found() => Ok(None),
+        found => Ok(Some(found?)),
+    }
+}
+
+async fn params_in(folder: &Folder) -> Result<Option<Params>> {
+    let parse = |bytes: Bytes| {
+        let params = serde_json::from_slice::<Params>(&bytes).ok();
+        params.filter(|it| (1..=MAX_CHAINS).contains(&it.chains)).ok_or(Error::Damaged(PARAMS.into()))
+    };
+    find(folder, PARAMS).await?.map(parse).transpose()
+}
+
+impl Exports {
+    /// Those of a network that the caller knows. It contacts nothing.
+    pub fn of(url: &str, keys: Option<S3Keys>, params: Params) -> Result<Self> {
+        Ok(Self { folder: Folder::open(url, keys)?.into(), params })
+    }
+
+    /// Takes the store's word for which network it has.
+    pub async fn open(url: &str, keys: Option<S3Keys>) -> Result<Self> {
+        let folder = Folder::open(url, keys)?;
+        let params = params_in(&folder).await?.ok_or_else(|| Error::NoExports(folder.name().into()))?;
+        Ok(Self { folder: folder.into(), params })
+    }
+
+    /// Whether a publisher has begun here. Fails if it was another network's.
+    pub async fn has_begun(&self) -> Result<bool> {
+        match params_in(&self.folder).await? {
+            Some(params) if params != self.params => Err(Error::OtherNetwork(self.folder.name().into())),
+            params => Ok(params.is_some()),
+        }
+    }
+
+    /// Writes what is not a slot. `first` counts only in a new store.
+    pub async fn begin(&self, files: GenesisFiles, first: Slot) -> Result<()> {
+        if !self.has_begun().await? && self.slots().await?.is_empty() {
+            self.keep_from(first).await?;
+        }
+        self.folder.put(GENESIS, files.genesis).await?;
+        self.folder.put(POPULATION, files.population).await?;
+        let params = serde_json::to_vec_pretty(&self.params).expect("parameters serialise");
+        Ok(self.folder.put(PARAMS, params.into()).await?)
+    }
+
+    /// They are not checked.
+    pub async fn genesis_files(&self) -> Result<GenesisFiles> {
+        let (genesis, population) = tokio::try_join!(self.folder.get(GENESIS), self.folder.get(POPULATION))?;
+        Ok(GenesisFiles { genesis, population })
+    }
+
+    /// `None` only if the store says that it has none. It is not verified.
+    pub async fn get(&self, slot: Slot) -> Result<Option<Export>> {
+        let name = name_in(SLOTS, slot);
+        let Some(bytes) = find(&self.folder, &name).await? else { return Ok(None) };
+        match in_thread(move || envelope::unwrap::<Stored>(&bytes)).await? {
+            Some(Ok((roots, record, witnesses))) if record.header.slot() == slot => Ok(Some(Export {
+                trusted: Trusted::new(&record, self.params.clone(), roots),
+                record,
+                witnesses,
+            })),
+            Some(Err(cause @ DecodeError::Version(_))) => Err(Error::Format(name, cause)),
+            _ => Err(Error::Damaged(name)),
+        }
+    }
+
+    pub async fn put(&self, Export { trusted, record, witnesses }: Export) -> Result<()> {
+        let (name, stored): (_, Stored) = (name_in(SLOTS, trusted.slot), (trusted.roots, record, witnesses));
+        Ok(self.folder.put(&name, in_thread(move || envelope::wrap(&stored)).await?.into()).await?)
+    }
+
+    pub async fn delete(&self, slot: Slot) -> Result<()> {
+        self.remove(SLOTS, slot).await
+    }
+
+    /// Another publisher may have removed it first.
+    async fn remove(&self, folder: &str, slot: Slot) -> Result<()> {
+        match self.folder.delete(&name_in(folder, slot)).await {
+            Err(error) if error.is_not_found() => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    async fn numbers_in(&self, folder: &str) -> Result<BTreeSet<Slot>> {
+        Ok(self.folder.list(folder).await?.objects.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Every slot that has an object.
+    pub async fn slots(&self) -> Result<BTreeSet<Slot>> {
+        self.numbers_in(SLOTS).await
+    }
+
+    /// The first slot that is kept.
+    pub async fn first(&self) -> Result<Slot> {
+        Ok(self.numbers_in(FIRST).await?.pop_last().unwrap_or(0).max(1))
+    }
+
+    /// The first slot never falls.
+    pub(crate) async fn keep_from(&self, first: Slot) -> Result<()> {
+        self.folder.put(&name_in(FIRST, first), "\n".into()).await?;
+        for &older in self.numbers_in(FIRST).await?.range(..first) {
+            self.remove(FIRST, older).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn number(&self, slot: Slot) -> u64 {
+        self.params.first_block.number(slot)
+    }
+}
