@@ -243,12 +243,9 @@ impl Intake {
         _ = timeout(patience, desk.pressure.subscribe().wait_for(|(edition, _)| *edition > request.seen))
             .await;
         // The execution thread is held up. Silence would look like a takeover, for which sends wait longer.
-        desk.pressure.send_if_modified(|(edition, pressure)| {
+        desk.pressure.send_if_modified(|(edition, _)| {
             let is_overdue = *edition == request.seen && *edition > 0;
-            if is_overdue {
-                *edition += 1;
-                pressure.delay += patience;
-            }
+            *edition += u64::from(is_overdue);
             is_overdue
         });
         let (edition, pressure) = desk.pressure.borrow().clone();
@@ -408,8 +405,7 @@ mod tests {
         let (intake, _inputs) = serving();
         intake.report(Pressure::default());
         for seen in 1..4 {
-            let (edition, pressure) = intake.pressure(AwaitPressure { epoch: 1, seen }).await.unwrap();
-            assert_eq!((edition, pressure.delay), (seen + 1, Duration::from_millis(100 * seen)));
+            assert_eq!(intake.pressure(AwaitPressure { epoch: 1, seen }).await.unwrap().0, seen + 1);
         }
     }
 

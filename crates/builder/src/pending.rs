@@ -20,7 +20,7 @@ pub use flotilla_protocol::Session;
 pub type Sender = (Chain, Address);
 
 /// Roughly what a waiting transaction takes, apart from its signed bytes and their decoded copy.
-const OVERHEAD_BYTES: usize = 800;
+pub const OVERHEAD_BYTES: usize = 800;
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
 pub const NO_EXPIRY: u64 = u64::MAX;

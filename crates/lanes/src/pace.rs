@@ -8,6 +8,9 @@
 //!
 //! A lost or restarted node delays a few verdicts, and leaves the verifiers as fast as they were. So the pace stays off
 //! under a load that they lately kept up with, until verdicts show that they are falling further behind.
+//!
+//! Verifiers that share a machine are slowest while the builder is busiest. So what they show in a surge is not their
+//! capacity, and the pace falls only slowly below what they have kept up with.
 
 use crate::Tuning;
 use flotilla_protocol::Slot;
@@ -26,6 +29,10 @@ const SAMPLES: usize = 4;
 const PROOF_SLOTS: u32 = 10;
 /// A load of over this many times that rate is a surge.
 const SURGE: f64 = 1.25;
+/// Verifiers that show under this part of such a rate are starved of cores.
+const STARVED: f64 = 1.0 / 3.0;
+/// The pace is then this much of that rate, and after a few slots falls as much again with each.
+const DECLINE: f64 = 0.7;
 /// The pace is lifted once it has held nothing back for this many slots.
 const LINGER_SLOTS: usize = 2;
 /// Verifiers that give no verdict while this many slots are sealed are down. Receipts then go on at full speed.
@@ -40,6 +47,8 @@ pub struct Pace {
     verdicts: VecDeque<Verdict>,
     /// The rates that runs of timely verdicts showed, each with its time. Oldest first.
     proven: VecDeque<(Instant, f64)>,
+    /// The best of those when the last was added, and that time.
+    kept_up: Option<(Instant, f64)>,
     verified_at: Option<Instant>,
     seals_since_verdict: usize,
     /// `None` while the pace is off.
@@ -67,6 +76,7 @@ impl Pace {
             unverified: VecDeque::new(),
             verdicts: VecDeque::new(),
             proven: VecDeque::new(),
+            kept_up: None,
             verified_at: None,
             seals_since_verdict: 0,
             seals_since_needed: None,
@@ -112,16 +122,33 @@ impl Pace {
             // Verdicts that come together were worked on together, and prove no more than the load that they had.
             let rate = self.gas_rate(|verdict| verdict.work.max(verdict.delay.min(self.slot_time)));
             self.proven.push_back((now, rate));
+            self.kept_up = Some((now, self.best_proven()));
         } else if matches!(late[..], [newest, middle, oldest, ..] if newest > middle && middle > oldest) {
             self.proven.clear();
         }
     }
 
+    fn best_proven(&self) -> f64 {
+        self.proven.iter().map(|(_, rate)| *rate).fold(0.0, f64::max)
+    }
+
+    /// The least pace, given the rate that verdicts have `shown`.
+    fn least(&self, shown: f64, now: Instant) -> f64 {
+        let declined = |(at, rate): (Instant, f64)| {
+            let slots = now.saturating_duration_since(at).div_duration_f64(self.slot_time);
+            rate * DECLINE.powf((slots - 2.0 * TARGET_DELAY).max(1.0))
+        };
+        self.kept_up
+            .filter(|(_, rate)| shown < STARVED * rate)
+            .map_or(0.0, declined)
+            .max(self.tuning.least_pace)
+    }
+
     /// Whether verifiers have lately kept up with slots of about the size of those that wait.
     fn is_load_proven(&self) -> bool {
-        let proven = self.proven.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
         let waiting: u64 = self.unverified.iter().map(|(_, gas, _)| gas).sum();
-        waiting as f64 <= SURGE * proven * self.slot_time.as_secs_f64() * self.unverified.len() as f64
+        waiting as f64
+            <= SURGE * self.best_proven() * self.slot_time.as_secs_f64() * self.unverified.len() as f64
     }
 
     /// The gas a second of the last verdicts, if each took this `time`.
@@ -148,7 +175,7 @@ impl Pace {
         let timely = gas as f64 / self.slot_time.as_secs_f64() * (TARGET_DELAY / delay).min(1.0).powi(8);
         let share = (1.0 + (TARGET_DELAY - delay) / RESPONSE).clamp(0.7, 1.1);
         let is_behind = oldest.is_some() && delay > TARGET_DELAY && (self.is_on() || !self.is_load_proven());
-        Some(((shown.max(timely) * share).max(self.tuning.least_pace), is_behind))
+        Some(((shown.max(timely) * share).max(self.least(shown, now)), is_behind))
     }
 
     /// How much gas the next frame's transactions may ask for. The last may go over.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-/// They must keep this order: `standing <= target_wait < response < calm.overload < calm.deadline`.
+/// They must keep this order: `standing <= target_wait < response < calm.overload < calm.deadline`, and
+/// `span < longest_span < held_span`.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     pub calm: Patience,
@@ -20,10 +21,13 @@ pub struct Tuning {
     pub linger: Duration,
     /// A line is behind once no turn has emptied it for this long. Until then everything keeps its order of arrival.
     pub standing: Duration,
-    /// Apart from the waits in lines, the path to a receipt takes at most the first when all is well. Past the second, a
-    /// sudden rise in load is refused without waiting for the lines to measure it.
+    /// A window that is refusing holds the whole wait for a receipt to this, unless the path itself takes longer.
+    pub span: Duration,
+    /// It starts to refuse at this wait, so a hiccup that is shorter costs no send. During a fault it may be the second.
+    pub longest_span: Duration,
+    pub held_span: Duration,
+    /// The builder takes in a batch, and the log commits a frame, in at most this when all is well.
     pub prompt_path: Duration,
-    pub slow_path: Duration,
     /// Arrivals and service are measured over about this long.
     pub memory: Duration,
     /// How often a stage reports its backlog, and windows follow. A builder with none reports every `heartbeat`.
@@ -60,8 +64,10 @@ impl Default for Tuning {
             response: ms(80),
             linger: ms(500),
             standing: ms(20),
+            span: ms(200),
+            longest_span: ms(500),
+            held_span: ms(2_500),
             prompt_path: ms(150),
-            slow_path: ms(400),
             memory: ms(100),
             report: ms(8),
             heartbeat: ms(50),

@@ -1,15 +1,13 @@
 //! One gateway's windows: how much work it may have in flight for each line.
 //!
-//! A window has no limit until its line is overloaded at some stage. From then on a place is free only once a
-//! transaction has its answer, so admissions keep pace with the slowest stage even if no report arrives. The reports
-//! only move the limit, to where the line's wait is the target.
+//! Each has a [`Flight`], which bounds the whole wait by what the gateway sees for itself.
 //!
-//! The limit moves relative to what is in flight. So work that waits for something other than its turn, such as an early
-//! nonce or a distant log, widens the window by as much as it takes of it.
-//!
-//! A [surge](Surge) that the stages are too slow to report shuts every window.
+//! Where the backlog stands in a queue that measures it, a second limit acts sooner and keeps that queue shorter, since
+//! a sender's other transactions wait behind it. There is none until the line is overloaded there. From then on a place is
+//! free only once a transaction has its answer, and the reports move the limit to where the queue's wait is the target. It
+//! moves relative to what is in flight, so work that waits for an early nonce or a distant log cancels out.
 
-use crate::{Tuning, lines::choose_line, surge::Surge};
+use crate::{Tuning, flight::Flight, lines::choose_line};
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -25,12 +23,48 @@ pub struct Windows {
     /// The lanes that come under [`LineId::Overflow`], in ascending order.
     overflow: Vec<Lane>,
     followed: Option<Instant>,
-    surge: Surge,
-    is_surging: bool,
+    /// The one to give when the whole wait is too long.
+    reason: Overload,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+/// What the gateway knows of the way to a receipt, apart from its queues.
+#[derive(Clone, Copy, Debug)]
+pub struct Path {
+    /// A takeover, a redo or a stall of the log is under way or has just ended.
+    pub is_recovering: bool,
+    /// The builder's last report is stale.
+    pub is_silent: bool,
+    /// At most so many sends wait at the builder for an earlier nonce or a redo.
+    pub parked: usize,
+    /// What the log takes over a frame.
+    pub commit_wait: Duration,
+    /// What is most likely to blame for a long wait.
+    pub reason: Overload,
+}
+
+impl Default for Path {
+    fn default() -> Self {
+        Self {
+            is_recovering: false,
+            is_silent: false,
+            parked: 0,
+            commit_wait: Duration::ZERO,
+            reason: Overload::Execution,
+        }
+    }
+}
+
+/// What one send holds until it has its answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    line: LineId,
+    cohort: u64,
+    pub since: Instant,
+}
+
+#[derive(Clone, Default)]
 struct Window {
+    flight: Flight,
     in_flight: usize,
     /// Since the last report, and lately, per second.
     served: usize,
@@ -65,72 +99,51 @@ impl Limit {
 impl Windows {
     pub fn new(tuning: Tuning) -> Self {
         let windows = [(LineId::Common, Window::default())].into();
-        Self {
-            tuning,
-            windows,
-            overflow: Vec::new(),
-            followed: None,
-            surge: Surge::default(),
-            is_surging: false,
-        }
+        Self { tuning, windows, overflow: Vec::new(), followed: None, reason: Overload::Execution }
     }
 
-    /// Takes a place for a new transaction, and says in which window.
-    pub fn admit(&mut self, lane: Lane) -> Result<LineId, Overload> {
+    /// Takes a place for a new transaction.
+    pub fn admit(&mut self, lane: Lane, now: Instant) -> Result<Place, Overload> {
         let is_open = |line| self.windows.get(&line).is_some_and(|window: &Window| !window.is_retired);
         let line = choose_line(lane, self.overflow.binary_search(&lane).is_ok(), is_open);
         let window = self.windows.entry(line).or_default();
-        match &mut window.limit {
-            Some(limit) if self.is_surging || limit.is_shut || window.in_flight as f64 >= limit.places => {
-                // The wait is short only because of the limit, and lifting that would start the surge again.
-                if window.rate >= 1.0 || !self.surge.is_path_prompt() {
-                    limit.short_for = Duration::ZERO;
-                }
-                // A window that is nearly shut, or full of early nonces, serves too little to grow by its rate. So refusals
-                // beside an idle line make room too, and the more the longer it has been idle.
-                if self.surge.is_path_prompt() {
-                    let idle_for = limit.idle_for.saturating_sub(limit.unproven_for);
-                    limit.places += (idle_for.div_duration_f64(self.tuning.response).exp2() - 1.0) / 8.0;
-                }
-                Err(limit.reason)
+        if let Some(limit) = &mut window.limit
+            && (limit.is_shut || window.in_flight as f64 >= limit.places)
+        {
+            // The wait is short only because of the limit, and lifting that would start the surge again.
+            if window.rate >= 1.0 || window.flight.is_late() {
+                limit.short_for = Duration::ZERO;
             }
-            _ => {
-                window.in_flight += 1;
-                Ok(line)
-            }
+            // A window that is nearly shut, or full of early nonces, serves too little to grow by its rate. So refusals
+            // beside an idle line make room too, and the more the longer it has been idle.
+            let idle_for = limit.idle_for.saturating_sub(limit.unproven_for);
+            limit.places += (idle_for.div_duration_f64(self.tuning.response).exp2() - 1.0) / 8.0;
+            return Err(limit.reason);
         }
+        let cohort = window.flight.admit(&self.tuning, now).ok_or(self.reason)?;
+        window.in_flight += 1;
+        Ok(Place { line, cohort, since: now })
     }
 
-    /// Frees the place of a transaction that has its answer. `was_served` is false for a refusal.
-    pub fn release(&mut self, line: LineId, was_served: bool) {
+    /// Frees the place of a transaction that has its answer. A refused one has no `served_at`.
+    pub fn release(&mut self, Place { line, cohort, since }: Place, served_at: Option<Instant>) {
         let window = self.windows.get_mut(&line).expect("a window outlasts its transactions");
-        window.in_flight -= 1;
-        window.served += usize::from(was_served);
-        if was_served {
-            self.surge.served();
-        }
+        window.in_flight = window.in_flight.checked_sub(1).expect("a send ends once");
+        window.served += usize::from(served_at.is_some());
+        window.flight.release(cohort, served_at.map(|now| (since, now)), &self.tuning);
     }
 
     /// Takes away the place of a transaction that met its deadline in line, since the next to take it would too.
-    pub fn shrink(&mut self, line: LineId) {
-        if let Some(limit) = self.windows.get_mut(&line).and_then(|window| window.limit.as_mut()) {
+    pub fn shrink(&mut self, place: Place) {
+        if let Some(limit) = self.windows.get_mut(&place.line).and_then(|window| window.limit.as_mut()) {
             limit.places = (limit.places - 1.0).max(1.0);
             limit.unproven_for = self.tuning.memory;
         }
     }
 
-    /// Takes what the path to a receipt needs apart from the waits in lines, and the reason to give for a surge. Unlike
-    /// [`Self::follow`], call it while the stages are silent too.
-    pub fn follow_path(&mut self, delay: Duration, reason: Overload, now: Instant) {
-        let in_flight = self.windows.values().map(|window| window.in_flight).sum();
-        self.is_surging = self.surge.follow(delay, in_flight, &self.tuning, now);
-        for window in self.windows.values_mut().filter(|_| self.is_surging) {
-            window.limit.get_or_insert(Limit::at(window.in_flight, reason));
-        }
-    }
-
+    /// Whether some line's whole wait has become too long.
     pub fn is_surging(&self) -> bool {
-        self.is_surging
+        self.windows.values().any(|window| window.flight.is_refusing())
     }
 
     /// Whether it is time to [follow](Self::follow) the stages again.
@@ -138,27 +151,41 @@ impl Windows {
         self.followed.is_none_or(|at| now >= at + self.tuning.report)
     }
 
-    /// Moves the limits, given each stage's backlog and the reason to give if it is the slowest.
-    pub fn follow(&mut self, stages: &[(Overload, &Backlog)], is_recovering: bool, now: Instant) {
-        let last = self.followed.replace(now).unwrap_or(now);
-        let elapsed = now.saturating_duration_since(last).min(self.tuning.response);
-        let overload = self.tuning.patience(is_recovering).overload;
+    /// Moves the limits, given each queue's backlog and the reason to give if it is the slowest.
+    pub fn follow(&mut self, stages: &[(Overload, &Backlog)], path: Path, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.followed.replace(now).unwrap_or(now));
+        self.reason = path.reason;
+        for (line, window) in &mut self.windows {
+            window.flight.follow(path, *line == LineId::Common, elapsed, &self.tuning, now);
+        }
+        // Silence says nothing of capacity. If the network was keeping up, sends wait for the next builder. If not, that
+        // builder inherits no more than the windows hold.
+        if path.is_silent {
+            self.windows
+                .values_mut()
+                .flat_map(|it| &mut it.limit)
+                .for_each(|it| it.idle_for = Duration::ZERO);
+            return;
+        }
+        let elapsed = elapsed.min(self.tuning.response);
+        let overload = self.tuning.patience(path.is_recovering).overload;
 
         // Leaving an overloaded line is no way to escape its window.
-        let opened = Window { limit: self.windows[&LineId::Common].limit, ..Window::default() };
-        self.windows.values_mut().for_each(|window| window.is_retired = window.limit.is_none());
+        let common = &self.windows[&LineId::Common];
+        let opened = Window { limit: common.limit, flight: common.flight.branch(), ..Window::default() };
+        self.windows.values_mut().for_each(|window| window.is_retired = !window.is_limited());
         self.overflow.clear();
         for (_, backlog) in stages {
             self.overflow.extend(&backlog.overflow);
             for (line, _) in &backlog.waits {
-                self.windows.entry(*line).or_insert(opened).is_retired = false;
+                self.windows.entry(*line).or_insert_with(|| opened.clone()).is_retired = false;
             }
         }
         self.overflow.sort_unstable();
         self.windows.retain(|line, window| {
             let waits = stages.iter().map(|(reason, backlog)| (backlog.wait(*line), *reason));
             if let Some((wait, reason)) = waits.max_by_key(|(wait, _)| *wait) {
-                window.follow((wait, reason), overload, self.surge.is_path_prompt(), elapsed, &self.tuning);
+                window.follow((wait, reason), overload, elapsed, &self.tuning);
             }
             *line == LineId::Common || !window.is_retired || window.in_flight > 0
         });
@@ -166,16 +193,19 @@ impl Windows {
 
     /// How many windows have a limit.
     pub fn limited(&self) -> usize {
-        self.windows.values().filter(|window| window.limit.is_some()).count()
+        self.windows.values().filter(|window| window.is_limited()).count()
     }
 }
 
 impl Window {
+    fn is_limited(&self) -> bool {
+        self.limit.is_some() || self.flight.is_refusing()
+    }
+
     fn follow(
         &mut self,
         (wait, reason): (Duration, Overload),
         overload: Duration,
-        is_path_prompt: bool,
         elapsed: Duration,
         tuning: &Tuning,
     ) {
@@ -203,7 +233,7 @@ impl Window {
         let error = target + extra - self.rate * wait.as_secs_f64();
         let per_second = (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0);
         limit.idle_for =
-            if wait.is_zero() && is_path_prompt { limit.idle_for + elapsed } else { Duration::ZERO };
+            if wait.is_zero() && !self.flight.is_late() { limit.idle_for + elapsed } else { Duration::ZERO };
         limit.places = (limit.places + per_second * elapsed.as_secs_f64()).max(1.0);
         self.limit.take_if(|limit| limit.short_for >= tuning.linger);
     }

@@ -1,6 +1,6 @@
 //! Order and windows. The builder's `pool/load_tests.rs` runs whole storms through both.
 
-use flotilla_lanes::{FairQueue, Lines, Tuning, Windows};
+use flotilla_lanes::{FairQueue, Lines, Path, Tuning, Windows};
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -19,18 +19,23 @@ fn take<T>(queue: &mut FairQueue<T>, most: usize, now: Instant) -> Vec<T> {
 }
 
 /// Windows that have just been told of a wait of a second, and a way to report another wait 10 ms later.
+/// What they let in waits for an earlier nonce.
 fn overloaded() -> (Windows, impl FnMut(&mut Windows, &Backlog)) {
     let (mut windows, mut now) = (Windows::new(Tuning::default()), Instant::now());
     let mut report = move |windows: &mut Windows, backlog: &Backlog| {
         now += 10 * MS;
-        windows.follow(&[(Overload::Execution, backlog)], false, now);
+        windows.follow(
+            &[(Overload::Execution, backlog)],
+            Path { parked: usize::MAX / 2, ..Path::default() },
+            now,
+        );
     };
     report(&mut windows, &Backlog::common(1_000 * MS));
     (windows, report)
 }
 
 fn fill(windows: &mut Windows, lane: u32) -> usize {
-    (0..1_000).filter(|_| windows.admit(Lane(lane)).is_ok()).count()
+    (0..1_000).filter(|_| windows.admit(Lane(lane), Instant::now()).is_ok()).count()
 }
 
 #[test]
@@ -79,9 +84,9 @@ fn a_window_that_is_full_of_early_nonces_soon_serves_an_idle_line_in_full() {
     let (mut windows, mut report) = overloaded();
     let mut admitted = |_| {
         report(&mut windows, &Backlog::common(Duration::ZERO));
-        let admitted = (0..40).filter(|_| windows.admit(Lane(0)).is_ok()).count();
-        (0..admitted.min(1)).for_each(|_| windows.release(LineId::Common, true));
-        admitted
+        let admitted = Vec::from_iter((0..40).filter_map(|_| windows.admit(Lane(0), Instant::now()).ok()));
+        admitted.first().into_iter().for_each(|place| windows.release(*place, Some(place.since)));
+        admitted.len()
     };
     assert_eq!((0..100).map(&mut admitted).last(), Some(40));
 }
@@ -99,7 +104,7 @@ fn only_the_lanes_of_an_overloaded_line_are_refused() {
     let mut windows = Windows::new(Tuning::default());
     let long = [LineId::Own(Lane(1)), LineId::Overflow].map(|line| (line, 1_000 * MS));
     let backlog = Backlog { waits: long.into(), overflow: vec![Lane(2)] };
-    windows.follow(&[(Overload::Execution, &backlog)], false, Instant::now());
+    windows.follow(&[(Overload::Execution, &backlog)], Path::default(), Instant::now());
     assert_eq!([0, 1, 2].map(|lane| fill(&mut windows, lane)), [1_000, 0, 0]);
 }
 
@@ -111,16 +116,16 @@ fn a_busy_lane_keeps_its_share_of_slow_turns() {
     for ms in 0..30_000 {
         let now = start + ms * MS;
         if windows.is_due(now) {
-            windows.follow(&[(Overload::Signatures, &queue.backlog(now))], false, now);
+            windows.follow(&[(Overload::Signatures, &queue.backlog(now))], Path::default(), now);
         }
         for is_busy in [true, true, false, false, false, false] {
             let lane = Lane(if is_busy { 0 } else { 1 + ms % 1_000 });
-            if let Ok(window) = windows.admit(lane) {
+            if let Ok(window) = windows.admit(lane, now) {
                 queue.push(lane, 1_000_000, (is_busy, window));
             }
         }
         for (is_busy, window) in if ms % 20 == 0 { take(&mut queue, 32, now) } else { Vec::new() } {
-            windows.release(window, true);
+            windows.release(window, Some(now));
             served[usize::from(is_busy)] += usize::from(ms >= 10_000);
         }
     }

@@ -94,6 +94,15 @@ fn verifiers_that_lose_half_their_capacity_for_good_get_less_work() {
     assert!(slots[35..].iter().all(|(_, lag)| *lag <= 3), "{slots:?}");
 }
 
+/// As on one machine, where the builder's load takes the verifiers' cores.
+#[test]
+fn verifiers_that_a_surge_starves_do_not_set_the_pace() {
+    let (calm, is_starved) = (CAPACITY / 2, |slot| (10..14).contains(&slot));
+    let capacity = |slot| if is_starved(slot) { CAPACITY / 20 } else { 2 * CAPACITY };
+    let slots = run_at(1, |slot| if slot < 9 { calm } else { CAPACITY }, capacity);
+    assert!(slots.iter().all(|(served, _)| *served >= calm * 6 / 10), "{slots:?}");
+}
+
 #[test]
 fn overlapping_stages_are_kept_busy_too() {
     let slots = run(2, |_| CAPACITY * 3 / 2, |_| true);

@@ -70,7 +70,7 @@ impl Sources {
     }
 
     pub(crate) fn with(net: &Network, cluster: Arc<ClusterSettings>, log: LogClient, threads: usize) -> Self {
-        let workers = Workers::new("verify", threads, Priority::Nice(10)).into();
+        let workers = Workers::new("verify", threads, Priority::Nice(5)).into();
         Self {
             shards: Shards::following(net, log.placements(), Vetter::new(log.clone())),
             log,

@@ -2,13 +2,14 @@
 //!
 //! A thread that is merely nice keeps its core for a whole time slice, so that work runs at idle priority, which gives way
 //! at once. But a full machine starves an idle thread, and one cannot take its priority back. So there are two pools, and
-//! the idle one is used only while there is much to do and the node keeps up.
+//! the idle one is used only while there is much to do, the node keeps up, and [other nodes](shared) leave it room.
 
 pub mod cores;
+pub mod shared;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::{
-    OnceLock,
+    Mutex, OnceLock,
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
@@ -49,13 +50,21 @@ pub struct Workers {
     idle: OnceLock<ThreadPool>,
     is_idle: AtomicBool,
     hurried_through: AtomicU64,
+    room: Mutex<shared::Room>,
 }
 
 impl Workers {
     /// No `threads` means one for each core.
     pub fn new(name: &'static str, threads: usize, ordinary: Priority) -> Self {
         let ordinary = ordinary.pool(name, threads);
-        Self { name, ordinary, idle: OnceLock::new(), is_idle: false.into(), hurried_through: 0.into() }
+        Self {
+            name,
+            ordinary,
+            idle: OnceLock::new(),
+            is_idle: false.into(),
+            hurried_through: 0.into(),
+            room: Mutex::default(),
+        }
     }
 
     /// Chooses the pool from now on, given a new record's size on all chains and whether the last is unfinished.
@@ -63,7 +72,9 @@ impl Workers {
         if is_late && bytes >= LARGE_RECORD_BYTES {
             self.hurried_through.store(slot + HURRIED_SLOTS, Relaxed);
         }
-        self.is_idle.store(bytes >= LARGE_RECORD_BYTES && slot > self.hurried_through.load(Relaxed), Relaxed);
+        let has_room = self.room.lock().expect("its holder does not panic").is_ample(slot, bytes);
+        let keeps_up = slot > self.hurried_through.load(Relaxed);
+        self.is_idle.store(bytes >= LARGE_RECORD_BYTES && keeps_up && has_room, Relaxed);
     }
 
     pub fn pool(&self) -> &ThreadPool {

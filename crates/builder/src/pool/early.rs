@@ -1,7 +1,7 @@
 //! The room for nonces that came early. Sending them costs nothing, so they get only a part of the pool.
 
 use super::{Pool, Ticket, Wait};
-use crate::pending::{Pending, Sender};
+use crate::pending::{OVERHEAD_BYTES, Pending, Sender};
 use std::{collections::BTreeSet, time::Instant};
 
 /// About 65,000 usual transactions. That is at most a quarter of this pool, and of what a gateway can hold.
@@ -37,6 +37,11 @@ impl Early {
 }
 
 impl Pool {
+    /// No more transactions than this wait for an earlier nonce.
+    pub fn most_early(&self) -> usize {
+        (self.early.bytes / OVERHEAD_BYTES).min(self.len())
+    }
+
     /// Ends the waits for nonces that a frame has used. See [`Summary::nonces`](crate::turns::Summary::nonces).
     pub fn note_nonces(&mut self, nonces: &[(Sender, u64)], now: Instant) {
         if self.early.by_bytes.is_empty() {

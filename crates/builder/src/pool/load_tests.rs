@@ -4,7 +4,7 @@ use super::*;
 use crate::testing::sign;
 use alloy_primitives::{Address, U160};
 use flotilla_engine::LeftOut;
-use flotilla_lanes::{Pace, Windows};
+use flotilla_lanes::{Pace, Path, Place, Windows};
 use flotilla_protocol::{
     Key, Overload, Transaction,
     rpc::builder::{Backlog, Lane},
@@ -118,8 +118,8 @@ struct Rig {
     /// Who waits for keys, and how often each transaction has missed one.
     waiters: Vec<Ticket>,
     misses: HashMap<Address, u8>,
-    /// The window of each transaction in flight.
-    places: HashMap<Address, LineId>,
+    /// The place of each transaction in flight.
+    places: HashMap<Address, Place>,
     served_by_gateway: [usize; GATEWAYS],
     template: Transaction,
     senders: u64,
@@ -162,14 +162,15 @@ impl Rig {
             self.execute(&sources, &mut tallies);
             self.now += FRAME;
             for (pending, was_served) in self.answers.pop_front().unwrap() {
-                let (gateway, line) = (pending.sessions[0] as usize, self.places.remove(&pending.sender().1));
-                self.gateways[gateway].release(line.unwrap(), was_served);
+                let (gateway, place) =
+                    (pending.sessions[0] as usize, self.places.remove(&pending.sender().1));
+                self.gateways[gateway].release(place.unwrap(), was_served.then_some(self.now));
                 self.served_by_gateway[gateway] += usize::from(was_served);
             }
             let report = std::mem::replace(&mut self.report, self.pool.lines.backlog());
             self.gateways
                 .iter_mut()
-                .for_each(|it| it.follow(&[(Overload::Execution, &report)], false, self.now));
+                .for_each(|it| it.follow(&[(Overload::Execution, &report)], Path::default(), self.now));
         }
         tallies
     }
@@ -189,13 +190,13 @@ impl Rig {
             let lane =
                 Lane(member + 1).in_family(Lane(kind << 12 ^ if source.is_one_family { 0 } else { member }));
             let gateway = (random >> 20) as usize % GATEWAYS;
-            let Ok(line) = self.gateways[gateway].admit(lane) else {
+            let Ok(place) = self.gateways[gateway].admit(lane, self.now) else {
                 tallies[number].refused += 1;
                 continue;
             };
             let mut signer = Address::from(U160::from(self.senders));
             signer[0] = number as u8;
-            self.places.insert(signer, line);
+            self.places.insert(signer, place);
             let transaction = Transaction { signer, ..self.template.clone() };
             let mut pending = Pending::new(transaction.into(), gateway as u64, self.now);
             (pending.lane, pending.gas_limit) = (lane, source.gas);

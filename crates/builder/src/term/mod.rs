@@ -135,6 +135,7 @@ impl Term {
         let mut gauge = Gauge::new(head.tuning, now);
         if epoch > 1 {
             gauge.disturb(now);
+            gauge.took_over_at = Some(now);
         }
         Self {
             epoch,

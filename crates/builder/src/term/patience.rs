@@ -9,15 +9,17 @@ use std::time::{Duration, Instant};
 
 /// A log that confirms nothing for this long may have stalled, as in an election.
 const LOG_STALL: Duration = Duration::from_millis(400);
-/// A redo counts as a fault for this long after its reorg. With the recovery, that ends inside promise 8's 10 s.
-const REORG_FAULT: Duration = Duration::from_secs(6);
+/// A backlog counts as a fault for this long after its reorg or takeover. With the recovery, that ends inside promise 8's 10 s.
+const FAULT: Duration = Duration::from_secs(6);
+/// A takeover's backlog is held while it would drain in this time. A successor is slowest at first, so it takes less.
+const HELD_BACKLOG: Duration = Duration::from_secs(4);
 /// A forecast must leave this much of the longest wait to spare.
 const MARGIN: Duration = Duration::from_secs(1);
 /// The oldest sends need the redo to end in time. The newest came later, so the backlog may take this much longer.
 const LATE_BACKLOG: Duration = Duration::from_secs(2);
 
 impl Term {
-    /// Lets sends wait for a redo, and for the backlog that it leaves, for as long as both will end in time.
+    /// Lets sends wait for a redo, and for the backlog that it or a takeover leaves, for as long as both will end in time.
     pub(super) fn follow_redo(&mut self, head: &Head, now: Instant) {
         // Once the log has what its predecessor could have reached, a further reorg brings no suspect back.
         self.trusted =
@@ -33,7 +35,7 @@ impl Term {
         if let Some(at) = head.reorged_at.filter(|_| left.is_some()) {
             current.get_or_insert_with(|| (at, Forecast::default()));
         }
-        let mut fits = Some(false);
+        let (mut fits, mut is_served) = (Some(false), false);
         if let Some((reorged_at, forecast)) = current {
             forecast.observe(left.unwrap_or(0), now);
             let elapsed = now.saturating_duration_since(*reorged_at);
@@ -42,12 +44,24 @@ impl Term {
             fits = time.map_or(fits, |time| {
                 Some(forecast.fits(0, time)? && forecast.fits(self.pool.len(), with_backlog(time))?)
             });
-            if elapsed < REORG_FAULT {
+            // A backlog that may grow no further can still be served within each send's own time.
+            is_served = time.is_some_and(|time| forecast.fits(0, time) == Some(true))
+                && forecast.fits(self.pool.len(), tuning.longest_wait - MARGIN) == Some(true);
+            if elapsed < FAULT {
                 self.gauge.disturb(now);
             }
+        } else if !is_drained && self.holds_takeover(now) {
+            (fits, is_served) = (Some(true), true);
+            self.gauge.disturb(now);
         }
         self.gauge.is_holding = fits != Some(false);
-        self.spare(now.checked_sub(self.gauge.deadline(now)).filter(|_| fits == Some(true)), now);
+        self.spare(now.checked_sub(self.gauge.deadline(now)).filter(|_| is_served), now);
+    }
+
+    /// Whether the backlog is one that a takeover has left, and will drain in time.
+    fn holds_takeover(&self, now: Instant) -> bool {
+        self.gauge.took_over_at.is_some_and(|at| now < at + FAULT)
+            && self.pool.lines.backlog().waits.iter().all(|(_, wait)| *wait <= HELD_BACKLOG)
     }
 
     /// A log that confirms nothing has stalled if it has lost its leader, or has too little to do for load to be the cause.
@@ -71,9 +85,10 @@ impl Term {
         self.outbox.transactions() >= FRAME_TRANSACTIONS
     }
 
-    /// Whether the redo gets long turns. After a takeover, promise 10 needs new sends served promptly.
+    /// Whether the redo gets long turns, as it does even once it is too late for those who wait. After a takeover, promise 10
+    /// needs new sends served promptly.
     pub(super) fn favours_redo(&self) -> bool {
-        self.gauge.is_holding && self.has_full_frame() && self.trusted.is_none()
+        self.has_full_frame() && self.trusted.is_none()
     }
 
     /// If a fault has held a send up past even the longer deadline, a refusal would be late too. So it waits for any

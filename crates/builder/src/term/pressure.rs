@@ -12,7 +12,9 @@ pub struct Gauge {
     pub tuning: Tuning,
     /// From a reorg until the backlog behind its redo has drained, with that reorg's time.
     pub forecast: Option<(Instant, Forecast)>,
-    /// That backlog will drain in time, so it is no reason to refuse anything.
+    /// When it followed another builder.
+    pub took_over_at: Option<Instant>,
+    /// The backlog that either has left will drain in time, so it is no reason to refuse anything.
     pub is_holding: bool,
     recovers_at: Instant,
     /// The least that a batch has lately taken to reach the pool, and when that one did.
@@ -30,6 +32,7 @@ impl Gauge {
         Self {
             tuning,
             forecast: None,
+            took_over_at: None,
             is_holding: false,
             recovers_at: now,
             intake: (Duration::ZERO, now),
@@ -76,9 +79,7 @@ impl Gauge {
             return None;
         }
         let mut backlog = pool.lines.backlog();
-        let mut delay = now.saturating_duration_since(self.unconfirmed_since.unwrap_or(now));
         if now < self.intake.1 + self.tuning.memory {
-            delay += self.intake.0;
             let before_pool = self.intake.0.saturating_sub(USUAL_INTAKE);
             backlog.waits.iter_mut().for_each(|(_, wait)| *wait += before_pool);
         }
@@ -90,12 +91,14 @@ impl Gauge {
             return None;
         }
         self.reported = Some((now, is_quiet));
+        let parked = if self.forecast.is_some() { pool.len() } else { pool.most_early() };
         Some(Pressure {
             backlog,
             is_recovering: self.is_recovering(now),
             is_paced,
             is_halted,
-            delay,
+            parked: parked.try_into().unwrap_or(u32::MAX),
+            commit_wait: now.saturating_duration_since(self.unconfirmed_since.unwrap_or(now)),
             clock: None,
         })
     }

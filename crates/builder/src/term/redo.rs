@@ -26,7 +26,7 @@ use std::{
 const FRAME_TIME: Duration = Duration::from_millis(50);
 /// A redo that has work to do gets this long between two frames of new transactions, which take a third of that.
 const TURN: Duration = Duration::from_millis(30);
-/// The same while sends queue and none will be refused for its wait. Many that try to pass must then run again after the redo.
+/// The same while sends queue. Many that try to pass must then run again after the redo.
 const LONG_TURN: Duration = Duration::from_millis(200);
 /// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
 const STALL: Duration = Duration::from_secs(3);

@@ -50,7 +50,7 @@ impl Lag {
         *self.latest.lock() < limit
     }
 
-    /// The part of it that is a backlog of load. The first one is not, and would leave the windows nearly shut.
+    /// The part of it that is a backlog of load. The first one is not.
     pub fn excess(&self) -> Duration {
         if self.has_caught_up() { self.latest.lock().saturating_sub(USUAL) } else { Duration::ZERO }
     }

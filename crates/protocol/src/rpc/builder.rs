@@ -129,8 +129,10 @@ pub struct Pressure {
     pub is_paced: bool,
     /// Nothing new can be served for now. A refusal from the builder might have to wait for the log.
     pub is_halted: bool,
-    /// What a transaction now takes to reach the pool, and a frame to be committed.
-    pub delay: Duration,
+    /// At most so many transactions wait for an earlier nonce or a redo, which is no sign of load.
+    pub parked: u32,
+    /// For how long the oldest frame that the log has not confirmed has waited.
+    pub commit_wait: Duration,
     /// How long the builder had served this epoch when it answered.
     pub clock: Option<Duration>,
 }

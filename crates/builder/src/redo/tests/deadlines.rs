@@ -150,6 +150,17 @@ fn when_it_takes_the_nonce_of_one_that_the_redo_has_failed() {
 }
 
 #[test]
+fn a_takeovers_backlog_is_served_though_it_outlasts_the_deadline() {
+    let mut bench = Bench { commits: true, ..Bench::with(Executor::counting) };
+    bench.follow(Event::Epoch(Lease { epoch: 2, holder: Some("this".into()) }));
+    let since = bench.now - Duration::from_millis(1_690);
+    let sends = (0..5_000).map(|nonce| Pending::new(sign(USERS[0], nonce, address(2), 1), 0, since));
+    bench.handle(Input::Submitted { epoch: 2, transactions: sends.collect() });
+    (0..20).for_each(|_| bench.submit([]));
+    assert_eq!((bench.executed.len(), bench.refused.len()), (5_000, 0));
+}
+
+#[test]
 fn a_send_that_comes_late_gets_a_new_clock_only_after_a_fault() {
     for met_fault in [false, true] {
         let (mut bench, send) = (builder(), sign(USERS[0], 0, address(2), 1));

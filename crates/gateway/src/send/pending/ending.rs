@@ -16,12 +16,12 @@ impl Pending {
     /// `named` is the session that its frame names, if any.
     pub fn executed(&mut self, hash: &TxHash, named: Option<Session>, now: Instant) -> (Waiters, Origin) {
         let origin = self.origin(hash, named);
-        let Some(waiting) = self.remove(hash, true) else { return (Waiters::default(), origin) };
+        let Some(waiting) = self.remove(hash, Some(now)) else { return (Waiters::default(), origin) };
         self.note_known(hash);
         if origin == Origin::Here && waiting.waiters.are_gone() {
             self.unclaimed.insert(*hash, ());
         }
-        self.longest_wait = self.longest_wait.max(now - waiting.since);
+        self.longest_wait = self.longest_wait.max(now - waiting.since());
         (waiting.waiters, origin)
     }
 
@@ -57,13 +57,13 @@ impl Pending {
     }
 
     pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
-        let Some(waiting) = self.remove(hash, false) else { return };
+        let Some(waiting) = self.remove(hash, None) else { return };
         match outcome {
             Outcome::Refused(Refusal::Overloaded {
                 reason:
                     Overload::Signatures | Overload::Forwarding | Overload::Execution | Overload::Verification,
                 ..
-            }) => self.flow.windows.shrink(waiting.window),
+            }) => self.flow.windows.shrink(waiting.place),
             Outcome::Refused(_) => {}
             _ => self.note_known(hash),
         }
@@ -76,10 +76,10 @@ impl Pending {
         self.conclude(hash, Outcome::Refused(reason.retry_in(retry_after)));
     }
 
-    fn remove(&mut self, hash: &TxHash, has_executed: bool) -> Option<Waiting> {
+    fn remove(&mut self, hash: &TxHash, executed_at: Option<Instant>) -> Option<Waiting> {
         let waiting = self.waiting.remove(hash)?;
         self.bytes -= waiting.raw.len();
-        self.flow.windows.release(waiting.window, has_executed);
+        self.flow.windows.release(waiting.place, executed_at);
         self.deadlines.remove(&(waiting.deadline, *hash));
         self.by_nonce.remove(&(waiting.nonce, *hash));
         waiting
@@ -95,8 +95,9 @@ impl Pending {
         let before = self.waiting.len();
         while let Some(&(deadline, hash)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
             let waiting = self.waiting.get_mut(&hash).expect("a deadline goes with its transaction");
-            let later = [limits::ORPHAN_LIFETIME, limits::PENDING_LIFETIME].map(|time| waiting.since + time);
-            let is_unsent = waiting.forwarded_in.is_none() && now < waiting.since + TIMELY_REFUSAL;
+            let later =
+                [limits::ORPHAN_LIFETIME, limits::PENDING_LIFETIME].map(|time| waiting.since() + time);
+            let is_unsent = waiting.forwarded_in.is_none() && now < waiting.since() + TIMELY_REFUSAL;
             if is_unsent || (waiting.is_nowhere(self.epoch) && deadline >= later[0]) {
                 let is_unchecked = waiting.stage == Stage::Recovering;
                 self.refuse_for(&hash, if is_unchecked { Overload::Signatures } else { Overload::NoBuilder });
@@ -125,6 +126,11 @@ impl Pending {
 }
 
 impl Waiting {
+    /// When its request was read.
+    pub(super) fn since(&self) -> Instant {
+        self.place.since
+    }
+
     /// Whether this send can have no effect unless it is forwarded to the builder of `epoch`, the current one.
     pub(super) fn is_nowhere(&self, epoch: Epoch) -> bool {
         self.forwarded_in != Some(epoch) && !self.may_be_in_history

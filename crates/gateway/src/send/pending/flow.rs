@@ -2,10 +2,10 @@
 
 use super::{Pending, Waiting, ending::TIMELY_REFUSAL};
 use crate::limits;
-use flotilla_lanes::{Tuning, Windows};
+use flotilla_lanes::{Path, Place, Tuning, Windows};
 use flotilla_protocol::{
     Epoch, Overload,
-    rpc::builder::{Backlog, Lane, LineId, Pressure},
+    rpc::builder::{Lane, LineId, Pressure},
 };
 use std::time::{Duration, Instant};
 
@@ -18,26 +18,18 @@ pub struct Flow {
     /// The builder's last report, and when it came.
     pressure: Pressure,
     heard: Option<Instant>,
-    follower: Backlog,
+    follower_wait: Duration,
 }
 
 impl Flow {
     pub fn new(tuning: Tuning) -> Self {
-        let (pressure, follower) = Default::default();
-        Self { tuning, windows: Windows::new(tuning), pressure, heard: None, follower }
+        let (pressure, follower_wait) = Default::default();
+        Self { tuning, windows: Windows::new(tuning), pressure, heard: None, follower_wait }
     }
 
     /// Whoever reached the gateway before this is past the deadline.
     pub fn cutoff(&self, now: Instant) -> Option<Instant> {
         now.checked_sub(self.tuning.patience(self.pressure.is_recovering || self.is_silent(now)).deadline)
-    }
-
-    fn follow_path(&mut self, now: Instant) {
-        let silence =
-            now.saturating_duration_since(self.heard.map_or(now, |heard| heard + self.tuning.heartbeat));
-        let (builder, follower) = (self.pressure.delay + silence, self.follower.wait(LineId::Common));
-        let reason = if builder >= follower { Overload::Execution } else { Overload::GatewayBehind };
-        self.windows.follow_path(builder + follower, reason, now);
     }
 
     fn is_silent(&self, now: Instant) -> bool {
@@ -50,14 +42,13 @@ impl Pending {
     pub fn hear(&mut self, epoch: Epoch, pressure: Pressure, follower_wait: Duration, now: Instant) {
         if epoch == self.epoch {
             let flow = &mut self.flow;
-            (flow.pressure, flow.follower, flow.heard) =
-                (pressure, Backlog::common(follower_wait), Some(now));
+            (flow.pressure, flow.follower_wait, flow.heard) = (pressure, follower_wait, Some(now));
             self.follow_stages(now);
         }
     }
 
     /// Takes a place in the lane's window.
-    pub(super) fn take_room(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<LineId, Overload> {
+    pub(super) fn take_room(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<Place, Overload> {
         self.follow_stages(now);
         if self.waiting.len() >= limits::PENDING_TRANSACTIONS || self.bytes + bytes > limits::PENDING_BYTES {
             Err(Overload::GatewayFull)
@@ -66,38 +57,50 @@ impl Pending {
         } else if self.flow.pressure.is_halted && !self.flow.is_silent(now) {
             Err(Overload::Halted)
         } else {
-            self.flow.windows.admit(lane)
+            self.flow.windows.admit(lane, now)
         }
     }
 
-    /// Silence says nothing of capacity, so the windows stay as they are through a takeover. If the network was
-    /// keeping up, sends wait for the next builder. If not, that builder inherits no more than the windows hold.
     fn follow_stages(&mut self, now: Instant) {
         if !self.flow.windows.is_due(now) {
             return;
         }
-        self.flow.follow_path(now);
-        if self.flow.is_silent(now) {
-            return;
+        let is_silent = self.flow.is_silent(now);
+        let Flow { windows, pressure, follower_wait, .. } = &mut self.flow;
+        let at_builder = if pressure.is_paced { Overload::Verification } else { Overload::Execution };
+        let reason = match self.waiting.len() / 2 {
+            _ if is_silent => at_builder,
+            half if self.intake.len() > half => Overload::Signatures,
+            half if self.outbox.len() > half => Overload::Forwarding,
+            _ if !follower_wait.is_zero() => Overload::GatewayBehind,
+            _ => at_builder,
+        };
+        let mut unforwarded = self.outbox.backlog(now);
+        if pressure.is_recovering {
+            // It is what gathered while there was no builder.
+            unforwarded.waits.iter_mut().for_each(|(_, wait)| *wait = Duration::ZERO);
         }
-        let Flow { windows, pressure, follower, .. } = &mut self.flow;
         let stages = [
             (Overload::Signatures, &self.intake.backlog(now)),
-            (Overload::Forwarding, &self.outbox.backlog(now)),
-            (if pressure.is_paced { Overload::Verification } else { Overload::Execution }, &pressure.backlog),
-            (Overload::GatewayBehind, &*follower),
+            (Overload::Forwarding, &unforwarded),
+            (at_builder, &pressure.backlog),
         ];
-        windows.follow(&stages, pressure.is_recovering, now);
+        let Pressure { is_recovering, parked, commit_wait, .. } = *pressure;
+        windows.follow(
+            &stages,
+            Path { is_recovering, is_silent, parked: parked as usize, commit_wait, reason },
+            now,
+        );
     }
 
     /// Refuses what has waited past its deadline for a signature check, or for the link to the builder.
     pub(super) fn refuse_late(&mut self, now: Instant) {
         let Some(cutoff) = self.flow.cutoff(now) else { return };
         let is_late = |hash: &_, is_congested: bool| {
-            let is_paused = |it: &Waiting| !is_congested && now >= it.since + TIMELY_REFUSAL;
+            let is_paused = |it: &Waiting| !is_congested && now >= it.since() + TIMELY_REFUSAL;
             self.waiting
                 .get(hash)
-                .is_none_or(|it| it.forwarded_in.is_none() && it.since <= cutoff && !is_paused(it))
+                .is_none_or(|it| it.forwarded_in.is_none() && it.since() <= cutoff && !is_paused(it))
         };
         let unchecked =
             self.intake.take_late(|transaction, is_congested| is_late(&transaction.hash, is_congested));
@@ -123,7 +126,7 @@ impl Pending {
         let shed = self
             .waiting
             .iter()
-            .filter(|(_, it)| it.is_nowhere(self.epoch) && late.contains(&(now - it.since)));
+            .filter(|(_, it)| it.is_nowhere(self.epoch) && late.contains(&(now - it.since())));
         for hash in Vec::from_iter(shed.map(|(hash, _)| *hash)) {
             self.refuse_for(&hash, Overload::Execution);
         }

@@ -22,10 +22,10 @@ use super::{
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
-use flotilla_lanes::{FairQueue, Recent, Tuning};
+use flotilla_lanes::{FairQueue, Place, Recent, Tuning};
 use flotilla_protocol::{
     Chain, Epoch, Overload, Refusal, Session, Transaction,
-    rpc::builder::{Lane, LineId, Submission},
+    rpc::builder::{Lane, Submission},
 };
 use flow::Flow;
 use std::{
@@ -91,11 +91,9 @@ struct Waiting {
     nonce: Nonce,
     authorizations: Authorizations,
     lane: Lane,
-    /// The window in which it has a place.
-    window: LineId,
+    place: Place,
     gas_limit: u64,
     stage: Stage,
-    since: Instant,
     deadline: Instant,
     expires_at_ms: Option<u64>,
     /// The last epoch in which it was forwarded.
@@ -161,7 +159,7 @@ impl Pending {
         now: Instant,
     ) -> Result<oneshot::Receiver<Outcome>, Overload> {
         let (lane, gas_limit) = (self.labeller.label(marks), transaction.envelope.gas_limit());
-        let window = self.take_room(lane, transaction.raw.len(), now)?;
+        let place = self.take_room(lane, transaction.raw.len(), now)?;
         let (mut waiters, deadline) = (Waiters::default(), now + self.flow.tuning.recovering.deadline);
         let receiver = waiters.add();
         let waiting = Waiting {
@@ -169,10 +167,9 @@ impl Pending {
             nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
             authorizations: Authorizations::default(),
             lane,
-            window,
+            place,
             gas_limit,
             stage: Stage::Recovering,
-            since: now,
             deadline,
             expires_at_ms: None,
             forwarded_in: None,
@@ -196,7 +193,7 @@ impl Pending {
     pub fn oldest_unrecovered(&mut self) -> Option<Instant> {
         loop {
             match self.waiting.get(self.admitted.front()?) {
-                Some(waiting) if waiting.stage == Stage::Recovering => return Some(waiting.since),
+                Some(waiting) if waiting.stage == Stage::Recovering => return Some(waiting.since()),
                 _ => self.admitted.pop_front(),
             };
         }
@@ -249,9 +246,9 @@ impl Pending {
             let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
                 return true;
             };
-            let waited = now.saturating_duration_since(waiting.since).min(most_waited);
+            let waited = now.saturating_duration_since(waiting.since()).min(most_waited);
             (waiting.stage, waiting.forwarded_in) = (Stage::Forwarded, Some(epoch));
-            oldest = Some(oldest.map_or(waiting.since, |oldest| waiting.since.min(oldest)));
+            oldest = Some(oldest.map_or(waiting.since(), |oldest| waiting.since().min(oldest)));
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
             let waited_ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
@@ -293,7 +290,7 @@ impl Pending {
         let mut queued = Vec::new();
         for (hash, waiting) in self.waiting.iter_mut().filter(|(_, it)| it.stage != Stage::Recovering) {
             waiting.stage = Stage::Queued;
-            queued.push((waiting.since, waiting.lane, waiting.gas_limit, *hash));
+            queued.push((waiting.since(), waiting.lane, waiting.gas_limit, *hash));
         }
         queued.sort_unstable_by_key(|(since, ..)| *since);
         queued.into_iter().for_each(|(_, lane, gas_limit, hash)| self.outbox.push(lane, gas_limit, hash));

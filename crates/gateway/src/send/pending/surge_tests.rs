@@ -63,13 +63,13 @@ impl Gateway {
     }
 }
 
-fn slow(delay: Duration) -> Option<Pressure> {
-    Some(Pressure { delay, is_recovering: true, ..Pressure::default() })
+fn recovering() -> Option<Pressure> {
+    Some(Pressure { is_recovering: true, ..Pressure::default() })
 }
 
 #[test]
 fn twice_the_usual_load_waits_out_a_takeover_or_an_election() {
-    for report in [None, slow(1_000 * MS)] {
+    for report in [None, recovering()] {
         let mut gateway = Gateway::new();
         assert_eq!(gateway.offer(2_000, 2, report), 400);
         assert!(gateway.take_over().is_empty());
@@ -78,7 +78,7 @@ fn twice_the_usual_load_waits_out_a_takeover_or_an_election() {
 
 #[test]
 fn a_surge_is_refused_on_arrival_though_no_line_reports_a_wait() {
-    for report in [None, slow(500 * MS)] {
+    for report in [None, recovering()] {
         let mut gateway = Gateway::new();
         assert!(gateway.offer(500, 20, report.clone()) <= 900);
         assert!(gateway.offer(1_000, 20, report) <= 300);
@@ -86,8 +86,9 @@ fn a_surge_is_refused_on_arrival_though_no_line_reports_a_wait() {
 }
 
 #[test]
-fn any_rise_in_load_is_taken_while_the_path_is_prompt() {
-    assert_eq!(Gateway::new().offer(1_000, 20, slow(100 * MS)), 2_000);
+fn any_number_may_wait_for_an_earlier_nonce() {
+    let parked = Pressure { parked: 2_000, ..Pressure::default() };
+    assert_eq!(Gateway::new().offer(1_000, 20, Some(parked)), 2_000);
 }
 
 #[test]

@@ -288,13 +288,34 @@ fn a_refusal_names_the_slowest_stage() {
     let behind = Pressure { backlog: Backlog::common(long), ..Pressure::default() };
     for (pressure, follower, reason) in [
         (behind.clone(), none, Overload::Execution),
-        (Pressure { is_paced: true, ..behind.clone() }, none, Overload::Verification),
-        (behind, 2 * long, Overload::GatewayBehind),
+        (Pressure { is_paced: true, ..behind }, none, Overload::Verification),
         (Pressure { is_halted: true, ..Pressure::default() }, none, Overload::Halted),
     ] {
         let (mut pending, now) = (Pending::default(), Instant::now());
         pending.hear(0, pressure, follower, now);
         assert_eq!(pending.admit(transaction(1), &Marks::of(&transaction(1)), now).err(), Some(reason));
+    }
+}
+
+#[test]
+fn so_does_one_for_a_wait_that_no_queue_reports() {
+    for (checked, forwarded, follower, reason) in [
+        (false, false, 0, Overload::Signatures),
+        (true, false, 0, Overload::Forwarding),
+        (true, true, 0, Overload::Execution),
+        (true, true, 300, Overload::GatewayBehind),
+    ] {
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        (0..600).for_each(|nonce| drop(admit(&mut pending, nonce, now)));
+        if checked {
+            pending.take_unrecovered(600, now).iter().for_each(|it| pending.recovered(it.hash, Some(SIGNER)));
+        }
+        if forwarded {
+            pending.take_batch(0, usize::MAX, now);
+        }
+        let (later, next) = (now + Duration::from_millis(450), transaction(600));
+        pending.hear(0, Pressure::default(), Duration::from_millis(follower), later);
+        assert_eq!(pending.admit(next.clone(), &Marks::of(&next), later).err(), Some(reason));
     }
 }
 
