@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { http, keccak256, parseEther } from "viem";
 import WebSocket from "ws";
+import { openSocket } from "./socket.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "700");
@@ -81,6 +82,24 @@ test("the next copy of a sync send succeeds in place of one that timed out", { s
     await receiptOf(gateway, await sign(2));
     assert.equal((await (joined ?? copy())).result?.status, "0x1");
     assert.equal((await copy()).error?.message, "already known");
+  }
+});
+
+test("sends that a socket reads together each get their own answer, and one that it drops leaves its success to the next copy", { skip }, async () => {
+  for (const gateway of [0, 2]) {
+    const [{ sign }, socket] = [await newUser(1), await openSocket(urlAt(gateway, 1).replace("http", "ws"))];
+    const send = (/** @type {unknown[]} */ ...params) => socket.ask("eth_sendRawTransactionSync", ...params);
+    const [first, second, third, early] = await Promise.all([0, 1, 2, 3].map((nonce) => sign(nonce)));
+    const replies = await Promise.all([send(first), send("0x02"), send(first), send(second), send(second, null, { resend: true })]);
+    const answers = [...replies, await send(first)].map(({ result, error }) => result?.transactionHash ?? error.code);
+    assert.deepEqual(answers, [keccak256(first), -32602, -32010, keccak256(second), keccak256(second), -32010]);
+
+    send(early).catch(() => {});
+    await eventually(async () => (await status(gateway, early))?.state === "pending");
+    socket.close();
+    await sleep(500);
+    await receiptOf(gateway, third);
+    assert.equal((await ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", early)).result?.status, "0x1");
   }
 });
 

@@ -116,6 +116,11 @@ pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> Json {
     json.enclosed(&[REPLY_START, id.get(), field], "}")
 }
 
+/// The same for a short error that many replies share.
+pub fn error_reply(id: &RawValue, error: &Json) -> Json {
+    [REPLY_START, id.get(), r#","error":"#, error.start(), "}"].concat().into()
+}
+
 /// The reply to a request whose id could not be read.
 pub fn rejection(error: RpcError) -> Json {
     reply(RawValue::NULL, Err(error))

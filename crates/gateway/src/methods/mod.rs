@@ -22,6 +22,7 @@ mod reads;
 mod receipts;
 mod record_pieces;
 mod revisions;
+mod send_batches;
 mod sends;
 mod simulate;
 mod subscriptions;
@@ -32,6 +33,7 @@ mod verdict;
 mod watch;
 
 pub use evidence::GenesisFiles;
+pub use send_batches::{Answered, SendBatches};
 pub use subscriptions::Subscriptions;
 
 use crate::{
@@ -267,14 +269,7 @@ impl Client {
             }
             _ => self.read(chain, method, raw_params, polling).await,
         };
-        reply.inspect_err(|error| match error {
-            RpcError::Refused(Refusal::Overloaded { reason, .. }) => {
-                api.overloaded_total.increment(1);
-                refusals_total(*reason).increment(1);
-            }
-            RpcError::Relayed(_) => {}
-            error => errors_total(error).increment(1),
-        })
+        reply.inspect_err(|error| api.count_errors(error, 1))
     }
 }
 
@@ -320,6 +315,17 @@ impl Api {
             log_summaries: Arc::new(sized_cache(LOG_SUMMARIES_BYTES)),
             fetched: Arc::new(sized_cache(FETCHED_BYTES)),
             record_files: Arc::default(),
+        }
+    }
+
+    fn count_errors(&self, error: &RpcError, count: u64) {
+        match error {
+            RpcError::Refused(Refusal::Overloaded { reason, .. }) => {
+                self.overloaded_total.increment(count);
+                refusals_total(*reason).increment(count);
+            }
+            RpcError::Relayed(_) => {}
+            error => errors_total(error).increment(count),
         }
     }
 

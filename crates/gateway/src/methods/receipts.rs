@@ -5,7 +5,7 @@ use crate::{block::Placed, clients::Connection, error::RpcError, render, workers
 use futures::{FutureExt, future::ready};
 
 /// A longer receipt is counted before it is made, and made by the workers once its connection has room.
-const SHORT_BYTES: usize = 64 << 10;
+pub(super) const SHORT_BYTES: usize = 64 << 10;
 
 impl Api {
     pub(super) fn render_receipt<'a>(

@@ -18,14 +18,14 @@ use crate::{
     message::{Call, Params, only_bytes},
     mirror::Seen,
     render::Json,
-    send::{Origin, Outcome, Pass, Sender, Sent, Terms},
+    send::{Origin, Outcome, Pass, Sender, Sent, Shed, Terms},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Branch, Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const RIVAL_CHECK: Duration = Duration::from_millis(100);
 
@@ -34,6 +34,51 @@ const RIVAL_CHECK: Duration = Duration::from_millis(100);
 struct SendOptions {
     expires_at_ms: Option<U64>,
     resend: Option<bool>,
+}
+
+/// The arguments of a sync send, apart from its bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Wishes {
+    pub method: Method,
+    pub timeout: Option<Duration>,
+    pub expires_at_ms: Option<u64>,
+}
+
+/// What it takes to answer one.
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    pub method: Method,
+    pub timeout: Option<Duration>,
+    pub home: Chain,
+    pub hash: TxHash,
+    pub at: Instant,
+    /// The level of the [fence](crate::send::Fence) at that time.
+    pub fence: Branch,
+}
+
+impl Wishes {
+    pub fn parse(params: Option<&str>) -> Result<(Bytes, Self), RpcError> {
+        let (raw, timeout, SendOptions { expires_at_ms, resend }) = match only_bytes(params) {
+            Some(raw) => (raw, None, SendOptions::default()),
+            None => {
+                let params = Params::parse(params)?;
+                (params.at_most(3).and(params.required(0))?, sync_timeout(&params), params.or_default(2)?)
+            }
+        };
+        let method = if resend == Some(true) { Method::Resend } else { Method::Sync };
+        Ok((raw, Self { method, timeout, expires_at_ms: expires_at_ms.map(|ms| ms.to()) }))
+    }
+
+    pub fn asked(self, transaction: &Transaction, at: Instant, fence: Branch) -> Asked {
+        Asked {
+            method: self.method,
+            timeout: self.timeout,
+            home: transaction.home,
+            hash: transaction.hash,
+            at,
+            fence,
+        }
+    }
 }
 
 impl Client {
@@ -48,7 +93,7 @@ impl Client {
 }
 
 impl Api {
-    fn sender(&self) -> &Arc<Sender> {
+    pub(super) fn sender(&self) -> &Arc<Sender> {
         self.sender.as_ref().expect("a follower refuses sends before they come here")
     }
 
@@ -62,24 +107,27 @@ impl Api {
         params: Option<&str>,
         refusal: Option<Refusal>,
     ) -> Result<impl Future<Output = Result<(Json, Pass), RpcError>> + use<'a>, RpcError> {
-        let (raw, named_wait, SendOptions { expires_at_ms, resend }) = match only_bytes(params) {
-            Some(raw) => (raw, None, SendOptions::default()),
-            None => {
-                let params = Params::parse(params)?;
-                (params.at_most(3).and(params.required(0))?, sync_timeout(&params), params.or_default(2)?)
-            }
-        };
-        let transaction = self.decode(url, raw)?;
-        let (home, hash, wait) =
-            (transaction.home, transaction.hash, named_wait.unwrap_or(limits::SEND_TIMEOUT));
-        let rival_until = Instant::now() + named_wait.unwrap_or(limits::RIVAL_WAIT);
-        let terms = Terms { refusal, expires_at_ms: expires_at_ms.map(|ms| ms.to()) };
-        let method = if resend == Some(true) { Method::Resend } else { Method::Sync };
-        let (fail, fence) = (move |failure| self.fail(method, hash, failure), self.mirror.fence.level());
-        let entry = match self.sender().has_likely_executed(&hash) {
+        let (raw, wishes) = Wishes::parse(params)?;
+        let transaction = self.decode(url, keccak256(&raw), raw)?;
+        let asked = wishes.asked(&transaction, Instant::now(), self.mirror.fence.level());
+        let terms = Terms { refusal, expires_at_ms: wishes.expires_at_ms };
+        let entry = match self.sender().has_likely_executed(&asked.hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
             false => ready(self.send_for_entry(connection, transaction, terms)).try_flatten().right_future(),
         };
+        Ok(self.answer(connection, asked, entry))
+    }
+
+    /// Sees a sync send through, given how this copy of it ends.
+    pub(super) fn answer<'a, Entry: Future<Output = Result<(Placed, Origin), Failure>>>(
+        &'a self,
+        connection: &'a Connection,
+        Asked { method, timeout, home, hash, at, fence }: Asked,
+        entry: Entry,
+    ) -> impl Future<Output = Result<(Json, Pass), RpcError>> + use<'a, Entry> {
+        let (wait, rival_until) =
+            (timeout.unwrap_or(limits::SEND_TIMEOUT), at + timeout.unwrap_or(limits::RIVAL_WAIT));
+        let fail = move |failure| self.fail(method, hash, failure);
         let entry = entry.or_else(move |failure| {
             let is_void = method == Method::Sync && failure.is_void();
             self.judge(connection, method, home, hash, failure).or_else(move |error| match error {
@@ -89,13 +137,13 @@ impl Api {
                 error => ready(Err(error)).right_future(),
             })
         });
-        let entry = timeout(wait, entry).unwrap_or_else(move |_| Err(fail(timed_out(wait))));
+        let entry = timeout_at(at + wait, entry).unwrap_or_else(move |_| Err(fail(timed_out(wait))));
         let entry = entry.map(move |found| match (method, found?) {
             (Method::Resend, (entry, _)) | (_, (entry, Origin::Here)) => Ok(entry),
             (_, (_, Origin::Elsewhere)) => Err(RpcError::AlreadyKnown(Some(hash))),
             (_, (_, Origin::Unknown)) => Err(fail(Failure::OriginUnknown)),
         });
-        Ok(entry.and_then(move |entry| self.standing_receipt(connection, entry, fence).map_err(fail)))
+        entry.and_then(move |entry| self.standing_receipt(connection, entry, fence).map_err(fail))
     }
 
     /// viem answers an early code 4 by fetching the receipt, and would take another copy's for its own. So doubt about
@@ -151,14 +199,26 @@ impl Api {
             return ready(Err(verdict(method, hash, failure, known))).left_future();
         }
         let look = async move {
-            let seen = if needs_search { Seen::Perhaps } else { self.sender().screen(home, hash).await };
-            match (seen, failure) {
-                (Seen::No, Failure::Refused(refusal)) => Err(fail(Failure::Screened(refusal))),
-                (Seen::Unknown, Failure::Refused(refusal)) => Err(fail(Failure::Unscreened(refusal))),
-                (_, failure) => Box::pin(self.search(connection, home, hash, failure)).await.map_err(fail),
-            }
+            let seen =
+                if needs_search { Seen::Perhaps } else { self.sender().screen(vec![(home, hash)]).await[0] };
+            self.follow_up(connection, (home, hash), failure, seen).await.map_err(fail)
         };
         Box::pin(look).right_future()
+    }
+
+    /// Searches for refused bytes if the screen has `seen` a reason to.
+    pub(super) async fn follow_up(
+        &self,
+        connection: &Connection,
+        (home, hash): Shed,
+        failure: Failure,
+        seen: Seen,
+    ) -> Result<(Placed, Origin), Failure> {
+        match (seen, failure) {
+            (Seen::No, Failure::Refused(refusal)) => Err(Failure::Screened(refusal)),
+            (Seen::Unknown, Failure::Refused(refusal)) => Err(Failure::Unscreened(refusal)),
+            (_, failure) => Box::pin(self.search(connection, home, hash, failure)).await,
+        }
     }
 
     async fn search(
@@ -198,7 +258,7 @@ impl Api {
             .map_err(|error| Failure::Rivalled(error.to_string()))
     }
 
-    async fn find_or_send(
+    pub(super) async fn find_or_send(
         &self,
         connection: &Connection,
         transaction: Transaction,
@@ -226,14 +286,24 @@ impl Api {
         Sent { outcome, is_repeat, answering, .. }: Sent,
     ) -> impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a> {
         let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
-        let entry = outcome.then(move |outcome| match outcome {
+        outcome
+            .then(move |outcome| self.entry_of(connection, outcome, is_repeat))
+            .inspect(move |_| drop(answering))
+    }
+
+    pub(super) fn entry_of<'a>(
+        &'a self,
+        connection: &'a Connection,
+        outcome: Outcome,
+        is_repeat: bool,
+    ) -> impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a> {
+        match outcome {
             Outcome::Executed(entry, origin) => ready(Ok((*entry, origin))).right_future(),
             Outcome::ExecutedEarlier(entry, origin) => {
                 Box::pin(self.confirm(connection, *entry)).map_ok(move |entry| (entry, origin)).left_future()
             }
             failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
-        });
-        entry.inspect(move |_| drop(answering))
+        }
     }
 
     /// Answers with the hash.
@@ -245,7 +315,8 @@ impl Api {
         refusal: Option<Refusal>,
     ) -> Reply {
         params.at_most(1)?;
-        let transaction = self.decode(url, params.required(0)?)?;
+        let raw: Bytes = params.required(0)?;
+        let transaction = self.decode(url, keccak256(&raw), raw)?;
         let (home, hash, wait) = (transaction.home, transaction.hash, limits::SEND_TIMEOUT);
         let judge =
             |failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|(_, origin)| origin);
@@ -290,7 +361,7 @@ impl Api {
         verdict(method, hash, failure, self.known(&hash))
     }
 
-    fn known(&self, hash: &TxHash) -> Known {
+    pub(super) fn known(&self, hash: &TxHash) -> Known {
         let in_ledger = self.mirror.ledger().ok().and_then(|ledger| {
             let owed = || ledger.may_redo(hash).then_some(Known::Unsettled);
             // A gateway that is behind may hold a receipt that is long revoked.
@@ -301,8 +372,13 @@ impl Api {
         in_ledger.unwrap_or_else(earlier)
     }
 
-    fn decode(&self, url: Option<Chain>, raw: Bytes) -> Result<Transaction, RpcError> {
-        let transaction = Transaction::with_signer(raw, Address::ZERO, self.chain_ids())?;
+    pub(super) fn decode(
+        &self,
+        url: Option<Chain>,
+        hash: TxHash,
+        raw: Bytes,
+    ) -> Result<Transaction, RpcError> {
+        let transaction = Transaction::with_signer_and_hash(raw, Address::ZERO, hash, self.chain_ids())?;
         let signed = transaction.home;
         match url {
             Some(url) if url != signed => {
@@ -322,7 +398,7 @@ fn revoked() -> Failure {
     Failure::Unknown("a reorg revoked its receipt".into())
 }
 
-fn timed_out(wait: Duration) -> Failure {
+pub(super) fn timed_out(wait: Duration) -> Failure {
     Failure::Unknown(format!("it was not processed within {} ms", wait.as_millis()))
 }
 

@@ -100,7 +100,7 @@ impl Failure {
 
     /// Whether this send can have no effect, whatever becomes of other copies.
     pub fn is_void(&self) -> bool {
-        matches!(self, Self::Refused(_) | Self::Rivalled(_))
+        matches!(self, Self::Refused(_) | Self::Screened(_) | Self::Rivalled(_))
     }
 
     /// What is left of it once a search has found nothing.
@@ -120,6 +120,7 @@ impl Failure {
             Self::Refused(refusal) if Search::before(&refusal) == Search::IfInReach => {
                 Self::Unscreened(refusal)
             }
+            Self::Refused(_) => Self::Rivalled(format!("the history is {error}")),
             _ => Self::Unknown(format!("the history is {error}")),
         }
     }
@@ -138,6 +139,11 @@ impl Failure {
             },
             _ => false,
         }
+    }
+
+    /// Whether a screen that finds nothing settles it.
+    pub fn needs_only_screen(&self, known: Known) -> bool {
+        self.needs_screen(known) && !self.needs_search(known, || true)
     }
 
     /// Whether it must at least be screened. What the gateway remembers is never refused without a search.

@@ -11,13 +11,15 @@
 
 use super::{
     Answer, answer,
+    backlog::Kind,
     intake::Intake,
     wire::{Ended, Stream, Wire},
+    withdraw::Passes,
 };
 use crate::{
     clients::{Connection, Push},
     limits,
-    methods::{Api, Client, Origin, Polling, Subscriptions},
+    methods::{Answered, Api, Client, Origin, Polling, SendBatches, Subscriptions},
 };
 use axum::{
     body::Body,
@@ -90,8 +92,17 @@ pub async fn serve(
     readers.host(Box::pin(conversation), move || watched.has_sent()).await;
 }
 
+/// What has calls to finish.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Reads,
+    Sends,
+    Pausable,
+}
+
 async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Push>, mut intake: Intake) {
     let (mut pausable, mut reads) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let mut sends = SendBatches::new(client);
     // The size of the messages in those, each counted as at least a call's usual share of the limit.
     let (mut load, mut charge) = (0, client.connection.charge(0));
     // Pending only if no part had anything to do, and then each has arranged to be woken.
@@ -102,6 +113,8 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
         // A few compressed bytes can be a long request, and what a round reads is counted only after it.
         let most = limits::SOCKET_BYTES.min(load + limits::REQUEST_BYTES);
         let allowance = intake.allowance(cx, client.has_sent());
+        // Once a send has gone the other way, those after it must not pass it.
+        let (read_at, mut may_batch) = (tokio::time::Instant::now(), true);
         while read < allowance
             && is_within_share
             && load < most
@@ -111,14 +124,25 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
             read += 1;
             load += weight(&request);
             let polling = Polling::of(&request);
+            if polling == Polling::Pausable && may_batch {
+                may_batch = sends.gather(&request, weight(&request));
+                if may_batch {
+                    continue;
+                }
+            }
             let running = if polling == Polling::Pausable { &mut pausable } else { &mut reads };
             running.push(unconstrained(respond(client, request, polling)));
         }
-        for (running, is_pausable) in [(&mut reads, false), (&mut pausable, true)] {
+        sends.submit(read_at);
+        for source in [Source::Reads, Source::Sends, Source::Pausable] {
             let most = finished + 2 * BURST;
             while finished < most
-                && !(is_pausable && wire.backlog.is_full() && !wire.backlog.takes_sends())
-                && let Poll::Ready(Some((weight, answer))) = running.poll_next_unpin(cx)
+                && (source == Source::Reads || !wire.backlog.is_full() || wire.backlog.takes_sends())
+                && let Poll::Ready(Some((weight, answer))) = match source {
+                    Source::Reads => reads.poll_next_unpin(cx),
+                    Source::Sends => sends.poll_next(cx).map(|answered| Some(answer_of(client, answered))),
+                    Source::Pausable => pausable.poll_next_unpin(cx),
+                }
             {
                 finished += 1;
                 load -= weight;
@@ -161,6 +185,20 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
 
 async fn respond(client: &Client, request: Bytes, polling: Polling) -> (usize, Option<Answer>) {
     (weight(&request), answer(client, &request, polling).await)
+}
+
+fn answer_of(client: &Client, answered: Answered) -> (usize, Option<Answer>) {
+    let Answered { weight, text, pass, is_overloaded } = answered;
+    let kind = if pass.is_some() { Kind::Receipt } else { Kind::Error };
+    (
+        weight,
+        Some(Answer {
+            text: client.connection.send(text),
+            kind,
+            is_overloaded,
+            passes: Passes::Single(pass),
+        }),
+    )
 }
 
 fn weight(request: &Bytes) -> usize {

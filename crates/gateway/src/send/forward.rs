@@ -26,8 +26,8 @@ use tokio::time::sleep_until;
 const BATCH_BYTES: usize = 256 << 10;
 const BATCHES_IN_FLIGHT: usize = 8;
 /// Each batch wakes several threads here and in the builder, and a wake-up can cost as much as a signature.
-/// So a busy gateway starts chunks of signatures at least this far apart. A quiet one never waits.
-pub(super) const LEAST_GAP: Duration = Duration::from_micros(1_500);
+/// So a busy gateway sends them at least this far apart. A quiet one never waits.
+const LEAST_GAP: Duration = Duration::from_micros(750);
 /// A gateway is busy with more pending transactions than this.
 const BUSY: usize = 16;
 /// Longer than the builder holds a call. A gateway whose link is too slow for it hears no reports, and turns unready.
@@ -84,8 +84,7 @@ impl Sender {
                     metrics::counter!("flotilla_gateway_forwarded_total")
                         .increment(transactions.len() as u64);
                     let is_full = transactions.iter().map(|it| it.raw.len()).sum::<usize>() >= BATCH_BYTES;
-                    // Shorter than the chunks' gap, so that it only joins those of several threads.
-                    due = if is_full || !is_busy { now } else { now + LEAST_GAP / 2 };
+                    due = if is_full || !is_busy { now } else { now + LEAST_GAP };
                     let counted_at = clock.lock().at(now.into_std());
                     let batch = Submit { epoch, session, sequence, transactions, counted_at };
                     sequence += 1;

@@ -13,6 +13,7 @@ mod drain;
 mod fence;
 mod forward;
 mod history;
+mod inbox;
 mod label;
 #[cfg(test)]
 mod label_tests;
@@ -24,7 +25,8 @@ mod screen;
 mod steady;
 
 pub use fence::{Fence, Pass, fence_gateways};
-pub use outcome::{Origin, Outcome};
+pub use inbox::Inbox;
+pub use outcome::{Origin, Outcome, Waiter};
 pub use pending::Nonce;
 pub use screen::Shed;
 
@@ -162,23 +164,45 @@ impl Sender {
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     pub fn send(self: &Arc<Self>, transaction: Transaction, terms: Terms) -> Result<Sent, RpcError> {
-        let (hash, marks) = (transaction.hash, Marks::of(&transaction));
-        let expires_at_ms = transaction.expires_at_ms().into_iter().chain(terms.expires_at_ms).min();
-        let (answering, mut pending) = (self.answering.clone(), self.pending());
-        // A pending transaction may execute, so a repeat of it joins it and is never turned away.
-        if let Some(outcome) = pending.watch(&hash) {
-            return Ok(Sent { outcome, is_repeat: true, answering });
-        }
-        self.check_service(hash)?;
-        if let Some(refusal) = terms.refusal {
-            return Err(refusal.into());
-        }
-        let outcome = pending.admit(transaction, &marks, Instant::now()).map_err(RpcError::overloaded)?;
-        expires_at_ms.into_iter().for_each(|at| pending.set_expiry(&hash, at));
-        let recoverer = Recoverer::enlist(self, &mut pending);
+        let (answering, (waiter, outcome)) = (self.answering(), Waiter::alone());
+        let taken = self.send_all(vec![(transaction, terms, waiter)], Instant::now()).pop();
+        Ok(Sent { outcome, is_repeat: taken.expect("each has a result")?, answering })
+    }
+
+    /// The same for many that were `read_at` one time. Says of each whether it was pending here already.
+    pub fn send_all(
+        self: &Arc<Self>,
+        sends: Vec<(Transaction, Terms, Waiter)>,
+        read_at: Instant,
+    ) -> Vec<Result<bool, RpcError>> {
+        let marks = Vec::from_iter(sends.iter().map(|(transaction, ..)| Marks::of(transaction)));
+        let mut pending = self.pending();
+        let take = |((transaction, terms, waiter), marks): ((Transaction, Terms, Waiter), &Marks)| {
+            let hash = transaction.hash;
+            // A pending transaction may execute, so a repeat of it joins it and is never turned away.
+            if let Some(waiters) = pending.waiters(&hash) {
+                waiters.push(waiter);
+                return Ok(true);
+            }
+            self.check_service(hash)?;
+            if let Some(refusal) = terms.refusal {
+                return Err(refusal.into());
+            }
+            let expires_at_ms = transaction.expires_at_ms().into_iter().chain(terms.expires_at_ms).min();
+            pending.take_in((transaction, marks), waiter, read_at).map_err(RpcError::overloaded)?;
+            expires_at_ms.into_iter().for_each(|at| pending.set_expiry(&hash, at));
+            Ok(false)
+        };
+        let taken = sends.into_iter().zip(&marks).map(take).collect();
+        let recoverers = Vec::from_iter(std::iter::from_fn(|| Recoverer::enlist(self, &mut pending)));
         drop(pending);
-        recoverer.into_iter().for_each(Recoverer::start);
-        Ok(Sent { outcome, is_repeat: false, answering })
+        recoverers.into_iter().for_each(Recoverer::start);
+        taken
+    }
+
+    /// See [`Sent::answering`].
+    pub fn answering(&self) -> Arc<()> {
+        self.answering.clone()
     }
 
     fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {

@@ -1,8 +1,10 @@
 //! How a send ends.
 
+use super::Inbox;
 use crate::block::Placed;
 use flotilla_probe::{Step, step};
 use flotilla_protocol::Refusal;
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 #[derive(Clone, Debug)]
@@ -29,31 +31,64 @@ pub enum Origin {
     Unknown,
 }
 
+/// One request.
+pub enum Waiter {
+    Alone(oneshot::Sender<Outcome>),
+    /// With its number there.
+    InBatch(Inbox, u64),
+}
+
+impl Waiter {
+    pub fn alone() -> (Self, oneshot::Receiver<Outcome>) {
+        let (sender, receiver) = oneshot::channel();
+        (Self::Alone(sender), receiver)
+    }
+
+    fn is_gone(&self) -> bool {
+        match self {
+            Self::Alone(sender) => sender.is_closed(),
+            Self::InBatch(inbox, number) => !inbox.awaits(*number),
+        }
+    }
+
+    /// Says whether it still waited.
+    fn tell(self, outcome: Outcome) -> bool {
+        match self {
+            Self::Alone(sender) => sender.send(outcome).is_ok(),
+            Self::InBatch(inbox, number) => inbox.post(number, outcome),
+        }
+    }
+}
+
 /// The requests for one transaction. Waking them can cost the caller its core, so it should hold no lock.
 #[must_use]
 #[derive(Default)]
 pub struct Waiters {
-    waiting: Vec<oneshot::Sender<Outcome>>,
+    waiting: SmallVec<[Waiter; 1]>,
     /// When the last of them came.
     pub newest: Option<tokio::time::Instant>,
 }
 
 impl Waiters {
+    #[cfg(test)]
     pub fn add(&mut self) -> oneshot::Receiver<Outcome> {
-        let (sender, receiver) = oneshot::channel();
-        self.newest = Some(tokio::time::Instant::now());
-        self.waiting.retain(|waiter| !waiter.is_closed());
-        if self.waiting.len() < crate::limits::WAITERS_PER_TRANSACTION {
-            self.waiting.reserve_exact(1);
-            self.waiting.push(sender);
-        } else {
-            _ = sender.send(Outcome::Unknown("too many requests are waiting for it".into()));
-        }
+        let (waiter, receiver) = Waiter::alone();
+        self.push(waiter);
         receiver
     }
 
+    pub fn push(&mut self, waiter: Waiter) {
+        self.newest = Some(tokio::time::Instant::now());
+        self.waiting.retain(|waiter| !waiter.is_gone());
+        if self.waiting.len() < crate::limits::WAITERS_PER_TRANSACTION {
+            self.waiting.push(waiter);
+        } else {
+            waiter.tell(Outcome::Unknown("too many requests are waiting for it".into()));
+        }
+    }
+
     pub fn are_gone(&self) -> bool {
-        self.waiting.iter().all(oneshot::Sender::is_closed)
+        self.waiting.iter().all(Waiter::is_gone)
     }
 
     /// Only the first that still waits is told that its copy executed.
@@ -68,7 +103,7 @@ impl Waiters {
             {
                 *origin = Origin::Elsewhere;
             }
-            is_told |= waiter.send(outcome).is_ok();
+            is_told |= waiter.tell(outcome);
         }
     }
 }

@@ -4,11 +4,11 @@
 //! refuses its excess, and not among unread requests, where nothing sees it.
 //!
 //! Such a thread can wait long for a core, so it must never hold the pending lock, which every refusal needs.
-//! Ordinary tasks carry chunks to the threads and back, and another is started for each chunk that piles up.
+//! Ordinary tasks carry chunks to the threads and back, and another is started for each chunk that piles up. So sends
+//! gather only while a chunk is being recovered.
 
 use super::{
     Sender,
-    forward::LEAST_GAP,
     pending::{Authorizations, Nonce, Pending},
 };
 use alloy_consensus::Transaction as _;
@@ -90,14 +90,9 @@ impl Recoverer {
         let alarm = self.0.node.net.alarm.clone();
         tokio::spawn(alarm.guard(async move {
             while let Some(chunk) = self.take() {
-                let began = tokio::time::Instant::now();
                 let spare = self.0.recovery.spare.clone();
                 let recovered = self.0.recovery.handle.spawn_blocking(move || recover(chunk, &spare)).await;
-                let waiting =
-                    self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
-                if waiting < CHUNK && self.0.is_busy() {
-                    tokio::time::sleep_until(began + LEAST_GAP).await;
-                }
+                self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
             }
         }));
     }
@@ -110,17 +105,14 @@ impl Recoverer {
         (!chunk.is_empty()).then_some(chunk)
     }
 
-    /// Returns how many more wait for their signers.
-    fn hand_in(&self, signers: Vec<Recovered>) -> usize {
+    fn hand_in(&self, signers: Vec<Recovered>) {
         let mut pending = self.0.pending();
         for (hash, signer, authorizations) in signers {
             pending.note_authorizations(&hash, authorizations);
             pending.recovered(hash, signer);
         }
-        let waiting = pending.unrecovered();
         drop(pending);
         self.0.queued.notify_one();
-        waiting
     }
 }
 

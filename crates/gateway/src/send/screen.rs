@@ -21,20 +21,24 @@ const BATCH: usize = 1_024;
 
 /// A transaction and its home.
 pub type Shed = (Chain, TxHash);
+type Question = (Vec<Shed>, oneshot::Sender<Vec<Seen>>);
 
 #[derive(Default)]
 pub(super) struct Screen {
     /// Each belongs to an unanswered call, which counts as its client's memory.
-    waiting: Mutex<Vec<(Shed, oneshot::Sender<Seen>)>>,
+    waiting: Mutex<Vec<Question>>,
     added: Notify,
 }
 
 impl Screen {
-    pub async fn ask(&self, shed: Shed) -> Seen {
-        let (reply, seen) = oneshot::channel();
+    /// Gives one answer for each.
+    pub async fn ask(&self, shed: Vec<Shed>) -> Vec<Seen> {
+        let (count, (reply, seen)) = (shed.len(), oneshot::channel());
         self.waiting.lock().push((shed, reply));
         self.added.notify_one();
-        seen.await.unwrap_or(Seen::Unknown)
+        let mut seen = seen.await.unwrap_or_default();
+        seen.resize(count, Seen::Unknown);
+        seen
     }
 
     /// What `look_up` leaves out of its answer is unknown.
@@ -46,10 +50,19 @@ impl Screen {
             self.added.notified().await;
             let mut waiting = std::mem::take(&mut *self.waiting.lock()).into_iter();
             while waiting.len() > 0 {
-                let (batch, replies): (Vec<_>, Vec<_>) = waiting.by_ref().take(BATCH).unzip();
+                let (mut batch, mut replies) = (Vec::new(), Vec::new());
+                while batch.len() < BATCH
+                    && let Some((shed, reply)) = waiting.next()
+                {
+                    replies.push((shed.len(), reply));
+                    batch.extend(shed);
+                }
                 let answer = look_up(batch);
                 tokio::spawn(async move {
-                    replies.into_iter().zip(answer.await).for_each(|(reply, seen)| _ = reply.send(seen));
+                    let mut seen = answer.await.into_iter();
+                    replies
+                        .into_iter()
+                        .for_each(|(count, reply)| _ = reply.send(seen.by_ref().take(count).collect()));
                 });
             }
             sleep(GATHER).await;
@@ -60,8 +73,8 @@ impl Screen {
 impl Sender {
     /// It covers all that the log had committed, unless the gateway is over [`limits::SCREEN_LAG`] behind. Then it can miss
     /// what executed through another gateway, is not final, and is newer than the ledger.
-    pub async fn screen(&self, home: Chain, hash: TxHash) -> Seen {
-        self.screen.ask((home, hash)).await
+    pub async fn screen(&self, shed: Vec<Shed>) -> Vec<Seen> {
+        self.screen.ask(shed).await
     }
 
     /// For a sending gateway, which knows nothing of this one's ledger.
@@ -142,13 +155,14 @@ mod tests {
             ready(Vec::from_iter(batch.iter().filter(|_| batch.len() == BATCH).map(|(_, hash)| truth(hash))))
         };
         let hashes = Vec::from_iter((0..BATCH + 5).map(|nth| TxHash::repeat_byte(nth as u8)));
-        let asked = join_all(hashes.iter().map(|hash| screen.ask((Chain::new(1).unwrap(), *hash))));
+        let shed = |hashes: &[TxHash]| hashes.iter().map(|hash| (Chain::new(1).unwrap(), *hash)).collect();
+        let asked = join_all(hashes.chunks(4).map(|hashes| screen.ask(shed(hashes))));
         let answers = tokio::select! {
             biased;
             answers = tokio::task::unconstrained(asked) => answers,
             never = screen.run(look_up) => match never {},
         };
         assert_eq!(*sizes.lock(), [BATCH, 5]);
-        assert!(answers.into_iter().eq(hashes[..BATCH].iter().map(truth).chain([Seen::Unknown; 5])));
+        assert!(answers.concat().into_iter().eq(hashes[..BATCH].iter().map(truth).chain([Seen::Unknown; 5])));
     }
 }

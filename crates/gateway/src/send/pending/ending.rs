@@ -93,6 +93,11 @@ impl Pending {
     /// Gives up on the transactions that have waited too long. It looks at each three times at most.
     pub(super) fn expire(&mut self, now: Instant) {
         let before = self.waiting.len();
+        while let Some(due @ (deadline, hash)) =
+            self.first_deadlines.pop_front_if(|(deadline, _)| *deadline < now)
+        {
+            self.deadlines.extend(self.waiting.get(&hash).filter(|it| it.deadline == deadline).map(|_| due));
+        }
         while let Some(&(deadline, hash)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
             let waiting = self.waiting.get_mut(&hash).expect("a deadline goes with its transaction");
             let later =

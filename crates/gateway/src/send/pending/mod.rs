@@ -18,7 +18,7 @@ mod tests;
 
 use super::{
     label::{Labeller, Marks},
-    outcome::{Origin, Outcome, Waiters},
+    outcome::{Origin, Outcome, Waiter, Waiters},
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
@@ -33,7 +33,6 @@ use std::{
     ops::RangeInclusive,
     time::{Duration, Instant},
 };
-use tokio::sync::oneshot;
 
 /// How many transactions that it has finished with a gateway [knows](Pending::may_have_executed) at least: 18 MiB.
 const KNOWN_TRANSACTIONS: usize = 900_000;
@@ -68,7 +67,9 @@ pub struct Pending {
     outbox: FairQueue<TxHash>,
     /// When a sweep found the outbox in use, if it has not emptied since.
     backed_up_since: Option<Instant>,
-    /// When a sweep must next look at each transaction.
+    /// When a sweep must first look at each transaction, in order of admission. Most have left by then.
+    first_deadlines: VecDeque<(Instant, TxHash)>,
+    /// When it must look again at the rest.
     deadlines: BTreeSet<(Instant, TxHash)>,
     /// Those whose signers are known. Two may have the same nonce.
     by_nonce: BTreeSet<(Nonce, TxHash)>,
@@ -131,6 +132,7 @@ impl Pending {
             recoverers: 0,
             outbox: FairQueue::new(tuning),
             backed_up_since: None,
+            first_deadlines: VecDeque::new(),
             deadlines: BTreeSet::new(),
             by_nonce: BTreeSet::new(),
             by_authorization: BTreeSet::new(),
@@ -146,22 +148,22 @@ impl Pending {
         self.waiting.len()
     }
 
-    /// Waits for a transaction that is already here.
-    pub fn watch(&mut self, hash: &TxHash) -> Option<oneshot::Receiver<Outcome>> {
-        Some(self.waiting.get_mut(hash)?.waiters.add())
+    /// The requests for a transaction that is already here.
+    pub fn waiters(&mut self, hash: &TxHash) -> Option<&mut Waiters> {
+        Some(&mut self.waiting.get_mut(hash)?.waiters)
     }
 
     /// Takes in a transaction that is not here yet and whose signer is not yet known, if there is room.
-    pub fn admit(
+    pub fn take_in(
         &mut self,
-        transaction: Transaction,
-        marks: &Marks,
+        (transaction, marks): (Transaction, &Marks),
+        waiter: Waiter,
         now: Instant,
-    ) -> Result<oneshot::Receiver<Outcome>, Overload> {
+    ) -> Result<(), Overload> {
         let (lane, gas_limit) = (self.labeller.label(marks), transaction.envelope.gas_limit());
         let place = self.take_room(lane, transaction.raw.len(), now)?;
         let (mut waiters, deadline) = (Waiters::default(), now + self.flow.tuning.recovering.deadline);
-        let receiver = waiters.add();
+        waiters.push(waiter);
         let waiting = Waiting {
             raw: transaction.raw.clone(),
             nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
@@ -179,10 +181,10 @@ impl Pending {
         };
         self.bytes += waiting.raw.len();
         self.waiting.insert(transaction.hash, waiting);
-        self.deadlines.insert((deadline, transaction.hash));
+        self.first_deadlines.push_back((deadline, transaction.hash));
         self.admitted.push_back(transaction.hash);
         self.intake.push(lane, gas_limit, transaction);
-        Ok(receiver)
+        Ok(())
     }
 
     pub fn unrecovered(&self) -> usize {

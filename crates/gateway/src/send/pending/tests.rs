@@ -1,17 +1,33 @@
-use super::{Marks, Outcome, Pending};
+use super::{Marks, Outcome, Pending, Waiter};
 use crate::{
     fixtures::{HOME, SIGNER, Story, TARGET, call, crossing, transaction},
     limits,
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Overload, Refusal,
+    Overload, Refusal, Transaction,
     rpc::builder::{Backlog, Pressure},
 };
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot::{Receiver, error::TryRecvError};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1, reason: Overload::PoolFull };
+
+impl Pending {
+    pub fn admit(
+        &mut self,
+        sent: Transaction,
+        marks: &Marks,
+        now: Instant,
+    ) -> Result<Receiver<Outcome>, Overload> {
+        let (waiter, outcome) = Waiter::alone();
+        self.take_in((sent, marks), waiter, now).map(|()| outcome)
+    }
+
+    pub fn watch(&mut self, hash: &TxHash) -> Option<Receiver<Outcome>> {
+        Some(self.waiters(hash)?.add())
+    }
+}
 
 pub fn hash(nonce: u64) -> TxHash {
     transaction(nonce).hash
