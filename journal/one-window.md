@@ -22,7 +22,7 @@ On ten saturated cores at three times capacity, 0.5.0 gave 579 to 103,186 outcom
 
 **The queues' reports stay,** which was not the plan. This is from the model and from reasoning, not from a cluster.
 
-- Alone, the rule keeps a storm's queue at 200 to 330 ms, and the reports keep it under 80. A sender's payment waits behind its own swap, and promise 12 gives bystanders 100 ms.
+- Alone, the rule keeps a storm's queue at 200 to 360 ms, and the reports keep it under 80. A sender's payment waits behind its own swap, and promise 12 gives bystanders 100 ms.
 - A shorter span needs the path's own time. Gateways that estimate that differently get unequal shares, since each one's rate is its spare places over the gap between the wait and its span.
 - It cannot act before sends are late. At twenty times capacity, what it admits by then is a fifth of that second's refusals, all at the deadline.
 

@@ -14,7 +14,7 @@ use std::{
 
 /// A cohort has at least this many sends, so that one which is served out of turn shows nothing.
 const COHORT: usize = 16;
-/// A line may always have this many in flight.
+/// A line may always have this many in flight, and starts to refuse only at twice that, or at `MANY` while it is served.
 const FEW: f64 = 64.0;
 /// And this many more than it serves in a span, or half a span's more if that is less. Lines that all have more than they may
 /// take converge on rates in the ratio of these.
@@ -44,7 +44,9 @@ pub struct Flight {
     usual_rate: f64,
     /// What a send takes with no backlog.
     usual_wait: Option<Duration>,
+    is_prompt: bool,
     is_late: bool,
+    is_stalled: bool,
     /// How long what is in flight may take before anything is refused.
     allowed: Duration,
     /// Only while it is refusing.
@@ -74,9 +76,10 @@ impl Flight {
     /// Gives the number of the send's cohort, if there is room.
     pub fn admit(&mut self, tuning: &Tuning, now: Instant) -> Option<u64> {
         let queued = self.counted.saturating_sub(self.parked) as f64;
+        let least = if self.is_stalled { 2.0 * FEW } else { MANY };
         let is_full = match self.limit {
             Some(limit) => queued >= limit.places,
-            None => self.is_late && queued >= MANY.max(FEW + self.usual_rate * self.allowed.as_secs_f64()),
+            None => self.is_late && queued >= least.max(FEW + self.usual_rate * self.allowed.as_secs_f64()),
         };
         if is_full {
             self.limit.get_or_insert(Limit { places: queued, refused_at: now }).refused_at = now;
@@ -129,6 +132,7 @@ impl Flight {
         // A fault says nothing of capacity.
         let is_disturbed = path.is_recovering || path.is_silent;
         let (age, is_stalled) = (self.age(now), self.served_at.is_none_or(|at| now >= at + span));
+        (self.is_prompt, self.is_stalled) = (age.max(path.commit_wait) <= tuning.prompt_path, is_stalled);
         if is_disturbed || is_stalled {
             self.is_late = age > 2 * tuning.span;
             self.allowed = (tuning.longest_span + HEADROOM * age).min(tuning.held_span);
@@ -162,8 +166,8 @@ impl Flight {
         oldest.map_or(Duration::ZERO, |cohort| now.saturating_duration_since(cohort.last_at))
     }
 
-    pub fn is_late(&self) -> bool {
-        self.is_late
+    pub fn is_prompt(&self) -> bool {
+        self.is_prompt
     }
 
     pub fn is_refusing(&self) -> bool {

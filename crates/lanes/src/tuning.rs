@@ -26,7 +26,7 @@ pub struct Tuning {
     /// It starts to refuse at this wait, so a hiccup that is shorter costs no send. During a fault it may be the second.
     pub longest_span: Duration,
     pub held_span: Duration,
-    /// The builder takes in a batch, and the log commits a frame, in at most this when all is well.
+    /// When all is well, no stage takes longer than this, nor does the whole path.
     pub prompt_path: Duration,
     /// Arrivals and service are measured over about this long.
     pub memory: Duration,

@@ -111,7 +111,7 @@ impl Windows {
             && (limit.is_shut || window.in_flight as f64 >= limit.places)
         {
             // The wait is short only because of the limit, and lifting that would start the surge again.
-            if window.rate >= 1.0 || window.flight.is_late() {
+            if window.rate >= 1.0 || !window.flight.is_prompt() {
                 limit.short_for = Duration::ZERO;
             }
             // A window that is nearly shut, or full of early nonces, serves too little to grow by its rate. So refusals
@@ -233,7 +233,7 @@ impl Window {
         let error = target + extra - self.rate * wait.as_secs_f64();
         let per_second = (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0);
         limit.idle_for =
-            if wait.is_zero() && !self.flight.is_late() { limit.idle_for + elapsed } else { Duration::ZERO };
+            if wait.is_zero() && self.flight.is_prompt() { limit.idle_for + elapsed } else { Duration::ZERO };
         limit.places = (limit.places + per_second * elapsed.as_secs_f64()).max(1.0);
         self.limit.take_if(|limit| limit.short_for >= tuning.linger);
     }

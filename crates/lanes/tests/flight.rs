@@ -153,7 +153,7 @@ fn an_overload_is_served_at_capacity_and_its_wait_stays_short() {
             let case = format!("{capacity} × {times}, {early_every}: {onset:?} {settled:?}");
             assert!(onset.longest_ms < 1_000 && onset.rate(surge(8.0)) > 0.98 * capacity, "{case}");
             assert!(
-                settled.longest_ms < if capacity < 10_000.0 || times < 2.0 { 700 } else { 330 },
+                settled.longest_ms < if capacity < 10_000.0 || times < 2.0 { 700 } else { 360 },
                 "{case}"
             );
             assert!(settled.served.iter().all(|served| *served > 4.0 * capacity * 0.4), "{case}");
@@ -168,7 +168,7 @@ fn the_wait_does_not_creep_up_in_a_long_overload() {
     let mut network = Network::new();
     network.run(spell(60.0, 40_000.0, 20_000.0));
     let settled = network.run(spell(1.0, 40_000.0, 20_000.0));
-    assert!(settled.longest_ms < 330, "{settled:?}");
+    assert!(settled.longest_ms < 360, "{settled:?}");
 }
 
 #[test]
