@@ -17,7 +17,7 @@ use tokio::{
 };
 
 /// A connection is given up after owing an answer and sending nothing for this many beats.
-const SILENT_BEATS: u32 = 6;
+pub(crate) const SILENT_BEATS: u32 = 6;
 
 /// Closes when dropped.
 pub(crate) struct Connection {

@@ -3,7 +3,8 @@
 //! A role is started with a [`Node`]. It answers requests by serving a [`Router`], and makes them through a
 //! [`Peer`]. Calls are independent: several may be in flight, in any order, and none is ever retried here.
 //! A failed call says whether the other side [may have run it](CallError::may_have_run).
-//! A node that follows another takes a [`Subscription`]. What fits neither goes through a [`Tunnel`].
+//! A node that follows another takes a [`Subscription`], and two that talk in order share an [`OrderedStream`].
+//! What fits none of these goes through a [`Tunnel`].
 
 pub mod control;
 pub mod health;
@@ -24,6 +25,7 @@ mod revocation;
 mod roster;
 mod router;
 mod server;
+mod stream;
 mod traffic;
 mod tunnel;
 mod wire;
@@ -40,5 +42,6 @@ pub use revocation::{Generation, Revocations, Revoked};
 pub use roster::{Address, Entries, Hints, Member, Roll, Roster};
 pub use router::{Refusal, Router};
 pub use server::{ServeError, listen_ip, most_files};
+pub use stream::{Accepted, OrderedStream, Signal};
 pub use tunnel::Tunnel;
 pub use wire::MAX_MESSAGE_BYTES;

@@ -1,11 +1,16 @@
 //! Maps requests to their handlers.
 
-use crate::{Caller, MAX_MESSAGE_BYTES, Tunnel, tagged, traffic, wire::HEADER_BYTES};
+use crate::{
+    Accepted, Caller, MAX_MESSAGE_BYTES, Tunnel, stream::Acceptor, tagged, traffic, wire::HEADER_BYTES,
+};
 use bytes::Bytes;
-use flotilla_protocol::{cluster::Role, rpc::Request};
+use flotilla_protocol::{
+    cluster::Role,
+    rpc::{Opening, Request},
+};
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::HashMap, panic::AssertUnwindSafe};
+use std::{collections::HashMap, panic::AssertUnwindSafe, sync::Arc};
 
 /// Why a node gave no response.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -36,10 +41,11 @@ type TunnelHandler = Box<dyn Fn(&[u8], Tunnel) -> Option<BoxFuture<'static, ()>>
 pub struct Router {
     handlers: HashMap<&'static [u8], Handler<BoxFuture<'static, Bytes>>>,
     streams: HashMap<&'static [u8], Handler<BoxStream<'static, Bytes>>>,
+    acceptors: HashMap<&'static [u8], Handler<Acceptor>>,
     tunnels: HashMap<Role, TunnelHandler>,
 }
 
-fn admit<R: Request>(is_allowed: bool, body: &[u8]) -> Result<R, Refusal> {
+fn admit<R: DeserializeOwned>(is_allowed: bool, body: &[u8]) -> Result<R, Refusal> {
     if !is_allowed {
         return Err(Refusal::Forbidden);
     }
@@ -118,6 +124,35 @@ impl Router {
         let earlier = self.streams.insert(R::METHOD.as_bytes(), handler);
         assert!(earlier.is_none(), "{} has two handlers", R::METHOD);
         self
+    }
+
+    /// Takes each connection that nodes of one role open for an [ordered stream](crate::OrderedStream). Dropping it closes it.
+    pub fn streams<O: Opening, F>(
+        mut self,
+        role: Role,
+        handler: impl Fn(Caller, O, Accepted) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let handler = Arc::new(handler);
+        let route: Handler<Acceptor> = Box::new(move |caller, body| {
+            let (opening, caller, handler) =
+                (admit(caller.role == Some(role), body)?, caller.clone(), handler.clone());
+            Ok(Box::new(move |connection| handler(caller, opening, connection).boxed()))
+        });
+        let earlier = self.acceptors.insert(O::METHOD.as_bytes(), route);
+        assert!(earlier.is_none(), "{} has two handlers", O::METHOD);
+        self
+    }
+
+    pub(crate) fn acceptor(
+        &self,
+        caller: &Caller,
+        method: &[u8],
+        opening: &[u8],
+    ) -> Result<Acceptor, Refusal> {
+        self.acceptors.get(method).ok_or(Refusal::UnknownMethod)?(caller, opening)
     }
 
     /// Takes the tunnels that nodes of one role open, each with its opening.

@@ -5,7 +5,7 @@ use crate::{
     isolation::Isolation,
     push,
     revocation::PeerKey,
-    traffic,
+    stream, traffic,
     tunnel::TUNNEL,
     wire::{self, Kind, MAX_IN_FLIGHT, Message},
 };
@@ -144,11 +144,14 @@ async fn answer(
         start = stream.fill_buf() => *start?.first().ok_or(io::ErrorKind::UnexpectedEof)?,
         error = &mut cut_off => return Err(error),
     };
-    if [TUNNEL, Kind::Subscribe as u8].contains(&first) {
+    if [TUNNEL, Kind::Subscribe as u8, Kind::Open as u8].contains(&first) {
         version.admit(agreed).map_err(io::Error::other)?;
         let tunnel = Tunnel::new(stream, key.clone(), isolation.clone());
         return match first {
             TUNNEL => router.serve_tunnel(caller, tunnel).await,
+            _ if first == Kind::Open as u8 => {
+                stream::serve(tunnel, |method, opening| router.acceptor(caller, method, opening)).await
+            }
             _ => push::serve(tunnel, caller, router).await,
         };
     }

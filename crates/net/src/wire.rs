@@ -50,6 +50,11 @@ pub(crate) enum Kind {
     Subscribe,
     /// That stream has ended.
     End,
+    /// Begins a connection of an [ordered stream](crate::stream). In place of a call's id, this has the number of the first
+    /// message that the caller lacks, and a beat has the number of the first that its sender has not taken.
+    Open,
+    /// One of that stream's messages, with its number.
+    Item,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,7 +88,7 @@ impl Message {
         }
     }
 
-    fn header(&self) -> [u8; HEADER_BYTES] {
+    pub fn header(&self) -> [u8; HEADER_BYTES] {
         let mut header = [0; HEADER_BYTES];
         let mut rest = &mut header[..];
         rest.put_u8(self.kind as u8);
@@ -96,7 +101,10 @@ impl Message {
     /// Takes the first message off `buffer` if all of it is there, and otherwise makes room for it.
     fn take(buffer: &mut BytesMut) -> io::Result<Option<Self>> {
         let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
-        let kinds = [Kind::Request, Kind::Response, Kind::Refused, Kind::Beat, Kind::Subscribe, Kind::End];
+        let kinds = {
+            use Kind::*;
+            [Request, Response, Refused, Beat, Subscribe, End, Open, Item]
+        };
         let tag = header.get_u8();
         let kind = kinds.into_iter().find(|kind| *kind as u8 == tag);
         let kind = kind.ok_or_else(|| io::Error::other("unknown kind of message"))?;
@@ -121,13 +129,18 @@ impl Message {
 }
 
 pub(crate) struct Reader<S> {
-    stream: S,
+    pub stream: S,
     buffer: BytesMut,
 }
 
 impl<S: AsyncRead + Unpin> Reader<S> {
     pub fn new(stream: S) -> Self {
         Self { stream, buffer: BytesMut::new() }
+    }
+
+    /// How much it has read of later messages.
+    pub fn buffered(&self) -> usize {
+        self.buffer.len()
     }
 
     /// It is safe to cancel.
@@ -218,7 +231,7 @@ mod tests {
         }
 
         #[test]
-        fn noise_never_claims_more_than_the_limit(kind in 0..6u8, noise: Vec<u8>) {
+        fn noise_never_claims_more_than_the_limit(kind in 0..9u8, noise: Vec<u8>) {
             let mut buffer = BytesMut::from(&[&[kind], &noise[..]].concat()[..]);
             while let Ok(Some(_)) = Message::take(&mut buffer) {}
             prop_assert!(buffer.capacity() <= MAX_MESSAGE_BYTES + 1024);

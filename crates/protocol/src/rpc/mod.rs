@@ -14,6 +14,16 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
+/// Names an ordered stream between two nodes, and begins each of its connections.
+pub trait Opening: Serialize + DeserializeOwned + Send + 'static {
+    const METHOD: &'static str;
+    /// Each end's credit: how much it may send that the other has not taken.
+    const WINDOW_BYTES: usize;
+    /// From the caller, and to it.
+    type Up: Serialize + DeserializeOwned;
+    type Down: Serialize + DeserializeOwned;
+}
+
 /// Implements [`Request`]: `request!(Read, "shard.read", Result<Values, ShardError>);`
 /// End with `, bulk` for [`Request::BULK`].
 #[macro_export]
