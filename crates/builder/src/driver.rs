@@ -199,7 +199,7 @@ async fn note_progress(pulse: Pulse, standing: watch::Sender<Standing>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{executor::Executor, prefetch::Predictor, redo::Loader};
+    use crate::{executor::Executor, intake::Preparer, prefetch::Predictor, redo::Loader};
     use flotilla_log_server::testing::TestLog;
     use flotilla_net::Alarm;
     use flotilla_net::testing::specs;
@@ -243,11 +243,14 @@ mod tests {
             run: None,
             key_reading: None,
             intake: Intake::new(
-                Predictor::new(scout, sequencer.census()),
+                Preparer {
+                    predictor: Predictor::new(scout, sequencer.census()),
+                    trials: None,
+                    chain_ids: flotilla_protocol::ChainIds::TEST,
+                    tuning: Default::default(),
+                },
                 mpsc::channel(1).0,
-                None,
-                flotilla_protocol::ChainIds::TEST,
-                Default::default(),
+                Alarm::default(),
             )
             .into(),
             standing,

@@ -29,7 +29,6 @@ mod follow;
 mod gate;
 mod head;
 mod intake;
-mod lobby;
 mod offload;
 mod outbox;
 mod pending;
@@ -60,7 +59,7 @@ use crate::{
     faults::Faults,
     fetch::Fetcher,
     follow::Following,
-    intake::{Intake, Trials},
+    intake::{Intake, Preparer, Trials},
     prefetch::{Predictor, Prefetcher},
     redo::Loader,
     run::Runner,
@@ -71,10 +70,7 @@ use crate::{
 use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError, control::is_callable, health::Condition};
-use flotilla_protocol::{
-    cluster::Role,
-    rpc::builder::{AwaitPressure, Greet, Misbehave, Refusals, Submit},
-};
+use flotilla_protocol::{cluster::Role, rpc::builder::Misbehave};
 use flotilla_view::{Shards, Vetter};
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -190,8 +186,9 @@ async fn serve(
         surveys: Default::default(),
         court,
     };
-    let intake =
-        Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials, chain_ids, tuning));
+    let preparer =
+        Preparer { predictor: Predictor::new(scout, sequencer.census()), trials, chain_ids, tuning };
+    let intake = Arc::new(Intake::new(preparer, gateways, alarm.clone()));
     let builders = net.roster.with_role(Role::Builder).into_iter().map(|builder| builder.name).collect();
     let following = Following {
         chain_ids,
@@ -204,7 +201,7 @@ async fn serve(
         standing: standing.clone(),
     };
     let followed = log.clone();
-    let router = router(&intake, &faults, cluster.fault_injection);
+    let router = intake.route(misbehaviour(faults.clone(), cluster.fault_injection));
     let router = Notices::serve(router, docket);
     let relief = Relief {
         node: node.clone(),
@@ -274,30 +271,11 @@ fn spawn_execution_thread(driver: Driver) -> std::io::Result<oneshot::Receiver<(
     Ok(stopped)
 }
 
-fn router(intake: &Arc<Intake>, faults: &Arc<Faults>, fault_injection: bool) -> Router {
-    let (submissions, refusals, faults) = (intake.clone(), intake.clone(), faults.clone());
-    let (greetings, pressure) = (intake.clone(), intake.clone());
-    Router::new()
-        .route_role(Role::Gateway, move |_, request: Greet| {
-            let intake = greetings.clone();
-            async move { intake.greet(request).await }
-        })
-        .route_role(Role::Gateway, move |_, request: AwaitPressure| {
-            let intake = pressure.clone();
-            async move { intake.pressure(request).await }
-        })
-        .route_role(Role::Gateway, move |_, request: Submit| {
-            let intake = submissions.clone();
-            async move { intake.submit(request).await }
-        })
-        .route_role(Role::Gateway, move |_, request: Refusals| {
-            let intake = refusals.clone();
-            async move { intake.refusals(request).await }
-        })
-        .route_operator(move |fault: Misbehave| {
-            if fault_injection {
-                faults.arm(fault);
-            }
-            std::future::ready(fault_injection)
-        })
+fn misbehaviour(faults: Arc<Faults>, fault_injection: bool) -> Router {
+    Router::new().route_operator(move |fault: Misbehave| {
+        if fault_injection {
+            faults.arm(fault);
+        }
+        std::future::ready(fault_injection)
+    })
 }

@@ -1,6 +1,5 @@
 //! A transaction that a gateway has handed over, from then until its outcome is committed.
 
-use crate::lobby::Claim;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
 use flotilla_protocol::{
@@ -42,10 +41,8 @@ pub struct Pending {
     pub arrived: Instant,
     /// What its deadline counts from: when it reached the gateway, or when its sender's earlier ones did.
     pub since: Instant,
-    /// See [`crate::lobby::Seat::met_fault`].
+    /// Its gateway kept it past every deadline, which takes a takeover or a pause of that gateway.
     pub met_fault: bool,
-    /// Until it reaches the pool.
-    pub claim: Option<Claim>,
     /// The Unix time from which it is never offered to the engine.
     pub expires_at_ms: u64,
     /// The engine has run it off to the side.
@@ -73,7 +70,6 @@ impl Pending {
             arrived,
             since: arrived,
             met_fault: false,
-            claim: None,
             expires_at_ms: NO_EXPIRY,
             is_long: false,
             place: 0,

@@ -32,7 +32,10 @@ const PREDICTIONS_AT_ONCE: usize = 16;
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
 
-/// One gateway's batch.
+/// How many arrivals that have queued go on together.
+const ARRIVALS_AT_ONCE: usize = 16;
+
+/// What one gateway has sent.
 pub struct Arrival {
     pub epoch: Epoch,
     pub transactions: Vec<Pending>,
@@ -93,21 +96,23 @@ impl Prefetcher {
         sequencer: mpsc::Sender<Input>,
     ) -> Option<()> {
         let (reader, mut answers) = mpsc::unbounded_channel();
-        let (mut gate, mut epoch, mut answered) = (Gate::default(), 0, Vec::new());
+        let (mut gate, mut epoch, mut arrived, mut answered) = (Gate::default(), 0, Vec::new(), Vec::new());
         loop {
             let due = gate.due();
-            let arrival = tokio::select! {
-                arrival = arrivals.recv() => Some(arrival?),
-                _ = answers.recv_many(&mut answered, ANSWERS_AT_ONCE) => None,
-                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => None,
-            };
+            tokio::select! {
+                count = arrivals.recv_many(&mut arrived, ARRIVALS_AT_ONCE) => if count == 0 { return None },
+                _ = answers.recv_many(&mut answered, ANSWERS_AT_ONCE) => {}
+                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => {}
+            }
             let now = Instant::now();
-            if let Some(arrival) = arrival {
+            for arrival in arrived.drain(..) {
                 if arrival.epoch != epoch {
                     gate.release_all(now);
                     self.pass_on(&mut gate, std::mem::replace(&mut epoch, arrival.epoch), &sequencer).await?;
                 }
                 arrival.transactions.into_iter().for_each(|it| gate.admit(it, &arrival.missing, now));
+            }
+            if !gate.to_read.is_empty() {
                 let window = self.window.borrow().clone();
                 self.fetcher.ask(window, take(&mut gate.to_read), Urgency::Paced, reader.clone());
             }

@@ -13,10 +13,11 @@ use flotilla_protocol::{
     Transaction, Value,
     cluster::{NodeSpec, Role},
     rpc::{
-        builder::{NotBuilding, Refusals, Refused, Submission, Submit},
+        builder::{Down, Open, Refused, Submission, Up},
         shard::{Read, ShardError, Values},
     },
 };
+use parking_lot::Mutex;
 use std::{
     collections::HashMap,
     sync::{
@@ -25,7 +26,11 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{sync::watch, task::JoinHandle, time::timeout};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinHandle,
+    time::timeout,
+};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -37,6 +42,7 @@ struct Rig {
     asked: watch::Receiver<Vec<(Chain, Key)>>,
     shards_may_answer: watch::Sender<bool>,
     gateway: Network,
+    sessions: Mutex<HashMap<Epoch, Session>>,
     follower: Follower,
     lease: Lease,
     /// Each executed transaction, with its frame's place and index.
@@ -44,6 +50,35 @@ struct Rig {
     sealed: u64,
     /// Every slot that was seen to open.
     opened: Vec<SlotEnv>,
+}
+
+/// The gateway's stream in one epoch.
+#[derive(Clone)]
+struct Session {
+    batches: mpsc::UnboundedSender<Vec<Submission>>,
+    refused: watch::Receiver<Refused>,
+}
+
+impl Session {
+    fn open(builder: Peer, epoch: Epoch) -> Self {
+        let ((batches, mut queued), (all, refused)) =
+            (mpsc::unbounded_channel(), watch::channel(Refused::default()));
+        let mut stream = builder.stream(&Open { epoch, session: 0 });
+        tokio::spawn(async move {
+            loop {
+                tokio::select! {
+                    Some(transactions) = queued.recv() => stream.send(&Up::Batch { counted_at: None, transactions }),
+                    message = stream.receive() => if let Down::Refused(Refused { through, refusals }) = message {
+                        all.send_modify(|all| {
+                            all.through = all.through.max(through);
+                            all.refusals.extend(refusals);
+                        });
+                    }
+                }
+            }
+        });
+        Self { batches, refused }
+    }
 }
 
 fn payment(user: u8, nonce: u64) -> Arc<Transaction> {
@@ -102,6 +137,7 @@ impl Rig {
             asked,
             shards_may_answer,
             gateway: log.nodes.node("gateway-0").net,
+            sessions: Mutex::default(),
             follower: log.client("gateway-0").follow(Select::Frames),
             lease: Lease::default(),
             receipts: Vec::new(),
@@ -141,40 +177,41 @@ impl Rig {
         (self.gateway.peer(holder), self.lease.epoch)
     }
 
-    async fn submit(&self, session: u64, sequence: u64, transactions: &[Arc<Transaction>]) {
-        self.forward(session, sequence, transactions.iter().map(testing::submission).collect()).await;
+    fn session(&self) -> Session {
+        let (builder, epoch) = self.builder();
+        self.sessions.lock().entry(epoch).or_insert_with(|| Session::open(builder, epoch)).clone()
     }
 
-    async fn forward(&self, session: u64, sequence: u64, transactions: Vec<Submission>) {
-        let (builder, epoch) = self.builder();
-        let request = Submit { epoch, session, sequence, transactions, counted_at: None };
-        let insist = async { while builder.call(&request, PATIENCE).await.unwrap() == Err(NotBuilding) {} };
-        timeout(PATIENCE, insist).await.expect("the batch was never taken");
+    fn submit(&self, transactions: &[Arc<Transaction>]) {
+        self.forward(transactions.iter().map(testing::submission).collect());
     }
 
-    async fn refusals(&self, session: u64, seen: u64) -> Refused {
-        let (builder, epoch) = self.builder();
-        for _ in 0..PATIENCE.as_secs() {
-            let refused = builder.call(&Refusals { epoch, session, seen }, PATIENCE).await.unwrap().unwrap();
-            if !refused.refusals.is_empty() {
-                return refused;
-            }
-        }
-        panic!("nothing was refused");
+    fn forward(&self, transactions: Vec<Submission>) {
+        self.session().batches.send(transactions).unwrap();
+    }
+
+    /// Those after the first `seen`.
+    async fn refusals(&self, seen: usize) -> Refused {
+        let mut all = self.session().refused;
+        let all = timeout(PATIENCE, all.wait_for(|all| all.refusals.len() > seen))
+            .await
+            .expect("nothing was refused")
+            .unwrap();
+        Refused { through: all.through, refusals: all.refusals[seen..].into() }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn batches_are_taken_in_order_and_once_and_a_late_copy_is_refused_after_its_receipt() {
+async fn batches_are_taken_in_order_and_a_late_copy_is_refused_after_its_receipt() {
     let mut rig = Rig::start(Params::default(), 1).await;
     let (first, second) = ([payment(1, 0)], [payment(1, 1)]);
-    tokio::join!(rig.submit(0, 1, &second), rig.submit(0, 0, &first));
+    rig.submit(&first);
+    rig.submit(&second);
     rig.follow_until(|rig| rig.receipts.len() == 2).await;
     assert_eq!([rig.receipts[0].0, rig.receipts[1].0], [first[0].hash, second[0].hash]);
 
-    rig.submit(0, 0, &first).await;
-    rig.submit(0, 2, &second).await;
-    let Refused { through, refusals } = rig.refusals(0, 0).await;
+    rig.submit(&second);
+    let Refused { through, refusals } = rig.refusals(0).await;
     assert_eq!(refusals, [(second[0].hash, Refusal::NonceTooLow { expected: 2, got: 1 })]);
     assert!(through >= rig.receipts[1].2);
 }
@@ -182,14 +219,14 @@ async fn batches_are_taken_in_order_and_once_and_a_late_copy_is_refused_after_it
 #[tokio::test(flavor = "multi_thread")]
 async fn a_standby_continues_the_same_slot() {
     let mut rig = Rig::start(Params { slot_ms: 3_600_000, ..Params::default() }, 2).await;
-    rig.submit(0, 0, &[payment(1, 0)]).await;
+    rig.submit(&[payment(1, 0)]);
     rig.follow_until(|rig| rig.receipts.len() == 1).await;
 
     let old = rig.lease.clone();
     rig.builders[old.holder.as_ref().unwrap()].abort();
     rig.follow_until(|rig| rig.lease.epoch > old.epoch).await;
     assert_ne!(rig.lease.holder, old.holder);
-    rig.submit(0, 0, &[payment(1, 1)]).await;
+    rig.submit(&[payment(1, 1)]);
     rig.follow_until(|rig| rig.receipts.len() == 2).await;
     assert!(rig.receipts.iter().map(|(_, place, _)| (place.slot, place.index)).eq([(2, 0), (2, 1)]));
 }
@@ -198,8 +235,8 @@ async fn a_standby_continues_the_same_slot() {
 async fn with_the_unfinal_window_full_it_refuses_work_and_seals_no_more() {
     let mut rig = Rig::start(Params { slot_ms: 50, max_unfinal_slots: 6, ..Params::default() }, 1).await;
     rig.follow_until(|rig| rig.sealed >= 6).await;
-    rig.submit(0, 0, &[payment(1, 0)]).await;
-    assert!(matches!(rig.refusals(0, 0).await.refusals[..], [(_, Refusal::Overloaded { .. })]));
+    rig.submit(&[payment(1, 0)]);
+    assert!(matches!(rig.refusals(0).await.refusals[..], [(_, Refusal::Overloaded { .. })]));
 
     let further = timeout(Duration::from_secs(1), rig.follow_until(|rig| rig.sealed > 6)).await;
     assert!(further.is_err(), "it sealed a seventh slot");
@@ -216,39 +253,39 @@ async fn it_takes_no_payment_too_far_past_a_bridges_checkpoint() {
     let params = Params { slot_ms: 50, max_unfinal_slots: 1024, ..Params::default() };
     let mut rig = Rig::under(Curfew::After(2), params, 1).await;
     rig.follow_until(|rig| rig.sealed >= 4).await;
-    rig.submit(0, 0, &[payment(1, 0)]).await;
-    let refusals = rig.refusals(0, 0).await.refusals;
+    rig.submit(&[payment(1, 0)]);
+    let refusals = rig.refusals(0).await.refusals;
     assert!(matches!(refusals[..], [(_, Refusal::Overloaded { reason: Overload::Paused, .. })]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unreadable_keys_refuse_their_transaction_and_hold_up_no_other() {
     let mut rig = Rig::start(Params::default(), 1).await;
-    rig.submit(0, 0, &[payment(1, 0)]).await;
+    rig.submit(&[payment(1, 0)]);
     rig.follow_until(|rig| rig.receipts.len() == 1).await;
 
     rig.shards_are_down.store(true, Relaxed);
     let (cold, warm) = (payment(2, 0), payment(1, 1));
-    rig.submit(0, 1, &[cold.clone(), warm.clone()]).await;
+    rig.submit(&[cold.clone(), warm.clone()]);
     rig.follow_until(|rig| rig.receipts.len() == 2).await;
     assert_eq!(rig.receipts[1].0, warm.hash);
-    let refusals = rig.refusals(0, 0).await.refusals;
+    let refusals = rig.refusals(0).await.refusals;
     assert!(matches!(refusals[..], [(hash, Refusal::Overloaded { .. })] if hash == cold.hash));
 
     rig.shards_are_down.store(false, Relaxed);
-    rig.submit(0, 2, &[cold]).await;
+    rig.submit(&[cold]);
     rig.follow_until(|rig| rig.receipts.len() == 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_predicted_key_holds_up_no_other_transaction_and_is_asked_for_once() {
     let mut rig = Rig::start(Params::default(), 1).await;
-    rig.submit(0, 0, &[payment(1, 0)]).await;
+    rig.submit(&[payment(1, 0)]);
     rig.follow_until(|rig| rig.receipts.len() == 1).await;
 
     rig.shards_may_answer.send_replace(false);
     let (cold, warm) = (payment(3, 0), payment(1, 1));
-    rig.submit(0, 1, &[cold.clone(), warm.clone()]).await;
+    rig.submit(&[cold.clone(), warm.clone()]);
     rig.follow_until(|rig| rig.receipts.len() == 2).await;
     assert_eq!(rig.receipts[1].0, warm.hash);
 

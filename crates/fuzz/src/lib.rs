@@ -36,6 +36,7 @@ pub const TARGETS: &[Target] = &[
     rpc::RPC,
     messages::RAFT,
     messages::WIRE,
+    messages::STREAM,
     messages::MESSAGE,
     files::JOURNAL,
     files::STORE,

@@ -7,16 +7,20 @@ use crate::{
 };
 use flotilla_load::traffic::Generated;
 use flotilla_log_server::testing::{is_raft_message, made_up_frame, sample_raft_messages, sample_requests};
-use flotilla_net::{CallError, Peer, Refusal, tagged, testing};
+use flotilla_net::{CallError, OrderedStream, Peer, Refusal, tagged, testing};
 use flotilla_protocol::{
     Key, RecordHeader, Shard, Slot, Tip,
     rpc::{
         Request,
-        builder::{AwaitPressure, Greet, Lane, Refusals, Submission, Submit},
+        builder::{Down, Lane, Open, Submission, Up},
         shard::{Locate, Parts, Progress, Read, Relay, Sought, Witness},
     },
 };
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    sync::{LazyLock, Mutex},
+    time::Duration,
+};
+use tokio::time::timeout;
 
 /// Many requests wait for news, and are left to.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -26,8 +30,6 @@ const LOG: &str = "the log's leader";
 /// out, because those may name addresses that the others then connect to.
 const ROUTES: &[(&str, &str, &str)] = &[
     ("log.put", "builder-0", LOG),
-    ("builder.submit", "gateway-0", "builder-0"),
-    ("builder.greet", "gateway-0", "builder-0"),
     ("log.piece", "log-0", LOG),
     ("log.propose", "builder-0", LOG),
     ("log.propose", "verifier-0", LOG),
@@ -39,8 +41,6 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("log.body", "gateway-0", LOG),
     ("log.parts", "gateway-0", LOG),
     ("log.archive_page", "gateway-0", LOG),
-    ("builder.refusals", "gateway-0", "builder-0"),
-    ("builder.pressure", "gateway-0", "builder-0"),
     ("shard.read", "gateway-0", "chain-0"),
     ("shard.witness", "gateway-0", "chain-0"),
     ("shard.locate", "gateway-0", "chain-0"),
@@ -98,14 +98,28 @@ pub const MESSAGE: Target = Target {
     },
 };
 
-/// True requests, since a fuzzer would seldom guess the names of their fields.
-fn message_seeds() -> Vec<Vec<u8>> {
-    let params = cluster::params();
-    let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
-    let parts =
-        params.all_chains().iter().zip(&FIXTURE.parts).map(|(chain, part)| (chain, part.encode().1.0));
-    let frame = made_up_frame(&mut tip, 1, 0, parts);
-    let hash = frame.header.hash();
+/// A message on a gateway's stream to a running builder.
+pub const STREAM: Target = Target {
+    name: "stream",
+    seeds: stream_seeds,
+    run: |input| {
+        let Ok(message) = tagged::decode::<Up>(input) else { return false };
+        let mut stream = GATEWAY.lock().unwrap();
+        stream.send(&message);
+        RUNTIME.block_on(async {
+            timeout(Duration::from_secs(15), stream.receive()).await.expect("no pulse came")
+        });
+        true
+    },
+};
+
+static GATEWAY: LazyLock<Mutex<OrderedStream<Up, Down>>> = LazyLock::new(|| {
+    let (nodes, _runtime) = (&CLUSTER.nodes, RUNTIME.enter());
+    let builder = nodes.node("gateway-0").net.peer(nodes.cluster.node("builder-0").unwrap());
+    builder.stream(&Open { epoch: 1, session: 1 }).into()
+});
+
+fn stream_seeds() -> Vec<Vec<u8>> {
     let submission = |Generated { signed, .. }| Submission {
         raw: signed.raw,
         hash: signed.hash,
@@ -115,6 +129,21 @@ fn message_seeds() -> Vec<Vec<u8>> {
         expires_at_ms: None,
     };
     let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();
+    let messages = [
+        Up::Suspects(vec![Default::default()]),
+        Up::Batch { counted_at: Some(Duration::ZERO), transactions },
+    ];
+    messages.iter().map(|message| tagged::encode(message).into()).collect()
+}
+
+/// True requests, since a fuzzer would seldom guess the names of their fields.
+fn message_seeds() -> Vec<Vec<u8>> {
+    let params = cluster::params();
+    let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
+    let parts =
+        params.all_chains().iter().zip(&FIXTURE.parts).map(|(chain, part)| (chain, part.encode().1.0));
+    let frame = made_up_frame(&mut tip, 1, 0, parts);
+    let hash = frame.header.hash();
     let chains = params.all_chains();
     let chain = chains.iter().next().expect("there are chains");
     let keys = chains.iter().map(|chain| (chain, Key::Code(hash))).collect();
@@ -124,12 +153,8 @@ fn message_seeds() -> Vec<Vec<u8>> {
     let transfer = Transfer { slot: 0, shard, shards: vec![shard], slices, number: 0, piece: 0 };
     let requests = [
         seed_of(&Witness { shard, slot: 1, record: hash }.piece(0)),
-        seed_of(&Greet { epoch: 1, session: 1, suspects: vec![hash] }),
-        seed_of(&Refusals { epoch: 1, session: 1, seen: 0 }),
-        seed_of(&AwaitPressure { epoch: 1, seen: 0 }),
         seed_of(&Parts::of(chain, 1, None)),
         seed_of(&read),
-        seed_of(&Submit { epoch: 1, session: 1, sequence: 0, transactions, counted_at: None }),
         seed_of(&Locate(chains.iter().map(|chain| Sought::new(chain, hash, 0)).collect())),
         seed_of(&Relay { placement: 0, requests: vec![(0, read)] }),
         seed_of(&Relay { placement: 0, requests: vec![(0, Progress), (1, Progress)] }),

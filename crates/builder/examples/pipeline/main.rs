@@ -22,7 +22,7 @@ use flotilla_net::{
 use flotilla_protocol::{
     Epoch, Event, RecordHeader, Shard, SlotEnv,
     cluster::Role,
-    rpc::builder::{Submission, Submit},
+    rpc::builder::{Open, Submission, Up},
 };
 use futures::{StreamExt, stream};
 use market::{Lane, Market};
@@ -290,21 +290,21 @@ async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Inst
         let until = BATCH_INTERVAL * (sequence + 1) + Duration::from_millis(session);
         let due = std::iter::from_fn(|| lane.next_if(|(due, _)| *due <= until));
         let transactions = due.map(|(_, submission)| submission).collect();
-        Some((
-            start + until,
-            Submit { epoch, session, sequence: sequence.into(), transactions, counted_at: None },
-        ))
+        Some((start + until, transactions))
     });
-    let (builder, window) = (&builder, &window);
-    let admit = |(due, batch): (Instant, Submit)| async move {
+    let admit = async |(due, transactions): (Instant, Vec<Submission>)| {
         sleep_until(due.into()).await;
-        window.acquire_many(batch.transactions.len() as u32).await.unwrap().forget();
-        batch
+        window.acquire_many(transactions.len() as u32).await.unwrap().forget();
+        transactions
     };
-    let submit = |batch: Submit| async move {
-        while !matches!(builder.call(&batch, Duration::from_secs(5)).await, Ok(Ok(_))) {}
-    };
-    stream::iter(batches).then(admit).for_each_concurrent(16, submit).await;
+    let (mut batches, mut stream) =
+        (std::pin::pin!(stream::iter(batches).then(admit).fuse()), builder.stream(&Open { epoch, session }));
+    loop {
+        tokio::select! {
+            Some(transactions) = batches.next(), if stream.has_room() => stream.send(&Up::Batch { counted_at: None, transactions }),
+            _ = stream.signal() => {}
+        }
+    }
 }
 
 fn confine(cores: &[usize]) {

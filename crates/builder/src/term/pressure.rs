@@ -99,7 +99,6 @@ impl Gauge {
             is_halted,
             parked: parked.try_into().unwrap_or(u32::MAX),
             commit_wait: now.saturating_duration_since(self.unconfirmed_since.unwrap_or(now)),
-            clock: None,
         })
     }
 }

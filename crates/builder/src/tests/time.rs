@@ -65,15 +65,15 @@ impl Rig {
     /// Executes the next payment, and gives its slot.
     async fn pay(&mut self, user: u8) -> SlotEnv {
         let payment = [payment(user, 0)];
-        self.submit(user.into(), 0, &payment).await;
+        self.submit(&payment);
         self.follow_until(|rig| rig.receipts.iter().any(|(hash, ..)| *hash == payment[0].hash)).await;
         self.opened.last().unwrap().clone()
     }
 
-    async fn pay_until(&self, user: u8, expiry: Duration) {
+    fn pay_until(&self, user: u8, expiry: Duration) {
         let expires_at_ms = Some(expiry.as_millis() as u64);
         let payment = Submission { expires_at_ms, ..testing::submission(&payment(user, 0)) };
-        self.forward(user.into(), 0, vec![payment]).await;
+        self.forward(vec![payment]);
     }
 
     fn has_reached(&self, time: Duration) -> bool {
@@ -264,7 +264,7 @@ async fn outlast_an_expiry(life: Duration) -> (Rig, Duration) {
         rig.log.stop_node(voter).await;
     }
     let expiry = WallClock::default().now() + life;
-    rig.pay_until(2, expiry).await;
+    rig.pay_until(2, expiry);
     tokio::time::sleep(life + Duration::from_secs(2)).await;
     rig.log.start_all().await;
     rig.follow_until(|rig| rig.has_reached(expiry)).await;
@@ -300,10 +300,10 @@ async fn a_timestamp_past_the_expiry_refuses_a_send_though_the_builders_clock_is
     let expiry = Duration::from_secs(now() + 1_800);
     rig.move_time(3_600).await;
     rig.follow_until(|rig| rig.has_reached(expiry)).await;
-    rig.pay_until(1, expiry).await;
-    assert_eq!(rig.refusals(1, 0).await.refusals, [(payment(1, 0).hash, Refusal::Expired)]);
+    rig.pay_until(1, expiry);
+    assert_eq!(rig.refusals(0).await.refusals, [(payment(1, 0).hash, Refusal::Expired)]);
 
-    rig.pay_until(2, expiry + Duration::from_secs(3_600)).await;
+    rig.pay_until(2, expiry + Duration::from_secs(3_600));
     rig.follow_until(|rig| !rig.receipts.is_empty()).await;
     assert_eq!(rig.receipts[0].0, payment(2, 0).hash);
 }

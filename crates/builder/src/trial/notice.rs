@@ -3,35 +3,37 @@
 //! Gateways name suspects too, but the one that sent a culprit may be gone or have restarted, and its client may then
 //! send it through another, at any later time.
 //!
-//! A notice need only have left this process, so it goes down a tunnel and gets no answer. The tunnel carries
-//! little-endian prints one way, and the other way only bytes which show that the standby is still there.
+//! A notice need only have left this process, so nothing waits for an answer. The task that has the transactions writes
+//! it to each standby's stream itself, as little-endian prints.
 
 use super::{Docket, notebook::Notebook};
-use alloy_primitives::TxHash;
-use flotilla_net::{Node, Peer, Router, Tunnel};
-use flotilla_protocol::{cluster::Role, rpc::builder::Submission};
-use foldhash::HashSet;
+use alloy_primitives::{Bytes, TxHash};
+use flotilla_net::{Node, OrderedStream, Router, Signal};
+use flotilla_protocol::{
+    cluster::Role,
+    rpc::{Opening, builder::Submission},
+};
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::{
+    future::poll_fn,
     io,
+    mem::take,
     path::Path,
     sync::Arc,
+    task::Poll,
     time::{Duration, Instant},
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
     sync::{mpsc, oneshot},
-    task::JoinSet,
-    time::{interval, sleep, timeout},
+    time::{timeout, timeout_at},
 };
 
-/// How long a batch waits for a tunnel that is full, or for a slow disk.
-const PATIENCE: Duration = Duration::from_millis(4);
+/// A write to the page cache takes microseconds. Once one has taken this long, nothing waits for the disk until it ends.
+const STALL: Duration = Duration::from_millis(4);
 const MAX_QUEUED: usize = 1024;
-const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
-const BEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// A tunnel is replaced after this long with no beat.
-const SILENCE: Duration = Duration::from_secs(3);
+const ROSTER_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than a transaction stays in a builder's pool.
 pub(super) const GENERATION: Duration = Duration::from_secs(10);
 
@@ -42,10 +44,14 @@ fn print(hash: &TxHash) -> Print {
     Print::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
 }
 
-struct Notice {
-    prints: Vec<u8>,
-    /// Closes once the notebook and every tunnel have taken them.
-    _left: oneshot::Sender<()>,
+#[derive(Serialize, Deserialize)]
+struct Tell;
+
+impl Opening for Tell {
+    const METHOD: &str = "builder.notices";
+    const WINDOW_BYTES: usize = 4 << 20;
+    type Up = Bytes;
+    type Down = ();
 }
 
 /// What another builder was given in its last one or two generations. Only its notices age them.
@@ -74,16 +80,42 @@ impl Noticed {
     }
 }
 
-/// The queues of the notebook and of each open tunnel. Cheap to clone.
+/// Cheap to clone.
 #[derive(Clone, Default)]
-pub struct Notices(Arc<Mutex<Vec<mpsc::Sender<Arc<Notice>>>>>);
+pub struct Notices {
+    standbys: Arc<Standbys>,
+    scribe: Option<Scribe>,
+}
+
+#[derive(Default)]
+struct Standbys {
+    streams: Mutex<HashMap<String, OrderedStream<Bytes, ()>>>,
+    /// Whoever has the turn writes all of these, so notices that meet share a write.
+    unsent: Mutex<Vec<u8>>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// The notebook's thread.
+#[derive(Clone)]
+struct Scribe {
+    /// Each sender is dropped once its prints are written.
+    queue: mpsc::Sender<(Vec<u8>, oneshot::Sender<()>)>,
+    writing_since: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Notices {
     /// A builder that holds no trials has no docket.
     pub fn serve(router: Router, docket: Option<Arc<Mutex<Docket>>>) -> Router {
-        router.tunnels(Role::Builder, move |(), tunnel| {
-            let docket = docket.clone();
-            async move { _ = listen(tunnel, docket).await }
+        router.streams(Role::Builder, move |_, Tell, connection| {
+            let (mut stream, docket) = (OrderedStream::accept::<Tell>(connection), docket.clone());
+            async move {
+                while let Signal::Message(bytes) = stream.signal().await {
+                    let prints = bytes.as_chunks().0.iter().copied().map(Print::from_le_bytes);
+                    if let Some(docket) = &docket {
+                        docket.lock().noticed.extend(prints, Instant::now());
+                    }
+                }
+            }
         })
     }
 
@@ -91,106 +123,97 @@ impl Notices {
     pub fn kept_in(dir: &Path, docket: &mut Docket) -> io::Result<Self> {
         let (mut notebook, earlier) = Notebook::open(dir, Instant::now())?;
         docket.noticed.extend(earlier, Instant::now());
-        let ((queue, mut queued), mut has_failed) = (mpsc::channel::<Arc<Notice>>(MAX_QUEUED), false);
+        let scribe = Scribe::start(move |prints| notebook.write(prints, Instant::now()))?;
+        Ok(Self { standbys: Arc::default(), scribe: Some(scribe) })
+    }
+
+    /// Keeps a stream open to each other builder, so that no notice waits for a handshake.
+    pub async fn connect(self, node: Node) {
+        loop {
+            let mut others = node.net.roster.with_role(Role::Builder);
+            others.retain(|builder| builder.name != node.spec.name);
+            {
+                let mut streams = self.standbys.streams.lock();
+                streams.retain(|name, _| others.iter().any(|builder| builder.name == *name));
+                for builder in &others {
+                    streams
+                        .entry(builder.name.clone())
+                        .or_insert_with(|| node.net.peer(builder).stream(&Tell));
+                }
+            }
+            let drive = poll_fn(|context| {
+                for stream in self.standbys.streams.lock().values_mut() {
+                    while stream.poll_signal(context, true).is_ready() {}
+                }
+                Poll::<()>::Pending
+            });
+            _ = timeout(ROSTER_INTERVAL, drive).await;
+        }
+    }
+
+    /// Returns when they have left this process, except for a standby or a disk that has stalled.
+    pub async fn send(&self, transactions: impl Iterator<Item = &Submission>) {
+        let prints =
+            Vec::from_iter(transactions.flat_map(|submission| print(&submission.hash).to_le_bytes()));
+        self.standbys.unsent.lock().extend(&prints);
+        let written = self.scribe.as_ref().map(|scribe| scribe.write(prints));
+        self.standbys.write().await;
+        if let Some(written) = written {
+            written.await;
+        }
+    }
+}
+
+impl Standbys {
+    async fn write(&self) {
+        let _turn = self.turn.lock().await;
+        let prints = Bytes::from(take(&mut *self.unsent.lock()));
+        for stream in self.streams.lock().values_mut().filter(|it| it.has_room() && !prints.is_empty()) {
+            stream.send(&prints);
+            stream.flush();
+        }
+    }
+}
+
+impl Scribe {
+    fn start(mut write: impl FnMut(&[u8]) -> io::Result<()> + Send + 'static) -> io::Result<Self> {
+        let (queue, mut queued) = mpsc::channel(MAX_QUEUED);
+        let scribe = Self { queue, writing_since: Arc::default() };
+        let (writing_since, mut notices, mut has_failed) = (scribe.writing_since.clone(), Vec::new(), false);
         std::thread::Builder::new().name("notebook".into()).spawn(move || {
-            while let Some(notice) = queued.blocking_recv() {
-                let error = notebook.write(&notice.prints, Instant::now()).err();
+            while queued.blocking_recv_many(&mut notices, MAX_QUEUED) > 0 {
+                *writing_since.lock() = Some(Instant::now());
+                let error =
+                    write(&Vec::from_iter(notices.iter().map(|(prints, _)| &prints[..])).concat()).err();
+                *writing_since.lock() = None;
+                notices.clear();
                 if let (false, Some(error)) = (std::mem::replace(&mut has_failed, error.is_some()), error) {
                     tracing::warn!(%error, "cannot note which transactions this builder is given");
                 }
             }
         })?;
-        Ok(Self(Mutex::new(vec![queue]).into()))
+        Ok(scribe)
     }
 
-    /// Keeps a tunnel open to each other builder, so that no notice waits for a handshake.
-    pub async fn connect(self, node: Node) {
-        let (mut tunnels, mut names) = (JoinSet::new(), HashSet::from_iter([node.spec.name.clone()]));
-        loop {
-            while let Some(ended) = tunnels.try_join_next() {
-                let name: String = ended.expect("a tunnel's task has panicked");
-                names.remove(&name);
-            }
-            for builder in node
-                .net
-                .roster
-                .with_role(Role::Builder)
-                .into_iter()
-                .filter(|it| names.insert(it.name.clone()))
-            {
-                let (this, peer) = (self.clone(), node.net.peer(&builder));
-                tunnels.spawn(async move {
-                    _ = this.tell(peer).await;
-                    builder.name
-                });
-            }
-            sleep(CONNECT_INTERVAL).await;
-        }
-    }
-
-    async fn tell(self, standby: Peer) -> io::Result<()> {
-        let mut tunnel = standby.tunnel(&()).await?;
-        let ((queue, mut queued), mut notices) = (mpsc::channel(MAX_QUEUED), Vec::new());
-        self.0.lock().retain(|queue| !queue.is_closed());
-        self.0.lock().push(queue);
-        let mut heard = Instant::now();
-        loop {
-            tokio::select! {
-                _ = queued.recv_many(&mut notices, MAX_QUEUED) => {
-                    let prints = Vec::from_iter(notices.iter().map(|notice| &notice.prints[..])).concat();
-                    write(&mut tunnel, &prints).await?;
-                    notices.clear();
-                }
-                beat = timeout(SILENCE.saturating_sub(heard.elapsed()), tunnel.read_u8()) => {
-                    beat??;
-                    heard = Instant::now();
-                }
+    /// Starts at once.
+    fn write(&self, prints: Vec<u8>) -> impl Future<Output = ()> + use<> {
+        let ((done, written), now) = (oneshot::channel(), Instant::now());
+        let stalls_at = self.writing_since.lock().unwrap_or(now) + STALL;
+        _ = self.queue.try_send((prints, done));
+        async move {
+            if now < stalls_at {
+                _ = timeout_at(stalls_at.into(), written).await;
             }
         }
     }
-
-    /// Returns when they are on their way to the standbys, or are late.
-    pub async fn send(&self, batch: &[Submission]) {
-        let prints = batch.iter().flat_map(|submission| print(&submission.hash).to_le_bytes()).collect();
-        let (_left, has_left) = oneshot::channel();
-        let notice = Arc::new(Notice { prints, _left });
-        self.0.lock().iter().for_each(move |queue| _ = queue.try_send(notice.clone()));
-        _ = timeout(PATIENCE, has_left).await;
-    }
-}
-
-async fn listen(mut tunnel: Tunnel, docket: Option<Arc<Mutex<Docket>>>) -> io::Result<()> {
-    let (mut beats, mut bytes) = (interval(BEAT_INTERVAL), Vec::with_capacity(16 << 10));
-    loop {
-        tokio::select! {
-            // What a builder sent before it died is read before a beat can fail.
-            biased;
-            read = tunnel.read_buf(&mut bytes) => {
-                if read? == 0 {
-                    return Ok(());
-                }
-                let (prints, rest) = bytes.as_chunks();
-                if let Some(docket) = &docket {
-                    docket.lock().noticed.extend(prints.iter().copied().map(Print::from_le_bytes), Instant::now());
-                }
-                bytes.drain(..bytes.len() - rest.len());
-            }
-            _ = beats.tick() => write(&mut tunnel, &[0]).await?,
-        }
-    }
-}
-
-async fn write(tunnel: &mut Tunnel, bytes: &[u8]) -> io::Result<()> {
-    timeout(SILENCE, async {
-        tunnel.write_all(bytes).await?;
-        tunnel.flush().await
-    })
-    .await?
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::{sign, submission};
+    use flotilla_net::testing::{TestCluster, specs};
+    use futures::FutureExt;
 
     #[test]
     fn a_notice_is_kept_for_a_generation_and_then_until_another_comes() {
@@ -200,5 +223,41 @@ mod tests {
             noticed.extend(vec![print(hash)], start + GENERATION * age);
         }
         assert_eq!(hashes.map(|hash| noticed.contains(&hash)), [false, true, true]);
+    }
+
+    #[tokio::test]
+    async fn nothing_waits_for_a_disk_that_has_stalled_and_it_misses_nothing() {
+        let (disk, written) = std::sync::mpsc::sync_channel(0);
+        let scribe =
+            Scribe::start(move |prints| disk.send(prints.to_vec()).map_err(io::Error::other)).unwrap();
+        scribe.write(vec![1]).await;
+        while scribe.writing_since.lock().is_none_or(|since| since.elapsed() < STALL) {
+            tokio::time::sleep(STALL).await;
+        }
+        assert!([2, 3].iter().all(|print| scribe.write(vec![*print]).now_or_never().is_some()));
+        assert!(written.iter().take(2).eq([vec![1], vec![2, 3]]));
+    }
+
+    #[tokio::test]
+    async fn a_notice_has_left_by_the_time_that_its_transaction_goes_on() {
+        let test = TestCluster::new(Default::default(), specs(Role::Builder, 2));
+        let (standby, docket, notices) =
+            (test.node("builder-1"), Arc::<Mutex<Docket>>::default(), Notices::default());
+        let router = Notices::serve(Router::new(), Some(docket.clone()));
+        tokio::spawn(async move { standby.serve(router).await });
+        let connecting = tokio::spawn(notices.clone().connect(test.node("builder-0")));
+        while !notices.standbys.streams.lock().values().any(OrderedStream::is_connected) {
+            tokio::time::sleep(STALL).await;
+        }
+        // As in a crash, none of the builder's other tasks runs again.
+        connecting.abort();
+        let send = submission(&sign(0, 0, Default::default(), 1));
+        notices.send([&send].into_iter()).now_or_never().expect("it waits for nothing");
+        let arrival = async {
+            while !docket.lock().noticed.contains(&send.hash) {
+                tokio::time::sleep(STALL).await;
+            }
+        };
+        timeout(Duration::from_secs(60), arrival).await.unwrap();
     }
 }

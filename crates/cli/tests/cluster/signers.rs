@@ -6,27 +6,24 @@ use crate::{
     harness::{Cluster, slot_of, until},
 };
 use flotilla_load::dev_accounts;
-use flotilla_protocol::rpc::builder::{Lane, Submission, Submit};
+use flotilla_protocol::rpc::builder::{Down, Lane, Open, Submission, Up};
 use serde_json::json;
 use std::{fs, time::Duration};
 
-/// Plays a faulty gateway, with the keys of a real one, in the first epoch that the builder accepts.
+/// Plays a faulty gateway, with the keys of a real one, in whichever epoch the builder serves.
 #[tokio::main]
 async fn submit(cluster: &Cluster, submission: Submission) {
     let builder = cluster.peer("gateway-1", cluster.status()["active_builder"].as_str().unwrap());
-    for epoch in 1..100 {
-        let batch = Submit {
-            epoch,
-            session: 1,
-            sequence: 0,
-            transactions: vec![submission.clone()],
-            counted_at: None,
-        };
-        if builder.call(&batch, Duration::from_secs(30)).await.unwrap().is_ok() {
-            return;
+    let in_epoch = async |epoch| {
+        let mut stream = builder.stream(&Open { epoch, session: 1 });
+        stream.send(&Up::Batch { counted_at: None, transactions: vec![submission.clone()] });
+        // The batch goes with the opening, so the builder has read it by its second answer.
+        for _ in 0..2 {
+            let _: Down = stream.receive().await;
         }
-    }
-    panic!("the builder took the batch in no epoch");
+    };
+    let first = futures::future::select_all((1..10).map(|epoch| Box::pin(in_epoch(epoch))));
+    tokio::time::timeout(Duration::from_secs(30), first).await.expect("the builder served no epoch");
 }
 
 #[test]

@@ -1,27 +1,25 @@
-//! Tells this gateway's times by the builder's clock, so that a deadline counts a batch's transit and retries. No I/O.
+//! Tells this gateway's times by the builder's clock, so that a deadline counts a batch's transit. No I/O.
 
-use std::{
-    ops::RangeInclusive,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-/// When that clock showed zero.
+/// The builder's clock may lose this share of the time that passes here.
+const DRIFT: u32 = 100;
+
+/// When that clock showed zero, at the latest, and when that was worked out.
 #[derive(Default)]
-pub struct BuilderClock(Option<Instant>);
+pub struct BuilderClock(Option<(Instant, Instant)>);
 
 impl BuilderClock {
-    /// The clock showed `reading` at some time `during` a call. The estimate moves only as far as that proves it wrong, so
-    /// a slow call changes nothing.
-    pub fn note(&mut self, reading: Duration, during: RangeInclusive<Instant>) {
-        if let [Some(earliest), Some(latest)] =
-            [during.start(), during.end()].map(|at| at.checked_sub(reading))
-        {
-            self.0 = Some(self.0.map_or(earliest, |zero| zero.clamp(earliest, latest)));
+    /// The clock showed `reading` before `now`. The quickest reading counts, so a slow one changes little.
+    pub fn note(&mut self, reading: Duration, now: Instant) {
+        if let Some(latest) = now.checked_sub(reading) {
+            let known = self.0.map(|(zero, at)| zero + now.saturating_duration_since(at) / DRIFT);
+            self.0 = Some((known.map_or(latest, |zero| zero.min(latest)), now));
         }
     }
 
     pub fn at(&self, time: Instant) -> Option<Duration> {
-        self.0.map(|zero| time.saturating_duration_since(zero))
+        self.0.map(|(zero, _)| time.saturating_duration_since(zero))
     }
 }
 
@@ -30,15 +28,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_call_changes_nothing_and_a_jump_of_either_clock_is_followed_at_once() {
+    fn neither_a_slow_reading_nor_a_jump_of_either_clock_makes_a_batch_seem_much_older() {
         let (mut clock, start, ms) = (BuilderClock::default(), Instant::now(), Duration::from_millis);
-        let mut after = |reading, asked, heard| {
-            clock.note(ms(reading), start + ms(asked)..=start + ms(heard));
+        let mut after = |reading, heard| {
+            clock.note(ms(reading), start + ms(heard));
             clock.at(start + ms(heard)).unwrap().as_millis()
         };
-        assert_eq!(after(101, 0, 2), 103);
-        assert_eq!(after(1_100, 10, 3_000), 3_101);
-        assert_eq!(after(9_000, 3_000, 3_002), 9_000);
-        assert_eq!(after(9_010, 8_000, 8_002), 9_012);
+        assert_eq!(after(100, 0), 100);
+        assert_eq!(after(1_100, 3_000), 3_070);
+        // This machine's clock stood still, and then the builder's.
+        assert_eq!(after(9_000, 3_000), 9_000);
+        assert_eq!(after(9_010, 8_000), 13_950);
+        assert_eq!(after(601_010, 600_000), 601_010);
     }
 }

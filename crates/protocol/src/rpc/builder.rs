@@ -15,44 +15,60 @@
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!
-//! A send that meets its deadline before it reaches the pool is refused at once, as its gateway would have refused it.
-//! That says nothing of other copies.
-//!
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
 //! transaction in a frame, provided that it has not since sent the transaction to a later builder. Earlier builders do
 //! not matter: the log takes no frame of theirs after the new epoch's entry.
 
+use super::Opening;
 use crate::{Epoch, LogIndex, Refusal, request};
 use alloy_primitives::{Address, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// A gateway's first request to the holder of `epoch`, which takes no batch until every gateway has made it or is late.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Greet {
-    pub epoch: Epoch,
-    pub session: u64,
-    /// What earlier builders may have received, and did not publish. One of these may be what stopped them, so the
-    /// builder first tries each out, whichever gateway submits it. That is slow: list only real attempts.
-    pub suspects: Vec<TxHash>,
-}
-request!(Greet, "builder.greet", Result<(), NotBuilding>);
+/// How often a builder sends each gateway a [`Down::Pulse`].
+pub const PULSE_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Hands transactions to the holder of `epoch`. Each ends in a frame or among the session's [`Refusals`],
-/// unless the epoch ends first. After any failure, send the same batch again: a repeat is harmless.
+/// A gateway's stream to the holder of `epoch`. A builder that is not building in that epoch closes the connection. It
+/// may only be behind, so the gateway goes on until the log shows a later one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Submit {
+pub struct Open {
     pub epoch: Epoch,
-    /// Drawn at random when the gateway starts. Names its queue of [`Refusals`].
+    /// Drawn at random when the gateway starts.
     pub session: u64,
-    /// Counts the session's batches in this epoch from 0. The builder takes them in this order, once each.
-    pub sequence: u64,
-    #[serde(with = "crate::codec::packed")]
-    pub transactions: Vec<Submission>,
-    /// When the gateway counted their waits, by the builder's [clock](Pressure::clock). The time since then counts too.
-    pub counted_at: Option<Duration>,
 }
-request!(Submit, "builder.submit", Result<(), NotBuilding>);
+
+impl Opening for Open {
+    const METHOD: &str = "builder.stream";
+    /// Enough for 50,000 transactions a second over a round trip of 40 ms.
+    const WINDOW_BYTES: usize = 1 << 20;
+    type Up = Up;
+    type Down = Down;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Up {
+    /// The first message. The builder takes no batch until every gateway has sent this or is late.
+    ///
+    /// It lists what earlier builders may have received, and did not publish. One of these may be what stopped them, so the
+    /// builder first tries each out, whichever gateway submits it. That is slow: list only real attempts.
+    Suspects(Vec<TxHash>),
+    /// Each ends in a frame or in a [`Down::Refused`], unless the epoch ends first.
+    Batch {
+        /// When the gateway counted their waits, by the builder's [clock](Down::Pulse). The time since then counts too.
+        counted_at: Option<Duration>,
+        #[serde(with = "crate::codec::packed")]
+        transactions: Vec<Submission>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Down {
+    /// How long the builder has served this epoch. It comes even while execution is held up.
+    Pulse(Duration),
+    Refused(Refused),
+    /// Only when it changes.
+    State(Pressure),
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
@@ -133,26 +149,7 @@ pub struct Pressure {
     pub parked: u32,
     /// For how long the oldest frame that the log has not confirmed has waited.
     pub commit_wait: Duration,
-    /// How long the builder had served this epoch when it answered.
-    pub clock: Option<Duration>,
 }
-
-/// Waits briefly for a report newer than edition `seen`, and returns it with its edition.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AwaitPressure {
-    pub epoch: Epoch,
-    pub seen: u64,
-}
-request!(AwaitPressure, "builder.pressure", Result<(u64, Pressure), NotBuilding>);
-
-/// Waits up to a second for the session's refusals after the first `seen`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Refusals {
-    pub epoch: Epoch,
-    pub session: u64,
-    pub seen: u64,
-}
-request!(Refusals, "builder.refusals", Result<Refused, NotBuilding>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Refused {
@@ -160,11 +157,6 @@ pub struct Refused {
     pub through: LogIndex,
     pub refusals: Vec<(TxHash, Refusal)>,
 }
-
-/// Ask again until the log shows a later epoch: the builder may not have caught up with this one yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("this builder is not building in that epoch")]
-pub struct NotBuilding;
 
 /// Makes a builder misbehave once. Honoured only in a cluster with `fault_injection`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

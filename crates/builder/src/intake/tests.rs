@@ -1,0 +1,186 @@
+use super::{
+    prepare::{Batch, GREETING_WAIT},
+    *,
+};
+use crate::{
+    prefetch::Predictor,
+    testing::{sign, submission},
+    trial::{Docket, Notices},
+};
+use flotilla_net::{
+    Signal,
+    testing::{self, TestCluster, specs},
+};
+use flotilla_protocol::{
+    ChainIds,
+    rpc::{
+        Opening,
+        builder::{Down, Lane, Submission, Up},
+    },
+};
+use tokio::time::{Instant, sleep};
+
+const LONG: Duration = Duration::from_secs(60);
+
+type Stream = OrderedStream<Up, Down>;
+
+fn preparer(trials: Option<Trials>) -> Preparer {
+    let scout = flotilla_engine::Engine::serial(Default::default()).scout();
+    let predictor = Predictor::new(scout, flotilla_view::View::new(1).census());
+    Preparer { predictor, trials, chain_ids: ChainIds::TEST, tuning: Default::default() }
+}
+
+struct Rig {
+    test: TestCluster,
+    intake: Arc<Intake>,
+    arrivals: mpsc::Receiver<Arrival>,
+}
+
+impl Rig {
+    fn serving() -> Self {
+        let nodes = [specs(Role::Builder, 1), specs(Role::Gateway, 1)].concat();
+        let (test, (sequencer, arrivals)) = (TestCluster::new(Default::default(), nodes), mpsc::channel(1));
+        let intake = Arc::new(Intake::new(preparer(None), sequencer, Alarm::default()));
+        intake.serve(Some(1));
+        let (builder, router) = (test.node("builder-0"), intake.route(Router::new()));
+        tokio::spawn(async move { builder.serve(router).await });
+        Self { test, intake, arrivals }
+    }
+
+    fn open(&self, epoch: Epoch) -> Stream {
+        self.test.node("gateway-0").net.peer(&self.test.cluster.nodes[0]).stream(&Open { epoch, session: 1 })
+    }
+
+    async fn arrival(&mut self, stream: &mut Stream) -> Vec<Pending> {
+        loop {
+            tokio::select! {
+                arrival = self.arrivals.recv() => return arrival.unwrap().transactions,
+                _ = stream.signal() => {}
+            }
+        }
+    }
+}
+
+/// The builder's clock, and what it says before that.
+async fn pulse(stream: &mut Stream) -> (Duration, Vec<Down>) {
+    let mut others = Vec::new();
+    loop {
+        match timeout(LONG, stream.receive()).await.unwrap() {
+            Down::Pulse(clock) => return (clock, others),
+            other => others.push(other),
+        }
+    }
+}
+
+#[tokio::test]
+async fn while_the_execution_thread_stands_still_the_gateway_runs_out_of_credit_and_still_hears_the_builder()
+{
+    let mut rig = Rig::serving();
+    let (mut stream, sample) = (rig.open(1), submission(&sign(0, 0, Default::default(), 1)));
+    let (mut sent, most) = (0, 2 * Open::WINDOW_BYTES / sample.raw.len());
+    // Longer than a beat, which gives back all credit that is due.
+    for _ in 0..40 {
+        while stream.has_room() {
+            let numbered =
+                (sent..sent + 100).map(|number| Submission { lane: Lane(number), ..sample.clone() });
+            stream.send(&Up::Batch { counted_at: None, transactions: numbered.collect() });
+            sent += 100;
+        }
+        pulse(&mut stream).await;
+    }
+    assert!((sent as usize) < most, "{sent}");
+
+    let mut taken = Vec::new();
+    while taken.len() < sent as usize {
+        taken.extend(rig.arrival(&mut stream).await.iter().map(|pending| pending.lane.0));
+    }
+    assert!(taken.into_iter().eq(0..sent));
+}
+
+#[tokio::test]
+async fn a_deadline_counts_the_way_to_the_builder() {
+    let (mut rig, ms) = (Rig::serving(), Duration::from_millis);
+    let mut stream = rig.open(1);
+    let opened = rig.intake.desk_of(1).unwrap().opened.at;
+    let mut slow = submission(&sign(0, 0, Default::default(), 1));
+    slow.waited_ms = 30;
+    let counted_at = pulse(&mut stream).await.0;
+    sleep(ms(100)).await;
+    stream.send(&Up::Batch { counted_at: Some(counted_at), transactions: vec![slow] });
+    assert_eq!(Instant::from_std(rig.arrival(&mut stream).await[0].since), opened + counted_at - ms(30));
+}
+
+#[tokio::test]
+async fn the_state_is_sent_once_for_each_change_and_refusals_to_their_session() {
+    let rig = Rig::serving();
+    let halted = Pressure { is_halted: true, ..Pressure::default() };
+    rig.intake.report(Pressure::default());
+    let mut stream = rig.open(1);
+    assert!(matches!(&pulse(&mut stream).await.1[..], [Down::State(first)] if *first == Pressure::default()));
+
+    let mut after = async |work: &dyn Fn()| {
+        work();
+        let done = rig.intake.desk_of(1).unwrap().opened.at.elapsed();
+        let mut said = Vec::new();
+        for _ in 0..2 {
+            while let (clock, others) = pulse(&mut stream).await
+                && let () = said.extend(others)
+                && clock <= done
+            {}
+        }
+        said
+    };
+    assert!(after(&|| rig.intake.report(Pressure::default())).await.is_empty());
+    assert!(
+        matches!(&after(&|| rig.intake.report(halted.clone())).await[..], [Down::State(it)] if *it == halted)
+    );
+    let refuse = || {
+        let pending = crate::testing::pending(0, 0, 1, std::time::Instant::now());
+        rig.intake.refuse(1, 7, vec![(pending, Refusal::NonceTaken)])
+    };
+    assert!(matches!(&after(&refuse).await[..], [Down::Refused(Refused { through: 7, .. })]));
+}
+
+#[tokio::test]
+async fn a_stream_waits_for_its_epoch_and_breaks_when_that_ends() {
+    let mut rig = Rig::serving();
+    let mut early = rig.open(2);
+    let transactions = vec![submission(&sign(0, 0, Default::default(), 1))];
+    early.send(&Up::Batch { counted_at: None, transactions });
+    assert!(timeout(Duration::from_millis(300), rig.arrival(&mut early)).await.is_err());
+    rig.intake.serve(Some(2));
+    assert_eq!(timeout(LONG, rig.arrival(&mut early)).await.unwrap().len(), 1);
+    rig.intake.serve(None);
+    timeout(LONG, async { while !matches!(early.signal().await, Signal::Broken(_)) {} }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_comes_before_another_gateway_names_it_is_tried_too() {
+    let docket = Arc::<Mutex<Docket>>::default();
+    let trials = Trials {
+        docket: docket.clone(),
+        summons: Arc::default(),
+        notices: Notices::default(),
+        roster: Default::default(),
+    };
+    trials.roster.start_from(&testing::cluster(Default::default(), specs(Role::Gateway, 3)));
+    let (preparer, opened) = (Arc::new(preparer(Some(trials))), Opened::now(1));
+    let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
+    let transactions = [&poison, &other].map(submission).into();
+    let early = async {
+        preparer.greet(&opened, 1, Vec::new());
+        let batch = Batch { transactions, arrived: opened.at.into_std(), transit: Duration::ZERO };
+        let mut arrival = preparer.prepare(&opened, 1, vec![batch]).await.arrival;
+        preparer.hold_suspects(&mut arrival);
+        arrival.transactions
+    };
+    let late = async {
+        sleep(GREETING_WAIT / 2).await;
+        preparer.greet(&opened, 2, vec![poison.hash])
+    };
+    // The third gateway is down.
+    let (taken, ()) = tokio::join!(early, late);
+
+    assert!(taken.iter().map(|pending| pending.transaction.hash).eq([other.hash]));
+    assert!(docket.lock().take_untried(9).iter().map(|it| it.hash).eq([poison.hash]));
+}
