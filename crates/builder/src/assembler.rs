@@ -6,6 +6,7 @@
 use crate::{
     faults::Faults,
     pending::{Pending, Session},
+    redo::Keepsake,
     stage::Stage,
 };
 use flotilla_protocol::{
@@ -36,6 +37,8 @@ pub type Body = Vec<(PartInfo, EncodedPart)>;
 pub struct Encoded {
     pub body: Body,
     pub digests: Vec<ReceiptDigest>,
+    /// `None` if the parts say something other than their batch.
+    pub keepsake: Option<Box<Keepsake>>,
 }
 
 /// Chains frames and seals to the tip.
@@ -113,6 +116,7 @@ impl Draft {
             for chain in grouped.chains().iter() {
                 encoded.body.push(grouped.encode_with(chain, Some(&mut encoded.digests)));
             }
+            encoded.keepsake = Some(Keepsake::of_batch(grouped.batch(), grouped.chains()).into());
             grouped
         });
         done(encoded)

@@ -3,7 +3,7 @@
 //! A part that does not decode is passed over. It makes its record invalid, so verifiers will drop that
 //! record, and every builder its view.
 
-use crate::redo::Surveys;
+use crate::redo::{Keepsake, Kept};
 use flotilla_protocol::{
     Chain, ChainIds, Changes, EncodedPart, Frame, ListedPart, SignedPart, Transaction, codec::DecodeError,
 };
@@ -24,12 +24,16 @@ impl Digest {
         Self { changes: decode_each(frame, EncodedPart::decode_changes), sample: Vec::new() }
     }
 
-    /// Also keeps the frame's survey. It has a sample if given the ids with which to decode one.
-    pub fn surveying(frame: &Frame, surveys: &Surveys, sample_with: Option<ChainIds>) -> Self {
-        let parts = listed(frame);
-        surveys.keep(frame, &parts);
-        let changes = parts.into_iter().map(|part| (part.chain, part.changes)).collect();
-        Self { changes, sample: sample_with.map(|ids| sample(frame, ids)).unwrap_or_default() }
+    /// Also keeps what a redo of the frame would need. It has a sample if given the ids with which to decode one.
+    pub fn keeping(frame: &Frame, kept: &Kept, sample_with: Option<ChainIds>) -> Self {
+        let parts = signed(frame);
+        kept.keep(&frame.header, Keepsake::of_parts(&parts));
+        let sample = sample_with.map(|ids| sample(&parts, ids)).unwrap_or_default();
+        Self { changes: Self::changes_of(parts), sample }
+    }
+
+    pub fn changes_of(parts: Vec<SignedPart>) -> Vec<(Chain, Changes)> {
+        parts.into_iter().map(|part| (part.chain, part.changes)).collect()
     }
 }
 
@@ -41,12 +45,12 @@ pub fn listed(frame: &Frame) -> Vec<ListedPart> {
     decode_each(frame, EncodedPart::decode_listed)
 }
 
-fn sample(frame: &Frame, ids: ChainIds) -> Vec<Arc<Transaction>> {
-    let entries = signed(frame).into_iter().flat_map(|part| part.transactions);
+fn sample(parts: &[SignedPart], ids: ChainIds) -> Vec<Arc<Transaction>> {
+    let entries = parts.iter().flat_map(|part| &part.transactions);
     let mut first: Vec<_> = entries.filter(|entry| (entry.rank as usize) < SAMPLE).collect();
     first.sort_unstable_by_key(|entry| entry.rank);
     let transactions =
-        first.into_iter().flat_map(|entry| Transaction::with_signer(entry.raw, entry.signer, ids));
+        first.into_iter().flat_map(|entry| Transaction::with_signer(entry.raw.clone(), entry.signer, ids));
     transactions.map(Arc::new).collect()
 }
 

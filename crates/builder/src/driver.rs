@@ -233,7 +233,7 @@ mod tests {
                     log: log.clone(),
                     chain_ids: flotilla_protocol::ChainIds::TEST,
                     census: sequencer.census(),
-                    surveys: Default::default(),
+                    kept: Default::default(),
                     court: None,
                 },
                 log,

@@ -5,7 +5,7 @@ use crate::{
     digest::Digest,
     failover::Failover,
     offload::offload,
-    redo::Surveys,
+    redo::Kept,
     sequencer::{Input, Standing},
 };
 use flotilla_log::{Follower, LogClient, LogError, Select, Status};
@@ -42,7 +42,7 @@ pub struct Following {
     pub roster: Roster,
     pub sequencer: mpsc::Sender<Input>,
     pub standing: watch::Receiver<Standing>,
-    pub surveys: Surveys,
+    pub kept: Kept,
     pub rehearsed: Instant,
 }
 
@@ -122,16 +122,17 @@ impl Following {
     fn prepare(&mut self, index: LogIndex, event: Event) -> BoxFuture<'static, Input> {
         let decoding = match &event {
             Event::Frame(frame) if !self.standing.borrow().building => {
-                let (frame, surveys) = (frame.clone(), self.surveys.clone());
+                let (frame, kept) = (frame.clone(), self.kept.clone());
                 let with_sample = self.rehearsed.elapsed() >= REHEARSAL_INTERVAL;
                 if with_sample {
                     self.rehearsed = Instant::now();
                 }
                 let sample_with = with_sample.then_some(self.chain_ids);
-                Some(offload(move || Digest::surveying(&frame, &surveys, sample_with)))
+                Some(offload(move || Digest::keeping(&frame, &kept, sample_with)))
             }
             Event::Final { slot, .. } => {
-                self.surveys.forget_through(*slot);
+                let (kept, slot) = (self.kept.clone(), *slot);
+                tokio::task::spawn_blocking(move || drop(kept.forget_through(slot)));
                 None
             }
             _ => None,

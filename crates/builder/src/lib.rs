@@ -61,7 +61,7 @@ use crate::{
     follow::Following,
     intake::{Intake, Preparer, Trials},
     prefetch::{Predictor, Prefetcher},
-    redo::Loader,
+    redo::{Kept, Loader},
     run::Runner,
     sequencer::{Input, Sequencer},
     trial::{Court, Notices},
@@ -183,7 +183,7 @@ async fn serve(
         log: log.clone(),
         chain_ids,
         census: sequencer.census(),
-        surveys: Default::default(),
+        kept: Kept::beside_cache_of(spec.cache_mib),
         court,
     };
     let preparer =
@@ -195,7 +195,7 @@ async fn serve(
         roster: net.roster.clone(),
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),
-        surveys: loader.surveys.clone(),
+        kept: loader.kept.clone(),
         rehearsed: Instant::now(),
         sequencer: follower,
         standing: standing.clone(),

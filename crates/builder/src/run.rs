@@ -142,10 +142,11 @@ impl Runner {
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, step)) = encoded.next().await {
             match step {
-                Step::Frame { encoded: Encoded { body, digests }, mut origins, redo_cursor } => {
+                Step::Frame { encoded: Encoded { body, digests, keepsake }, mut origins, redo_cursor } => {
                     origins.add_digests(&digests);
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
+                    keepsake.into_iter().for_each(|keepsake| self.loader.kept.keep(&frame.header, *keepsake));
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());

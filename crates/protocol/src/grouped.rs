@@ -35,6 +35,10 @@ impl Grouped {
         Self { batch, frame, ranks, starts }
     }
 
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+
     /// The chains that have a part.
     pub fn chains(&self) -> ChainSet {
         let entered = ChainSet::first(MAX_CHAINS).iter().filter(|chain| self.entries(*chain) > 0);

@@ -21,6 +21,8 @@ pub struct SignedPart {
     /// Those whose home this chain is.
     pub transactions: Vec<SignedEntry>,
     pub dropped: Vec<TxHash>,
+    /// See [`ListedPart::charge`].
+    pub charge: Option<Charge>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +34,12 @@ pub struct SignedEntry {
     pub revisions: u16,
     /// Its CPU time, or zero unless it was a [long run](crate::Batch::long_runs).
     pub took: Duration,
+}
+
+impl SignedEntry {
+    pub fn sender(&self) -> SenderEntry {
+        (self.signer, nonce_of(&self.raw), false)
+    }
 }
 
 /// A signer, the nonce that it used, and whether that was for an authorization.
@@ -56,7 +64,13 @@ impl EncodedPart {
         let (table, rest) = Table::read(&packed)?;
         let mut reader = table.reader(rest);
         let (changes, transactions) = (reader.changes()?, reader.signed_entries()?);
-        let part = SignedPart { chain: table.chain, changes, transactions, dropped: reader.dropped()? };
+        let part = SignedPart {
+            chain: table.chain,
+            changes,
+            transactions,
+            dropped: reader.dropped()?,
+            charge: reader.charge,
+        };
         reader.finish().map(|()| part)
     }
 

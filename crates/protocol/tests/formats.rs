@@ -267,7 +267,13 @@ fn signed(Part { chain, changes, entries, dropped, .. }: Part) -> SignedPart {
         }),
         EntryKind::Guest => None,
     };
-    SignedPart { chain, changes, transactions: entries.into_iter().filter_map(at_home).collect(), dropped }
+    SignedPart {
+        chain,
+        changes,
+        transactions: entries.into_iter().filter_map(at_home).collect(),
+        dropped,
+        charge: None,
+    }
 }
 
 proptest! {

@@ -43,7 +43,7 @@ pub struct Budget {
 }
 
 /// What a redo's abandoned frames used, so the rest of it will need as much again.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Reserve {
     pub gas: u64,
     pub weight: u64,

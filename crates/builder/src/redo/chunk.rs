@@ -1,13 +1,19 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
-use super::cost::Cost;
-use crate::{digest, pending::time_until};
+use super::{
+    Kept,
+    cost::Cost,
+    kept::{Entry, Transactions},
+};
+use crate::{
+    digest::{self, Digest},
+    pending::time_until,
+};
 use alloy_consensus::Transaction as _;
-use alloy_primitives::{Bytes, TxHash, keccak256};
+use alloy_primitives::{Bytes, TxHash};
 use flotilla_machine::exit::is_plain_withdrawal;
 use flotilla_protocol::{
-    Branch, Chain, ChainIds, FailedEntry, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Slot,
-    Transaction,
+    Branch, Chain, ChainIds, FailedEntry, Frame, FrameHash, RedoSource, Slot, Transaction,
 };
 use flotilla_signatures::recover_signers;
 use flotilla_view::ChainKey;
@@ -110,18 +116,17 @@ impl Item {
         Self { is_barred: expiry.is_some_and(|at| time_until(at).is_zero()), ..Self::new(place, transaction) }
     }
 
-    fn revoked(place: u64, (home, entry): &(Chain, SignedEntry), ids: ChainIds) -> Self {
-        let SignedEntry { raw, signer, gas_used, revisions, took, .. } = entry;
-        let transaction = Transaction::with_signer(raw.clone(), *signer, ids).ok();
-        let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
+    fn revoked(place: u64, (entry, raw): (&Entry, Bytes), ids: ChainIds) -> Self {
+        let &Entry { home, hash, signer, gas_used, revisions, .. } = entry;
+        let transaction = Transaction::with_signer_and_hash(raw, signer, hash, ids).ok();
         // Attesters judge an exit by the final branch alone, so each branch must.
         let is_exit = || transaction.as_ref().is_some_and(|it| is_plain_withdrawal(it, ids));
         Self {
-            revoked: Some((*home, hash)),
+            revoked: Some((home, hash)),
             revisions: revisions.saturating_add(1),
             keeps_nonce: true,
-            is_barred: *gas_used == 0 && !is_exit(),
-            cost: Cost::after_using(*gas_used, *took),
+            is_barred: gas_used == 0 && !is_exit(),
+            cost: Cost::after_using(gas_used, entry.took()),
             ..Self::new(place, transaction)
         }
     }
@@ -141,12 +146,19 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    #[cfg(test)]
     pub fn of(sources: &[Source], ids: ChainIds) -> Self {
+        Self::using(&Kept::default(), sources, ids)
+    }
+
+    pub fn using(kept: &Kept, sources: &[Source], ids: ChainIds) -> Self {
         let mut chunk = Self::default();
         for Source { start, content } in sources {
             match content {
                 Content::Competing(raw) => chunk.items.push(Item::competing(*start, raw, ids)),
-                Content::Abandoned(frame, ranks) => chunk.add_abandoned(frame, *start, ranks.clone(), ids),
+                Content::Abandoned(frame, ranks) => {
+                    chunk.add_abandoned((frame, kept), *start, ranks.clone(), ids)
+                }
             }
         }
         let asked = chunk.items.iter().filter_map(|item| Some(item.runnable()?.envelope.gas_limit()));
@@ -154,23 +166,32 @@ impl Chunk {
     }
 
     /// There is an item for each place even if the frame has too few, since the cursor counts what the log counted.
-    fn add_abandoned(&mut self, frame: &Frame, start: u64, ranks: Range<u64>, ids: ChainIds) {
-        let (mut homes, mut listed) = (Vec::new(), Vec::new());
-        for SignedPart { chain, changes, transactions, dropped } in digest::signed(frame) {
-            self.keys.extend(changes.keys().map(|key| (chain, *key)));
-            listed.extend(dropped.into_iter().map(|hash| (chain, hash)));
-            homes.extend(transactions.into_iter().map(|entry| (chain, entry)));
-        }
-        homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
+    fn add_abandoned(
+        &mut self,
+        (frame, kept): (&Frame, &Kept),
+        start: u64,
+        ranks: Range<u64>,
+        ids: ChainIds,
+    ) {
+        let (transactions, changes) = match kept.transactions(&frame.header.hash()) {
+            Some(transactions) => (transactions, Digest::of(frame).changes),
+            None => {
+                metrics::counter!("flotilla_builder_unpacked_frames_total").increment(1);
+                let parts = digest::signed(frame);
+                (Transactions::of_parts(&parts).into(), Digest::changes_of(parts))
+            }
+        };
+        self.keys
+            .extend(changes.iter().flat_map(|(chain, changes)| changes.keys().map(|key| (*chain, *key))));
         for (place, rank) in (start..).zip(ranks) {
-            let entry = homes.get(rank as usize);
+            let entry = transactions.get(rank as usize);
             let mut item = entry.map_or(Item::new(place, None), |entry| Item::revoked(place, entry, ids));
             if let Some(failed) = item.old_failed_entry() {
                 let at = frame.header.position;
                 self.failed.entry((at.branch, at.slot)).or_default().push(failed);
             }
             if rank == 0 {
-                item.listed = std::mem::take(&mut listed);
+                item.listed.clone_from(&transactions.dropped);
             }
             self.items.push(item);
         }

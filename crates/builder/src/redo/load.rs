@@ -1,6 +1,6 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, OwedKeys, RedoStart, Source, Survey, Surveys, chunk::Content, owed::Gathering};
+use super::{Chunk, Kept, OwedKeys, RedoStart, Source, Survey, chunk::Content, owed::Gathering};
 use crate::{digest::Digest, offload::offload, trial::Court};
 use alloy_primitives::map::{B256Map, B256Set};
 use flotilla_log::LogClient;
@@ -23,7 +23,7 @@ pub struct Loader {
     pub log: LogClient,
     pub chain_ids: ChainIds,
     pub census: Census,
-    pub surveys: Surveys,
+    pub kept: Kept,
     pub court: Option<Court>,
 }
 
@@ -35,8 +35,10 @@ impl Loader {
         let suspects = if self.court.is_some() { start.suspects } else { 0 };
         let inherited_weight = Survey::weigh(&self.survey(&start.open_frames).await);
         let earlier = Arc::new(if suspects > 0 { self.earlier_reads(&start).await } else { Vec::new() });
+        // Whatever made a record invalid may have spoiled what was kept.
+        let kept = if is_distrusted { Kept::default() } else { self.kept.clone() };
         let mut loaded = pin!(self.read(groups(start.sources()), move |sources| {
-            let mut chunk = Chunk { inherited_weight, ..Chunk::of(&sources, ids) };
+            let mut chunk = Chunk { inherited_weight, ..Chunk::using(&kept, &sources, ids) };
             if is_distrusted {
                 chunk.correct_signers();
             }
@@ -77,7 +79,7 @@ impl Loader {
 
     /// Reads only the frames whose surveys were not kept.
     pub async fn survey(&self, hashes: &[FrameHash]) -> Vec<Arc<Survey>> {
-        let find = async |hash: FrameHash| match self.surveys.get(&hash) {
+        let find = async |hash: FrameHash| match self.kept.survey(&hash) {
             Some(survey) => Ok(survey),
             None => Err(self.frame(hash).await),
         };

@@ -1,13 +1,15 @@
 //! What a redo must know of a frame before anything may pass it. No I/O.
 
 use crate::{budget::Reserve, digest};
-use alloy_primitives::map::B256Map;
-use flotilla_protocol::{Chain, Frame, FrameHash, Key, ListedPart, SenderEntry, Slot};
+use flotilla_protocol::{
+    Batch, Chain, ChainSet, Changes, Charge, Frame, FrameHeader, Key, MAX_CHAINS, SenderEntry, SignedEntry,
+    SignedPart, Slot,
+};
 use flotilla_view::ChainKey;
 use foldhash::quality::FixedState;
-use parking_lot::Mutex;
-use std::{hash::BuildHasher, sync::Arc};
+use std::{hash::BuildHasher, mem::take, sync::Arc};
 
+#[derive(Debug, PartialEq, Eq)]
 pub struct Survey {
     pub(super) slot: Slot,
     /// Apart from its code, which it lists only by hash.
@@ -16,6 +18,7 @@ pub struct Survey {
     pub(super) parts: Vec<Part>,
 }
 
+#[derive(Debug, PartialEq, Eq)]
 pub(super) struct Part {
     pub chain: Chain,
     /// By [`fingerprint`].
@@ -31,7 +34,29 @@ pub(super) fn fingerprint(key: &ChainKey) -> u64 {
 
 impl Survey {
     pub fn of(frame: &Frame) -> Self {
-        Self::new(frame, &digest::listed(frame))
+        let listed = digest::listed(frame);
+        let parts = listed.iter().map(|part| (part.chain, &part.changes, part.senders.clone()));
+        Self::new(parts, listed.iter().find_map(|part| part.charge)).in_frame(&frame.header)
+    }
+
+    pub(super) fn of_parts(parts: &[SignedPart]) -> Self {
+        let senders = |part: &SignedPart| part.transactions.iter().map(SignedEntry::sender).collect();
+        let listed = parts.iter().map(|part| (part.chain, &part.changes, senders(part)));
+        Self::new(listed, parts.iter().find_map(|part| part.charge))
+    }
+
+    /// `chains` are those that have a part.
+    pub(super) fn of_batch(batch: &Batch, chains: ChainSet) -> Self {
+        let (mut senders, unchanged) = ([const { Vec::new() }; MAX_CHAINS as usize], Changes::default());
+        for transaction in batch.transactions.iter().map(|included| &included.transaction) {
+            senders[transaction.home.index()].push((transaction.signer, Some(transaction.nonce()), false));
+        }
+        let part = |chain: Chain| {
+            (chain, batch.changes.get(&chain).unwrap_or(&unchanged), take(&mut senders[chain.index()]))
+        };
+        // Its first transaction states the charge.
+        let charge = batch.charge.filter(|_| !batch.transactions.is_empty());
+        Self::new(chains.iter().map(part), charge)
     }
 
     /// The slot of these frames, and their weight.
@@ -39,12 +64,21 @@ impl Survey {
         (frames.first().map_or(0, |frame| frame.slot), frames.iter().map(|frame| frame.used.weight).sum())
     }
 
-    fn new(Frame { header, .. }: &Frame, listed: &[ListedPart]) -> Self {
+    /// Adds what the header says, which no survey is complete without.
+    pub(super) fn in_frame(self, header: &FrameHeader) -> Self {
         let bytes = || header.parts.iter().map(|part| u64::from(part.bytes));
         let (block_bytes, slot_bytes) = (bytes().max().unwrap_or(0), bytes().sum());
-        let mut used = Reserve { gas: header.gas_used(), block_bytes, slot_bytes, ..Reserve::default() };
+        let used = Reserve { gas: header.gas_used(), block_bytes, slot_bytes, ..self.used };
+        Self { slot: header.position.slot, used, ..self }
+    }
+
+    fn new<'a>(
+        listed: impl Iterator<Item = (Chain, &'a Changes, Vec<SenderEntry>)>,
+        charge: Option<Charge>,
+    ) -> Self {
+        let mut used = Reserve::default();
         let (mut codes, mut parts) = (Vec::new(), Vec::new());
-        for &ListedPart { chain, ref changes, ref senders, .. } in listed {
+        for (chain, changes, senders) in listed {
             let (is_code, print) =
                 (|key: &&Key| matches!(key, Key::Code(_)), |key: &Key| fingerprint(&(chain, *key)));
             used.keys += (changes.reads.len() + changes.writes.len()) as u64;
@@ -55,31 +89,11 @@ impl Survey {
                 // Code is kept under its hash, so writing it changes nothing that another transaction reads.
                 reads: changes.reads.iter().chain(written.clone().filter(is_code)).map(print).collect(),
                 writes: written.filter(|key| !is_code(key)).map(print).collect(),
-                senders: senders.clone(),
+                senders,
             });
         }
-        let charge = listed.iter().find_map(|part| part.charge).unwrap_or_default();
+        let charge = charge.unwrap_or_default();
         (used.weight, used.listings) = (charge.weight.into(), used.keys.max(charge.listings.into()));
-        Self { slot: header.position.slot, used, codes, parts }
-    }
-}
-
-/// Those of the unfinal frames that this builder has followed as a standby, so that a takeover need read none. Clones
-/// share them.
-#[derive(Clone, Default)]
-pub struct Surveys(Arc<Mutex<B256Map<Arc<Survey>>>>);
-
-impl Surveys {
-    pub fn keep(&self, frame: &Frame, listed: &[ListedPart]) {
-        let (hash, survey) = (frame.header.hash(), Survey::new(frame, listed).into());
-        self.0.lock().insert(hash, survey);
-    }
-
-    pub fn get(&self, hash: &FrameHash) -> Option<Arc<Survey>> {
-        self.0.lock().get(hash).cloned()
-    }
-
-    pub fn forget_through(&self, slot: Slot) {
-        self.0.lock().retain(|_, survey| survey.slot > slot);
+        Self { slot: 0, used, codes, parts }
     }
 }

@@ -52,7 +52,7 @@ fn frame_of(owed: &[(Arc<Transaction>, u64)]) -> Arc<Frame> {
     encode(batch_of(owed))
 }
 
-fn batch_of(owed: &[(Arc<Transaction>, u64)]) -> Batch {
+pub(super) fn batch_of(owed: &[(Arc<Transaction>, u64)]) -> Batch {
     let mut batch = Batch::default();
     for (transaction, gas_used) in owed.iter().cloned() {
         let Transaction { hash, signer, home, ref envelope, .. } = *transaction;
@@ -74,7 +74,7 @@ fn encode(batch: Batch) -> Arc<Frame> {
     linked(batch.into_parts(0).iter().map(Part::encode).collect())
 }
 
-fn linked(body: crate::assembler::Body) -> Arc<Frame> {
+pub(super) fn linked(body: crate::assembler::Body) -> Arc<Frame> {
     let params = Params::default();
     let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
     Linker { epoch: 1, tip }.frame(body, 0).into()

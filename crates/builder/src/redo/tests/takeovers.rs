@@ -59,10 +59,10 @@ async fn a_standby_that_takes_over_serves_strangers_without_reading_the_abandone
         log: log.client("builder-0"),
         chain_ids: ChainIds::TEST,
         census: bench.sequencer.census(),
-        surveys: Default::default(),
+        kept: Default::default(),
         court: None,
     };
-    Digest::surveying(&frame, &loader.surveys, None);
+    Digest::keeping(&frame, &loader.kept, None);
     let owed = tokio::time::timeout(Duration::from_secs(60), loader.owed_keys(bench.start.clone().unwrap()));
     bench.handle(Input::Run(RunNews::OwedKeys(owed.await.unwrap())));
     let [unrelated, conflicting] =

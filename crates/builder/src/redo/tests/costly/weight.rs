@@ -73,10 +73,10 @@ async fn a_redos_first_frame_after_a_takeover_counts_the_weight_that_its_slot_ha
             log: log.client("builder-0"),
             chain_ids: ChainIds::TEST,
             census: bench.sequencer.census(),
-            surveys: Default::default(),
+            kept: Default::default(),
             court: None,
         };
-        open.iter().for_each(|frame| _ = digest::Digest::surveying(frame, &loader.surveys, None));
+        open.iter().for_each(|frame| _ = digest::Digest::keeping(frame, &loader.kept, None));
         let open_frames = open.iter().map(|frame| frame.header.hash()).collect();
         let (chunks, mut loaded) = tokio::sync::mpsc::channel(1);
         loader.load(RedoStart { open_frames, ..bench.start.clone().unwrap() }, chunks).await;
