@@ -3,7 +3,7 @@
 use crate::{
     clock::Clock,
     digest::Digest,
-    failover::Failover,
+    failover::{Failover, Presence},
     offload::offload,
     redo::Kept,
     sequencer::{Input, Standing},
@@ -39,6 +39,7 @@ pub struct Following {
     pub log: LogClient,
     pub chain_ids: ChainIds,
     pub failover: Failover,
+    pub presence: Presence,
     pub roster: Roster,
     pub sequencer: mpsc::Sender<Input>,
     pub standing: watch::Receiver<Standing>,
@@ -80,7 +81,7 @@ impl Following {
 
     async fn follow_until_fence(&mut self, has_time: &watch::Receiver<bool>) -> Result<(), UnknownRules> {
         let mut follower = self.log.follow(Select::Frames);
-        let mut lease = None;
+        let (mut lease, mut leased_at) = (None, Instant::now());
         let (mut inputs, mut takeover) = (FuturesOrdered::new(), JoinSet::new());
         let mut checks = interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -97,7 +98,7 @@ impl Following {
                             return Ok(());
                         }
                         (Event::CaughtUp { lease: current, .. } | Event::Epoch(current), _) => {
-                            lease = Some(current.clone());
+                            (lease, leased_at) = (Some(current.clone()), Instant::now());
                         }
                         _ => {}
                     }
@@ -110,7 +111,7 @@ impl Following {
                     }
                     // While the log has no time, it refuses every builder's seals.
                     let may_take = takeover.is_empty() && *has_time.borrow();
-                    if let Some(epoch) = self.epoch_to_succeed(&follower, lease.as_ref()).filter(|_| may_take) {
+                    if let Some(epoch) = self.epoch_to_succeed(&follower, lease.as_ref(), leased_at).filter(|_| may_take) {
                         takeover.spawn(take_over(self.log.clone(), epoch, self.standing.clone()));
                     }
                 }
@@ -141,10 +142,16 @@ impl Following {
     }
 
     /// `lease` is the follower's, which the silence is about. The sequencer may not have reached it yet.
-    fn epoch_to_succeed(&self, follower: &Follower, lease: Option<&Lease>) -> Option<Epoch> {
-        let standing = self.standing.borrow();
+    fn epoch_to_succeed(
+        &self,
+        follower: &Follower,
+        lease: Option<&Lease>,
+        leased_at: Instant,
+    ) -> Option<Epoch> {
+        let (standing, now) = (self.standing.borrow(), Instant::now());
+        let sign = lease.and_then(|lease| self.presence.sign(lease.holder.as_ref()?, leased_at, now));
         let silence = follower.builder_silence().filter(|_| standing.lease.as_ref() == lease);
-        self.failover.epoch_to_succeed(&standing, silence, Instant::now())
+        self.failover.epoch_to_succeed(&standing, silence, sign, now)
     }
 }
 

@@ -55,7 +55,7 @@ pub use trial::{TrialCommand, serve_trials};
 use crate::{
     driver::Driver,
     executor::Executor,
-    failover::{Failover, Relief},
+    failover::{Failover, Peers, Relief},
     faults::Faults,
     fetch::Fetcher,
     follow::Following,
@@ -167,15 +167,13 @@ async fn serve(
             inquiries,
         }
     });
+    let peers = Arc::<Peers>::default();
+    tasks.spawn(alarm.guard(peers.clone().connect(node.clone())));
     let docket = court.as_ref().map(|court| court.docket.clone());
     let trials = court.clone().map(|court| {
         let (docket, summons) = (court.docket.clone(), court.summons.clone());
         tasks.spawn(alarm.guard(court.run(tuning.longest_wait, alarm.clone())));
-        // A builder needs its disk for nothing else, so it serves without.
-        let notices = Notices::kept_in(&node.data_dir, &mut docket.lock())
-            .inspect_err(|error| tracing::warn!(%error, "cannot keep notices in the data directory"))
-            .unwrap_or_default();
-        tasks.spawn(alarm.guard(notices.clone().connect(node.clone())));
+        let notices = Notices::new(peers.clone(), &node.data_dir, &mut docket.lock());
         Trials { docket, summons, notices, roster: net.roster.clone() }
     });
     let chain_ids = cluster.params.chain_ids;
@@ -196,13 +194,16 @@ async fn serve(
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),
         kept: loader.kept.clone(),
+        presence: peers.presence.clone(),
         rehearsed: Instant::now(),
         sequencer: follower,
         standing: standing.clone(),
     };
     let followed = log.clone();
     let router = intake.route(misbehaviour(faults.clone(), cluster.fault_injection));
-    let router = Notices::serve(router, docket);
+    let router = peers.route(router, move |notices| {
+        docket.iter().for_each(|docket| docket.lock().noticed.hear(notices, Instant::now()))
+    });
     let relief = Relief {
         node: node.clone(),
         log: log.clone(),

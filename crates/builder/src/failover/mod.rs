@@ -1,19 +1,25 @@
-//! When a builder shows that it is alive, and when a standby takes over. Only `relief` and `links` do I/O.
+//! When a builder shows that it is alive, and when a standby takes over. Only `relief`, `links` and `peers` do I/O.
 
 use crate::sequencer::Standing;
 use flotilla_protocol::{Epoch, Lease};
 use std::time::{Duration, Instant};
 
 mod links;
+mod peers;
+mod presence;
 mod relief;
 #[cfg(test)]
 mod tests;
 
+pub use peers::Peers;
+pub use presence::{Presence, Sign};
 pub use relief::Relief;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
 /// How long the log must have heard nothing from the builder.
 const SILENCE: Duration = Duration::from_millis(400);
+/// The same if this standby finds it [silent](Sign::Silent) too. The log's count reaches a standby up to 100 ms late.
+const SECONDED_SILENCE: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 /// The same if the lease has this node's own name. That may still be another process with its key.
 const OWN_SILENCE: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 /// Each further standby waits this much longer, so that they seldom race. The log settles a race anyway.
@@ -60,16 +66,18 @@ impl Failover {
         &self,
         standing: &Standing,
         silence: Option<Duration>,
+        sign: Option<Sign>,
         now: Instant,
     ) -> Option<Epoch> {
         let lease = standing.lease.as_ref().filter(|_| !standing.building && is_healthy(standing, now))?;
         let standbys = self.builders.iter().filter(|name| lease.holder.as_ref() != Some(name));
         let stagger = STAGGER * standbys.take_while(|name| **name != self.name).count() as u32;
-        let patience = match &lease.holder {
-            Some(holder) if *holder == self.name => OWN_SILENCE,
-            Some(_) => SILENCE + stagger,
-            None if self.disgraced_in == Some(lease.epoch) => DISGRACE,
-            None => stagger,
+        let patience = match (&lease.holder, sign) {
+            (Some(holder), _) if *holder == self.name => OWN_SILENCE,
+            (Some(_), None) => SILENCE + stagger,
+            (Some(_), Some(Sign::Silent)) => SECONDED_SILENCE + stagger,
+            (None, _) if self.disgraced_in == Some(lease.epoch) => DISGRACE,
+            (None, _) | (Some(_), Some(Sign::Gone)) => stagger,
         };
         (silence? >= patience).then_some(lease.epoch)
     }

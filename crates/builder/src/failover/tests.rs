@@ -1,6 +1,7 @@
 use super::*;
 
 const FOR_EVER: Option<Duration> = Some(Duration::from_secs(3600));
+const GONE: Option<Sign> = Some(Sign::Gone);
 
 fn failover(name: &str) -> Failover {
     Failover::new(name.into(), ["a", "b", "c"].map(String::from).into())
@@ -13,8 +14,13 @@ fn following(holder: Option<&str>, now: Instant) -> Standing {
 
 /// The least silence after which this builder takes over.
 fn patience(failover: &Failover, standing: &Standing) -> Duration {
-    let takes_over =
-        |silence: &Duration| failover.epoch_to_succeed(standing, Some(*silence), standing.stepped) == Some(7);
+    patience_after(None, failover, standing)
+}
+
+fn patience_after(sign: Option<Sign>, failover: &Failover, standing: &Standing) -> Duration {
+    let takes_over = |silence: &Duration| {
+        failover.epoch_to_succeed(standing, Some(*silence), sign, standing.stepped) == Some(7)
+    };
     (0..10_000).map(Duration::from_millis).find(takes_over).unwrap()
 }
 
@@ -23,6 +29,14 @@ fn standbys_take_over_in_turn_and_a_restarted_holder_first() {
     let standing = following(Some("b"), Instant::now());
     let patiences = ["a", "b", "c"].map(|name| patience(&failover(name), &standing));
     assert_eq!(patiences, [SILENCE, OWN_SILENCE, SILENCE + STAGGER]);
+}
+
+#[test]
+fn a_standby_waits_less_for_a_builder_that_it_finds_silent_and_not_for_one_that_is_gone() {
+    let standing = following(Some("b"), Instant::now());
+    let patiences = |sign| ["a", "c"].map(|name| patience_after(Some(sign), &failover(name), &standing));
+    assert_eq!(patiences(Sign::Silent), [SECONDED_SILENCE, SECONDED_SILENCE + STAGGER]);
+    assert_eq!(patiences(Sign::Gone), [Duration::ZERO, STAGGER]);
 }
 
 #[test]
@@ -38,10 +52,10 @@ fn a_fenced_builder_lets_the_others_go_first() {
 fn nobody_takes_over_without_a_leader_or_a_sound_view() {
     let (standby, now) = (failover("a"), Instant::now());
     let sound = following(Some("b"), now);
-    assert_eq!(standby.epoch_to_succeed(&sound, FOR_EVER, now), Some(7));
-    assert_eq!(standby.epoch_to_succeed(&sound, None, now), None);
-    assert_eq!(standby.epoch_to_succeed(&sound, FOR_EVER, now + WEDGED), None);
-    assert_eq!(standby.epoch_to_succeed(&Standing { lease: None, ..sound }, FOR_EVER, now), None);
+    assert_eq!(standby.epoch_to_succeed(&sound, FOR_EVER, GONE, now), Some(7));
+    assert_eq!(standby.epoch_to_succeed(&sound, None, GONE, now), None);
+    assert_eq!(standby.epoch_to_succeed(&sound, FOR_EVER, GONE, now + WEDGED), None);
+    assert_eq!(standby.epoch_to_succeed(&Standing { lease: None, ..sound }, FOR_EVER, GONE, now), None);
 }
 
 #[test]

@@ -113,7 +113,7 @@ impl Process {
         }
         let is_caught_up = self.replay.is_empty() && self.next_event == log.events.len();
         if let Some(epoch) =
-            self.failover.epoch_to_succeed(&standing, is_caught_up.then(|| now - log.heard), now)
+            self.failover.epoch_to_succeed(&standing, is_caught_up.then(|| now - log.heard), None, now)
         {
             log.take_epoch(self.name, epoch, now);
         }
