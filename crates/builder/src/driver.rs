@@ -244,7 +244,7 @@ mod tests {
             key_reading: None,
             intake: Intake::new(
                 Preparer {
-                    predictor: Predictor::new(scout, sequencer.census()),
+                    predictor: Predictor::new(scout, sequencer.census()).into(),
                     trials: None,
                     chain_ids: flotilla_protocol::ChainIds::TEST,
                     tuning: Default::default(),

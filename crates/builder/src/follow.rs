@@ -5,6 +5,7 @@ use crate::{
     digest::Digest,
     failover::{Failover, Presence},
     offload::offload,
+    prefetch::Predictor,
     redo::Kept,
     sequencer::{Input, Standing},
 };
@@ -17,7 +18,10 @@ use futures::{
     stream::FuturesOrdered,
 };
 use nix::time::ClockId;
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -26,8 +30,8 @@ use tokio::{
 
 /// How many frames are decoded at once.
 const DECODING: usize = 8;
-/// How often a standby executes part of a frame, to keep its engine as warm as its view.
-const REHEARSAL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a standby executes part of a frame, to keep its engine and its scouts as warm as its view.
+const REHEARSAL_INTERVAL: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A standby that is further than this behind the log does not count as caught up.
 const CATCH_UP: Duration = Duration::from_millis(100);
@@ -44,6 +48,7 @@ pub struct Following {
     pub sequencer: mpsc::Sender<Input>,
     pub standing: watch::Receiver<Standing>,
     pub kept: Kept,
+    pub predictor: Arc<Predictor>,
     pub rehearsed: Instant,
 }
 
@@ -123,13 +128,17 @@ impl Following {
     fn prepare(&mut self, index: LogIndex, event: Event) -> BoxFuture<'static, Input> {
         let decoding = match &event {
             Event::Frame(frame) if !self.standing.borrow().building => {
-                let (frame, kept) = (frame.clone(), self.kept.clone());
+                let (frame, kept, predictor) = (frame.clone(), self.kept.clone(), self.predictor.clone());
                 let with_sample = self.rehearsed.elapsed() >= REHEARSAL_INTERVAL;
                 if with_sample {
                     self.rehearsed = Instant::now();
                 }
                 let sample_with = with_sample.then_some(self.chain_ids);
-                Some(offload(move || Digest::keeping(&frame, &kept, sample_with)))
+                Some(offload(move || {
+                    let digest = Digest::keeping(&frame, &kept, sample_with);
+                    predictor.practise(&digest.sample);
+                    digest
+                }))
             }
             Event::Final { slot, .. } => {
                 let (kept, slot) = (self.kept.clone(), *slot);

@@ -184,8 +184,8 @@ async fn serve(
         kept: Kept::beside_cache_of(spec.cache_mib),
         court,
     };
-    let preparer =
-        Preparer { predictor: Predictor::new(scout, sequencer.census()), trials, chain_ids, tuning };
+    let predictor = Arc::new(Predictor::new(scout, sequencer.census()));
+    let preparer = Preparer { predictor: predictor.clone(), trials, chain_ids, tuning };
     let intake = Arc::new(Intake::new(preparer, gateways, alarm.clone()));
     let builders = net.roster.with_role(Role::Builder).into_iter().map(|builder| builder.name).collect();
     let following = Following {
@@ -195,6 +195,7 @@ async fn serve(
         failover: Failover::new(spec.name.clone(), builders),
         kept: loader.kept.clone(),
         presence: peers.presence.clone(),
+        predictor,
         rehearsed: Instant::now(),
         sequencer: follower,
         standing: standing.clone(),

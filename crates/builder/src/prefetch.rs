@@ -11,13 +11,14 @@ use crate::{
     sequencer::Input,
 };
 use flotilla_engine::Scout;
-use flotilla_protocol::{Epoch, Slot};
+use flotilla_protocol::{Epoch, Slot, Transaction};
 use flotilla_view::{Census, Fetched, Unfetched, Urgency};
 use parking_lot::Mutex;
 use std::{
     mem::take,
     ops::RangeInclusive,
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -59,11 +60,24 @@ impl Predictor {
         Self { scouts: vec![scout].into(), census }
     }
 
-    pub fn missing(&self, transactions: &mut [Pending]) -> Keys {
-        let mut scout = match &mut *self.scouts.lock() {
+    fn borrow(&self) -> Scout {
+        match &mut *self.scouts.lock() {
             scouts if scouts.len() == 1 => scouts[0].clone(),
             scouts => scouts.pop().expect("one is always left"),
-        };
+        }
+    }
+
+    /// A scout learns only what it has asked for. So a standby's predict published transactions, which it then rehearses.
+    pub fn practise(&self, published: &[Arc<Transaction>]) {
+        let mut scout = self.borrow();
+        _ = catch_unwind(AssertUnwindSafe(|| {
+            scout.keys(published.iter().map(|it| &**it), MAX_HINTS, &mut Vec::new())
+        }));
+        self.scouts.lock().push(scout);
+    }
+
+    pub fn missing(&self, transactions: &mut [Pending]) -> Keys {
+        let mut scout = self.borrow();
         let (started, mut keys) = (Instant::now(), Vec::with_capacity(8 * transactions.len()));
         let mut ends = Vec::with_capacity(transactions.len());
         let in_time =
@@ -149,5 +163,45 @@ impl Prefetcher {
             sequencer.send(Input::Submitted { epoch, transactions: take(&mut gate.ready) }).await.ok()?;
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        executor::Executor,
+        testing::{address, home, sign_call},
+    };
+    use alloy_primitives::{Address, U256, bytes, keccak256};
+    use flotilla_machine::MemoryState;
+    use flotilla_protocol::{Account, Key, Params, RecordHeader, Value};
+
+    #[test]
+    fn a_standby_that_has_practised_predicts_its_first_batch() {
+        // It stores in the slot that its input names.
+        let (contract, code, chain) = (Address::repeat_byte(0xc0), bytes!("60015f3555"), home(0));
+        let (params, mut state) = (Params::default(), MemoryState::default());
+        let rich = Account { balance: U256::from(u128::MAX), ..Account::default() };
+        let with_code = Account { code_hash: Some(keccak256(&code)), ..Account::default() };
+        state.set(chain, Key::Account(address(0)), Value::account(rich));
+        state.set(chain, Key::Account(contract), Value::account(with_code));
+        state.set(chain, Key::Code(keccak256(&code)), Value::Code(code));
+        let call = |nonce: u64| sign_call(0, nonce, contract, U256::from(nonce + 1).to_be_bytes_vec().into());
+        let (env, sample) = (RecordHeader::genesis(&params).child(0, 0), Vec::from_iter((0..32).map(call)));
+
+        for practises in [false, true] {
+            let mut executor = Executor::new(&params, 2, Arc::default()).unwrap();
+            let predictor = Predictor::new(executor.scout(), flotilla_view::View::new(1).census());
+            for _ in 0..20 {
+                if practises {
+                    predictor.practise(&sample);
+                }
+                executor.rehearse(&state, &env, &sample);
+                executor.wait_for_background();
+            }
+            let predicted = predictor.missing(&mut [Pending::new(call(98), 0, Instant::now())]);
+            assert_eq!(predicted.contains(&(chain, Key::Storage(contract, U256::from(99)))), practises);
+        }
     }
 }

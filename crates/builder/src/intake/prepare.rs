@@ -28,7 +28,7 @@ pub(super) const GREETING_WAIT: Duration = Duration::from_millis(300);
 const INLINE_DECODE: usize = 64;
 
 pub struct Preparer {
-    pub predictor: Predictor,
+    pub predictor: Arc<Predictor>,
     pub trials: Option<Trials>,
     pub chain_ids: ChainIds,
     pub tuning: Tuning,

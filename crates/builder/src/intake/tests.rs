@@ -26,7 +26,7 @@ type Stream = OrderedStream<Up, Down>;
 
 fn preparer(trials: Option<Trials>) -> Preparer {
     let scout = flotilla_engine::Engine::serial(Default::default()).scout();
-    let predictor = Predictor::new(scout, flotilla_view::View::new(1).census());
+    let predictor = Predictor::new(scout, flotilla_view::View::new(1).census()).into();
     Preparer { predictor, trials, chain_ids: ChainIds::TEST, tuning: Default::default() }
 }
 
