@@ -62,17 +62,19 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [No hash before the commit](hash-after-commit.md)
 - [One hash for copies on several gateways](one-hash-for-copies.md)
 - [A surge that swamps the builder](swamped-builder.md)
-- [One clock for a send](one-clock.md)
+- [One clock for a send](one-clock.md). Its lobby has given way to [one stream from a gateway to the builder](builder-stream.md).
 - [A stall of verification is not overload](stalls-of-verification.md)
 
 ## Takeovers and reorgs
 
 - [Builder failover](failover.md). Partly superseded: gateways now [name the suspects first](naming-suspects.md).
+- [A takeover in under 0.3 s](quick-takeovers.md)
 - [Naming suspects first](naming-suspects.md)
 - [One model of health](health.md)
 - [Redoing a reorg](redo.md). Partly superseded by the next entry.
 - [A redo keeps its order](ordered-redo.md)
 - [Bounding a redo's time](redo-time.md)
+- [A redo from kept transactions](kept-transactions.md)
 - [Waiting for a redo, reuse and patches](redo-reuse.md)
 - [Reusing results in a redo](redo-tapes.md). Superseded by the next entry.
 - [A redo without reuse](redo-without-reuse.md)

@@ -11,7 +11,7 @@ This entry fixes where the parts meet, so that each can land alone. It is a cont
 |---|---|---|---|
 | Edge | `gateway/src/rpc`, `gateway/src/render` | Sockets | Batches of sends; renders batches of outcomes |
 | Sends | `gateway/src/send`, `lanes` | Sends, `Down` messages, `Event`s | `Up` messages, outcomes |
-| Stream | `net/src/stream.rs`, `builder/src/intake.rs` | `Up` | `Pending`, in each session's order; `Down` |
+| Stream | `net/src/stream.rs`, `builder/src/intake` | `Up` | `Pending`, in each session's order; `Down` |
 | Order | `builder/src/{pool,redo,gate,prefetch}` | `Pending`, cold values | `Offer`s, refusals |
 | Execute | `builder/src/{term,executor,assembler}`, `engine`, `view` | `Offer`s | `Frame`s with `Origins`, `Settled` |
 | Commit | A new crate `commit`, with no I/O | Appends, shares, syncs, time | Shares, acknowledgements, `Event`s |
@@ -29,23 +29,12 @@ A core takes an input and the time, and returns effects. Only drivers wait. A st
 
 ## 2. Gateway to builder: one ordered stream
 
-It replaces `Greet`, `Submit`, `Refusals` and `AwaitPressure`. A gateway opens one for each epoch. After a broken connection it opens it again, and each side goes on from what the other has seen.
+It is built: see [its entry](builder-stream.md) and `protocol/src/rpc/builder.rs`. A gateway opens one for each epoch. The stream itself numbers, resends and gives credit, so the messages do not. Previews were [left out](quick-takeovers.md#a-warm-standby).
 
 ```rust
-enum Up {
-    Open { epoch: Epoch, session: u64, suspects: Vec<TxHash>, refusals_seen: u64 },
-    Batch { sequence: u64, counted_at: Option<Duration>, transactions: Vec<Submission> },
-    /// To a standby, after 60 ms of silence. It fetches their keys, and promises nothing.
-    Preview(Vec<Submission>),
-}
-enum Down {
-    /// Answers `Open`, and then each batch. `bytes` is how much more may be on its way.
-    Taken { next_sequence: u64, bytes: u32, clock: Duration },
-    Refused { first: u64, through: LogIndex, refusals: Vec<(TxHash, Refusal)> },
-    /// Only when it changes. It has no waits: the gateway's window measures those itself.
-    State { lines: Vec<LineId>, is_recovering: bool, is_halted: bool },
-    NotBuilding,
-}
+struct Open { epoch: Epoch, session: u64 }
+enum Up { Suspects(Vec<TxHash>), Batch { counted_at: Option<Duration>, transactions: Vec<Submission> } }
+enum Down { Pulse(Duration), Refused(Refused), State(Pressure) }
 ```
 
 - The rule for a definite refusal, at the top of `protocol/src/rpc/builder.rs`, is unchanged. Receipts never come this way.
