@@ -23,6 +23,8 @@ A write on the batch's own thread would hang with the disk, and not waiting woul
 
 **Wrong guess.** A silent builder was at first sent nothing after 60 ms. Three tests then failed: a quiet gateway's sends used to outlast a cut link or a pause of 2 to 3 s, and were now refused after 1.7 s. It gets eight more batches, as it did in effect before.
 
+**A cut link.** Seed 24 of one build cut a gateway off from the builder in a surge. Its refusals sat in the dead connection for 3.6 s, since that had the 3 s of patience that calls have. Pulses make silence plain, so the gateway now dials again within a second.
+
 ## Results
 
 The simulator's calm cluster, seeds 1 to 3, in simulated ms. It holds no trials, so it does not show the notices.

@@ -7,7 +7,7 @@ A redo unpacked each abandoned frame twice on the active builder: once for the o
 ## The choice
 
 Each builder [keeps](../crates/builder/src/redo/kept.rs) every unfinal frame's signed bytes in one buffer, with 80 bytes a transaction beside it, and the frame's survey.
-The active builder copies them from its batch once the frame has left, on the thread that frees the batch. A standby takes them from the one pass that it makes over each frame, and hashes them four at a time.
+The active builder copies them from its batch on the thread that has just packed it. A standby takes them from the one pass that it makes over each frame, and hashes them four at a time.
 A frame that was not kept is unpacked into the same form, so there is one path from there on.
 
 | Option | Why not |

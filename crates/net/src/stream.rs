@@ -92,11 +92,13 @@ struct Link {
     ticks: Interval,
     /// Counts ticks, not time, so that a pause of this process is not taken for the other side's silence.
     silent_ticks: u32,
+    has_heard: bool,
 }
 
 struct Redial {
     peer: Peer,
     opening: Bytes,
+    is_pulsed: bool,
     attempt: Option<BoxFuture<'static, io::Result<Tunnel>>>,
     pause: Duration,
 }
@@ -105,7 +107,8 @@ impl Peer {
     /// A stream to the other node's [`Router::streams`](crate::Router::streams).
     pub fn stream<O: Opening>(&self, opening: &O) -> OrderedStream<O::Up, O::Down> {
         let (peer, opening) = (self.clone(), tagged::encode(opening));
-        let caller = Some(Redial { peer, opening, attempt: None, pause: Duration::ZERO });
+        let caller =
+            Some(Redial { peer, opening, is_pulsed: O::IS_PULSED, attempt: None, pause: Duration::ZERO });
         OrderedStream { caller, ..OrderedStream::new::<O>() }
     }
 }
@@ -319,10 +322,11 @@ impl<Out: Serialize, In: DeserializeOwned> OrderedStream<Out, In> {
 
     fn tick(&mut self) -> io::Result<()> {
         self.caller.iter_mut().for_each(|caller| caller.pause = Duration::ZERO);
-        let is_reading = self.is_reading();
+        let (is_reading, is_pulsed) =
+            (self.is_reading(), self.caller.as_ref().is_some_and(|it| it.is_pulsed));
         let link = self.link();
         link.silent_ticks += u32::from(is_reading);
-        if link.silent_ticks > SILENT_BEATS {
+        if link.silent_ticks > if is_pulsed && link.has_heard { 1 } else { SILENT_BEATS } {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "the other side fell silent"));
         }
         if link.unwritten.is_empty() {
@@ -355,7 +359,14 @@ impl Link {
     fn new(reader: Reader<Tunnel>) -> Self {
         let mut ticks = interval_at(Instant::now() + BEAT_INTERVAL, BEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { reader, unwritten: VecDeque::new(), is_flushed: true, ticks, silent_ticks: 0 }
+        Self {
+            reader,
+            unwritten: VecDeque::new(),
+            is_flushed: true,
+            ticks,
+            silent_ticks: 0,
+            has_heard: false,
+        }
     }
 
     fn queue(&mut self, counted_as: &'static str, message: Message) {
@@ -369,7 +380,7 @@ impl Link {
         let buffered = self.reader.buffered();
         let read = pin!(self.reader.next()).poll(cx);
         if read.is_ready() || self.reader.buffered() > buffered {
-            self.silent_ticks = 0;
+            (self.silent_ticks, self.has_heard) = (0, true);
         }
         read
     }

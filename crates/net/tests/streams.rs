@@ -29,6 +29,17 @@ impl Opening for Talk {
     type Down = Numbered;
 }
 
+#[derive(Serialize, Deserialize)]
+struct PulsedTalk;
+
+impl Opening for PulsedTalk {
+    const METHOD: &str = Talk::METHOD;
+    const WINDOW_BYTES: usize = Talk::WINDOW_BYTES;
+    const IS_PULSED: bool = true;
+    type Up = Numbered;
+    type Down = Numbered;
+}
+
 fn numbered(number: u64) -> Numbered {
     (number, vec![number as u8; 1000].into())
 }
@@ -193,4 +204,17 @@ async fn a_silent_connection_is_replaced() {
     let mut caller = rig.peer("log-1").stream(&Talk);
     let _never_polled = rig.accept(&mut caller).await;
     timeout(LONG, rig.accept(&mut caller)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_caller_that_expects_pulses_gives_a_connection_up_within_a_second() {
+    let mut rig = Rig::start();
+    let mut caller = rig.peer("log-1").stream(&PulsedTalk);
+    let mut server = rig.accept(&mut caller).await;
+    server.send(&numbered(0));
+    pass(&mut server, &mut caller).await;
+    tokio::time::pause();
+    let silent_from = tokio::time::Instant::now();
+    assert!(matches!(caller.signal().await, Signal::Broken(error) if error.kind() == ErrorKind::TimedOut));
+    assert!(silent_from.elapsed() < Duration::from_millis(1_100));
 }

@@ -41,6 +41,7 @@ impl Opening for Open {
     const METHOD: &str = "builder.stream";
     /// Enough for 50,000 transactions a second over a round trip of 40 ms.
     const WINDOW_BYTES: usize = 1 << 20;
+    const IS_PULSED: bool = true;
     type Up = Up;
     type Down = Down;
 }

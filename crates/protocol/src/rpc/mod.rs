@@ -19,6 +19,8 @@ pub trait Opening: Serialize + DeserializeOwned + Send + 'static {
     const METHOD: &'static str;
     /// Each end's credit: how much it may send that the other has not taken.
     const WINDOW_BYTES: usize;
+    /// The server sends something many times a second, so the caller replaces a silent connection within one.
+    const IS_PULSED: bool = false;
     /// From the caller, and to it.
     type Up: Serialize + DeserializeOwned;
     type Down: Serialize + DeserializeOwned;
