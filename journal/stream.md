@@ -55,21 +55,21 @@ All of these fell on paper, while the invariants were being written. The model f
 It keeps every message for ever and lets each take effect at any time, so it covers loss, repeats and changes of leader. It takes Raft, and the rule that bodies come before entries, on trust.
 In every state it checks that each receipt is synced on a majority and will reach the ledger, that no survey would miss one, and that the stream could close.
 
-| Scene, with three voters | States |
-|---|---|
-| Two frames | 45,483 |
-| A takeover, or a reorg, and a second stream | 10,361 each |
-| A second stream for the same builder | 1,605 |
-| A voter joins or leaves | 5,249 |
-| A restart, in a stream that may leave out a voter | 18,322 |
-| An old disk: a copy, a snapshot, or a clone whose original runs on | 41,585 |
-| A builder that sends two valid frames and an invalid one for a place | 28,833 |
-| An old disk and a restart | 36,081 |
-| A power cut and an old disk | 5,837 |
+| Scene, with three voters | States | With `MODEL_DEEP=1` |
+|---|---|---|
+| Two frames | 45,483 | The same |
+| A takeover, or a reorg, and a second stream | 10,361 each | 61,873 each |
+| A second stream for the same builder | 1,605 | 8,016 |
+| A voter joins or leaves | 5,249 | 51,475 |
+| A restart, in a stream that may leave out a voter | 18,322 | The same |
+| An old disk: a copy, a snapshot, or a clone whose original runs on | 41,585 | The same |
+| A builder that sends two valid frames and an invalid one for a place | 28,833 | The same |
+| An old disk and a restart | 36,081 | 1,141,133 |
+| A power cut and an old disk | 5,837 | 353,465 |
 
-Each has one frame for each epoch and branch, unless it says two. In CI only a scene's first stream is stopped, and in the last two none is. A voter hears echoes and applies the ledger only when that makes it accept something. The lease has a model of its own, of 37,775 states.
+Each has one frame for each epoch and branch, unless it says two. In CI only a scene's first stream is stopped, and in the last two none is. `MODEL_DEEP` stops one more. A voter hears echoes and applies the ledger only when that makes it accept something. The lease has a model of its own, of 37,775 states.
 
-Storms have four to six voters, deliver each message alone, and mix all the faults. A real writer and learner take part, and must finish once the faults end. CI runs 500 of 6,000 steps.
+Storms have four to six voters, deliver each message alone, and mix all the faults. A real writer and learner take part, and must finish once the faults end. CI runs 500 of 6,000 steps. A run of 30,000 passed, with 135,924 streams and 48,717 frames given early.
 
 All 18 planted bugs in `model/mod.rs` are found, each within nine moves, or by a storm for the three that need a faulty builder and more. Together the tests take 23 s of CPU.
 
@@ -88,5 +88,7 @@ The stream is a fast path in front of today's ledger. With none open, Raft order
 | Gateways | A `Learner` in the follower gives a chosen frame with the index unchanged. The ledger's notice then becomes a heartbeat. A send's own copy needs no confirmation but the lease. |
 | Power cuts | A new history closes the stream first, by the same four of five. After a vouch any majority will do, since the log begins a new branch. A farewell must name the voter's tail. |
 | Restore | It reads the voters' records too. Otherwise it would void the last few milliseconds of receipts without listing them. |
+
+The branch `stream-wip` does most of that, on a draft of the shares. It lacks `Writer`, the farewell's tail and the restore. Nor can an operator yet vouch for a stream whose members die between the voters' check and its closing. In a cluster of five voters, gateways had 30 of 34 frames ahead of the ledger. Its speed has not been measured.
 
 Reads pay for this. Each waits for the frames in flight to reach the ledger, and costs the leader a second round of calls.

@@ -98,7 +98,7 @@ test("no revoked receipt comes after its reorg was acknowledged, though the gate
   ].map(dirWith);
   t.after(() => dirs.forEach((own) => rmSync(own, { recursive: true })));
   assert.equal(new Set(dirs.map((own) => readFileSync(join(own, "config.toml"), "utf8"))).size, 3);
-  const reorg = (/** @type {string} */ own) => promisify(execFile)(binary, ["reorg", "--dir", own, "--depth", "0"]);
+  const reorg = (/** @type {string} */ own) => promisify(execFile)(binary, ["reorg", "--dir", own, "--depth", "2"]);
   // Each round sends until the reorg is acknowledged. It counts if the reorg overtook a receipt.
   let rounds = 0;
   await eventually(async () => {
