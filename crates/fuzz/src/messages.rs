@@ -30,7 +30,8 @@ const LOG: &str = "the log's leader";
 /// out, because those may name addresses that the others then connect to.
 const ROUTES: &[(&str, &str, &str)] = &[
     ("log.put", "builder-0", LOG),
-    ("log.piece", "log-0", LOG),
+    ("log.share", "builder-0", LOG),
+    ("log.relay", "log-0", LOG),
     ("log.propose", "builder-0", LOG),
     ("log.propose", "verifier-0", LOG),
     ("log.work", "verifier-0", LOG),

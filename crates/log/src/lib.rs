@@ -1,8 +1,8 @@
 //! The settlement log's rules, messages and client. Its nodes are in `flotilla-log-server`.
 //!
 //! Raft orders small commands into the [`ledger`], which holds all the rules: epochs, seals, verdicts, reorgs
-//! and finality. Frame bodies never pass through Raft. They are striped over all log nodes, and a frame is
-//! ordered only once two have synced it. Every other role uses a [`LogClient`].
+//! and finality. Frame bodies never pass through Raft. They reach every voter in coded [`shares`], and a voter writes
+//! a frame's entry only once it has synced the body. Every other role uses a [`LogClient`].
 
 pub mod body;
 pub mod cache;
@@ -11,6 +11,7 @@ pub mod ledger;
 pub mod messages;
 pub mod roster;
 pub mod rounds;
+pub mod shares;
 pub mod testing;
 pub mod time;
 
@@ -33,11 +34,6 @@ pub use messages::{
 pub use time::{NetworkTime, date};
 
 use flotilla_protocol::{Params, cluster::NodeSpec};
-
-/// How many nodes keep each body.
-pub const COPIES: usize = 3;
-/// How many of them must have synced it before its frame is ordered.
-pub const SYNCED_COPIES: usize = 2;
 
 /// The ledger before its first entry.
 pub fn genesis<'a>(params: &Params, founders: impl IntoIterator<Item = &'a NodeSpec>) -> ledger::Ledger {

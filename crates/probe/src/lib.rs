@@ -13,14 +13,14 @@ pub enum Bug {
     MissingSync,
     /// They do not sync the name of a new file.
     MissingNameSync,
-    /// They acknowledge a body before it is synced.
-    EarlyBodyAck,
     /// Voters acknowledge an entry before it is synced.
     EarlyEntryAck,
-    /// The builder waits for one copy too few.
-    SmallQuorum,
-    /// It lets all copies be in one zone.
-    OneZone,
+    /// They write an entry without waiting for its body's sync.
+    EntryBeforeBody,
+    /// The leader proposes a frame whose body it may not have.
+    ProposalWithoutBody,
+    /// Followers take an uncommitted entry whose body they may not have.
+    AppendWithoutBody,
     /// The log takes a deposed builder's frames.
     NoFencing,
     /// Gateways give receipts without asking whether their branch stands.
@@ -38,6 +38,8 @@ pub enum Step<'a> {
     Leased(Epoch),
     /// It is about to store this frame.
     Built(&'a Frame),
+    /// The log's leader has rebuilt frames, and is about to propose them.
+    Proposing,
     /// A gateway told a waiting send that its transaction stands.
     Confirmed(Receipt<'a>),
     /// It is handing a send's receipt from this branch and slot to the socket.

@@ -20,7 +20,7 @@ use crate::server::{Error, Halt};
 use alloy_primitives::B256;
 use bytes::{Buf, BufMut, Bytes};
 use flotilla_protocol::Slot;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use std::{io, ops::Range, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
@@ -153,6 +153,8 @@ pub(crate) struct Write {
     pub data: Bytes,
     /// The record must be in a later segment than every earlier batch.
     pub new_segment: bool,
+    /// Neither this record nor any later one is written before this has ended.
+    pub after: Option<BoxFuture<'static, ()>>,
     /// Called once the record is durable, in the order written. If the disk fails, the node halts instead.
     pub done: Box<dyn FnOnce(Place) + Send>,
 }
@@ -161,7 +163,7 @@ impl Write {
     /// A write, and a way to wait for it.
     pub fn new(label: Label, data: Bytes) -> (Self, impl Future<Output = io::Result<Place>>) {
         let (done, durable) = oneshot::channel();
-        let write = Self { label, data, new_segment: false, done: Box::new(|place| _ = done.send(place)) };
+        let write = Self { label, data, new_segment: false, after: None, done: Box::new(|place| _ = done.send(place)) };
         (write, async { durable.await.map_err(|_| stopped()) })
     }
 }
@@ -213,6 +215,12 @@ impl Journal {
     /// A place in the queue, so that a caller can fix the order of its writes under its own lock.
     pub async fn reserve(&self) -> io::Result<mpsc::Permit<'_, Write>> {
         self.queue.reserve().await.map_err(|_| stopped())
+    }
+
+    /// Waits until it writes no more.
+    pub async fn failure(&self) -> io::Error {
+        self.queue.closed().await;
+        stopped()
     }
 
     pub async fn read(&self, place: Place) -> Result<Bytes, Error> {

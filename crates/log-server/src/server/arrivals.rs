@@ -1,30 +1,28 @@
 //! Passes new frames on to the followers that want them ahead of their commit.
 
-use bytes::Bytes;
-use flotilla_log::messages::{ARRIVALS_BEAT, Share};
-use flotilla_protocol::FrameHash;
+use flotilla_log::{messages::ARRIVALS_BEAT, shares::Share};
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::{sync::mpsc, time::timeout};
 
 /// A follower that is further behind than this misses some, and asks for those once they are committed.
-const QUEUED_FRAMES: usize = 8;
+const QUEUED_FRAMES: usize = 32;
 
 /// Each follower with what it wants. The newest is first, so that a dead connection does not stand in its way.
-pub(super) struct Followers<Wish>(Mutex<Vec<(Wish, mpsc::Sender<Bytes>)>>);
+pub(super) struct Followers<Wish, Item>(Mutex<Vec<(Wish, mpsc::Sender<Item>)>>);
 
-/// Followers of whole bodies, by name and salt.
-pub(super) type Arrivals = Followers<(Arc<str>, usize)>;
+/// Followers of whole bodies, by name.
+pub(super) type Arrivals = Followers<Arc<str>, Share>;
 
-impl<Wish> Default for Followers<Wish> {
+impl<Wish, Item> Default for Followers<Wish, Item> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<Wish: Clone> Followers<Wish> {
-    pub fn add(&self, wish: Wish) -> impl Stream<Item = Option<Bytes>> + use<Wish> {
+impl<Wish: Clone, Item> Followers<Wish, Item> {
+    pub fn add(&self, wish: Wish) -> impl Stream<Item = Option<Item>> + use<Wish, Item> {
         let (follower, queue) = mpsc::channel(QUEUED_FRAMES);
         let mut all = self.0.lock();
         all.retain(|(_, follower)| !follower.is_closed());
@@ -35,20 +33,17 @@ impl<Wish: Clone> Followers<Wish> {
         })
     }
 
-    pub fn with_room(&self) -> Vec<(Wish, mpsc::Sender<Bytes>)> {
+    pub fn with_room(&self) -> Vec<(Wish, mpsc::Sender<Item>)> {
         let all = self.0.lock();
         all.iter().filter(|(_, follower)| !follower.is_closed() && follower.capacity() > 0).cloned().collect()
     }
 }
 
 impl Arrivals {
-    /// A builder is not sent its own. Returns how many bytes that makes.
-    pub fn pass_on(&self, builder: &str, frame: FrameHash, share: Share, body: &Bytes) -> usize {
-        let owed = self
-            .with_room()
-            .into_iter()
-            .filter(|((name, salt), _)| **name != *builder && share.serves(*salt, frame));
-        owed.filter(|(_, follower)| follower.try_send(body.clone()).is_ok()).count() * body.len()
+    /// A builder is not sent its own. Returns how many others got it.
+    pub fn pass_on(&self, builder: &str, share: &Share) -> usize {
+        let others = self.with_room().into_iter().filter(|(name, _)| **name != *builder);
+        others.filter(|(_, follower)| follower.try_send(share.clone()).is_ok()).count()
     }
 }
 
@@ -57,36 +52,18 @@ mod tests {
     use super::*;
     use futures::StreamExt;
 
-    fn pass_on(node: &Arrivals, share: Share, number: u8) {
-        node.pass_on("builder", FrameHash::repeat_byte(number), share, &vec![number].into());
-    }
-
-    async fn until_idle(bodies: impl Stream<Item = Option<Bytes>>) -> Vec<u8> {
-        bodies.scan((), |(), body| std::future::ready(body.map(Vec::from))).concat().await
+    async fn until_idle(shares: impl Stream<Item = Option<Share>>) -> Vec<u8> {
+        shares.scan((), |(), share| std::future::ready(share.map(|it| it.bytes[0]))).collect().await
     }
 
     #[tokio::test(start_paused = true)]
-    async fn each_follower_gets_each_body_from_exactly_one_holder() {
-        let holders = [9, 2, 5];
-        for salt in 0..3 {
-            let mut bodies = Vec::new();
-            for id in holders {
-                let node = Arrivals::default();
-                let [gateway, builder] = ["gateway", "builder"].map(|name| node.add((name.into(), salt)));
-                (0..8).for_each(|number| pass_on(&node, Share::among(&holders, id), number));
-                bodies.extend(until_idle(gateway).await);
-                assert!(until_idle(builder).await.is_empty());
-            }
-            bodies.sort();
-            assert_eq!(bodies, Vec::from_iter(0..8));
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn few_bodies_wait_for_a_slow_follower() {
+    async fn few_shares_wait_for_a_slow_follower_and_none_for_their_builder() {
         let node = Arrivals::default();
-        let slow = node.add(("gateway".into(), 0));
-        (0..100).for_each(|number| pass_on(&node, Share::among(&[0], 0), number));
-        assert_eq!(until_idle(slow).await.len(), QUEUED_FRAMES);
+        let [slow, builder] = ["gateway", "builder"].map(|name| node.add(name.into()));
+        for number in 0..100 {
+            node.pass_on("builder", &Share::whole(Default::default(), &vec![number].into()));
+        }
+        assert_eq!(until_idle(slow).await, Vec::from_iter(0..QUEUED_FRAMES as u8));
+        assert!(until_idle(builder).await.is_empty());
     }
 }

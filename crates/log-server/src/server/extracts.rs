@@ -1,23 +1,23 @@
-//! Cuts frames into [extracts](Extract). One holder does so for all gateways, while the frame is being committed.
+//! Cuts frames into [extracts](Extract). Two voters do so for all gateways, while the frame is being committed.
 
 use super::{arrivals::Followers, store::Store};
 use bytes::Bytes;
 use flotilla_log::{
     body::Body,
-    messages::{GetExtract, StoreError},
+    messages::{ARRIVALS_BEAT, GetExtract, StoreError},
 };
-use flotilla_protocol::{EntryKind, Extract, Frame, Origins, Session};
+use flotilla_protocol::{EntryKind, Extract, FrameHash, Origins, Session};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 /// Past this, gateways miss some extracts, and ask for those once they are committed.
 const CUTS_AT_ONCE: usize = 8;
 
 pub(super) struct Extracts {
-    pub followers: Followers<Session>,
+    pub followers: Followers<Session, (FrameHash, Bytes)>,
     /// See [`flotilla_log::messages::AlterExtracts`].
     pub alters: AtomicBool,
     pushed: Arc<Semaphore>,
@@ -32,17 +32,24 @@ impl Default for Extracts {
 }
 
 impl Extracts {
-    pub fn push(&self, frame: &Arc<Frame>, origins: &Arc<Origins>) {
+    pub fn are_wanted(&self) -> bool {
+        !self.followers.with_room().is_empty()
+    }
+
+    /// Waits a while for the body.
+    pub async fn push(&self, store: &Store, hash: FrameHash, origins: Arc<Origins>) {
+        _ = timeout(ARRIVALS_BEAT, store.await_all(&[hash])).await;
+        let Some(Body { frame, .. }) = store.in_memory(&hash) else { return };
         let (sessions, followers): (Vec<_>, Vec<_>) = self.followers.with_room().into_iter().unzip();
         if !sessions.is_empty()
             && let Ok(turn) = self.pushed.clone().try_acquire_owned()
         {
-            let (frame, origins, alters) = (frame.clone(), origins.clone(), self.alters.load(Relaxed));
+            let alters = self.alters.load(Relaxed);
             spawn_blocking(move || {
                 for (extract, follower) in
                     Extract::cut(&frame, &origins, &sessions).into_iter().zip(followers)
                 {
-                    _ = follower.try_send(encode(extract, alters));
+                    _ = follower.try_send((hash, encode(extract, alters)));
                 }
                 drop(turn);
             });
@@ -51,10 +58,11 @@ impl Extracts {
 
     pub async fn read(&self, store: &Store, request: GetExtract) -> Result<Option<Bytes>, StoreError> {
         let turn = self.asked.clone().acquire_owned().await;
+        let checked = store.in_memory(&request.frame);
         let Some(packed) = store.body(request.frame).await? else { return Ok(None) };
         let alters = self.alters.load(Relaxed);
         let cut = move || {
-            let (_turn, body) = (turn, Body::unpack(packed).ok()?);
+            let (_turn, body) = (turn, checked.or_else(|| Body::unpack(packed).ok())?);
             Some(encode(Extract::cut(&body.frame, &request.origins, &[request.session]).remove(0), alters))
         };
         let extract = spawn_blocking(cut).await.ok().flatten();

@@ -7,7 +7,6 @@ mod archiver;
 mod arrivals;
 mod attendance;
 mod config_age;
-mod debts;
 mod extracts;
 mod feed;
 mod guard;
@@ -16,8 +15,8 @@ mod leases;
 mod mend;
 mod ownership;
 mod pacer;
-mod pieces;
 mod presence;
+mod proposer;
 pub(crate) mod raft;
 mod reach;
 mod reconfigure;
@@ -210,7 +209,7 @@ async fn start(node: &Node, host: Host, serve: Serve<'_>) -> Result<(), Error> {
         votes: false.into(),
         arrivals: Default::default(),
         extracts: Default::default(),
-        pieces: Default::default(),
+        assembler: Default::default(),
         pacer: pacer::Pacer::new(),
         log: LogClient::of(node),
     });

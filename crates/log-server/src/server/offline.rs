@@ -13,9 +13,8 @@ use crate::disk::{
 };
 use alloy_primitives::B256;
 use flotilla_log::{
-    COPIES,
     body::Body,
-    ledger::{FrameRef, History, Ledger, Listing, RESTORE_STRIDE, SlotInfo, StoreId},
+    ledger::{FrameRef, History, Ledger, Listing, RESTORE_STRIDE, SlotInfo},
 };
 use flotilla_protocol::{Frame, FrameHash, Placement, Reorg, Slot, Split, cluster::Cluster, codec};
 use futures::future::try_join_all;
@@ -208,10 +207,4 @@ pub fn restored_ledger(
         owed,
         placement,
     )
-}
-
-/// Where readers look first for a restored frame. Every voter has it.
-pub fn holders(cluster: &Cluster, index: usize) -> Vec<StoreId> {
-    let voters = cluster.founders().count();
-    (index..).take(COPIES.min(voters)).map(|id| (id % voters) as StoreId).collect()
 }

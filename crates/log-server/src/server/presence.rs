@@ -22,10 +22,8 @@ pub(super) struct Presence {
     since: Instant,
     builder: (Epoch, Instant),
     pub leases: Leases,
-    /// When each last reported, whether it has room, and how far it has audited.
-    stores: BTreeMap<Arc<str>, (Instant, bool, Slot)>,
-    /// As in the newest [`StoresUnder`](flotilla_log::messages::StoresUnder) of an active builder.
-    pub stored_under: u64,
+    /// Each one's last report, and when that came.
+    stores: BTreeMap<Arc<str>, (Instant, Report)>,
     builder_delays: Option<(Epoch, Instant, Delays)>,
 }
 
@@ -40,7 +38,6 @@ impl Presence {
             builder: (epoch, heard),
             leases,
             stores: BTreeMap::new(),
-            stored_under: 0,
             builder_delays: None,
         }
     }
@@ -67,16 +64,20 @@ impl Presence {
     }
 
     pub fn hear_store(&mut self, name: Arc<str>, report: &Report) {
-        self.stores.insert(name, (Instant::now(), report.has_room, report.audited));
+        self.stores.insert(name, (Instant::now(), report.clone()));
     }
 
     pub fn audited(&self, name: &str) -> Slot {
-        self.stores.get(name).map_or(0, |(.., audited)| *audited)
+        self.stores.get(name).map_or(0, |(_, report)| report.audited)
+    }
+
+    pub fn is_full(&self, name: &str) -> bool {
+        self.stores.get(name).is_some_and(|(_, report)| report.is_full)
     }
 
     /// Whether it is alive, and whether it has room.
     pub fn store(&self, name: &str) -> (bool, bool) {
-        let (heard, has_room, _) = self.stores.get(name).copied().unwrap_or((self.since, true, 0));
+        let (heard, has_room) = self.stores.get(name).map_or((self.since, true), |(at, it)| (*at, it.has_room));
         (heard.elapsed() < STORE_TIMEOUT, has_room)
     }
 }

@@ -5,7 +5,6 @@
 
 use super::{Voter, raft::set_members, routes::write};
 use flotilla_log::{
-    client::Safety,
     ledger::{Change, Command, MembersCommand, StoreAddress},
     messages::{CHANGE_LEASE, ChangeNodes, LogNodes, Obstacle, Step, StoreInfo},
 };
@@ -32,21 +31,14 @@ pub(super) async fn take(
     if let Some(change) = change.filter(|change| nodes.version < version && !nodes.has_made(*change)) {
         check(&nodes, change, subject).map_err(Obstacle::Refused)?;
         check_quorum(voter, &nodes, change, None).await.map_err(Obstacle::Refused)?;
-        check_room(voter, &nodes, change).map_err(Obstacle::Refused)?;
+        check_room(&nodes, change).map_err(Obstacle::Refused)?;
     }
     // Each step writes this again. Once it is committed, so is whatever an earlier step left on its way.
     record(voter, MembersCommand::Change { version, change, voters: nodes.voters().count() }).await?;
     voter.steps.send_replace(());
     let (name, nodes, mut voters) =
         (&subject.address.name, voter.log_nodes()?, voter.wal.configuration().voters);
-    match (step, change.filter(|change| !nodes.has_made(*change))) {
-        (Step::AwaitBuilder, Some(_)) => {
-            let has_builder = voter.feed.read(|ledger| ledger.lease().holder.is_some());
-            if has_builder && voter.lead(|presence, _| presence.stored_under)? < version {
-                return Err(Obstacle::NotYet("the active builder has not heard of the change".into()));
-            }
-        }
-        (Step::Make(through), Some(change)) => {
+    if let (Step::Make(through), Some(change)) = (step, change.filter(|change| !nodes.has_made(*change))) {
             check_quorum(voter, &nodes, change, Some(through)).await.map_err(Obstacle::NotYet)?;
             match change {
                 Change::AddVoter(id) => _ = voters.insert(id.into()),
@@ -58,8 +50,6 @@ pub(super) async fn take(
                 Change::RemoveStore(_) => record(voter, MembersCommand::Retire(name.clone())).await?,
             }
             tracing::info!(node = name, ?change, "changing the log's nodes");
-        }
-        _ => {}
     }
     let learner = match change {
         Some(Change::AddVoter(id) | Change::RemoveVoter(id)) => Some(id.into()),
@@ -157,14 +147,9 @@ fn check(nodes: &LogNodes, change: Change, subject: &StoreInfo) -> Result<(), St
     })
 }
 
-fn check_room(voter: &Voter, nodes: &LogNodes, change: Change) -> Result<(), String> {
-    voter.log.adopt(nodes);
-    let has_room = |id: u16| nodes.stores.get(usize::from(id)).is_some_and(|it| it.alive && it.has_room);
-    let safety = Safety::of(&LogNodes { change: Some(change), ..nodes.clone() });
-    let is_enough = safety.is_met(&voter.log.0.stores.all(), |store| has_room(store.id));
-    is_enough
-        .then_some(())
-        .ok_or("too few log nodes would be up, with room for the copies of new frames".into())
+fn check_room(nodes: &LogNodes, change: Change) -> Result<(), String> {
+    let is_enough = nodes.is_majority_after(Some(change), |voter| voter.alive && voter.has_room);
+    is_enough.then_some(()).ok_or("too few voters would be up, with room for new frames".into())
 }
 
 /// Most voters after the change, and any new one, must be ready. Once the change is due, they must also have their

@@ -17,8 +17,9 @@ pub(super) const MAX_LEAD: Duration = Duration::from_secs(5);
 pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Rejection>, NotLeader> {
     for item in items {
         let timestamp = match *item {
-            Item::Frame { .. } | Item::SentFrame { .. } => continue,
-            Item::FrameAhead { .. }
+            Item::SentFrame { .. } => continue,
+            Item::Frame { .. }
+            | Item::FrameAhead { .. }
             | Item::SentFrameV5 { .. }
             | Item::SealV1 { .. }
             | Item::SealV2 { .. }

@@ -12,13 +12,13 @@ use crate::disk::{
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::{
-    body::{Body, Head, MAX_HEAD_BYTES},
+    body::{Body, Head, MAX_FRAME_BYTES, MAX_HEAD_BYTES},
     cache::BodyCache,
     ledger::Listing,
     messages::{MAX_FRAMES_ASKED, StoreError},
 };
-use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{ChainSet, EncodedPart, FrameHash, Slot, codec};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -29,6 +29,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
+use tokio::sync::watch;
 
 const FRAMES_READ_AT_ONCE: usize = 32;
 
@@ -36,14 +37,27 @@ pub(super) struct Store {
     disk: Arc<dyn Disk>,
     journal: Journal,
     index: Arc<Mutex<Index>>,
+    /// Sent on when a body has come, and when one is synced.
+    arrivals: watch::Sender<()>,
+    syncs: watch::Sender<()>,
     cache: Mutex<BodyCache>,
     free_bytes: AtomicU64,
     reserve_bytes: u64,
     halt: Halt,
 }
 
+/// What a body is stored for.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    Usual,
+    /// An entry cannot commit without it, and holds up all others. It may use half of the reserve.
+    Quorum,
+}
+
 #[derive(Default)]
 struct Index {
+    /// Bodies that are being written.
+    unsynced: HashMap<FrameHash, Body>,
     places: HashMap<B256, Place>,
     /// From the oldest to the newest slot in each segment.
     segments: BTreeMap<u64, RangeInclusive<Slot>>,
@@ -51,6 +65,7 @@ struct Index {
 
 impl Index {
     fn add(&mut self, label: Label, place: Place) {
+        self.unsynced.remove(&label.key);
         self.places.insert(label.key, place);
         let slots = self.segments.entry(place.segment).or_insert(label.slot..=label.slot);
         *slots = label.slot.min(*slots.start())..=label.slot.max(*slots.end());
@@ -82,6 +97,8 @@ impl Store {
             disk,
             journal,
             index: Arc::new(index.into()),
+            arrivals: Default::default(),
+            syncs: Default::default(),
             cache: BodyCache::new(cache_bytes).into(),
             reserve_bytes: tuning.reserve_bytes,
             halt,
@@ -93,6 +110,10 @@ impl Store {
         self.free_bytes.load(Relaxed) > 3 * self.reserve_bytes
     }
 
+    pub fn is_full(&self) -> bool {
+        self.free_bytes.load(Relaxed) <= self.reserve_bytes
+    }
+
     pub async fn measure_room(&self) -> io::Result<()> {
         let free = self.disk.free_bytes().await?;
         self.free_bytes.store(free, Relaxed);
@@ -100,6 +121,39 @@ impl Store {
         Ok(())
     }
 
+    /// Whether the body is synced or being written.
+    pub fn holds(&self, hash: &FrameHash) -> bool {
+        let index = self.index.lock();
+        index.unsynced.contains_key(hash) || index.places.contains_key(hash)
+    }
+
+    pub fn lacking(&self, frames: &[FrameHash]) -> Vec<FrameHash> {
+        frames.iter().copied().filter(|hash| !self.holds(hash)).collect()
+    }
+
+    pub fn arrivals(&self) -> watch::Receiver<()> {
+        self.arrivals.subscribe()
+    }
+
+    /// Waits until it [holds](Self::holds) these.
+    pub async fn await_all(&self, frames: &[FrameHash]) {
+        for hash in frames {
+            _ = self.arrivals().wait_for(|()| self.holds(hash)).await;
+        }
+    }
+
+    /// Ends once the body is no longer being written.
+    pub fn await_synced(&self, hash: &FrameHash) -> BoxFuture<'static, ()> {
+        let (index, hash, mut syncs) = (self.index.clone(), *hash, self.syncs.subscribe());
+        Box::pin(async move {
+            if syncs.wait_for(|()| !index.lock().unsynced.contains_key(&hash)).await.is_err() {
+                // The node is stopping, and the body never will be synced.
+                std::future::pending().await
+            }
+        })
+    }
+
+    /// Whether the body is synced.
     pub fn has_body(&self, hash: &FrameHash) -> bool {
         self.place(hash).is_some()
     }
@@ -114,20 +168,48 @@ impl Store {
 
     /// Returns once the body is synced.
     pub async fn put(&self, body: Body) -> Result<(), StoreError> {
-        let label = Label { slot: body.frame.header.position.slot, key: body.frame.header.hash() };
-        if self.has_body(&label.key) {
-            return Ok(());
+        let hash = body.frame.header.hash();
+        self.take(hash, body, Need::Usual).await?;
+        tokio::select! {
+            biased;
+            () = self.await_synced(&hash) => Ok(()),
+            error = self.journal.failure() => Err(StoreError::Failed(error.to_string())),
         }
-        if self.free_bytes.load(Relaxed) < self.reserve_bytes + body.packed.len() as u64 {
-            return Err(StoreError::Full);
+    }
+
+    /// Checks a body, and [takes](Self::take) it.
+    pub async fn take_packed(&self, packed: Bytes, need: Need) -> Result<(), StoreError> {
+        if packed.len() > MAX_FRAME_BYTES {
+            return Err(StoreError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
         }
-        self.cache.lock().insert(label.key, &body);
-        metrics::counter!("flotilla_log_stored_bytes_total").increment(body.packed.len() as u64);
-        if is_planted(Bug::EarlyBodyAck) && self.write(label, body.packed.clone()).await.is_ok() {
-            return Ok(());
+        let body = Body::unpack(packed).map_err(|error| StoreError::Invalid(error.to_string()))?;
+        self.take(body.frame.header.hash(), body, need).await
+    }
+
+    /// Returns once it [holds](Self::holds) the body, whose header has this hash.
+    pub async fn take(&self, hash: FrameHash, body: Body, need: Need) -> Result<(), StoreError> {
+        let turn = self.journal.reserve().await.map_err(|error| StoreError::Failed(error.to_string()))?;
+        let (bytes, free) = (body.packed.len() as u64, self.free_bytes.load(Relaxed));
+        let fits = match need {
+            Need::Usual => !self.is_full(),
+            Need::Quorum => free >= self.reserve_bytes / 2,
+        };
+        {
+            let index = &mut *self.index.lock();
+            if index.places.contains_key(&hash) || index.unsynced.contains_key(&hash) {
+                return Ok(());
+            }
+            if !fits {
+                return Err(StoreError::Full);
+            }
+            index.unsynced.insert(hash, body.clone());
         }
-        let written = async { self.write(label, body.packed).await?.await };
-        written.await.map(drop).map_err(|error| StoreError::Failed(error.to_string()))
+        self.free_bytes.update(Relaxed, Relaxed, |free| free.saturating_sub(bytes));
+        self.cache.lock().insert(hash, &body);
+        metrics::counter!("flotilla_log_stored_bytes_total").increment(bytes);
+        turn.send(self.record(Label { slot: body.frame.header.position.slot, key: hash }, body.packed).0);
+        self.arrivals.send_replace(());
+        Ok(())
     }
 
     /// Queues the listing, and returns a way to wait until it is synced.
@@ -136,28 +218,32 @@ impl Store {
         listing: &Listing,
     ) -> io::Result<impl Future<Output = io::Result<Place>> + use<>> {
         let slot = listing.info.header.slot();
-        self.write(Label { slot, key: listing_key(slot) }, codec::encode(listing).into()).await
-    }
-
-    async fn write(
-        &self,
-        label: Label,
-        data: Bytes,
-    ) -> io::Result<impl Future<Output = io::Result<Place>> + use<>> {
-        let ((write, durable), index) = (Write::new(label, data), self.index.clone());
-        let done = Box::new(move |place| {
-            index.lock().add(label, place);
-            (write.done)(place);
-        });
-        self.journal.reserve().await?.send(Write { label, data: write.data, new_segment: false, done });
+        let (write, durable) = self.record(Label { slot, key: listing_key(slot) }, codec::encode(listing).into());
+        self.journal.reserve().await?.send(write);
         Ok(durable)
     }
 
+    /// A write that enters the index once it is durable.
+    fn record(&self, label: Label, data: Bytes) -> (Write, impl Future<Output = io::Result<Place>> + use<>) {
+        let ((write, durable), index, syncs) = (Write::new(label, data), self.index.clone(), self.syncs.clone());
+        let done = Box::new(move |place| {
+            index.lock().add(label, place);
+            syncs.send_replace(());
+            (write.done)(place);
+        });
+        (Write { done, ..write }, durable)
+    }
+
+    pub fn in_memory(&self, hash: &FrameHash) -> Option<Body> {
+        let cached = self.cache.lock().get(hash);
+        cached.or_else(|| self.index.lock().unsynced.get(hash).cloned())
+    }
+
     pub async fn body(&self, hash: FrameHash) -> Result<Option<Bytes>, StoreError> {
-        if let Some(body) = self.cache.lock().get(&hash) {
-            return Ok(Some(body.packed));
+        match self.in_memory(&hash) {
+            Some(body) => Ok(Some(body.packed)),
+            None => self.read(hash, Ok).await,
         }
-        self.read(hash, Ok).await
     }
 
     pub async fn listing(&self, slot: Slot) -> Result<Option<Listing>, StoreError> {
@@ -173,7 +259,7 @@ impl Store {
             return Err(StoreError::Invalid(format!("a request may name {MAX_FRAMES_ASKED} frames")));
         }
         let cached = |hash| {
-            let frame = self.cache.lock().get(hash)?.frame;
+            let frame = self.in_memory(hash)?.frame;
             let parts =
                 frame.header.parts.iter().zip(&frame.body).filter(|(info, _)| chains.contains(info.chain));
             Some(parts.map(|(_, part)| part.clone()).collect())

@@ -7,6 +7,7 @@ use super::{
     guard::Guard,
     leases::Leases,
     presence::Presence,
+    proposer::Proposer,
     raft::{self, Custody, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Succession, Wal},
     reports::Reports,
     store::Store,
@@ -57,8 +58,7 @@ pub(super) struct Voter {
     voters: watch::Receiver<BTreeSet<u64>>,
     pub wal: Wal,
     pub appends: raft::Appends,
-    /// Builders' items, as they go to Raft.
-    pub items: super::sequence::Sequence<flotilla_log::messages::ItemPlace>,
+    pub proposer: Proposer,
     pub rejoin: Rejoin,
     /// Set once it is safe to take part.
     pub raft: OnceLock<Raft>,
@@ -105,8 +105,8 @@ impl Voter {
         halt: Halt,
     ) -> Result<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>), Error> {
         let genesis = flotilla_log::genesis(&node.cluster.params, &node.net.roster.founders());
-        let wal = Wal::open(host.disk.clone(), &genesis, halt).await?;
-        let machine = Machine::new(wal.clone(), store, &genesis, node.net.version.clone())?;
+        let wal = Wal::open(host.disk.clone(), &genesis, halt).await?.after(store.clone());
+        let machine = Machine::new(wal.clone(), store.clone(), &genesis, node.net.version.clone())?;
         machine.feed.read(|ledger| node.net.revoked.add(ledger.revocations()));
         let trust = Arc::<Trust>::default();
         let custody = Custody::open(host.disk.clone(), wal.clone()).await?;
@@ -133,7 +133,7 @@ impl Voter {
             ),
             wal: wal.clone(),
             appends: Default::default(),
-            items: Default::default(),
+            proposer: Proposer::new(store),
             raft: OnceLock::new(),
             mandate: Mutex::default(),
             reads: Rounds::new(tokio::sync::Semaphore::MAX_PERMITS),
@@ -301,6 +301,16 @@ impl Voter {
                 StoreInfo { address, zone, alive, has_room, votes, is_retired }
             };
             LogNodes { version, change, stores: (0..).zip(addresses).map(describe).collect() }
+        })
+    }
+
+    /// Whether a new frame could commit only by using some voter's reserve.
+    pub fn are_too_many_full(&self) -> Result<bool, NotLeader> {
+        let (stores, voters) = (self.log.0.stores.all(), self.voters.borrow().clone());
+        let names = stores.iter().filter(|store| voters.contains(&store.id.into())).map(|it| &it.address.name);
+        self.lead(|presence, _| {
+            let able = names.clone().filter(|name| presence.store(name).0 && !presence.is_full(name));
+            names.clone().any(|name| presence.is_full(name)) && 2 * able.count() <= voters.len()
         })
     }
 

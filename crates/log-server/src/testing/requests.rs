@@ -1,7 +1,7 @@
 //! Well-formed requests to a log node, for a fuzzer to start from.
 
 use bytes::Bytes;
-use flotilla_log::{body::Body, ledger::Command, messages::*};
+use flotilla_log::{body::Body, ledger::Command, messages::*, shares::Share};
 use flotilla_net::tagged;
 use flotilla_protocol::{ChainSet, Frame, rpc::Request};
 
@@ -9,16 +9,16 @@ use flotilla_protocol::{ChainSet, Frame, rpc::Request};
 pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
     let (hash, body) = (frame.header.hash(), Body::pack(frame).packed);
     let chains = ChainSet::from_iter(frame.header.parts.iter().map(|part| part.chain));
-    let pieces = (0..3).map(|place| sample(RelayPiece { frame: hash, piece: Piece::of(&body, place, 3) }));
+    let shares = Share::coded(hash, &body, 3).into_iter().map(|share| sample(RelayShare(share)));
     let mark = tagged::decode(&tagged::encode(&hash)).expect("a mark is a hash");
     let others = [
-        sample(PutBody {
-            frame: hash,
-            piece: Some(Piece::whole(&body)),
+        sample(PutShare {
+            share: Share::whole(hash, &body),
             relay_to: vec![0, 1],
-            share: None,
-            origins: Default::default(),
+            is_for_followers: true,
+            origins: Some(Default::default()),
         }),
+        sample(PutBody(body.clone())),
         sample(Propose { command: Command::Append { epoch: 1, items: Vec::new() }, after: None }),
         sample(Propose { command: Command::Reject { slot: 1, record: hash, whole: false }, after: None }),
         sample(RoundTrips {
@@ -36,7 +36,7 @@ pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
         sample(GetParts { frames: vec![hash], chains }),
         sample(ReadArchive { slot: 1, chains, offset: 0, source: Source::Any }),
     ];
-    pieces.chain(others).collect()
+    shares.chain(others).collect()
 }
 
 fn sample<R: Request>(request: R) -> (&'static str, Bytes) {

@@ -1,26 +1,22 @@
 //! A builder's ordered, pipelined stream of frames and seals.
 //!
-//! Bodies are uploaded in parallel. As each item's turn comes it is proposed, without waiting for earlier answers. If a
-//! proposal falls short, later ones repeat all items that are not yet acknowledged, until one is taken whole. So
-//! proposals may be lost, pass each other or be repeated, and the log still takes each item once and in order.
+//! A frame's shares are [spread](super::spread), and at once the frame is proposed, without waiting for earlier answers.
+//! The leader holds the proposal until it has rebuilt the body. If a proposal falls short, later ones repeat all items that
+//! are not yet acknowledged, until one is taken whole. So proposals may be lost, pass each other or be repeated, and the
+//! log still takes each item once and in order.
 
-use super::{
-    LogClient, LogError,
-    choice::Choice,
-    stores::Store,
-    upload::{Hedging, Upload},
-};
+use super::{LogClient, LogError, spread::spread, stores::Store};
 use crate::{
-    body::Body,
+    body::{Body, MAX_FRAME_BYTES},
     ledger::{Applied, Command, Item, Rejection},
-    messages::{ItemPlace, StoresUnder},
+    messages::{ItemPlace, PutBody, StoreError},
 };
+use bytes::Bytes;
 use flotilla_probe::{Step, step};
-use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, Lease, Origins, Seal};
+use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, FrameHash, Lease, Origins, Seal};
 use futures::{
     StreamExt, TryStreamExt,
-    future::join_all,
-    stream::{self, FuturesOrdered, FuturesUnordered},
+    stream::{self, FuturesUnordered},
 };
 use std::{
     collections::VecDeque,
@@ -37,20 +33,18 @@ use tokio::{
 };
 
 const QUEUE: usize = 16;
-/// The most items that are being uploaded or proposed at once.
+/// The most items that are not yet committed.
 const WINDOW: usize = 64;
-const MAX_PROPOSALS: usize = 8;
+const MAX_PROPOSALS: usize = 16;
 /// How often a frame that met a full log is offered again.
 const FULL_PAUSE: Duration = Duration::from_millis(25);
 /// Any proposal shows that the builder is alive, so a heartbeat this soon after one is left out.
 const JUST_HEARD: Duration = Duration::from_millis(15);
 const REFRESH_STORES: Duration = Duration::from_millis(250);
-/// A builder that cannot store a body for this long stops its heartbeats, so that a standby tries instead.
+/// A builder whose frame the leader cannot take for this long gives up. No seal can pass that frame, so only a new epoch
+/// lets finality go on.
 const STALL: Duration = Duration::from_secs(3);
-/// After this long it asks whether the nodes answer at all. If too few do, their disks are not to blame, and it stops
-/// its heartbeats at once.
-const DOUBT: Duration = Duration::from_millis(400);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const RESENDS_AT_ONCE: usize = 4;
 
 /// Why an [`Appender`] has stopped. Items that it had queued may or may not be in the log; a follower tells.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,13 +69,22 @@ impl From<LogError> for AppendError {
 }
 
 enum Input {
-    Append(Unstored),
+    Frame(Arc<Frame>, Arc<Origins>),
+    Seal(Item),
     Flush(oneshot::Sender<()>),
 }
 
-enum Unstored {
-    Frame(Arc<Frame>, Arc<Origins>),
-    Seal(Item),
+/// An item that is not known to be committed, with its frame's hash and body.
+struct Open {
+    item: Item,
+    body: Option<(FrameHash, Bytes)>,
+}
+
+enum Answer {
+    /// So many of the proposal's items are in the log.
+    Accepted(usize),
+    /// The leader could not take its frames.
+    Unready(Rejection),
 }
 
 /// Appends in one epoch. It rides out leader changes and full logs, and stops for good at its first error.
@@ -100,23 +103,12 @@ struct Signals {
 }
 
 impl Appender {
-    pub(super) fn start(log: LogClient, epoch: Epoch, large_body: usize) -> Self {
+    pub(super) fn start(log: LogClient, epoch: Epoch) -> Self {
         let (inputs, queued) = mpsc::channel(QUEUE);
         let (failure, error) = watch::channel(None);
-        let safety = log.0.stores.safety();
-        let disks_have_room = safety.is_met(&log.0.stores.all(), |store| store.has_room.load(Relaxed)).into();
+        let disks_have_room = log.0.stores.is_majority(|store| store.has_room.load(Relaxed)).into();
         let signals = Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room };
-        let pipeline = Pipeline {
-            log,
-            epoch,
-            large_body,
-            hedging: Default::default(),
-            signals: signals.into(),
-            stalled_since: Default::default(),
-            cut_off_since: Default::default(),
-            last_proposal: Default::default(),
-        };
-        let own_inputs = inputs.downgrade();
+        let pipeline = Pipeline { log, epoch, signals: signals.into(), last_proposal: Default::default() };
         let appender = Self { inputs, error, signals: pipeline.signals.clone() };
         tokio::spawn(async move {
             let ended = tokio::select! {
@@ -124,9 +116,7 @@ impl Appender {
                 () = failure.closed() => return,
                 ended = pipeline.append(queued) => ended,
                 ended = pipeline.beat() => ended,
-                ended = pipeline.watch_stores() => ended,
-                never = pipeline.confirm_changes(own_inputs) => match never {},
-                never = pipeline.watch_reach() => match never {},
+                never = pipeline.watch_stores() => match never {},
             };
             failure.send_replace(ended.err());
         });
@@ -140,12 +130,12 @@ impl Appender {
 
     /// The same, for a frame whose followers are to learn its origins.
     pub async fn sent_frame(&self, frame: Arc<Frame>, origins: Origins) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Frame(frame, origins.into()))).await
+        self.queue(Input::Frame(frame, origins.into())).await
     }
 
     /// Queues a seal.
     pub async fn seal(&self, seal: Seal) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Seal(Item::Seal(seal)))).await
+        self.queue(Input::Seal(Item::Seal(seal))).await
     }
 
     /// Tells the log that the builder is alive, ahead of anything queued.
@@ -163,9 +153,8 @@ impl Appender {
         }
     }
 
-    /// False while too many slots are not final or too few log nodes are alive with room on their disks.
-    /// Then make no frames, but
-    /// go on sealing and sending heartbeats. A frame that meets a full log waits, and so does all behind it.
+    /// False while too many slots are not final or too few voters are alive with room on their disks. Then make no frames,
+    /// but go on sealing and sending heartbeats. A frame that meets a full log waits, and so does all behind it.
     pub fn has_room(&self) -> bool {
         self.signals.window_has_room.load(Relaxed) && self.signals.disks_have_room.load(Relaxed)
     }
@@ -187,99 +176,109 @@ impl Appender {
 struct Pipeline {
     log: LogClient,
     epoch: Epoch,
-    large_body: usize,
-    hedging: parking_lot::Mutex<Hedging>,
     signals: Arc<Signals>,
-    /// Since when the oldest upload has been the oldest.
-    stalled_since: parking_lot::Mutex<Option<Instant>>,
-    /// The start of the last stall in which too few nodes answered.
-    cut_off_since: parking_lot::Mutex<Option<Instant>>,
     last_proposal: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Pipeline {
     async fn append(&self, mut inputs: mpsc::Receiver<Input>) -> Result<(), AppendError> {
-        // A change of voters counts on each later epoch to store by it from the start.
-        while self.log.log_nodes().await.is_err() {
-            sleep(FULL_PAUSE).await;
-        }
-        let (mut uploads, mut proposals) = (FuturesOrdered::new(), FuturesUnordered::new());
-        // Items are numbered from 0. `stored` holds those from number `committed` on that are ready to propose.
-        let (mut stored, mut flushes) = (VecDeque::new(), VecDeque::new());
-        let (mut taken, mut committed, mut proposed) = (0, 0, 0usize);
-        let mut fell_short = false;
+        // Items are numbered from 0. `open` holds those from number `committed` on.
+        let (mut open, mut flushes) = (VecDeque::<Open>::new(), VecDeque::new());
+        let (mut committed, mut proposed, mut proposals) = (0, 0usize, FuturesUnordered::new());
+        let (mut fell_short, mut stuck_since) = (false, None);
         loop {
             while let Some((_, done)) = flushes.pop_front_if(|(needed, _)| *needed <= committed) {
                 _ = oneshot::Sender::send(done, ());
             }
-            let news = proposed < committed + stored.len();
-            if news && proposals.len() < MAX_PROPOSALS || !stored.is_empty() && proposals.is_empty() {
+            let taken = committed + open.len();
+            let is_gathering = !inputs.is_empty() && open.len() < WINDOW;
+            let has_news = proposed < taken && proposals.len() < MAX_PROPOSALS;
+            if !is_gathering && (has_news || !open.is_empty() && proposals.is_empty()) {
                 let skipped = if fell_short || proposals.is_empty() { 0 } else { proposed - committed };
-                let after = skipped.checked_sub(1).map(|last| ItemPlace::of(self.epoch, &stored[last]));
-                let (first, items) = (committed + skipped, stored.range(skipped..).cloned().collect());
-                proposed = committed + stored.len();
-                *self.last_proposal.lock() = Some(Instant::now());
-                proposals.push(async move {
-                    self.propose(after, items).await.map(|accepted| (first..proposed, accepted))
-                });
+                let after = skipped.checked_sub(1).map(|last| ItemPlace::of(self.epoch, &open[last].item));
+                let (numbers, items) = (committed + skipped..taken, open.range(skipped..).map(|it| it.item.clone()));
+                let proposal = self.propose(after, items.collect());
+                proposals.push(async move { proposal.await.map(|answer| (numbers, answer)) });
+                (proposed, *self.last_proposal.lock()) = (taken, Some(Instant::now()));
             }
             tokio::select! {
                 biased;
-                Some(answer) = proposals.next() => {
-                    let (items, accepted) = answer?;
-                    fell_short = accepted < items.len();
-                    // Each item names the one before, so the log has all that come before one that it has.
-                    let reached = if accepted > 0 { items.start + accepted } else { 0 };
-                    committed += stored.drain(..reached.saturating_sub(committed)).count();
-                }
-                Some(item) = uploads.next() => {
-                    stored.push_back(item?);
-                    *self.stalled_since.lock() = (!uploads.is_empty()).then(Instant::now);
-                }
-                input = inputs.recv(), if taken - committed < WINDOW => match input {
+                Some(answer) = proposals.next() => match answer? {
+                    (numbers, Answer::Accepted(accepted)) => {
+                        fell_short = accepted < numbers.len();
+                        // Each item names the one before, so the log has all that come before one that it has.
+                        if accepted > 0 && numbers.start + accepted > committed {
+                            open.drain(..numbers.start + accepted - committed);
+                            (committed, stuck_since) = (numbers.start + accepted, None);
+                        }
+                    }
+                    (_, Answer::Unready(why)) => {
+                        if stuck_since.get_or_insert_with(Instant::now).elapsed() > STALL {
+                            return Err(LogError::Refused(why).into());
+                        }
+                        match why {
+                            Rejection::Lacks(frames) => self.resend(&open, &frames).await?,
+                            _ => sleep(FULL_PAUSE).await,
+                        }
+                        // Those behind it cannot succeed, and the next repeats them all.
+                        proposals.clear();
+                    }
+                },
+                input = inputs.recv(), if open.len() < WINDOW => match input {
                     None => return Ok(()),
                     Some(Input::Flush(done)) => flushes.push_back((taken, done)),
-                    Some(Input::Append(input)) => {
-                        self.stalled_since.lock().get_or_insert_with(Instant::now);
-                        uploads.push_back(self.store(input, taken));
-                        taken += 1;
-                    }
+                    Some(Input::Seal(item)) => open.push_back(Open { item, body: None }),
+                    Some(Input::Frame(frame, origins)) => open.push_back(self.send(&frame, origins, taken)?),
                 },
             }
         }
     }
 
-    async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
-        match input {
-            Unstored::Frame(frame, origins) => {
-                step(Step::Built(&frame));
-                let (body, hash) = (Body::pack(&frame), frame.header.hash());
-                self.log.0.unfinal.lock().insert(hash, &body);
-                let started = Instant::now();
-                let (stores, leader) = (&self.log.0.stores, self.log.0.leader.last_known());
-                let choice =
-                    Choice { stores, safety: &stores.safety(), leader: leader.name(), frame: hash, turn };
-                let upload =
-                    Upload { choice, hedging: &self.hedging, body: body.packed, origins: origins.clone() };
-                let holders = upload.run(self.large_body).await;
-                metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
-                let (header, holders) = (frame.header.clone().into(), holders.map_err(AppendError::Invalid)?);
-                Ok(match origins.is_empty() {
-                    true => Item::Frame { header, holders },
-                    false => Item::SentFrame { header, holders, origins },
-                })
+    fn send(&self, frame: &Frame, origins: Arc<Origins>, turn: usize) -> Result<Open, AppendError> {
+        step(Step::Built(frame));
+        let (body, hash) = (Body::pack(frame), frame.header.hash());
+        if body.packed.len() > MAX_FRAME_BYTES {
+            return Err(AppendError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
+        }
+        self.log.0.unfinal.lock().insert(hash, &body);
+        spread(&self.log, hash, &body.packed, &origins, turn);
+        let item = Item::SentFrame { header: frame.header.clone().into(), origins };
+        Ok(Open { item, body: Some((hash, body.packed)) })
+    }
+
+    /// Sends the leader the whole bodies of these frames.
+    async fn resend(&self, open: &VecDeque<Open>, frames: &[FrameHash]) -> Result<(), AppendError> {
+        let (stores, target) = (self.log.0.stores.all(), self.log.0.leader.last_known());
+        let Some(leader) = stores.iter().find(|store| store.address.name == target.name()) else { return Ok(()) };
+        let lacked = open.iter().filter_map(|it| it.body.clone()).filter(|(hash, _)| frames.contains(hash));
+        let put = |(_, packed): (FrameHash, Bytes)| {
+            metrics::counter!("flotilla_log_resent_bodies_total", "from" => "builder").increment(1);
+            let bytes = packed.len();
+            tokio::spawn(leader.put(PutBody(packed), bytes))
+        };
+        let mut answers = stream::iter(Vec::from_iter(lacked)).map(put).buffer_unordered(RESENDS_AT_ONCE);
+        loop {
+            tokio::select! {
+                biased;
+                answer = answers.next() => match answer {
+                    Some(Ok(Ok(()))) => {}
+                    Some(Ok(Err(StoreError::Invalid(cause)))) => return Err(AppendError::Invalid(cause)),
+                    _ => return Ok(()),
+                },
+                () = self.log.0.leader.replaced(&target, STALL / 10) => return Ok(()),
             }
-            Unstored::Seal(seal) => Ok(seal),
         }
     }
 
-    /// How many of the items are now known to be in the log.
-    async fn propose(&self, after: Option<ItemPlace>, items: Vec<Item>) -> Result<usize, AppendError> {
+    async fn propose(&self, after: Option<ItemPlace>, items: Vec<Item>) -> Result<Answer, AppendError> {
         let started = (!items.is_empty()).then(Instant::now);
         let (accepted, stopped, has_room) =
             match self.log.propose_after(after, Command::Append { epoch: self.epoch, items }).await {
                 Ok(Applied::Appended { accepted, stopped, has_room }) => (accepted, stopped, has_room),
-                Ok(_) | Err(LogError::Unavailable) => return Ok(0),
+                Ok(_) | Err(LogError::Unavailable) => return Ok(Answer::Accepted(0)),
+                Err(LogError::Refused(why @ (Rejection::Lacks(_) | Rejection::DisksFull))) => {
+                    return Ok(Answer::Unready(why));
+                }
                 Err(error) => return Err(error.into()),
             };
         if let Some(started) = started {
@@ -292,15 +291,13 @@ impl Pipeline {
             Some(Rejection::WindowFull) => sleep(FULL_PAUSE).await,
             Some(rejection) => return Err(LogError::Refused(rejection).into()),
         }
-        Ok(accepted)
+        Ok(Answer::Accepted(accepted))
     }
 
     /// Heartbeats overlap, so that the leader keeps hearing them while its disk is slow.
     async fn beat(&self) -> Result<(), AppendError> {
         let beat = |()| async {
-            let needless = self.last_proposal.lock().is_some_and(|sent| sent.elapsed() < JUST_HEARD);
-            let is_stuck = self.is_stalled() || self.is_cut_off();
-            if !needless && (!is_stuck || !self.signals.disks_have_room.load(Relaxed)) {
+            if self.last_proposal.lock().is_none_or(|sent| sent.elapsed() >= JUST_HEARD) {
                 self.propose(None, Vec::new()).await?;
             }
             Ok(())
@@ -309,60 +306,10 @@ impl Pipeline {
         wanted.map(Ok).try_for_each_concurrent(WINDOW, beat).await
     }
 
-    fn is_stalled(&self) -> bool {
-        self.stalled_since.lock().is_some_and(|since| since.elapsed() > STALL)
-    }
-
-    fn is_cut_off(&self) -> bool {
-        let stalled_since = *self.stalled_since.lock();
-        stalled_since.is_some() && stalled_since == *self.cut_off_since.lock()
-    }
-
-    async fn watch_reach(&self) -> Infallible {
-        loop {
-            sleep(DOUBT / 4).await;
-            let Some(since) = self.stalled_since.lock().filter(|since| since.elapsed() > DOUBT) else {
-                continue;
-            };
-            let stores = self.log.0.stores.all();
-            let answers = join_all(stores.iter().map(|store| store.answers(PROBE_TIMEOUT))).await;
-            let is_reached =
-                self.log.0.stores.safety().is_met(&stores, |store| answers[usize::from(store.id)]);
-            *self.cut_off_since.lock() = (!is_reached).then_some(since);
-        }
-    }
-
-    /// While the log's nodes are changing, tells the leader once all frames that were stored before that are committed.
-    async fn confirm_changes(&self, inputs: mpsc::WeakSender<Input>) -> Infallible {
-        loop {
-            sleep(REFRESH_STORES).await;
-            let (safety, (done, flushed)) = (self.log.0.stores.safety(), oneshot::channel());
-            if let Some(inputs) = inputs.upgrade().filter(|_| safety.change.is_some())
-                && inputs.send(Input::Flush(done)).await.is_ok()
-                && flushed.await.is_ok()
-            {
-                let request = StoresUnder { epoch: self.epoch, version: safety.version };
-                _ = self.log.0.leader.call(&request, Duration::ZERO).await;
-            }
-        }
-    }
-
-    /// Fails if a frame is stuck at full disks. No seal can pass it, so only a new epoch lets finality go on.
-    async fn watch_stores(&self) -> Result<(), AppendError> {
+    async fn watch_stores(&self) -> Infallible {
         loop {
             if self.log.log_nodes().await.is_ok() {
-                let has_room = |store: &Store| store.alive.load(Relaxed) && store.has_room.load(Relaxed);
-                let enough = self.log.0.stores.safety().is_met(&self.log.0.stores.all(), has_room);
-                self.signals.disks_have_room.store(enough, Relaxed);
-                let are_alive = self
-                    .log
-                    .0
-                    .stores
-                    .safety()
-                    .is_met(&self.log.0.stores.all(), |store| store.alive.load(Relaxed));
-                if !enough && are_alive && self.is_stalled() {
-                    return Err(AppendError::Invalid("too few of its nodes have room for a frame".into()));
-                }
+                self.signals.disks_have_room.store(self.log.0.stores.is_majority(Store::is_usable), Relaxed);
             }
             sleep(REFRESH_STORES).await;
         }

@@ -1,22 +1,21 @@
 //! Gets frames' bodies while they are still being synced and ordered, so that a commit finds them here.
 //!
-//! A follower keeps a stream open at every log node, and each body comes from the one of its holders whose
-//! [`Share`] the follower is in. This only saves time. A body is used only once a committed notice names its hash,
-//! and one that does not come is fetched in the usual way.
+//! A follower keeps a stream open at every voter, and rebuilds each body from the shares that come first. This only saves
+//! time. A body is used only once a committed notice names its hash, and one that does not come is fetched.
 
 use super::{
     LogClient,
     stores::{Store, patience},
 };
 use crate::{
-    SYNCED_COPIES,
     body::Body,
     ledger::FrameRef,
-    messages::{ARRIVALS_BEAT, FollowBodies, Share},
+    messages::{ARRIVALS_BEAT, FollowShares},
+    shares::Assembler,
 };
-use bytes::Bytes;
 use flotilla_protocol::{Frame, FrameHash, rpc::Request};
 use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use std::{
     collections::{HashMap, VecDeque},
     sync::{Arc, Weak},
@@ -42,15 +41,17 @@ pub(super) struct Early<T> {
     /// Each with its frame and its size.
     unclaimed: watch::Sender<VecDeque<(FrameHash, usize, T)>>,
     keeping_up: watch::Sender<bool>,
+    /// The newest frames that were pushed, since an extract comes from two voters.
+    pushed: Mutex<VecDeque<FrameHash>>,
 }
 
 impl<T> Default for Early<T> {
     fn default() -> Self {
-        Self { unclaimed: Default::default(), keeping_up: Default::default() }
+        Self { unclaimed: Default::default(), keeping_up: Default::default(), pushed: Mutex::default() }
     }
 }
 
-/// Listens to every log node that `log` knows of.
+/// Listens to every voter that `log` knows of.
 pub(super) async fn listen_to_all<F: Future<Output = ()> + Send + 'static>(
     log: &LogClient,
     listen: impl Fn(Arc<Store>) -> F,
@@ -59,7 +60,7 @@ pub(super) async fn listen_to_all<F: Future<Output = ()> + Send + 'static>(
     loop {
         _ = log.log_nodes().await;
         for store in log.0.stores.all().iter() {
-            if store.is_retired() {
+            if !store.votes() {
                 listening.remove(&store.id).inspect(|(_, listener): &(_, AbortHandle)| listener.abort());
             } else if listening.get(&store.id).is_none_or(|(known, _)| !Arc::ptr_eq(known, store)) {
                 let listener = listeners.spawn(listen(store.clone()));
@@ -87,24 +88,26 @@ impl LogClient {
 }
 
 impl Early<Body> {
-    pub async fn listen(self: Arc<Self>, store: Arc<Store>, log: LogClient) {
-        let add = |packed| {
-            if let Ok(body) = Body::unpack(packed) {
+    /// All of a follower's listeners have one assembler.
+    pub async fn listen(self: Arc<Self>, store: Arc<Store>, assembler: Arc<Mutex<Assembler>>, log: LogClient) {
+        let add = |share| {
+            let enough = assembler.lock().add(share, Instant::now());
+            if let Some(body) = enough.ok().flatten().and_then(|shares| shares.rebuild().ok()) {
                 log.0.arrivals.send_replace(Arc::downgrade(&body.frame));
                 self.add(body.frame.header.hash(), body.weight(), body);
             }
         };
-        self.subscribe(&store, FollowBodies { salt: log.0.stores.salt }, add).await
+        self.subscribe(&store, FollowShares, add).await
     }
 }
 
 impl<T> Early<T> {
     /// Gives `add` what one node pushes, whenever this follower keeps up. Never returns.
-    pub async fn subscribe(
+    pub async fn subscribe<P: serde::de::DeserializeOwned>(
         &self,
         store: &Store,
-        request: impl Request<Response = Option<Bytes>>,
-        add: impl Fn(Bytes),
+        request: impl Request<Response = Option<P>>,
+        add: impl Fn(P),
     ) {
         let mut keeping_up = self.keeping_up.subscribe();
         loop {
@@ -124,6 +127,17 @@ impl<T> Early<T> {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// True the first time.
+    pub fn is_new(&self, hash: FrameHash) -> bool {
+        let mut pushed = self.pushed.lock();
+        let is_new = !pushed.contains(&hash);
+        if is_new {
+            pushed.push_front(hash);
+            pushed.truncate(KEPT_BODIES);
+        }
+        is_new
     }
 
     pub fn add(&self, hash: FrameHash, bytes: usize, new: T) {
@@ -163,19 +177,9 @@ impl<T> Early<T> {
     }
 
     /// Waits for as long as the body is likely to be on its way.
-    pub async fn overdue(&self, log: &LogClient, salt: usize, frame: &FrameRef, heard: Option<Instant>) {
-        let stores = log.0.stores.all();
-        let serves = |id: &u16| Share::among(&frame.holders, *id).serves(salt, frame.hash);
-        let Some(place) = frame.holders.iter().position(serves) else { return };
-        let source = stores.get(usize::from(frame.holders[place])).filter(|store| !store.is_suspect());
-        let heard = heard.filter(|_| *self.keeping_up.borrow());
-        if let Some((source, heard)) = source.zip(heard) {
-            // A holder that had not synced the body may not have it at all.
-            let synced = place < SYNCED_COPIES;
-            sleep_until(heard + patience(frame.bytes) / if synced { 1 } else { 3 }).await;
-            if synced {
-                source.shun();
-            }
+    pub async fn overdue(&self, frame: &FrameRef, heard: Option<Instant>) {
+        if let Some(heard) = heard.filter(|_| *self.keeping_up.borrow()) {
+            sleep_until(heard + patience(frame.bytes)).await;
             metrics::counter!("flotilla_log_late_bodies_total").increment(1);
         }
     }

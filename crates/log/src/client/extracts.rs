@@ -13,19 +13,19 @@ use crate::{
     messages::{FollowExtracts, GetExtract, StoreError},
 };
 use flotilla_net::Peer;
-use flotilla_protocol::{Extract, Origins, Session};
+use flotilla_protocol::{Extract, FrameHash, Origins, Session};
 use std::{sync::Arc, time::Duration};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A gateway that starts asks for hundreds at once, and to ask a second holder would only double the work.
+/// A gateway that starts asks for hundreds at once, and to ask a second node would only double the work.
 const REPLAY_PATIENCE: Duration = Duration::from_millis(300);
 /// About how many times its encoding an extract takes in memory.
 const EXPANSION: usize = 4;
 
 impl Early<Extract> {
     pub(super) async fn listen(self: Arc<Self>, store: Arc<Store>, session: Session) {
-        let add = |encoded: bytes::Bytes| {
-            if let Ok(extract) = Extract::decode(&encoded) {
+        let add = |(frame, encoded): (FrameHash, bytes::Bytes)| {
+            if self.is_new(frame) && let Ok(extract) = Extract::decode(&encoded) {
                 self.add(extract.header.hash(), EXPANSION * encoded.len(), extract);
             }
         };

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     body::Body,
     ledger::{FrameRef, Notice, RESTORE_STRIDE},
-    messages::{CUTTER_SALT, Cursor, Gap, Lead},
+    messages::{Cursor, Gap, Lead},
 };
 use flotilla_protocol::{
     Epoch, Event, Extract, Frame, LogIndex, Origins, RecordHeader, Session, Slot, SlotEnv,
@@ -317,7 +317,7 @@ impl Feed {
             return Some(own.frame);
         }
         let fetch = async {
-            self.early.overdue(&self.log, self.log.0.stores.salt, frame, heard).await;
+            self.early.overdue(frame, heard).await;
             Some(self.fetch(frame, || self.log.fetch_body(frame)).await?.frame)
         };
         tokio::select! {
@@ -340,7 +340,7 @@ impl Feed {
         let pushed =
             early.claim(frame.hash).map(|extract| origins.agree_with(&extract, *session).then_some(extract));
         let fetch = async {
-            early.overdue(&self.log, CUTTER_SALT, frame, heard).await;
+            early.overdue(frame, heard).await;
             self.fetch(frame, || self.log.fetch_extract(frame, origins.clone(), *session, heard.is_none()))
                 .await
         };
@@ -357,7 +357,8 @@ impl Feed {
                 listen_to_all(&self.log, |store| early.clone().listen(store, *session)).await
             }
             None => {
-                listen_to_all(&self.log, |store| self.early.clone().listen(store, self.log.clone())).await
+                let assembler = Arc::<Mutex<_>>::default();
+                listen_to_all(&self.log, |store| self.early.clone().listen(store, assembler.clone(), self.log.clone())).await
             }
         }
     }

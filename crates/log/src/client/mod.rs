@@ -2,14 +2,13 @@
 
 mod abandoned;
 mod appender;
-mod choice;
+mod budget;
 mod confirmed;
 mod contacts;
 mod early;
 mod extracts;
 mod follower;
 mod health;
-mod hedging;
 mod lag;
 mod leader;
 mod lineage;
@@ -20,11 +19,10 @@ mod read;
 mod reconfigure;
 mod records;
 mod replay;
-mod safety;
 mod settings;
+mod spread;
 mod stores;
 mod time;
-mod upload;
 
 pub use appender::{AppendError, Appender};
 pub use confirmed::Confirmed;
@@ -35,8 +33,8 @@ pub(crate) use lineage::TELL_INTERVAL;
 pub use read::ask_for_body;
 pub use reconfigure::ChangeError;
 pub use records::RecordReader;
-pub use safety::Safety;
 pub use settings::Change;
+pub use stores::{crossing_time, patience};
 
 use crate::{
     cache::BodyCache,
@@ -49,7 +47,7 @@ use crate::{
 };
 use alloy_primitives::Bytes;
 use flotilla_net::{Alarm, Network, Node, OPERATOR, Refusal, Roster, Router};
-use flotilla_probe::{Step, step, threshold};
+use flotilla_probe::{Step, step};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, ClusterSettings, Role},
@@ -182,12 +180,7 @@ impl LogClient {
 
     /// For the holder of `epoch`.
     pub fn appender(&self, epoch: Epoch) -> Appender {
-        self.appender_with_pieces_from(epoch, threshold(upload::LARGE_BODY))
-    }
-
-    /// The same, with another least size for bodies that go to their holders in pieces.
-    pub fn appender_with_pieces_from(&self, epoch: Epoch, bytes: usize) -> Appender {
-        Appender::start(self.clone(), epoch, bytes)
+        Appender::start(self.clone(), epoch)
     }
 
     /// Linearizable.

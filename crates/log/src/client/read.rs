@@ -166,14 +166,12 @@ impl LogClient {
     where
         F: Future<Output = Result<Result<Vec<Option<T>>, StoreError>, CallError>>,
     {
-        let stores = &self.0.stores;
-        let known = stores.all().len();
-        let holders_known = frames.iter().flat_map(|frame| &frame.holders).all(|&id| usize::from(id) < known);
-        if holders_known && let Ok(found) = stores.gather(frames, batch, patience, &ask).await {
+        let (stores, leader) = (&self.0.stores, self.0.leader.last_known());
+        if let Ok(found) = stores.gather(leader.name(), frames, batch, patience, &ask).await {
             return Ok(found);
         }
         self.log_nodes().await?;
-        let found = stores.gather(frames, batch, patience, &ask).await;
+        let found = stores.gather(leader.name(), frames, batch, patience, &ask).await;
         found.map_err(|shortfall| if shortfall.lost { LogError::Lost } else { LogError::Unavailable })
     }
 

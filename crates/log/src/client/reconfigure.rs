@@ -1,12 +1,13 @@
 //! Takes a change of the log's nodes through its [steps](Step), for the operator.
 //!
-//! The change is made only once every frame that the log needs has the copies that it calls for. First the builder
-//! stores new frames that way, and then this checks all earlier ones, which the log's nodes copy by themselves.
+//! The change is made only once most of the voters after it have every frame that was committed when it began. Log nodes
+//! copy those by themselves. A later frame is on a majority of the voters before or after, and either meets every majority
+//! of the other. So the next change, which checks again, finds a copy.
 
 use super::{LogClient, LogError};
 use crate::{
     ledger::{Change, FrameRef},
-    messages::{CHANGE_LEASE, ChangeNodes, Found, HasBodies, ListUnfinal, Lookup, Obstacle, Retire, Step},
+    messages::{CHANGE_LEASE, ChangeNodes, Found, HasBodies, ListUnfinal, Lookup, Obstacle, Retire, Step, StoreInfo},
 };
 use flotilla_protocol::Slot;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -76,7 +77,6 @@ impl LogClient {
         };
         take(Step::Begin).await?;
         let making = async {
-            take(Step::AwaitBuilder).await?;
             let renewing = async {
                 loop {
                     sleep(CHANGE_LEASE / 4).await;
@@ -85,7 +85,7 @@ impl LogClient {
             };
             let through = tokio::select! {
                 biased;
-                copied = self.await_copies() => copied,
+                copied = self.await_copies(change) => copied,
                 failure = renewing => failure,
             };
             take(Step::Make(through?)).await
@@ -109,21 +109,20 @@ impl LogClient {
     }
 
     /// Waits for enough copies of every frame that is committed by now. Gives a final slot that covers those not unfinal.
-    async fn await_copies(&self) -> Result<Slot, Obstacle> {
+    async fn await_copies(&self, change: Change) -> Result<Slot, Obstacle> {
         let unfinal = || async { Ok(self.0.leader.call(&ListUnfinal(None), Duration::ZERO).await?) };
         let earlier = &HashSet::<_>::from_iter(patiently(unfinal).await?.iter().map(|frame| frame.hash));
         let status = patiently(|| async {
-            self.log_nodes().await?;
             let mut frames = unfinal().await?;
             frames.retain(|frame| earlier.contains(&frame.hash));
-            self.check_copies(&frames).await?;
+            self.check_copies(change, &frames).await?;
             Ok(self.status().await?)
         });
         let status = status.await?;
         let check = |slot| {
             patiently(move || async move {
                 match self.lookup(Lookup { slot, with_frames: true }).await? {
-                    Found::OnLog(listing) => self.check_copies(&listing.frames).await,
+                    Found::OnLog(listing) => self.check_copies(change, &listing.frames).await,
                     Found::InArchive(_) => Ok(()),
                     _ => Err(LogError::NotFound.into()),
                 }
@@ -133,19 +132,20 @@ impl LogClient {
         slots.map(check).buffered(SLOTS_AT_ONCE).try_collect::<()>().await.map(|()| status.finalized)
     }
 
-    async fn check_copies(&self, frames: &[FrameRef]) -> Result<(), Obstacle> {
-        let (stores, safety) = (self.0.stores.all(), self.0.stores.safety());
+    async fn check_copies(&self, change: Change, frames: &[FrameRef]) -> Result<(), Obstacle> {
+        let (nodes, stores) = (self.log_nodes().await?, self.0.stores.all());
         let request = &HasBodies(frames.iter().map(|frame| frame.hash).collect());
         let asking = stores.iter().map(|store| async move {
             store.alive.load(Relaxed).then(|| store.peer.call(request, ASK_TIMEOUT))?.await.ok()
         });
         let answers = join_all(asking).await;
-        let has =
-            |id: u16, place| answers[usize::from(id)].as_ref().and_then(|it| it.get(place)) == Some(&true);
-        match frames.iter().enumerate().find(|(place, _)| !safety.is_met(&stores, |it| has(it.id, *place))) {
-            Some((_, frame)) => {
-                self.log_nodes().await?;
-                Err(Obstacle::NotYet(format!("a frame of slot {} would have too few copies", frame.slot)))
+        let has = |store: &StoreInfo, place: usize| {
+            let answer = nodes.id_of(&store.address.name).and_then(|id| answers.get(usize::from(id))?.as_ref());
+            answer.and_then(|it| it.get(place)) == Some(&true)
+        };
+        match (0..frames.len()).find(|&place| !nodes.is_majority_after(Some(change), |it| has(it, place))) {
+            Some(place) => {
+                Err(Obstacle::NotYet(format!("a frame of slot {} would have too few copies", frames[place].slot)))
             }
             None => Ok(()),
         }

@@ -1,10 +1,9 @@
 //! The log's nodes as keepers of bodies, and reading from whichever of them answer.
 
-use super::{Safety, hedging::Budget};
+use super::budget::Budget;
 use crate::{
-    SYNCED_COPIES,
     ledger::{FrameRef, StoreAddress, StoreId},
-    messages::{GetBody, LogNodes, StoreError, StoreInfo},
+    messages::{LogNodes, StoreError, StoreInfo},
 };
 use flotilla_net::{CallError, Network, Peer, health::shun_time};
 use flotilla_protocol::{FrameHash, rpc::Request};
@@ -24,13 +23,13 @@ use tokio::{
 };
 
 /// How long this many bytes take on a slow link.
-pub(super) fn crossing_time(bytes: u64) -> Duration {
+pub fn crossing_time(bytes: u64) -> Duration {
     const SLOW_LINK_BYTES_PER_US: u64 = 20;
     Duration::from_micros(bytes / SLOW_LINK_BYTES_PER_US)
 }
 
 /// How long to wait for a body of this size to cross a link before also trying another node.
-pub(super) fn patience(bytes: u64) -> Duration {
+pub fn patience(bytes: u64) -> Duration {
     Duration::from_millis(25) + crossing_time(bytes)
 }
 
@@ -38,12 +37,12 @@ pub(super) fn patience(bytes: u64) -> Duration {
 const REQUESTS_AT_ONCE: usize = 2;
 /// How long a node that was slow or failed is asked last, at least.
 const SHUN: Duration = Duration::from_millis(500);
-/// A node that is merely busy acknowledges some body in this time.
+/// A node that is merely busy acknowledges some share in this time.
 const SILENCE: Duration = Duration::from_millis(250);
-/// A node that syncs a body this soon is well, though it may have been shunned for a lost packet.
+/// A node that takes a share this soon is well, though it may have been shunned for a lost packet.
 const PROMPT: Duration = Duration::from_millis(80);
 const PUT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A node that owes acknowledgements for this much is sent no more. Repair gives it its copies later.
+/// A node that owes acknowledgements for this much is sent no more. It fetches the bodies later.
 const MAX_UPLOADING_BYTES: usize = 32 << 20;
 
 pub struct Store {
@@ -52,10 +51,11 @@ pub struct Store {
     pub address: StoreAddress,
     pub alive: AtomicBool,
     pub has_room: AtomicBool,
+    votes: AtomicBool,
     retired: AtomicBool,
-    /// Bytes of bodies that were sent and are not yet acknowledged.
-    pub uploading: AtomicUsize,
-    /// When it last acknowledged a body, or was sent one while it owed nothing.
+    /// Bytes of shares that were sent and are not yet acknowledged.
+    uploading: AtomicUsize,
+    /// When it last acknowledged a share, or was sent one while it owed nothing.
     heard: Mutex<Instant>,
     shunned_until: Mutex<Option<Instant>>,
 }
@@ -71,9 +71,13 @@ impl Store {
         *until = (*until).max(Some(Instant::now() + shun_time(SHUN, waited)));
     }
 
-    /// Whether it has synced a body since it was last shunned.
-    pub fn is_proven(&self) -> bool {
-        self.shunned_until.lock().is_none()
+    pub fn votes(&self) -> bool {
+        self.votes.load(Relaxed)
+    }
+
+    /// Whether it can store new frames.
+    pub fn is_usable(&self) -> bool {
+        self.alive.load(Relaxed) && self.has_room.load(Relaxed)
     }
 
     pub fn is_retired(&self) -> bool {
@@ -105,26 +109,15 @@ impl Store {
                         .lock()
                         .take_if(|until| sent.elapsed() < PROMPT || *until <= Instant::now());
                 }
-                Err(StoreError::Incomplete) => {}
-                Err(error) => {
-                    store.shun();
-                    store.has_room.fetch_and(*error != StoreError::Full, Relaxed);
-                }
+                Err(_) => store.shun(),
             }
             answer
         }
     }
 
-    /// Whether it owes acknowledgements and gives none. Then what it owes says nothing about its link.
-    pub fn is_silent(&self) -> bool {
-        self.uploading.load(Relaxed) > 0 && self.heard.lock().elapsed() > SILENCE
-    }
-
-    /// Whether it answers a request that needs no disk, or acknowledges a body while that waits on a busy link.
-    pub async fn answers(&self, within: Duration) -> bool {
-        let heard = *self.heard.lock();
-        self.peer.call(&GetBody(FrameHash::ZERO), within).await.is_ok()
-            || self.uploading.load(Relaxed) > 0 && *self.heard.lock() > heard
+    /// False if it has just failed, or owes acknowledgements and gives none.
+    pub fn is_responsive(&self) -> bool {
+        !self.is_suspect() && (self.uploading.load(Relaxed) == 0 || self.heard.lock().elapsed() <= SILENCE)
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -137,8 +130,8 @@ pub struct Stores {
     /// Differs between nodes, to spread their reads.
     pub salt: usize,
     known: Mutex<Arc<[Arc<Store>]>>,
-    /// With how many stores a leader had then, which is 0 until one has answered.
-    safety: Mutex<(Arc<Safety>, usize)>,
+    /// That of the newest [`LogNodes`] from a leader, with how many they were.
+    version: Mutex<(u64, usize)>,
     /// Bytes of bodies that are being fetched.
     downloading: AtomicU64,
     /// For asking another node while the first may yet answer.
@@ -176,7 +169,7 @@ impl Stores {
             network,
             salt,
             known: Mutex::new([].into()),
-            safety: Mutex::new((Safety::of(first).into(), 0)),
+            version: Mutex::new((first.version, 0)),
             downloading: 0.into(),
             hedges: Mutex::default(),
         };
@@ -193,18 +186,20 @@ impl Stores {
         self.all().iter().filter(|store| !store.is_retired()).cloned().collect()
     }
 
-    /// Its version never falls.
-    pub fn safety(&self) -> Arc<Safety> {
-        self.safety.lock().0.clone()
+    /// Whether most voters pass this test.
+    pub fn is_majority(&self, passes: impl Fn(&Store) -> bool) -> bool {
+        let all = self.all();
+        let voters = all.iter().filter(|store| store.votes());
+        2 * voters.clone().filter(|voter| passes(voter)).count() > voters.count()
     }
 
     /// False if it has had later ones.
     pub fn adopt(&self, nodes: &LogNodes) -> bool {
-        let mut newest = self.safety.lock();
-        let is_current = (nodes.version, nodes.stores.len()) >= (newest.0.version, newest.1);
+        let mut newest = self.version.lock();
+        let is_current = (nodes.version, nodes.stores.len()) >= *newest;
         if is_current {
             self.update(&nodes.stores);
-            *newest = (Safety::of(nodes).into(), nodes.stores.len());
+            *newest = (nodes.version, nodes.stores.len());
         }
         is_current
     }
@@ -221,6 +216,7 @@ impl Stores {
             let store = same.cloned().unwrap_or_else(|| self.connect(id, info.address.clone()));
             store.alive.store(info.alive, Relaxed);
             store.has_room.store(info.has_room, Relaxed);
+            store.votes.store(info.votes, Relaxed);
             store.retired.store(info.is_retired, Relaxed);
             store
         });
@@ -234,6 +230,7 @@ impl Stores {
             address,
             alive: true.into(),
             has_room: true.into(),
+            votes: false.into(),
             retired: false.into(),
             uploading: 0.into(),
             heard: Instant::now().into(),
@@ -243,11 +240,11 @@ impl Stores {
 
     /// Gets something of each frame, by asking nodes for up to `batch` frames at a time.
     ///
-    /// Each frame is asked of one of its holders first. Whenever `patience` passes with no answer, or all have
-    /// answered, what is still missing is asked of the next node: its other holders, and then all the rest,
-    /// since a repair may have moved it. Earlier requests keep running, so asking before they end has a [`Budget`].
+    /// Each frame is asked of one node first. Whenever `patience` passes with no answer, or all have answered, what is
+    /// still missing is asked of the next. Earlier requests keep running, so asking before they end has a [`Budget`].
     pub async fn gather<T, F>(
         &self,
+        leader: &str,
         frames: &[FrameRef],
         batch: usize,
         patience: impl Fn() -> Duration,
@@ -257,11 +254,10 @@ impl Stores {
         F: Future<Output = Result<Result<Vec<Option<T>>, StoreError>, CallError>>,
     {
         let stores = self.all();
-        let suspect: Vec<_> = stores.iter().map(|store| store.is_suspect()).collect();
-        let own = stores.iter().position(|store| store.peer.name() == self.network.name());
-        let mut candidates: Vec<_> =
-            frames.iter().map(|frame| candidates(frame, &suspect, own, self.salt)).collect();
-        candidates.iter_mut().for_each(|ids| ids.retain(|&id| !stores[id].is_retired()));
+        let (choice, first) = (Choice::among(&stores, self.network.name(), leader), frames.first());
+        let turn = self.salt + first.map_or(0, |frame| usize::from(frame.hash[0]));
+        let candidates = frames.iter().enumerate().map(|(place, frame)| choice.order(frame, turn + place / batch));
+        let candidates = Vec::from_iter(candidates);
         let mut found: Vec<Option<T>> = frames.iter().map(|_| None).collect();
         let (mut missing, mut all_answered) = (frames.len(), true);
         let mut unanswered = vec![0usize; stores.len()];
@@ -293,7 +289,7 @@ impl Stores {
             }
             while !requests.is_empty() {
                 let Some((store, places, answer)) = next_within(&patience, &mut requests).await else {
-                    if self.hedges.lock().try_spend(missing * mean_bytes, true) {
+                    if self.hedges.lock().try_spend(missing * mean_bytes) {
                         break;
                     }
                     continue;
@@ -314,7 +310,7 @@ impl Stores {
                     break 'rounds;
                 }
             }
-            // A follower asks for single bodies, and fetches those that a shunned node pushes as well.
+            // One late body says little about a node.
             let waited = if batch > 1 { patience() } else { Duration::ZERO };
             stores
                 .iter()
@@ -341,14 +337,60 @@ async fn next_within<F: Future>(
     }
 }
 
-/// Every node, in the order in which to ask for `frame`. Readers spread over the holders that synced it,
-/// except that a log node prefers its `own` copy.
-fn candidates(frame: &FrameRef, suspect: &[bool], own: Option<usize>, salt: usize) -> Vec<usize> {
-    let mut holders: Vec<_> =
-        frame.holders.iter().map(|&id| usize::from(id)).filter(|&id| id < suspect.len()).collect();
-    let synced = holders.len().min(SYNCED_COPIES);
-    holders[..synced].rotate_left((salt + usize::from(frame.hash[0])) % synced.max(1));
-    holders.sort_by_key(|&id| (suspect[id], Some(id) != own));
-    let others: Vec<_> = (0..suspect.len()).filter(|id| !holders.contains(id)).collect();
-    [holders, others].concat()
+/// Which nodes a read asks, by id, each with its rank. Lower is sooner.
+struct Choice(Vec<(usize, Rank)>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Own,
+    Usual,
+    /// Every frame waits for its disk, links and cores.
+    Leader,
+    /// It may lack the newest frames.
+    Full,
+    Suspect,
+}
+
+impl Choice {
+    fn among(stores: &[Arc<Store>], own: &str, leader: &str) -> Self {
+        let rank = |store: &Store| match &store.address.name {
+            _ if store.is_suspect() => Rank::Suspect,
+            name if name == own => Rank::Own,
+            _ if !store.has_room.load(Relaxed) => Rank::Full,
+            name if name == leader => Rank::Leader,
+            _ => Rank::Usual,
+        };
+        let remaining = stores.iter().filter(|store| !store.is_retired());
+        let mut ranked = Vec::from_iter(remaining.map(|store| (usize::from(store.id), rank(store))));
+        ranked.sort_by_key(|(_, rank)| *rank);
+        Self(ranked)
+    }
+
+    /// Nodes of one rank take turns.
+    fn order(&self, frame: &FrameRef, turn: usize) -> Vec<usize> {
+        let mut ranked = self.0.clone();
+        ranked.chunk_by_mut(|one, next| one.1 == next.1).for_each(|equals| equals.rotate_left(turn % equals.len()));
+        ranked.sort_by_key(|&(id, rank)| (rank == Rank::Suspect, !frame.holders.contains(&(id as StoreId))));
+        ranked.into_iter().map(|(id, _)| id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_net::testing::{TestCluster, specs};
+    use flotilla_protocol::{ChainSet, cluster::Role};
+
+    #[tokio::test]
+    async fn reads_are_spread_over_mirrors_and_voters_and_spare_the_leader() {
+        let test = TestCluster::new(Default::default(), specs(Role::Log, 5));
+        let mut nodes = LogNodes::of(test.cluster.founders());
+        (nodes.stores[3].votes, nodes.stores[4].votes, nodes.stores[2].alive) = (false, false, false);
+        let choice = Choice::among(&Stores::new(test.operator(), &nodes).all(), "reader", "log-0");
+        let (hash, chains) = (FrameHash::ZERO, ChainSet::first(1));
+        let frame = |holders| FrameRef { hash, slot: 1, holders, chains, transactions: 1, bytes: 1 };
+        let orders = [0, 1, 2].map(|turn| choice.order(&frame(Vec::new()), turn));
+        assert_eq!(orders, [[1, 3, 4, 0, 2], [3, 4, 1, 0, 2], [4, 1, 3, 0, 2]]);
+        assert_eq!(choice.order(&frame(vec![2, 0, 4]), 0), [4, 0, 1, 3, 2]);
+    }
 }

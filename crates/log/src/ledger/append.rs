@@ -7,6 +7,9 @@ use flotilla_protocol::{
 };
 use std::sync::Arc;
 
+/// That a frame of a release before 0.6.0 may name.
+const MOST_HOLDERS: usize = 3;
+
 impl Ledger {
     pub(super) fn take_epoch(
         &mut self,
@@ -64,14 +67,14 @@ impl Ledger {
             _ if item.position().branch != tip.branch => Err(Rejection::Reorged(tip.branch)),
             _ if item.position() != tip && self.already_has(&item) => Ok(()),
             _ if item.position() != tip => Err(Rejection::Extend(ExtendError::NotAtTip)),
-            Item::Frame { header, holders } => self.add_frame(&header, holders, Vec::new(), None, out),
-            Item::SentFrame { header, holders, origins } => {
-                self.add_frame(&header, holders, Vec::new(), Some(origins), out)
+            Item::SentFrame { header, origins } => {
+                self.add_frame(&header, None, Vec::new(), Some(origins).filter(|it| !it.is_empty()), out)
             }
+            Item::Frame { header, holders } => self.add_frame(&header, Some(holders), Vec::new(), None, out),
             Item::SentFrameV5 { header, holders, origins } => {
-                self.add_frame(&header, holders, Vec::new(), Some(Arc::new(origins.into())), out)
+                self.add_frame(&header, Some(holders), Vec::new(), Some(Arc::new(origins.into())), out)
             }
-            Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, holders, ahead, None, out),
+            Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, Some(holders), ahead, None, out),
             Item::Seal(seal) => self.seal(seal, out),
             Item::SealV1 { next_timestamp, .. } => self.seal(self.tip.plain_seal(next_timestamp), out),
             Item::SealV2 { next_timestamp, rules, .. } => {
@@ -105,15 +108,12 @@ impl Ledger {
     fn already_has(&self, item: &Item) -> bool {
         let Position { slot, index, previous, .. } = item.position();
         let sealed = self.held(slot);
-        match item {
-            Item::Frame { header, .. }
-            | Item::FrameAhead { header, .. }
-            | Item::SentFrameV5 { header, .. }
-            | Item::SentFrame { header, .. } => {
+        match item.header() {
+            Some(header) => {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }
-            Item::Seal(_) | Item::SealV1 { .. } | Item::SealV2 { .. } | Item::SealV3 { .. } => sealed
+            None => sealed
                 .is_some_and(|sealed| {
                     previous
                         == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
@@ -124,7 +124,7 @@ impl Ledger {
     fn add_frame(
         &mut self,
         header: &FrameHeader,
-        holders: Vec<StoreId>,
+        holders: Option<Vec<StoreId>>,
         ahead: Places,
         origins: Option<Arc<Origins>>,
         out: &mut Effects,
@@ -132,8 +132,10 @@ impl Ledger {
         if header.epoch != self.lease.epoch && !is_planted(Bug::NoFencing) {
             return Err(Rejection::Invalid("the frame names another epoch".into()));
         }
-        let known = holders.iter().all(|&id| usize::from(id) < self.stores.len());
-        if holders.is_empty() || holders.len() > crate::COPIES || !known {
+        let are_wrong = |holders: &Vec<StoreId>| {
+            !(1..=MOST_HOLDERS).contains(&holders.len()) || holders.iter().any(|&id| usize::from(id) >= self.stores.len())
+        };
+        if holders.as_ref().is_some_and(are_wrong) {
             return Err(Rejection::Invalid("the frame's holders are not nodes of the log".into()));
         }
         if !ahead.iter().flat_map(|places| [places.start, places.end]).is_sorted() {
@@ -148,7 +150,7 @@ impl Ledger {
             return Err(Rejection::WindowFull);
         }
         self.tip.extend(header).map_err(Rejection::Extend)?;
-        let frame = FrameRef::new(self.tip.position().previous, header, holders);
+        let frame = FrameRef::new(self.tip.position().previous, header, holders.unwrap_or_default());
         self.recovery.note_frame(frame.slot, header.redo_cursor);
         if !ahead.is_empty() {
             self.recovery.note_ahead(&ahead);

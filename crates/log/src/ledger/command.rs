@@ -3,7 +3,7 @@
 use super::{Clearings, FrameRef, StoreAddress, StoreId};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHeader, Lease, Origins, OriginsV5, Placement, Places, Position,
+    Branch, Epoch, ExtendError, FrameHash, FrameHeader, Lease, Origins, OriginsV5, Placement, Places, Position,
     RecordHash, Reorg, Rules, Seal, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,12 @@ pub enum Command {
 }
 
 impl Command {
+    /// Those that it appends.
+    pub fn frames(&self) -> impl Iterator<Item = &FrameHeader> {
+        let items = if let Self::Append { items, .. } = self { &items[..] } else { &[] };
+        items.iter().filter_map(Item::header)
+    }
+
     /// Keeps Raft's entries small. Checked before a command is proposed.
     pub fn check_size(&self) -> Result<(), Rejection> {
         if flotilla_protocol::codec::encode(self).len() <= MAX_COMMAND_BYTES {
@@ -91,7 +97,7 @@ impl Command {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Item {
-    /// The first of `holders` have synced the body, and the rest are still being sent it.
+    /// How releases before 0.6.0 appended a frame, whose body only some nodes stored.
     Frame {
         header: Arc<FrameHeader>,
         holders: Vec<StoreId>,
@@ -127,15 +133,25 @@ pub enum Item {
         holders: Vec<StoreId>,
         origins: OriginsV5,
     },
-    /// A frame of transactions that gateways submitted.
+    /// A frame, with the gateways that submitted its transactions.
     SentFrame {
         header: Arc<FrameHeader>,
-        holders: Vec<StoreId>,
         origins: Arc<Origins>,
     },
 }
 
 impl Item {
+    /// `None` for a seal.
+    pub fn header(&self) -> Option<&FrameHeader> {
+        match self {
+            Self::Frame { header, .. }
+            | Self::FrameAhead { header, .. }
+            | Self::SentFrameV5 { header, .. }
+            | Self::SentFrame { header, .. } => Some(header),
+            Self::Seal(_) | Self::SealV1 { .. } | Self::SealV2 { .. } | Self::SealV3 { .. } => None,
+        }
+    }
+
     pub fn position(&self) -> Position {
         match self {
             Self::Frame { header, .. }
@@ -184,6 +200,11 @@ pub enum Rejection {
     Forbidden,
     #[error("{0}")]
     Invalid(String),
+    /// Only the leader gives these two, and then it has proposed nothing.
+    #[error("the log's leader gets neither the shares of a frame nor its body")]
+    Lacks(Vec<FrameHash>),
+    #[error("too few of the log's voters have room for a frame")]
+    DisksFull,
 }
 
 /// An [`Event`](flotilla_protocol::Event) as log nodes know it: without a frame's body.

@@ -72,11 +72,12 @@ impl StoreAddress {
     }
 }
 
-/// A committed frame, and where to look for its body first.
+/// A committed frame.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameRef {
     pub hash: FrameHash,
     pub slot: Slot,
+    /// Where to look first for the body of a frame from before 0.6.0. Later ones name none.
     pub holders: Vec<StoreId>,
     pub chains: ChainSet,
     pub transactions: u64,

@@ -6,15 +6,12 @@ use flotilla_protocol::{FrameHash, Origins, Session, request};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// The holder whose [`Share`](super::Share) has this salt cuts the extracts of all gateways.
-pub const CUTTER_SALT: usize = 0;
-
 /// Pushes the encoded extract of each new frame that falls to this node. The frame may never be committed.
 #[derive(Serialize, Deserialize)]
 pub struct FollowExtracts {
     pub session: Session,
 }
-request!(FollowExtracts, "log.new_extracts", Option<Bytes>);
+request!(FollowExtracts, "log.new_extracts", Option<(FrameHash, Bytes)>);
 
 #[derive(Serialize, Deserialize)]
 pub struct GetExtract {

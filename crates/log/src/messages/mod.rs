@@ -10,8 +10,8 @@ mod listings;
 mod members;
 mod nodes;
 mod reach;
+mod shares;
 mod upkeep;
-mod upload;
 mod work;
 
 pub use archive::*;
@@ -24,8 +24,8 @@ pub use listings::*;
 pub use members::*;
 pub use nodes::*;
 pub use reach::*;
+pub use shares::*;
 pub use upkeep::*;
-pub use upload::*;
 pub use work::*;
 
 use flotilla_archive::ArchiveError;
@@ -48,8 +48,6 @@ pub enum StoreError {
     Failed(String),
     #[error("there is no second archive")]
     NoSuchArchive,
-    #[error("another node did not relay its piece of the body")]
-    Incomplete,
 }
 
 impl From<ArchiveError> for StoreError {

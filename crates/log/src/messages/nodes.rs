@@ -3,7 +3,7 @@
 use super::NotLeader;
 use crate::ledger::{Change, StoreAddress, StoreId};
 use flotilla_protocol::{
-    Epoch, Slot,
+    Slot,
     cluster::{Cluster, NodeSpec},
     request,
 };
@@ -28,7 +28,7 @@ pub struct LogNodes {
 pub struct StoreInfo {
     pub address: StoreAddress,
     pub zone: Option<String>,
-    /// One that is being removed counts as dead, so the others take over its copies.
+    /// One that is being removed counts as dead.
     pub alive: bool,
     pub has_room: bool,
     pub votes: bool,
@@ -63,6 +63,11 @@ impl LogNodes {
         (0..).zip(&self.stores).filter(votes).map(|(_, store)| store)
     }
 
+    /// Whether most of the voters, as they are after the change, pass this test.
+    pub fn is_majority_after(&self, change: Option<Change>, passes: impl Fn(&StoreInfo) -> bool) -> bool {
+        2 * self.voters_after(change).filter(|voter| passes(voter)).count() > self.voters_after(change).count()
+    }
+
     /// `None` if there is no such node.
     pub fn subject(&self, change: Change) -> Option<&StoreInfo> {
         let (Change::AddVoter(id) | Change::RemoveVoter(id) | Change::RemoveStore(id)) = change;
@@ -95,9 +100,7 @@ pub const CHANGE_LEASE: Duration = Duration::from_secs(20);
 pub enum Step {
     /// Checks the change and announces it, in place of any other.
     Begin,
-    /// Passes once every later frame will have the copies that the change calls for.
-    AwaitBuilder,
-    /// Earlier frames have them too, and are unfinal or in slots up to this one.
+    /// Most voters after the change have each earlier frame, which is unfinal or in a slot up to this one.
     Make(Slot),
     /// Whether or not it was made.
     End,
@@ -128,11 +131,3 @@ impl From<NotLeader> for Obstacle {
         Self::NotYet("the log's leader keeps changing".into())
     }
 }
-
-/// The holder of `epoch` has no uncommitted frame that was stored under an earlier [`LogNodes::version`].
-#[derive(Serialize, Deserialize)]
-pub struct StoresUnder {
-    pub epoch: Epoch,
-    pub version: u64,
-}
-request!(StoresUnder, "log.stores_under", Result<(), NotLeader>);

@@ -6,13 +6,16 @@ use flotilla_protocol::{Slot, request};
 use serde::{Deserialize, Serialize};
 
 /// A log node's regular sign of life. The first one adds it to the log.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub host: String,
     pub port: u16,
     pub zone: Option<String>,
+    /// Builders make frames only while most voters have this,
     pub has_room: bool,
-    /// It has its listings and its share of the frames up to this final slot.
+    /// so it should never come to this, at which the node takes no new frames.
+    pub is_full: bool,
+    /// It has the listings and frames up to this final slot.
     pub audited: Slot,
     /// It is a voter, and has found no other history in the archive.
     pub archive_matches: bool,

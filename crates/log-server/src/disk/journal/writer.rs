@@ -5,6 +5,7 @@
 
 use super::{Files, MAX_BATCH, PREFIX_BYTES, Place, Prefix, Tail, Write};
 use bytes::Bytes;
+use futures::FutureExt;
 use std::io;
 use tokio::{sync::mpsc, time::Instant};
 
@@ -19,6 +20,23 @@ fn zeros_after(start: u64, end: u64) -> u64 {
     if zeros >= BATCHES_AHEAD * (end - start) { zeros } else { 0 }
 }
 
+/// Waits until some of the writes may go, and takes those. `None` once there will be no more.
+async fn next_batch(queue: &mut mpsc::Receiver<Write>, held: &mut Vec<Write>) -> Option<Vec<Write>> {
+    if held.is_empty() && queue.recv_many(held, MAX_BATCH).await == 0 {
+        return None;
+    }
+    if let Some(after) = held[0].after.take() {
+        after.await;
+    }
+    held.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_BATCH - held.len()));
+    let must_wait = |write: &mut Write| {
+        write.after.take_if(|after| after.now_or_never().is_some());
+        write.after.is_some()
+    };
+    let later = held.iter_mut().position(must_wait).map(|first| held.split_off(first));
+    Some(std::mem::replace(held, later.unwrap_or_default()))
+}
+
 impl Files {
     pub(super) async fn write_batches(
         self,
@@ -27,8 +45,8 @@ impl Files {
         segment_bytes: u64,
     ) -> io::Result<()> {
         let sync_time = metrics::histogram!("flotilla_log_sync_seconds", "journal" => self.name);
-        let (mut writes, mut file_bytes) = (Vec::new(), tail.end);
-        while queue.recv_many(&mut writes, MAX_BATCH).await > 0 {
+        let (mut held, mut file_bytes) = (Vec::new(), tail.end);
+        while let Some(writes) = next_batch(&mut queue, &mut held).await {
             if tail.end >= segment_bytes || writes.iter().any(|write| write.new_segment) {
                 if file_bytes > tail.end {
                     self.disk.truncate(self.file(tail.segment), tail.end).await?;
@@ -41,7 +59,7 @@ impl Files {
             }
             let Tail { segment, ref mut end, salt } = tail;
             let (batch, mut chunks, mut waiting) = (*end, Vec::new(), Vec::new());
-            for Write { label, data, done, .. } in writes.drain(..) {
+            for Write { label, data, done, .. } in writes {
                 let (length, checksum) = (data.len() as u32, crc32fast::hash(&data));
                 let place = Place { segment, offset: *end + PREFIX_BYTES, length, checksum };
                 chunks.extend([Prefix { batch, label, place }.encode(salt), data]);

@@ -1,52 +1,49 @@
-//! Nobody assigns copies. From the holders that do have a frame and the list of live nodes, each node works out for itself
-//! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
-//! final ones that are not yet archived at its start and whenever a node dies, returns, moves, fills or gains room.
-//! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node. A copy that is
-//! another node's to make is checked again until that [confirms](crate::server::debts) it.
+//! Every log node keeps every body until it is archived. So a node only has to fetch what the log lists and it lacks.
+//!
+//! It checks all unfinal frames regularly, and each final slot once. The same audit completes what a lagging voter took as
+//! committed, refills a wiped or old disk, and fills a new node.
 
 use super::{AUDIT_INTERVAL, Keeper, REPORT_INTERVAL, readiness::Refill};
-use crate::server::{
-    Error,
-    debts::{Debt, Debts},
-    presence::STORE_TIMEOUT,
-};
+use crate::server::{Error, presence::STORE_TIMEOUT};
 use flotilla_log::{
-    COPIES, LogError,
-    messages::{Duties, Found, ListUnfinal, Lookup, StoreInfo},
+    LogError,
+    ledger::FrameRef,
+    messages::{Found, ListUnfinal, Lookup},
 };
 use flotilla_protocol::Slot;
-use std::{
-    collections::{BTreeSet, HashSet},
-    time::Duration,
-};
+use std::{collections::HashSet, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-/// How many final slots one pass checks, so that it never goes by an old list of nodes for long.
+/// How many final slots one pass checks, before it looks at how far the archive has come.
 const AUDIT_SLOTS: u64 = 64;
 
 /// The slot that was final before the oldest brief silence that is yet to be checked.
 type Silence = watch::Sender<Option<Slot>>;
 
 impl Keeper {
-    /// Waits until each frame that is unfinal now is on this node, or confirmed by all that should have it. Gives a
-    /// final slot that has all other committed frames.
+    /// Those that this node has not synced. One that has left the log for good needs none.
+    fn missing<'a>(&self, frames: &'a [FrameRef]) -> Vec<&'a FrameRef> {
+        let is_retired = self.duties.borrow().as_ref().is_some_and(|it| it.stores[usize::from(it.you)].is_retired);
+        frames.iter().filter(|frame| !is_retired && !self.shelves.store.has_body(&frame.hash)).collect()
+    }
+
+    /// Waits until each frame that is unfinal now is on this node. Gives a final slot that has all other committed frames.
     async fn refill_unfinal(&self) -> Result<Slot, Error> {
-        let (mut earlier, mut debts) = (None, Debts::default());
+        let mut earlier = None;
         loop {
-            let duties = self.last_duties().await;
+            self.last_duties().await;
             if let Ok(mut unfinal) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
                 && let Ok(status) = self.log.status().await
             {
                 let earlier: &HashSet<_> =
                     earlier.get_or_insert_with(|| unfinal.iter().map(|frame| frame.hash).collect());
                 unfinal.retain(|frame| earlier.contains(&frame.hash));
-                let (missing, owed) = self.missing(&unfinal, &duties, &debts).await;
-                debts.note(&owed);
-                self.refill.send_replace(Refill::Unfinal { frames: missing.len() + owed.len() });
-                if self.repair_all(missing).await? && owed.is_empty() {
+                let missing = self.missing(&unfinal);
+                self.refill.send_replace(Refill::Unfinal { frames: missing.len() });
+                if self.repair_all(missing).await? {
                     return Ok(status.finalized);
                 }
             }
@@ -102,73 +99,57 @@ impl Keeper {
             };
             tokio::select! {
                 biased;
-                () = lapse => drop(self.refill.send_replace(Refill::Unknown)),
-                ended = self.audit_unfinal() => return ended,
+                () = lapse => {}
+                ended = self.audit_unfinal() => ended?,
             }
+            self.refill.send_replace(Refill::Unknown);
         }
     }
 
     async fn has_missed_frames(&self, silence: &Silence) -> bool {
         let Some(slot) = silence.send_replace(None) else { return false };
-        let duties = self.last_duties().await;
-        let has_share = timeout(STORE_TIMEOUT, self.has_share_after(slot, &duties)).await == Ok(Ok(true));
+        let has_all = timeout(STORE_TIMEOUT, self.has_all_after(slot)).await == Ok(Ok(true));
         self.contact.lock().is_unchecked = silence.borrow().is_some();
-        !has_share
+        !has_all
     }
 
-    /// Whether this node has all that it should of the frames after a final slot.
-    async fn has_share_after(&self, slot: Slot, duties: &Duties) -> Result<bool, LogError> {
+    /// Whether this node has all the frames after a final slot.
+    async fn has_all_after(&self, slot: Slot) -> Result<bool, LogError> {
         let mut frames = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await?;
         for slot in slot + 1..=self.log.status().await?.finalized {
             if let Found::OnLog(listing) = self.log.lookup(Lookup { slot, with_frames: true }).await? {
                 frames.extend_from_slice(&listing.frames);
             }
         }
-        Ok(self.missing(&frames, duties, &Debts::default()).await.0.is_empty())
+        Ok(self.missing(&frames).iter().all(|frame| self.shelves.store.holds(&frame.hash)))
     }
 
-    /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
+    /// Returns once it has twice in a row failed to get some body. It runs apart from the audit of history, which can wait
+    /// seconds for a node that is cut off.
     async fn audit_unfinal(&self) -> Result<(), Error> {
-        let mut debts = Debts::default();
+        let mut had_all = true;
         loop {
             let unfinal =
                 self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await.unwrap_or_default();
             sleep(AUDIT_INTERVAL).await;
-            let (missing, owed) = self.missing(&unfinal, &*self.fresh_duties().await, &debts).await;
-            debts.note(&owed);
-            self.repair_all(missing).await?;
+            let has_all = self.repair_all(self.missing(&unfinal)).await?;
+            if !std::mem::replace(&mut had_all, has_all) && !has_all {
+                return Ok(());
+            }
         }
     }
 
     pub(super) async fn audit_history(&self) -> Result<(), Error> {
-        let (mut audited, mut last_roster) = (0, Vec::new());
-        let (mut unconfirmed, mut debts) = (BTreeSet::new(), Debts::default());
+        let mut audited = 0;
         loop {
             let duties = self.last_duties().await;
-            // Any change may give a node a new duty, except a vote, or a death with no node to spare.
-            let has_spares = duties.stores.len() > COPIES;
-            let roster = Vec::from_iter(duties.stores.iter().map(|store| StoreInfo {
-                alive: store.alive && has_spares,
-                votes: false,
-                ..store.clone()
-            }));
-            if roster != last_roster {
-                (audited, last_roster) = (0, roster);
-                unconfirmed.clear();
-            }
             audited = audited.max(duties.archived);
             let whole_pass = audited + AUDIT_SLOTS;
-            unconfirmed = unconfirmed.split_off(&(duties.archived + 1));
-            self.tell_audited(audited, &unconfirmed);
-            while audited < duties.finalized.min(whole_pass)
-                && let Some(owed) = self.audit_final(audited + 1, &duties, &debts).await?
-            {
+            self.audited.send_replace(audited);
+            while audited < duties.finalized.min(whole_pass) && self.audit_final(audited + 1).await? {
                 audited += 1;
-                unconfirmed.extend((!owed.is_empty()).then_some(audited));
-                self.tell_audited(audited, &unconfirmed);
+                self.audited.send_replace(audited);
             }
-            self.confirm(&mut unconfirmed, &duties, &mut debts).await?;
-            self.tell_audited(audited, &unconfirmed);
             if audited < whole_pass {
                 if self.node.ready.get() {
                     sleep(AUDIT_INTERVAL).await;
@@ -178,45 +159,16 @@ impl Keeper {
         }
     }
 
-    /// A copy that another node owes is no copy, so a slot counts only once none is owed.
-    fn tell_audited(&self, checked: Slot, unconfirmed: &BTreeSet<Slot>) {
-        self.audited.send_replace(unconfirmed.first().map_or(checked, |slot| slot - 1));
-    }
-
-    /// Audits again the oldest of the slots of which other nodes owed copies, up to one of which they still do.
-    async fn confirm(
-        &self,
-        slots: &mut BTreeSet<Slot>,
-        duties: &Duties,
-        debts: &mut Debts,
-    ) -> Result<(), Error> {
-        for slot in Vec::from_iter(slots.iter().copied().take(AUDIT_SLOTS as usize)) {
-            let Some(owed) = self.audit_final(slot, duties, debts).await? else { break };
-            debts.note(&owed);
-            if !owed.is_empty() {
-                break;
-            }
-            slots.remove(&slot);
-        }
-        Ok(())
-    }
-
-    /// If this node now has all that it should of the slot, gives what others owe.
-    async fn audit_final(
-        &self,
-        slot: Slot,
-        duties: &Duties,
-        debts: &Debts,
-    ) -> Result<Option<Vec<Debt>>, Error> {
+    /// Whether this node now has all of the slot, or needs none of it.
+    async fn audit_final(&self, slot: Slot) -> Result<bool, Error> {
         let listing = match self.log.lookup(Lookup { slot, with_frames: true }).await {
             Ok(Found::OnLog(listing)) if listing.info.is_final => listing,
-            found => return Ok(matches!(found, Ok(Found::InArchive(_))).then(Vec::new)),
+            found => return Ok(matches!(found, Ok(Found::InArchive(_)))),
         };
         // Any node may become a voter, which must have these.
         if !self.shelves.store.has_listing(slot) {
             self.shelves.store.put_listing(&listing).await?.await?;
         }
-        let (missing, owed) = self.missing(&listing.frames, duties, debts).await;
-        Ok(self.repair_all(missing).await?.then_some(owed))
+        self.repair_all(self.missing(&listing.frames)).await
     }
 }

@@ -1,8 +1,7 @@
-//! Every log node's upkeep: report to the leader, restore missing copies, archive, and delete.
+//! Every log node's upkeep: report to the leader, fetch missing bodies, archive, and delete.
 
 mod archive;
 mod audit;
-mod copies;
 mod readiness;
 mod repair;
 
@@ -27,7 +26,7 @@ use tokio::{
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-/// Also how long a copy that is on its way has to arrive before it is fetched.
+/// Also how long a body that is on its way has to arrive before it is fetched.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Keeper {
@@ -37,7 +36,7 @@ pub(super) struct Keeper {
     duties: watch::Sender<Option<Arc<Duties>>>,
     voter: Arc<Voter>,
     hangs: Hangs,
-    /// Each frame of the final slots up to this one is on this node, or confirmed by all that should have it.
+    /// Each frame of the final slots up to this one is on this node.
     audited: watch::Sender<Slot>,
     refill: watch::Sender<Refill>,
     contact: Mutex<Contact>,
@@ -100,6 +99,7 @@ impl Keeper {
                 zone: spec.zone.clone(),
                 audited: *self.audited.borrow(),
                 has_room: store.has_room(),
+                is_full: store.is_full(),
                 archive_matches,
             };
             match self.log.0.leader.call(&report, Duration::ZERO).await {

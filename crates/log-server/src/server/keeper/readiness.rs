@@ -108,7 +108,7 @@ impl Keeper {
                 Refill::Final { through } if reached < through => {
                     let slots = through - reached;
                     copies.fail(&format!(
-                        "it has yet to check or fetch its share of {slots} final slots{room}"
+                        "it has yet to check or fetch the frames of {slots} final slots{room}"
                     ));
                 }
                 Refill::Final { .. } => drop(self.refill.send_replace(Refill::Done)),

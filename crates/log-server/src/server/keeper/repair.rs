@@ -40,10 +40,18 @@ impl Keeper {
     }
 
     async fn repair(&self, frame: &FrameRef) -> Result<bool, Error> {
+        let store = &self.shelves.store;
+        if store.holds(&frame.hash) {
+            store.await_synced(&frame.hash).await;
+            return Ok(true);
+        }
+        if store.is_full() {
+            return Ok(false);
+        }
         match self.fetch(frame).await {
             Ok(body) => {
                 metrics::counter!("flotilla_log_repaired_bodies_total").increment(1);
-                Ok(self.shelves.store.put(body).await.is_ok())
+                Ok(store.put(body).await.is_ok())
             }
             Err(LogError::Lost) if self.is_lost(frame).await => {
                 Err(Error::BodyLost { slot: frame.slot, frame: frame.hash })

@@ -4,18 +4,19 @@
 
 use super::{
     LogId, Raft, Types,
+    bodies::{self, Commits},
     incarnation::Incarnation,
     network::{Link, TIMEOUT},
 };
 use crate::server::{Voter, sequence::Sequence};
 use flotilla_log::ledger::Clearings;
-use flotilla_protocol::{codec, request};
+use flotilla_protocol::{FrameHash, codec, request};
 use futures::{
     FutureExt, Stream, StreamExt,
     stream::{self, FusedStream},
 };
 use openraft::{
-    errors::RPCError,
+    errors::{RPCError, Unreachable},
     raft::{AppendEntriesRequest, AppendResult, StreamAppendError},
 };
 use parking_lot::Mutex;
@@ -29,7 +30,13 @@ const COMMIT_DELAY: Duration = Duration::from_millis(15);
 
 type Request = AppendEntriesRequest<Types>;
 type Outcome = Result<AppendResult<Types>, RPCError<Types>>;
-type Answer = (Result<Option<LogId>, StreamAppendError<Types>>, Clearings);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Answer {
+    Given(Result<Option<LogId>, StreamAppendError<Types>>, Clearings),
+    /// Raft has not seen the append, which needs these [bodies] first.
+    Lacks(Vec<FrameHash>),
+}
 
 /// The answer has the voter's cleared doubts that its ledger lacks. A quorum had each of those, so the first leader that
 /// a quorum follows afterwards knows them all, even if it was away, and no later one has any left to settle.
@@ -42,6 +49,9 @@ pub(super) struct Append {
     is_behind_another: bool,
     /// No earlier process of the voter may answer.
     to: Option<Incarnation>,
+    /// Frames of uncommitted entries whose bodies the leader lacks itself.
+    #[serde(default)]
+    waived: Vec<FrameHash>,
 }
 request!(Append, "raft.append", Option<Answer>);
 
@@ -56,6 +66,7 @@ pub(in crate::server) struct Appends {
     given: Sequence<(u64, Option<LogId>)>,
     /// When it last had all that a leader had committed.
     current_at: Mutex<Option<Instant>>,
+    commits: Commits,
 }
 
 impl Appends {
@@ -65,10 +76,14 @@ impl Appends {
 }
 
 pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Option<Answer> {
-    let (Append { request, is_behind_another, to }, Appends { given, current_at }) = (append, &voter.appends);
+    let (Append { request, is_behind_another, to, waived }, Appends { given, current_at, commits }) = (append, &voter.appends);
     let (term, last, committed) = (request.vote.leader_id.term, last_of(&request), request.leader_commit);
     if !voter.rejoin.incarnations.answers_for(to) {
         return None;
+    }
+    let lacking = commits.lacking(voter.wal.bodies(), &request, &waived).await;
+    if !lacking.is_empty() {
+        return Some(Answer::Lacks(lacking));
     }
     if is_behind_another && !given.reaches((term, request.prev_log_id), TIMEOUT).await {
         return None;
@@ -83,13 +98,22 @@ pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Op
     } else if last >= committed {
         *current_at.lock() = Some(Instant::now());
     }
-    Some((result, voter.unsettled()))
+    Some(Answer::Given(result, voter.unsettled()))
 }
 
 /// Each of the appends `ahead` of it may take a sync of its own.
 pub(super) async fn send(link: &Link, request: Request, ahead: u32) -> Outcome {
-    let append = Append { request, is_behind_another: ahead > 0, to: link.newest() };
-    let (result, unsettled) = link.call(append, TIMEOUT * (1 + ahead)).await?;
+    let (waived, limit) = (bodies::waived(link.store(), &request), TIMEOUT * (1 + ahead));
+    let append = Append { request, is_behind_another: ahead > 0, to: link.newest(), waived };
+    let mut answer = link.call(&append, limit).await?;
+    if let Answer::Lacks(frames) = &mut answer
+        && bodies::supply(link, std::mem::take(frames), limit).await
+    {
+        answer = link.call(&append, limit).await?;
+    }
+    let Answer::Given(result, unsettled) = answer else {
+        return Err(Unreachable::from_string("the voter does not take a frame's body").into());
+    };
     link.trust().clear(&unsettled);
     Ok(result.map_err(Into::into))
 }

@@ -54,7 +54,9 @@ fn own_delays(voter: &Voter) -> Delays {
     let measured =
         [(Need::Processor, voter.stalls.delay()), (Need::Disk, voter.wal.delay()), (Need::Quorum, quorum)];
     let lifetime = voter.ready.lifetime().or(is_being_removed(voter).then_some((Need::Lifetime, UNSERVED)));
-    Delays(measured.into_iter().chain(lifetime).collect())
+    // A leader must store each frame that it proposes.
+    let room = (!voter.wal.bodies().has_room()).then_some((Need::Stores, UNSERVED));
+    Delays(measured.into_iter().chain(lifetime).chain(room).collect())
 }
 
 fn is_being_removed(voter: &Voter) -> bool {
@@ -78,7 +80,7 @@ fn others(voter: &Voter) -> Vec<Other> {
 
 async fn fitness_of(voter: &Voter, (id, address): &Other) -> Option<Fitness> {
     let link = voter.links.link_to(*id, || address.clone());
-    link.call(GetFitness { leader: voter.name().into() }, RoundTrip::TIMEOUT).await.ok()
+    link.call(&GetFitness { leader: voter.name().into() }, RoundTrip::TIMEOUT).await.ok()
 }
 
 pub(in crate::server) async fn hand_over_when_beaten(voter: &Voter, raft: &Raft) {
@@ -148,13 +150,11 @@ struct Field {
 
 impl Field {
     fn of(voter: &Voter, answers: &BTreeMap<usize, Fitness>, heirs: &[usize], others: &[Other]) -> Self {
-        let safety = voter.log.0.stores.safety();
-        let (mut callers, placement, stores) =
-            (voter.reports.all(), voter.placement(), voter.log.0.stores.all());
+        let (mut callers, placement, stores) = (voter.reports.all(), voter.placement(), &voter.log.0.stores);
         callers.0.extend(answers.values().flat_map(|answer| answer.complaints.0.clone()));
         let as_leader = |name: &str, mut delays: Delays| {
             let has_stores =
-                safety.is_met(&stores, |store| callers.round_trip(&store.address.name, name) < UNSERVED);
+                stores.is_majority(|store| callers.round_trip(&store.address.name, name) < UNSERVED);
             delays.0.extend((!has_stores).then_some((Need::Stores, UNSERVED)));
             delays.0.extend(callers.delays(name, &placement).0);
             delays

@@ -4,6 +4,7 @@ mod addresses;
 mod appends;
 mod backoff;
 mod ballot;
+mod bodies;
 mod configuration;
 mod custody;
 mod farewell;

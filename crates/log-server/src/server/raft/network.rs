@@ -6,6 +6,7 @@ use super::{
     appends,
     backoff::GetLag,
     ballot::Ballots,
+    bodies::Supply,
     farewell::Leave,
     handover::{GetFitness, fitness},
     incarnation::{Incarnation, Incarnations},
@@ -14,7 +15,7 @@ use super::{
 };
 use crate::{
     disk::Hangs,
-    server::{Voter, trust::Trust},
+    server::{Voter, store::{Need, Store}, trust::Trust},
 };
 use bytes::Bytes;
 use flotilla_log::{LogClient, ledger::StoreAddress};
@@ -60,6 +61,9 @@ request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
 /// Answers other members. Any other log node may only ask how this one stands.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, appends::receive);
+    let router = route(router, voter, |voter, _, Supply(packed)| async move {
+        voter.wal.bodies().take_packed(packed, Need::Quorum).await.ok()
+    });
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
         let response = match binding {
             _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
@@ -178,11 +182,15 @@ impl Link {
         &self.voters.trust
     }
 
+    pub(super) fn store(&self) -> &Store {
+        self.voters.wal.bodies()
+    }
+
     pub(super) fn newest(&self) -> Option<Incarnation> {
         self.voters.incarnations.newest(self.target.name())
     }
 
-    pub(super) async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
+    pub(super) async fn call<T, R>(&self, request: &R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Response = Option<T>>,
     {
@@ -190,7 +198,7 @@ impl Link {
         if self.voters.hangs.any() {
             return Err(Unreachable::from_string("this voter's disk hangs"));
         }
-        let answer = self.target.call(&request, timeout).await;
+        let answer = self.target.call(request, timeout).await;
         let answer = answer.map_err(|error| Unreachable::new(&error))?;
         answer.ok_or_else(|| Unreachable::from_string("the voter is not taking part"))
     }
@@ -224,7 +232,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let vote = request.vote;
-        let (response, boot) = self.call(Canvass { request, binding: true }, VOTE_TIMEOUT).await?;
+        let (response, boot) = self.call(&Canvass { request, binding: true }, VOTE_TIMEOUT).await?;
         if response.vote_granted {
             let members = self.voters.wal.configuration();
             let needed = members.quorum() - usize::from(members.voters.contains(&vote.leader_id.node_id));
@@ -240,7 +248,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Canvass { request, binding: false }, TIMEOUT).await?.0)
+        Ok(self.call(&Canvass { request, binding: false }, TIMEOUT).await?.0)
     }
 
     async fn transfer_leader(
@@ -248,7 +256,7 @@ impl RaftNetworkV2<Types> for Link {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Transfer(request), TIMEOUT).await?)
+        Ok(self.call(&Transfer(request), TIMEOUT).await?)
     }
 
     async fn full_snapshot(
@@ -261,7 +269,7 @@ impl RaftNetworkV2<Types> for Link {
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            answer = self.call(Install(vote, snapshot.meta, snapshot.snapshot), option.hard_ttl()) => Ok(answer?),
+            answer = self.call(&Install(vote, snapshot.meta, snapshot.snapshot), option.hard_ttl()) => Ok(answer?),
         }
     }
 }

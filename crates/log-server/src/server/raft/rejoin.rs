@@ -352,7 +352,7 @@ impl Rejoin {
         {
             let mut entries = peer.call(&GetEntries(last), ASK_TIMEOUT).await.unwrap_or_default();
             entries.retain(|entry| Some(entry.log_id) <= newest.last());
-            if entries.is_empty() {
+            if entries.is_empty() || !super::bodies::fetch(&self.wal, &peer, &entries).await {
                 break;
             }
             self.wal.extend(entries).await?;

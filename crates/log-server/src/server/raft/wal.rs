@@ -2,23 +2,26 @@
 //!
 //! Each snapshot is written as a checkpoint of the whole state at the start of a new segment. Once that is
 //! synced, older segments are deleted. Recovery starts at the last checkpoint.
+//!
+//! Raft can read an entry at once, but it goes to the disk only after its frames' [bodies](super::bodies).
 
 use super::{
     Configuration, Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote,
-    incarnation::Incarnation, standing::LeaderId, tally::Tally,
+    bodies::frames_of, incarnation::Incarnation, standing::LeaderId, tally::Tally,
 };
 use crate::{
     disk::{
         Disk,
         journal::{Journal, Label, Place, Write},
     },
-    server::{Error, Halt, feed::Feed},
+    server::{Error, Halt, feed::Feed, store::Store},
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, join};
 use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{Slot, codec};
+use futures::{FutureExt, future::{BoxFuture, join_all}};
 use openraft::{
     EntryPayload, LogState, Membership, RaftLogReader, StoredMembership,
     storage::{IOFlushed, RaftLogStorage},
@@ -163,6 +166,8 @@ pub(in crate::server) struct Replay {
 #[derive(Clone)]
 pub(in crate::server) struct Wal {
     journal: Journal,
+    /// `None` offline, where no entry is added.
+    bodies: Option<Arc<Store>>,
     state: Arc<Mutex<State>>,
     /// Kept until the next checkpoint.
     replay: Arc<Mutex<Option<Arc<Replay>>>>,
@@ -199,11 +204,28 @@ impl Wal {
         state.stores = stores_of(&stored);
         let syncs = Arc::new(Syncs { notes: state.notes.clone(), ..Syncs::default() }.into());
         let opened_at = records.last().map(|(_, place)| *place).unwrap_or_default();
-        let wal = Self { journal, state: Arc::new(state.into()), replay: Arc::default(), syncs, opened_at };
+        let wal = Self { journal, bodies: None, state: Arc::new(state.into()), replay: Arc::default(), syncs, opened_at };
         if is_new {
             wal.checkpoint(first_snapshot(first)).await?;
         }
         Ok(wal)
+    }
+
+    /// Makes entries wait for the bodies that this store is writing.
+    pub fn after(self, store: Arc<Store>) -> Self {
+        Self { bodies: Some(store), ..self }
+    }
+
+    pub(super) fn bodies(&self) -> &Store {
+        self.bodies.as_ref().expect("a running voter has a store")
+    }
+
+    /// Ends once the bodies that the change needs are synced.
+    fn bodies_synced(&self, change: &Change) -> Option<BoxFuture<'static, ()>> {
+        let Change::Append(entries) = change else { return None };
+        let frames = entries.iter().flat_map(frames_of).filter(|_| !is_planted(Bug::EntryBeforeBody));
+        let syncs = Vec::from_iter(frames.map(|header| self.bodies().await_synced(&header.hash())));
+        (!syncs.is_empty()).then(|| join_all(syncs).map(drop).boxed())
     }
 
     pub fn replay(&self) -> Result<Arc<Replay>, Error> {
@@ -264,7 +286,7 @@ impl Wal {
                 syncs.lock().notes = notes;
                 done(place);
             });
-            self.send(turn, Write { label, data, new_segment: false, done });
+            self.send(turn, Write { label, data, new_segment: false, after: None, done });
             durable
         };
         durable.await.map(drop)
@@ -332,7 +354,7 @@ impl Wal {
 
     /// Changes memory at once, and the disk in the same order.
     async fn change(&self, change: Change, done: Box<dyn FnOnce(Place) + Send>) -> io::Result<()> {
-        let data = codec::encode(&change).into();
+        let (data, after) = (codec::encode(&change).into(), self.bodies_synced(&change));
         let (syncs, began) = (self.syncs.clone(), Instant::now());
         let done = Box::new(move |place| {
             syncs.lock().last = began.elapsed();
@@ -343,7 +365,7 @@ impl Wal {
         let mut state = self.state.lock();
         state.apply(change);
         self.syncs.lock().pending.push_back(began);
-        self.send(turn, Write { label: Label::default(), data, new_segment: false, done });
+        self.send(turn, Write { label: Label::default(), data, new_segment: false, after, done });
         Ok(())
     }
 

@@ -11,11 +11,8 @@ use flotilla_log::{
 };
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use tokio::time::timeout;
-
-/// How long a proposal waits for one that it has passed.
-const OVERTAKEN_WAIT: Duration = Duration::from_millis(25);
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter)
@@ -30,7 +27,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             }
             if let Some(after) = after {
                 voter.lead(|_, _| ())?;
-                voter.items.reaches(after, OVERTAKEN_WAIT).await;
+                voter.proposer.let_in(after).await;
             }
             propose(&voter, &caller, command).await
         })
@@ -94,7 +91,11 @@ pub(in crate::server) async fn propose(
         Command::Append { epoch, items } => items.last().map(|item| ItemPlace::of(*epoch, item)),
         _ => None,
     };
-    voter.items.run(last.unwrap_or_default(), write(voter, &caller.name, command)).await
+    let write = |command| write(voter, &caller.name, command);
+    match last {
+        Some(last) => voter.proposer.propose(voter, last, command, write).await,
+        None => write(command).await,
+    }
 }
 
 /// After a doubt the log begins a history, and leaves a restored or vouched branch, before anyone sees its open slot.

@@ -10,17 +10,17 @@ mod listings;
 mod members;
 mod nodes;
 mod reach;
+mod shares;
 mod time;
 mod upkeep;
-mod upload;
 mod work;
 
 pub(super) use leader::{propose, write};
 
 use super::{
-    Archive, Voter, ancestry::Ancestry, arrivals::Arrivals, pacer::Pacer, pieces::Pieces, store::Store,
+    Archive, Voter, ancestry::Ancestry, arrivals::Arrivals, pacer::Pacer, store::Store,
 };
-use flotilla_log::LogClient;
+use flotilla_log::{LogClient, shares::Assembler};
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::{Slot, cluster::Role, rpc::Request};
 use parking_lot::Mutex;
@@ -66,14 +66,14 @@ pub(super) struct Shelves {
     pub votes: AtomicBool,
     pub arrivals: Arrivals,
     pub extracts: super::extracts::Extracts,
-    pub pieces: Pieces,
+    pub assembler: Mutex<Assembler>,
     pub pacer: Pacer,
     /// For calling other log nodes.
     pub log: LogClient,
 }
 
 pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
-    let router = upload::add(router, shelves.clone());
+    let router = shares::add(router, shelves.clone());
     let router = bodies::add(router, shelves.clone());
     let router = extracts::add(router, shelves.clone());
     archive::add(router, shelves)

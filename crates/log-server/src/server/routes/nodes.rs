@@ -4,7 +4,6 @@ use super::Routes;
 use crate::server::{Voter, reconfigure};
 use flotilla_log::messages::*;
 use flotilla_net::Router;
-use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
@@ -12,12 +11,6 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         .add(None, |voter, _, ListStores| async move {
             voter.confirm_lead().await?;
             voter.log_nodes()
-        })
-        .add(Some(Role::Builder), |voter, caller, StoresUnder { epoch, version }| async move {
-            let is_holder = voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch));
-            voter.lead(|presence, _| {
-                presence.stored_under = presence.stored_under.max(if is_holder { version } else { 0 })
-            })
         })
         .add_for_operator(|voter, request: ChangeNodes| async move {
             voter.lead(|_, _| ())?;

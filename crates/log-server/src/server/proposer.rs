@@ -1,0 +1,70 @@
+//! The leader proposes a builder's items in that builder's order, and each frame only once it has the body.
+//!
+//! So whoever is sent an entry can get its body from the sender, and no leader ever has to drop a frame.
+
+use super::{Voter, sequence::Sequence, store::Store};
+use flotilla_log::{
+    client::crossing_time,
+    ledger::{Command, Outcome, Rejection},
+    messages::{ItemPlace, NotLeader},
+};
+use flotilla_probe::{Bug, Step, is_planted, step};
+use flotilla_protocol::FrameHeader;
+use futures::future::join;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::Mutex,
+    task::unconstrained,
+    time::{Instant, timeout_at},
+};
+
+/// How long a proposal waits for one that it has passed.
+const OVERTAKEN_WAIT: Duration = Duration::from_millis(25);
+/// How long it waits for shares, beyond the time that they take on a slow link, before it asks for whole bodies.
+const SHARES_WAIT: Duration = Duration::from_millis(150);
+
+pub(super) struct Proposer {
+    store: Arc<Store>,
+    /// Proposals, as they join the line.
+    arrivals: Sequence<ItemPlace>,
+    /// It is fair, and has the time at which a proposal last got its bodies. Shares that queue behind those are not late.
+    line: Mutex<Instant>,
+}
+
+impl Proposer {
+    pub fn new(store: Arc<Store>) -> Self {
+        Self { store, arrivals: Sequence::default(), line: Instant::now().into() }
+    }
+
+    pub async fn let_in(&self, earlier: ItemPlace) {
+        self.arrivals.reaches(earlier, OVERTAKEN_WAIT).await;
+    }
+
+    /// `last` is the place of the command's last item. `write` must give Raft the command at its first poll.
+    pub async fn propose<F: Future<Output = Result<Outcome, NotLeader>>>(
+        &self,
+        voter: &Voter,
+        last: ItemPlace,
+        command: Command,
+        write: impl FnOnce(Command) -> F,
+    ) -> Result<Outcome, NotLeader> {
+        let frames = Vec::from_iter(command.frames().map(FrameHeader::hash));
+        let bytes = command.frames().map(FrameHeader::body_bytes).fold(0, u64::saturating_add);
+        let arrived = Instant::now();
+        let mut turn = self.arrivals.run(last, self.line.lock()).await;
+        if !frames.is_empty() && !is_planted(Bug::ProposalWithoutBody) {
+            if self.store.is_full() || voter.are_too_many_full()? {
+                return Ok(Err(Rejection::DisksFull));
+            }
+            let deadline = arrived.max(*turn) + SHARES_WAIT + crossing_time(bytes.min(u32::MAX.into()));
+            if timeout_at(deadline, self.store.await_all(&frames)).await.is_err() {
+                step(Step::Reached("a leader lacked a body"));
+                return Ok(Err(Rejection::Lacks(self.store.lacking(&frames))));
+            }
+            *turn = Instant::now();
+            metrics::histogram!("flotilla_log_upload_seconds").record(arrived.elapsed());
+            step(Step::Proposing);
+        }
+        join(unconstrained(write(command)), async { drop(turn) }).await.0
+    }
+}

@@ -1,0 +1,55 @@
+//! Sends a frame's [shares](crate::shares) to the voters, and waits for none of them.
+//!
+//! Each voter passes its share to all the others. Mirrors and followers get one share more than they need, and two voters
+//! cut the extracts, so nobody waits for any one voter. Those extra duties fall to the leader last.
+
+use super::{LogClient, stores::Store};
+use crate::{
+    messages::{PutBody, PutShare},
+    shares::Share,
+};
+use bytes::Bytes;
+use flotilla_probe::{Step, step, threshold};
+use flotilla_protocol::{FrameHash, Origins};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+/// A smaller body goes whole to each voter, which saves a hop and four fifths of the calls.
+const SMALLEST_CODED: usize = 12 << 10;
+const CUTTERS: usize = 2;
+
+/// `turn` counts frames, and spreads the duties.
+pub(super) fn spread(log: &LogClient, frame: FrameHash, packed: &Bytes, origins: &Arc<Origins>, turn: usize) {
+    let (mut voters, mut mirrors): (Vec<_>, Vec<_>) =
+        log.0.stores.remaining().into_iter().partition(|store| store.votes());
+    mirrors.retain(|store| store.is_usable());
+    let (count, leader) = (voters.len(), log.0.leader.last_known());
+    let leads = |store: &Store| store.address.name == leader.name();
+    voters.rotate_left(turn % count);
+    voters.sort_by_cached_key(|store| (!store.is_responsive(), !store.has_room.load(Relaxed), leads(store)));
+
+    let is_coded = packed.len() >= threshold(SMALLEST_CODED);
+    step(Step::Reached(if is_coded { "coded shares" } else { "whole shares" }));
+    let shares = match is_coded {
+        true => Share::coded(frame, packed, count),
+        false => vec![Share::whole(frame, packed); count],
+    };
+    let needed = shares[0].needed();
+    for (rank, (voter, share)) in voters.iter().zip(shares).enumerate().filter(|(_, it)| it.0.takes_more()) {
+        let (serves_others, bytes) = (rank <= needed, share.bytes.len());
+        let peers = voters.iter().filter(|other| needed > 1 && other.id != voter.id);
+        let request = PutShare {
+            share,
+            relay_to: peers.chain(mirrors.iter().filter(|_| serves_others)).map(|store| store.id).collect(),
+            is_for_followers: serves_others,
+            origins: (rank < CUTTERS).then(|| origins.clone()),
+        };
+        tokio::spawn(voter.put(request, bytes));
+    }
+    // The leader would only wait in vain, and then ask for this.
+    if needed > 1 && !voters[needed - 1].is_responsive() {
+        for leader in voters.iter().filter(|store| leads(store) && store.is_responsive() && store.takes_more()) {
+            metrics::counter!("flotilla_log_resent_bodies_total", "from" => "builder").increment(1);
+            tokio::spawn(leader.put(PutBody(packed.clone()), packed.len()));
+        }
+    }
+}
