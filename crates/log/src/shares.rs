@@ -59,7 +59,8 @@ impl Share {
                 short => [&packed[start..end], &vec![0; short]].concat().into(),
             }
         };
-        let (slices, mut parity) = (Vec::from_iter((0..needed).map(slice)), vec![vec![0; size]; nodes - needed]);
+        let (slices, mut parity) =
+            (Vec::from_iter((0..needed).map(slice)), vec![vec![0; size]; nodes - needed]);
         shape.code().encode_sep(&slices, &mut parity).expect("the shares are of one size");
         let all = slices.into_iter().chain(parity.into_iter().map(Bytes::from));
         (0..).zip(all).map(|(place, bytes)| Self { place, bytes, ..shape }).collect()
@@ -94,14 +95,19 @@ impl Enough {
     pub fn rebuild(self) -> Result<Body, BadShare> {
         let first = &self.0[0];
         let packed = if first.count == 1 { first.bytes.clone() } else { self.decode() };
-        Body::unpack(packed).ok().filter(|body| body.frame.header.hash() == first.frame).ok_or(BadShare::Content)
+        Body::unpack(packed)
+            .ok()
+            .filter(|body| body.frame.header.hash() == first.frame)
+            .ok_or(BadShare::Content)
     }
 
     fn decode(&self) -> Bytes {
         let shape = &self.0[0];
         let (needed, size) = (shape.needed(), shape.size());
-        let [mut body, mut parity] = [needed, usize::from(shape.count) - needed].map(|count| vec![0; count * size]);
-        let mut places = Vec::from_iter(body.chunks_mut(size).chain(parity.chunks_mut(size)).map(|it| (it, false)));
+        let [mut body, mut parity] =
+            [needed, usize::from(shape.count) - needed].map(|count| vec![0; count * size]);
+        let mut places =
+            Vec::from_iter(body.chunks_mut(size).chain(parity.chunks_mut(size)).map(|it| (it, false)));
         for share in &self.0 {
             let (place, is_filled) = &mut places[usize::from(share.place)];
             place.copy_from_slice(&share.bytes);

@@ -6,10 +6,7 @@
 use crate::remains::Remains;
 use alloy_primitives::Bytes;
 use flotilla_log::ledger::{FrameRef, Ledger};
-use flotilla_log_server::server::offline::holders;
-use flotilla_protocol::{
-    Branch, EncodedPart, Frame, RecordHeader, RedoSource, Reorg, SignedEntry, Slot, cluster::Cluster,
-};
+use flotilla_protocol::{Branch, EncodedPart, Frame, RecordHeader, RedoSource, Reorg, SignedEntry, Slot};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 
@@ -90,12 +87,11 @@ impl Owed {
     }
 
     /// Drops what `remains` has no frame for, and gives the frames of the rest.
-    pub fn limit_to(&mut self, cluster: &Cluster, mut remains: Remains) -> Remains {
+    pub fn limit_to(&mut self, mut remains: Remains) -> Remains {
         self.end_at_gap(&remains);
         self.frames.retain(|frame| remains.frames.contains_key(&frame.hash));
-        for (index, FrameRef { holders: ids, .. }) in self.frames.iter_mut().enumerate() {
-            *ids = holders(cluster, index);
-        }
+        // Every voter gets them all.
+        self.frames.iter_mut().for_each(|frame| frame.holders.clear());
         let frames =
             self.frames.iter().filter_map(|frame| remains.frames.remove_entry(&frame.hash)).collect();
         Remains { frames, ..Remains::default() }

@@ -2,7 +2,6 @@
 
 use flotilla_chain::{Unheaded, describe, rehead};
 use flotilla_log::ledger::{FrameRef, Listing};
-use flotilla_log_server::server::offline::holders;
 use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, Frame, FrameHash, FrameHeader, Params, PartInfo, Record, RecordHash,
     RecordHeader, Slot, SlotInfo, Tip, cluster::Cluster,
@@ -147,7 +146,7 @@ impl Framed {
             let (parts, body) = by_frame.remove(&index).unwrap_or_default();
             let header = FrameHeader { epoch: 0, position: tip.position(), redo_cursor: 0, parts };
             tip.extend(&header).ok()?;
-            listed.push(FrameRef::new(header.hash(), &header, holders(cluster, index as usize)));
+            listed.push(FrameRef::new(header.hash(), &header, Vec::new()));
             remains.frames.insert(header.hash(), Frame { header, body }.into());
         }
         remains.headers.push(info.clone());

@@ -86,7 +86,7 @@ impl Fork<'_> {
 
     /// As if no history had begun on a later branch than `last`.
     async fn up_to(&self, last: Branch) -> Result<Sequel> {
-        let Self { cluster, survey, choice, newest } = *self;
+        let Self { survey, choice, newest, .. } = *self;
         let path = survey.evidence.tree.path(choice.end);
         let marks =
             Vec::from_iter(survey.evidence.marks().filter(|mark| mark.fits(&path) && mark.branch <= last));
@@ -105,7 +105,7 @@ impl Fork<'_> {
             for slot in BTreeSet::from_iter(owed.slots()) {
                 frames.merge(survey.remains(slot).await?);
             }
-            frames = owed.limit_to(cluster, frames);
+            frames = owed.limit_to(frames);
         }
         Ok(Sequel { parent, ledgers, sealed, owed, frames, loss: None })
     }

@@ -20,7 +20,8 @@ use std::{
 /// Set in the process that simulates a seed.
 const CHILD_VARIABLE: &str = "FLOTILLA_SIM_CHILD";
 /// The paths of nodes that some hundred seeds must reach.
-const PATHS: [&str; 2] = ["split upload", "frames ahead"];
+const PATHS: [&str; 5] =
+    ["whole shares", "coded shares", "a leader lacked a body", "a follower lacked a body", "frames ahead"];
 /// On a file system in memory, the order of a directory and the hits of the page cache repeat.
 const SCRATCH: &str = "/dev/shm";
 

@@ -1,6 +1,6 @@
-//! Judges each receipt at the instant that it is given, by the bytes that the log's disks have synced.
+//! Judges each receipt as it is given, and each entry as it is synced, by the bytes that the log's disks have synced.
 //!
-//! It takes no node's word for a copy, and knows nothing of holders or acknowledgements. Only [`copies`] knows how frames
+//! It takes no node's word for a copy, and knows nothing of shares or acknowledgements. Only [`copies`] knows how frames
 //! are stored. Bytes count from their sync on, even if a fault has since destroyed them, since that loss is among those
 //! that they had to outlast.
 
@@ -27,7 +27,7 @@ use std::{
 const STALE_RECEIPT: Duration = Duration::from_millis(1_100);
 /// A pause can come between a check of the clock and the next instruction.
 const ONE_STEP: Duration = Duration::from_micros(50);
-/// How many of the newest frames can bring about a [`Moment`].
+/// How many of the newest frames can bring about a [`Moment`], or have their entries judged.
 const RECENT_FRAMES: usize = 8;
 /// All nodes stand still for this long at an awaited moment, so that a fault finds them as they were.
 const STANDSTILL: Duration = Duration::from_millis(4);
@@ -39,10 +39,10 @@ pub enum Moment {
     Built,
     /// One disk has its body.
     LoneBody,
+    /// The leader has rebuilt it, and has yet to propose it.
+    Proposing,
     /// One disk has its entry.
     LoneEntry,
-    /// A disk has its entry but not its body, and it has no receipt yet.
-    EntryWithoutBody,
     /// Its first receipt is given.
     Receipt,
     Takeover,
@@ -64,8 +64,8 @@ enum Wait {
 
 #[derive(Default)]
 struct Oracle {
-    /// The log's nodes by id, with their zones.
-    disks: Vec<(Host, Option<String>)>,
+    /// The log's nodes by id.
+    disks: Vec<Host>,
     /// In order of time.
     synced: Vec<Synced>,
     frames: Vec<Frame>,
@@ -85,6 +85,8 @@ struct Oracle {
     /// By ticket.
     awaited: Vec<Wait>,
     reached: BTreeSet<String>,
+    /// Found at a sync, where the run cannot be ended.
+    breach: Option<Breach>,
 }
 
 static ORACLE: LazyLock<Mutex<Oracle>> = LazyLock::new(Mutex::default);
@@ -95,9 +97,9 @@ fn oracle<T>(act: impl FnOnce(&mut Oracle) -> T) -> T {
 }
 
 /// The first `voters` of the log's nodes vote at first.
-pub fn start(disks: Vec<(Host, Option<String>)>, voters: usize) {
+pub fn start(disks: Vec<Host>, voters: usize) {
     oracle(|oracle| {
-        oracle.voters.push(disks[..voters].iter().map(|(host, _)| *host).collect());
+        oracle.voters.push(disks[..voters].iter().copied().collect());
         oracle.disks = disks;
     });
 }
@@ -105,6 +107,7 @@ pub fn start(disks: Vec<(Host, Option<String>)>, voters: usize) {
 pub fn on_sync(host: Host, file: &Path, bytes: Vec<u8>) {
     oracle(|oracle| {
         oracle.synced.push(Synced::new(host, file, bytes));
+        oracle.check_entries(host);
         oracle.look_at_disks(host);
     });
 }
@@ -159,6 +162,7 @@ type Breach = (&'static str, String);
 
 impl Oracle {
     fn take(&mut self, step: Step<'_>) -> Result<(), Breach> {
+        self.breach.take().map_or(Ok(()), Err)?;
         match step {
             Step::Leased(epoch) => {
                 self.epochs.entry(epoch).or_insert(self.synced.len());
@@ -170,6 +174,7 @@ impl Oracle {
                 self.frames.push(Frame::new(frame, self.synced.len(), self.committed.1));
                 self.sight(Moment::Built, Some(number));
             }
+            Step::Proposing => self.sight(Moment::Proposing, self.frames.len().checked_sub(1)),
             Step::Confirmed(receipt) => {
                 self.check_branch(receipt).and_then(|()| self.check_frame(receipt))?
             }
@@ -191,7 +196,7 @@ impl Oracle {
     }
 
     fn hosts(&self, ids: &BTreeSet<u64>) -> BTreeSet<Host> {
-        ids.iter().map(|id| self.disks[*id as usize].0).collect()
+        ids.iter().map(|id| self.disks[*id as usize]).collect()
     }
 
     fn check_branch(&self, receipt: Receipt<'_>) -> Result<(), Breach> {
@@ -256,32 +261,27 @@ impl Oracle {
                 format!("epoch {} ordered it after epoch {epoch} had begun", frame.epoch),
             ));
         }
-        let mut flaws = self.voters[frame.voters..].iter().map(|voters| self.flaw(&copies, voters));
-        let first = flaws.next().expect("there are voters");
-        match first.filter(|_| flaws.all(|flaw| flaw.is_some())) {
-            Some(flaw) => Err(("not-durable", format!("{flaw}. {copies}"))),
-            None => Ok(()),
-        }
+        let voters = names(&self.voters[frame.voters]);
+        let breach = || ("not-durable", format!("a majority of {voters} could forget it. {copies}"));
+        self.is_durable(frame, &copies).then_some(()).ok_or_else(breach)
     }
 
-    /// Why these copies are too few for these voters. Any minority of them may be lost, and any zone that leaves a majority.
-    fn flaw(&self, copies: &Copies, voters: &BTreeSet<Host>) -> Option<String> {
-        let is_majority = |count: usize| 2 * count > voters.len();
-        if !is_majority(copies.entry.intersection(voters).count()) {
-            return Some(format!("a majority of {} could forget it", names(voters)));
+    /// While voters change, it need only suit one of the sets.
+    fn is_durable(&self, frame: &Frame, copies: &Copies) -> bool {
+        self.voters[frame.voters..].iter().any(|voters| copies.suit(voters))
+    }
+
+    /// A disk may have an entry without its body only if the frame is durable without that disk.
+    fn check_entries(&mut self, host: Host) {
+        let newest = self.synced.last().expect("it has just synced");
+        let recent = self.frames.iter().rev().take(RECENT_FRAMES);
+        for frame in recent.filter(|frame| !frame.has_receipt && frame.is_ordered_by(newest)) {
+            let copies = frame.copies(&self.synced);
+            if !copies.body.contains(&host) && !self.is_durable(frame, &copies) {
+                let example = format!("{} synced an entry that may not be committed. {copies}", host.name());
+                self.breach = Some(("entry-before-body", example));
+            }
         }
-        let those = |is_lost: &dyn Fn(usize) -> bool| {
-            BTreeSet::from_iter((0..self.disks.len()).filter(|id| is_lost(*id)).map(|id| self.disks[id].0))
-        };
-        let sets =
-            (0..1usize << self.disks.len()).filter(|set| 2 * (set.count_ones() as usize) < voters.len());
-        let minorities = sets.map(|set| those(&|id| set >> id & 1 == 1));
-        let zones = self.disks.iter().filter(|(_, zone)| zone.is_some());
-        let zones = zones.map(|(_, zone)| those(&|id| self.disks[id].1 == *zone));
-        let mut losses = minorities.chain(zones.filter(|lost| is_majority(voters.difference(lost).count())));
-        losses
-            .find(|lost| !copies.outlast(lost))
-            .map(|lost| format!("it would be lost with {}", names(&lost)))
     }
 
     fn look_at_disks(&mut self, host: Host) {
@@ -294,11 +294,8 @@ impl Oracle {
                 continue;
             }
             let Copies { body, entry } = frame.copies(&self.synced);
-            let moments = [
-                (Moment::LoneBody, body == [host].into()),
-                (Moment::LoneEntry, entry == [host].into()),
-                (Moment::EntryWithoutBody, entry.contains(&host) && !body.contains(&host)),
-            ];
+            let moments =
+                [(Moment::LoneBody, body == [host].into()), (Moment::LoneEntry, entry == [host].into())];
             moments
                 .into_iter()
                 .filter(|(_, is_now)| *is_now)

@@ -6,10 +6,10 @@ use flotilla_probe::Bug::{self, *};
 const ALL: [Bug; 10] = [
     MissingSync,
     MissingNameSync,
-    EarlyBodyAck,
     EarlyEntryAck,
-    SmallQuorum,
-    OneZone,
+    EntryBeforeBody,
+    ProposalWithoutBody,
+    AppendWithoutBody,
     NoFencing,
     StaleConfirmation,
     HastyReorg,

@@ -95,7 +95,7 @@ impl World {
         }
         let logs = members.iter().filter(|member| member.spec.role == Role::Log);
         let voters = logs.clone().filter(|member| member.spec.voter).count();
-        oracle::start(logs.map(|member| (member.host, member.spec.zone.clone())).collect(), voters);
+        oracle::start(logs.map(|member| member.host).collect(), voters);
         let has_fixed_voters = scenario.operator.is_none();
         let minority = if has_fixed_voters { (voters - 1) / 2 } else { 1 };
         let params = Params { timestamp: UNIX_EPOCH.elapsed()?.as_secs(), ..scenario.params.clone() };

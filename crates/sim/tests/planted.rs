@@ -20,18 +20,18 @@ fn a_missing_sync_is_caught() {
 
 #[test]
 fn an_early_acknowledgement_is_caught() {
-    assert_caught("EarlyBodyAck", "not-durable");
     assert_caught("EarlyEntryAck", "not-durable");
 }
 
 #[test]
-fn a_small_quorum_is_caught() {
-    assert_caught("SmallQuorum", "not-durable");
+fn an_entry_that_is_written_before_its_body_is_caught() {
+    assert_caught("EntryBeforeBody", "entry-before-body");
 }
 
 #[test]
-fn copies_in_one_zone_are_caught() {
-    assert_caught("OneZone", "not-durable");
+fn an_entry_with_no_body_is_caught() {
+    assert_caught("ProposalWithoutBody", "entry-before-body");
+    assert_caught("AppendWithoutBody", "entry-before-body");
 }
 
 #[test]

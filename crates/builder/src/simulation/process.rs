@@ -226,7 +226,7 @@ impl Run {
                 let header = Arc::new(frame.header.clone());
                 id.set(header.hash()).unwrap();
                 log.bodies.insert(header.hash(), frame.into());
-                Item::Frame { header, holders: vec![0] }
+                Item::SentFrame { header, origins: Default::default() }
             }
             Job::Seal { id, next_timestamp, verified, settings, rules } => {
                 let position = self.linker.tip.position();

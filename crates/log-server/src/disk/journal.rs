@@ -163,7 +163,13 @@ impl Write {
     /// A write, and a way to wait for it.
     pub fn new(label: Label, data: Bytes) -> (Self, impl Future<Output = io::Result<Place>>) {
         let (done, durable) = oneshot::channel();
-        let write = Self { label, data, new_segment: false, after: None, done: Box::new(|place| _ = done.send(place)) };
+        let write = Self {
+            label,
+            data,
+            new_segment: false,
+            after: None,
+            done: Box::new(|place| _ = done.send(place)),
+        };
         (write, async { durable.await.map_err(|_| stopped()) })
     }
 }

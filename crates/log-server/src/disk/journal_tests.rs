@@ -32,6 +32,30 @@ fn records() -> impl Strategy<Value = Vec<Vec<u8>>> {
     prop::collection::vec(any::<Vec<u8>>(), 2..6)
 }
 
+#[tokio::test]
+async fn a_record_that_must_wait_holds_back_later_ones_and_no_earlier_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, halt) =
+        (Arc::new(FileDisk::open(dir.path()).await.unwrap()), Halt(tokio::sync::mpsc::channel(1).0));
+    let (journal, _) = Journal::open(disk, "test", u64::MAX, halt).await.unwrap();
+    let (release, released) = tokio::sync::oneshot::channel::<()>();
+    let [first, mut second, third] =
+        ["first", "second", "third"].map(|it| Write::new(Label::default(), it.into()));
+    second.0.after = Some(Box::pin(async { _ = released.await }));
+    for write in [first.0, second.0, third.0] {
+        journal.reserve().await.unwrap().send(write);
+    }
+    let written = || {
+        let text = String::from_utf8_lossy(&fs::read(dir.path().join(FIRST_SEGMENT)).unwrap()).into_owned();
+        ["first", "second", "third"].map(|data| text.contains(data))
+    };
+    first.1.await.unwrap();
+    assert_eq!(written(), [true, false, false]);
+    drop(release);
+    third.1.await.unwrap();
+    assert_eq!(written(), [true; 3]);
+}
+
 #[test]
 fn another_versions_segment_is_refused_and_left_whole() {
     let dir = tempfile::tempdir().unwrap();

@@ -77,7 +77,8 @@ impl Presence {
 
     /// Whether it is alive, and whether it has room.
     pub fn store(&self, name: &str) -> (bool, bool) {
-        let (heard, has_room) = self.stores.get(name).map_or((self.since, true), |(at, it)| (*at, it.has_room));
+        let (heard, has_room) =
+            self.stores.get(name).map_or((self.since, true), |(at, it)| (*at, it.has_room));
         (heard.elapsed() < STORE_TIMEOUT, has_room)
     }
 }

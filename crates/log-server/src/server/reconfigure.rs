@@ -39,17 +39,17 @@ pub(super) async fn take(
     let (name, nodes, mut voters) =
         (&subject.address.name, voter.log_nodes()?, voter.wal.configuration().voters);
     if let (Step::Make(through), Some(change)) = (step, change.filter(|change| !nodes.has_made(*change))) {
-            check_quorum(voter, &nodes, change, Some(through)).await.map_err(Obstacle::NotYet)?;
-            match change {
-                Change::AddVoter(id) => _ = voters.insert(id.into()),
-                // It hands over as one that is stopping does.
-                Change::RemoveVoter(_) if name == voter.name() => {
-                    return Err(Obstacle::NotYet(format!("no other voter takes the lead from {name}")));
-                }
-                Change::RemoveVoter(id) => _ = voters.remove(&id.into()),
-                Change::RemoveStore(_) => record(voter, MembersCommand::Retire(name.clone())).await?,
+        check_quorum(voter, &nodes, change, Some(through)).await.map_err(Obstacle::NotYet)?;
+        match change {
+            Change::AddVoter(id) => _ = voters.insert(id.into()),
+            // It hands over as one that is stopping does.
+            Change::RemoveVoter(_) if name == voter.name() => {
+                return Err(Obstacle::NotYet(format!("no other voter takes the lead from {name}")));
             }
-            tracing::info!(node = name, ?change, "changing the log's nodes");
+            Change::RemoveVoter(id) => _ = voters.remove(&id.into()),
+            Change::RemoveStore(_) => record(voter, MembersCommand::Retire(name.clone())).await?,
+        }
+        tracing::info!(node = name, ?change, "changing the log's nodes");
     }
     let learner = match change {
         Some(Change::AddVoter(id) | Change::RemoveVoter(id)) => Some(id.into()),

@@ -218,14 +218,16 @@ impl Store {
         listing: &Listing,
     ) -> io::Result<impl Future<Output = io::Result<Place>> + use<>> {
         let slot = listing.info.header.slot();
-        let (write, durable) = self.record(Label { slot, key: listing_key(slot) }, codec::encode(listing).into());
+        let (write, durable) =
+            self.record(Label { slot, key: listing_key(slot) }, codec::encode(listing).into());
         self.journal.reserve().await?.send(write);
         Ok(durable)
     }
 
     /// A write that enters the index once it is durable.
     fn record(&self, label: Label, data: Bytes) -> (Write, impl Future<Output = io::Result<Place>> + use<>) {
-        let ((write, durable), index, syncs) = (Write::new(label, data), self.index.clone(), self.syncs.clone());
+        let ((write, durable), index, syncs) =
+            (Write::new(label, data), self.index.clone(), self.syncs.clone());
         let done = Box::new(move |place| {
             index.lock().add(label, place);
             syncs.send_replace(());

@@ -307,7 +307,8 @@ impl Voter {
     /// Whether a new frame could commit only by using some voter's reserve.
     pub fn are_too_many_full(&self) -> Result<bool, NotLeader> {
         let (stores, voters) = (self.log.0.stores.all(), self.voters.borrow().clone());
-        let names = stores.iter().filter(|store| voters.contains(&store.id.into())).map(|it| &it.address.name);
+        let names =
+            stores.iter().filter(|store| voters.contains(&store.id.into())).map(|it| &it.address.name);
         self.lead(|presence, _| {
             let able = names.clone().filter(|name| presence.store(name).0 && !presence.is_full(name));
             names.clone().any(|name| presence.is_full(name)) && 2 * able.count() <= voters.len()

@@ -73,9 +73,9 @@ async fn a_caller_that_stops_polling_its_search_for_the_leader_holds_up_no_other
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn bodies_sent_in_pieces_get_three_copies_and_do_without_a_holder_that_is_cut_off() {
+async fn bodies_sent_in_shares_reach_every_voter_and_do_without_one_that_is_cut_off() {
     let (log, mut builder) = with_slots(3, 0).await;
-    builder.appender = builder.log.appender_with_pieces_from(builder.epoch, 0);
+    builder.appender = builder.log.appender_coding_from(builder.epoch, 0);
     builder.slot(20).await;
     wait_for_copies(&log, &LOGS, &builder.frames).await;
     let follower = LOGS[usize::from(log.leader().await == LOGS[0])];
@@ -141,7 +141,7 @@ async fn a_voter_with_an_old_disk_does_not_help_to_undo_a_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_joins_a_running_log_and_stands_in_for_a_dead_one() {
+async fn a_node_joins_a_running_log_and_gets_every_frame() {
     let mut grown = config(4);
     grown.nodes[3].voter = false;
     let mut nodes = TestCluster::of(grown);

@@ -83,7 +83,7 @@ impl Actor {
 
     async fn build(&self, epoch: Epoch, tip: Tip, redo: Option<Arc<Redo>>) {
         let is_whole = (epoch + tip.env().branch).is_multiple_of(2);
-        let appender = self.log.appender_with_pieces_from(epoch, if is_whole { usize::MAX } else { 0 });
+        let appender = self.log.appender_coding_from(epoch, if is_whole { usize::MAX } else { 0 });
         let beat = async {
             loop {
                 appender.heartbeat();

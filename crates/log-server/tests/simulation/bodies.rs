@@ -1,151 +1,254 @@
-//! Where bodies go: in pieces to their holders, and not to a large log's leader.
+//! A body's way to the log's nodes, and what its commit waits for.
 
 use crate::{
+    cut,
+    dice::Dice,
     for_seeds,
     network::Name,
+    rejoin::more_receipts,
     replica::Replica,
     seeds, storms_in,
     world::{ALL, World},
 };
 use bytes::Bytes;
-use flotilla_log::{Appender, LogClient, Select};
+use flotilla_log::{Appender, LogClient, Select, body::Body, messages::PutShare, shares::Share};
 use flotilla_log_server::testing::made_up_frame;
 use flotilla_net::Caller;
-use flotilla_protocol::{Epoch, Tip, cluster::Role};
-use std::{pin::pin, time::Duration};
+use flotilla_protocol::{Epoch, Event, Frame, Tip, cluster::Role};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
-/// Bodies that go whole, and in pieces.
+/// Bodies that go whole, and in coded shares.
 const SMALL: usize = 1 << 10;
-const LARGE: usize = 400 << 10;
+const LARGE: usize = 30 << 10;
+
+/// A log with no client but one builder, and its nodes with the leader first.
+async fn quiet(dice: Dice, voters: usize, mirrors: usize) -> (World, Builder, Vec<Name>) {
+    let mut world = World::new(dice, voters, mirrors);
+    world.names().iter().for_each(|name| world.start(name));
+    let builder = Builder::replace_clients(&mut world).await;
+    let leader = world.wait_for("the leader", |_| true).await.leader;
+    let mut logs = Vec::from_iter(world.disks.keys().cloned());
+    logs.sort_by_key(|name| **name != *leader);
+    (world, builder, logs)
+}
+
+fn calls(world: &World, method: &'static str) -> u64 {
+    world.disks.keys().map(|name| world.net.calls(name, method)).sum()
+}
 
 #[test]
 fn promises_hold_through_storms_on_a_large_log() {
     let runs = for_seeds(seeds(0..40), async |dice| {
         let (voters, others) = dice.pick(&[(3, 3), (3, 5), (5, 3)]);
         let world = storms_in(World::new(dice, voters, others)).await;
-        world.disks.keys().any(|name| world.net.calls(name, "log.piece") > 0)
+        ["log.relay", "log.put", "raft.body"].map(|method| calls(&world, method) > 0)
     });
-    let in_pieces = runs.iter().filter(|in_pieces| **in_pieces).count();
-    println!("{in_pieces} of {} runs sent bodies in pieces", runs.len());
-    assert!(2 * in_pieces >= runs.len());
+    for path in 0..3 {
+        assert!(2 * runs.iter().filter(|reached| reached[path]).count() >= runs.len(), "{runs:?}");
+    }
 }
 
 #[test]
-fn a_large_logs_leader_gets_no_bodies() {
+fn every_voter_and_mirror_gets_every_body_with_no_fetch() {
     for_seeds(seeds(0..10), async |dice| {
-        let mut world = World::new(dice, 3, 3);
-        world.settle().await;
-        let mut builder = Builder::replace_clients(&mut world).await;
-        let leader = world.wait_for("the leader", |_| true).await.leader;
-        let puts = |name: &Name| ["log.put", "log.piece"].map(|method| world.net.calls(name, method));
-        let before = Vec::from_iter(world.disks.keys().map(puts));
+        let (world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[1, 3, 4, 5]), 2).await;
+        sleep(Duration::from_secs(5)).await;
+        let whole_bodies = || ["log.put", "log.body", "raft.body"].map(|method| calls(&world, method));
+        let before = whole_bodies();
         for bytes in [SMALL, LARGE].repeat(10) {
             builder.commit(bytes).await;
         }
-        for (name, [whole, pieces]) in world.disks.keys().zip(before) {
-            let got = [puts(name)[0] > whole, puts(name)[1] > pieces];
-            assert_eq!(got, [**name != *leader; 2], "{name}");
-        }
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(whole_bodies(), before);
+        assert!(logs.iter().all(|name| builder.is_stored_on(&world, name)));
     });
 }
 
-/// With three nodes it is a holder of every body, and all that it is sent piles up as if its link were busy.
+/// Each frame is timed up to a follower, from the fault's first instant.
 #[test]
-fn a_paused_holder_delays_large_frames_only_briefly() {
-    for_seeds(seeds(0..6), async |dice| {
-        let mut world = World::new(dice, 3, 0);
-        let mut builder = Builder::replace_clients(&mut world).await;
-        let leader = world.wait_for("the leader", |_| true).await.leader;
-        let follower = world.disks.keys().find(|name| ***name != *leader).unwrap();
-        world.net.weather.lock().paused.insert(follower.clone());
-        let paused = Instant::now();
-        while paused.elapsed() < Duration::from_secs(4) {
-            let took = builder.commit(LARGE).await;
-            assert!(took < Duration::from_millis(150), "a frame took {took:?}");
-        }
-    });
-}
-
-#[test]
-fn a_committed_frame_outlasts_the_builder_and_any_two_of_five_voters() {
-    for_seeds(seeds(0..6), async |dice| {
-        let mut world = World::new(dice.clone(), 5, 0);
-        let mut builder = Builder::replace_clients(&mut world).await;
-        let leader = world.wait_for("the leader", |_| true).await.leader;
-        let far = world.disks.keys().filter(|name| ***name != *leader).skip(1);
-        let far = Vec::from_iter(far.map(|name| (Name::from("builder-0"), name.clone())));
-        world.net.weather.lock().cuts.extend(far.iter().cloned());
-        let mut commit = pin!(builder.commit(dice.pick(&[SMALL, LARGE])));
-        assert!(timeout(Duration::from_secs(2), &mut commit).await.is_err(), "committed with two copies");
-        world.net.weather.lock().cuts.remove(&far[0]);
-        timeout(Duration::from_secs(20), commit).await.expect("three copies are enough");
-    });
-}
-
-/// It is too quick to be shunned, and three of five must sync each body.
-#[test]
-fn a_holder_that_is_a_little_slow_delays_no_frame() {
-    for_seeds(seeds(0..4), async |dice| {
-        let mut world = World::new(dice.clone(), 5, 0);
-        let mut builder = Builder::replace_clients(&mut world).await;
-        let leader = world.wait_for("the leader", |_| true).await.leader;
-        let mut commit_many = async || {
-            let started = Instant::now();
-            for _ in 0..100 {
-                builder.commit(SMALL).await;
+fn a_minority_that_is_dead_or_slow_delays_no_frame() {
+    for_seeds(seeds(0..24), async |dice| {
+        let (mut world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[3, 5]), 0).await;
+        let gateway = world.net.connect(Caller::node(world.cluster.node("gateway-0").unwrap()));
+        let mut follower = LogClient::new(&gateway, world.cluster.clone()).follow(Select::Frames);
+        while !matches!(follower.next().await.1, Event::CaughtUp { .. }) {}
+        sleep(Duration::from_millis(100)).await;
+        let mut slowest = async || {
+            let mut slowest = Duration::ZERO;
+            for bytes in [SMALL, LARGE].repeat(100) {
+                let sent = Instant::now();
+                builder.append(bytes).await;
+                while !matches!(follower.next().await.1, Event::Frame(_)) {}
+                slowest = slowest.max(sent.elapsed());
             }
-            started.elapsed() / 100
+            slowest
         };
-        let usual = commit_many().await;
-        let slow = world.disks.keys().find(|name| ***name != *leader).unwrap();
-        world.net.weather.lock().slow = [(("builder-0".into(), slow.clone()), usual / 2)].into();
-        commit_many().await;
-        let took = commit_many().await;
-        assert!(took < usual.mul_f64(1.1), "frames took {took:?}, and {usual:?} before");
+        let (usual, victim) = (slowest().await, &logs[1 + dice.index(logs.len() - 1)]);
+        match dice.below(5) {
+            0 => world.cut_power(victim),
+            1 => drop(world.net.weather.lock().paused.insert(victim.clone())),
+            2 => world.disks[victim].lock().lag_ms = 200,
+            3 => cut(&world, |name| name == victim, |name| name.starts_with("log")),
+            _ => world.net.weather.lock().slow = [(("builder-0".into(), victim.clone()), usual)].into(),
+        }
+        // Five hops and two syncs, each at its slowest.
+        let took = slowest().await;
+        assert!(took <= Duration::from_millis(5 * 4 + 2 * 3), "a frame took {took:?}, and {usual:?} before");
     });
 }
 
 #[test]
-fn a_builder_sends_little_more_than_its_frames_however_many_are_late() {
+fn a_frame_commits_only_once_most_voters_have_its_body() {
+    for_seeds(seeds(0..8), async |dice| {
+        let (world, mut builder, logs) = quiet(dice.clone(), 5, 0).await;
+        cut(&world, |name| **name == *"builder-0", |name| logs[2..].contains(name));
+        world.net.weather.lock().muted = Some((logs[0].clone(), "raft.body"));
+        {
+            let mut commit = pin!(builder.commit(dice.pick(&[SMALL, LARGE])));
+            assert!(timeout(Duration::from_secs(2), &mut commit).await.is_err(), "committed with two copies");
+            assert_eq!(*world.wait_for("the leader", |_| true).await.leader, *logs[0], "heartbeats waited");
+            world.net.weather.lock().muted = None;
+            timeout(Duration::from_secs(5), commit).await.expect("the leader sends it");
+        }
+        assert!(logs.iter().filter(|name| builder.is_stored_on(&world, name)).count() >= 3);
+    });
+}
+
+#[test]
+fn a_builder_that_reaches_only_the_leader_goes_on() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[3, 5]), 0).await;
+        cut(&world, |name| **name == *"builder-0", |name| logs[1..].contains(name));
+        let cut_at = Instant::now();
+        for bytes in [LARGE, SMALL].repeat(50) {
+            let limit = if cut_at.elapsed() < Duration::from_millis(300) { 250 } else { 80 };
+            let took = builder.commit(bytes).await;
+            assert!(took < Duration::from_millis(limit), "a frame took {took:?}");
+        }
+    });
+}
+
+#[test]
+fn a_builder_sends_little_more_than_its_shares_however_many_are_late() {
     for_seeds(seeds(0..2), async |dice| {
-        const BYTES: usize = 100 << 10;
-        let mut world = World::new(dice, 5, 0);
-        let mut builder = Builder::replace_clients(&mut world).await;
+        let (world, mut builder, logs) = quiet(dice.clone(), 5, 0).await;
         let before = world.net.sent_bytes("builder-0");
         for _ in 0..400 {
-            let delay = |name: &Name| {
-                (("builder-0".into(), name.clone()), world.dice.millis(world.dice.pick(&[1, 600])))
-            };
-            world.net.weather.lock().slow = world.disks.keys().map(delay).collect();
-            builder.append(BYTES).await;
+            let delay = |name: &Name| (("builder-0".into(), name.clone()), dice.millis(dice.pick(&[1, 600])));
+            world.net.weather.lock().slow = logs.iter().map(delay).collect();
+            builder.append(LARGE).await;
             sleep(Duration::from_millis(5)).await;
         }
         builder.appender.flush().await.unwrap();
-        let times = (world.net.sent_bytes("builder-0") - before) as f64 / (400 * BYTES) as f64;
-        assert!((1.05..1.4).contains(&times), "{times}");
+        let times = (world.net.sent_bytes("builder-0") - before) as f64 / (400 * LARGE) as f64;
+        assert!((1.66..2.1).contains(&times), "{times}");
     });
 }
 
 #[test]
-fn a_holder_that_only_the_builder_reaches_delays_frames_only_briefly() {
+fn bad_shares_are_stored_nowhere_and_only_delay_their_frame() {
     for_seeds(seeds(0..6), async |dice| {
-        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
-        let mut builder = Builder::replace_clients(&mut world).await;
-        let leader = world.wait_for("the leader", |_| true).await.leader;
-        let apart = world.disks.keys().find(|name| ***name != *leader).unwrap();
-        crate::cut(&world, |name| name == apart, |name| name.starts_with("log"));
-        for bytes in [SMALL, SMALL, SMALL, LARGE].repeat(20) {
-            let took = builder.commit(bytes).await;
-            assert!(took < Duration::from_millis(200), "a frame took {took:?}");
+        let (world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[3, 5]), 0).await;
+        let frame = builder.make(LARGE);
+        let faulty = world.net.connect(Caller::node(world.cluster.node("builder-0").unwrap()));
+        let shares = Share::coded(frame.header.hash(), &Body::pack(&frame).packed, logs.len());
+        for (mut share, name) in shares.into_iter().zip(&logs) {
+            share.bytes = vec![0xbd; share.bytes.len()].into();
+            let relay_to = Vec::from_iter(0..logs.len() as u16);
+            let put = PutShare { share, relay_to, is_for_followers: true, origins: None };
+            let voter = faulty.peer(world.cluster.node(name).unwrap());
+            voter.call(&put, Duration::from_secs(1)).await.unwrap().unwrap();
         }
+        sleep(Duration::from_millis(50)).await;
+        builder.appender.frame(frame).await.unwrap();
+        timeout(Duration::from_millis(300), builder.appender.flush()).await.expect("a commit").unwrap();
+        sleep(Duration::from_secs(3)).await;
+        for name in &logs {
+            assert!(builder.is_stored_on(&world, name));
+            let files = &world.disks[name].lock().files;
+            assert!(!files.values().any(|bytes| bytes.windows(64).any(|it| it == [0xbd; 64])));
+        }
+    });
+}
+
+#[test]
+fn a_full_voter_takes_only_committed_entries_and_is_not_ready_until_it_has_their_bodies() {
+    for_seeds(seeds(0..8), async |dice| {
+        let (world, mut builder, logs) = quiet(dice.clone(), 3, 0).await;
+        // If it leads, it hands over.
+        let full = dice.pick(&logs[..2]);
+        world.disks[&full].lock().nearly_full = true;
+        sleep(Duration::from_secs(3)).await;
+        for bytes in [SMALL, LARGE].repeat(50) {
+            assert!(builder.commit(bytes).await < Duration::from_millis(50));
+        }
+        sleep(Duration::from_secs(4)).await;
+        let reason = world.ready[&full].reason().expect("it is not ready");
+        assert!(reason.contains("lacks 100 recent frames, and its disk is nearly full"), "{reason}");
+        world.calm();
+        timeout(Duration::from_secs(5), world.ready[&full].wait()).await.expect("a refill");
+        assert!(builder.is_stored_on(&world, &full));
+    });
+}
+
+#[test]
+fn the_log_goes_on_committing_though_most_disks_fill_under_frames_in_flight() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[3, 5]), 0).await;
+        logs[dice.index(2)..].iter().for_each(|name| world.disks[name].lock().nearly_full = true);
+        let heedless = async {
+            loop {
+                builder.append_while_it_runs(LARGE).await?;
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let _: Option<()> = timeout(Duration::from_secs(8), heedless).await.expect("it is stopped");
+        assert!(builder.appender.failed().await.to_string().contains("have room"));
+        let epoch = timeout(Duration::from_millis(100), builder.log.take_epoch(builder.epoch)).await;
+        assert!(epoch.is_ok_and(|lease| lease.is_ok()), "Raft is stuck behind a frame");
+    });
+}
+
+/// A restart makes it forget that its entries were committed, and the other voter must take them from it.
+#[test]
+fn a_leader_that_lacks_the_bodies_of_committed_entries_still_serves() {
+    for_seeds(seeds(0..8), async |dice| {
+        let mut world = World::with_snapshots(dice, 3, 0, &[1 << 20]);
+        world.settle().await;
+        world.oracle.lock().careful = true;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let mut logs = Vec::from_iter(world.disks.keys().cloned());
+        logs.sort_by_key(|name| **name == *leader);
+        let (bare, emptied) = (&logs[0], &logs[1]);
+        let older = world.backups().remove(emptied).unwrap();
+        world.disks[bare].lock().nearly_full = true;
+        sleep(Duration::from_secs(1)).await;
+        more_receipts(&world).await;
+        world.names().iter().filter(|name| !logs.contains(name)).for_each(|name| world.cut_power(name));
+        world.cut_power(emptied);
+        world.disks[emptied].lock().files = older;
+        sleep(Duration::from_secs(1)).await;
+        // The leader answers the others' surveys, but can neither stand nor send entries.
+        let others = [bare, emptied].map(|other| (logs[2].clone(), other.clone()));
+        world.net.weather.lock().undialled.extend(others);
+        world.net.weather.lock().muted = Some((emptied.clone(), "raft.entries"));
+        world.kill(bare);
+        [bare, emptied].into_iter().for_each(|name| world.start(name));
+        sleep(Duration::from_secs(2)).await;
+        world.cut_power(&logs[2]);
+        world.wait_for("a leader", |_| true).await;
+        world.settle().await;
     });
 }
 
 struct Builder {
+    log: LogClient,
     appender: Appender,
     epoch: Epoch,
     tip: Tip,
+    /// The numbers of its transactions, which no other has.
+    made: std::ops::Range<u64>,
 }
 
 impl Builder {
@@ -165,12 +268,28 @@ impl Builder {
         while !replica.caught_up {
             replica.apply(&follower.next().await.1);
         }
-        Self { appender: log.appender(epoch), epoch, tip: replica.tip.unwrap() }
+        Self { appender: log.appender(epoch), log, epoch, tip: replica.tip.unwrap(), made: 1 << 30..1 << 30 }
+    }
+
+    fn make(&mut self, bytes: usize) -> Arc<Frame> {
+        let mut part = format!("transaction {}", self.made.end).into_bytes();
+        part.resize(bytes, 0);
+        self.made.end += 1;
+        made_up_frame(&mut self.tip, self.epoch, 0, ALL.iter().zip([Bytes::from(part)]))
+    }
+
+    async fn append_while_it_runs(&mut self, bytes: usize) -> Option<()> {
+        let frame = self.make(bytes);
+        self.appender.frame(frame).await.ok()
     }
 
     async fn append(&mut self, bytes: usize) {
-        let part = ALL.iter().zip([Bytes::from(vec![0; bytes])]);
-        self.appender.frame(made_up_frame(&mut self.tip, self.epoch, 0, part)).await.unwrap();
+        self.append_while_it_runs(bytes).await.expect("an appender that runs");
+    }
+
+    fn is_stored_on(&self, world: &World, name: &str) -> bool {
+        let stored = world.stored_on(name);
+        self.made.clone().all(|number| stored.contains(&number.to_string()))
     }
 
     /// Says how long a frame of this size took.

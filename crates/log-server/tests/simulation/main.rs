@@ -249,18 +249,3 @@ fn a_leader_hands_over_if_no_holder_of_some_shard_reaches_it() {
         assert_eq!(world.wait_for("the leader", |_| true).await.leader == old, has_twin);
     });
 }
-
-#[test]
-fn a_builder_that_reaches_only_the_leader_is_replaced_in_two_seconds() {
-    for_seeds(seeds(0..20), async |dice| {
-        let world = World::new(dice, 3, 0);
-        world.oracle.lock().careful = true;
-        world.oracle.lock().patient = true;
-        let status = world.wait_for("a final slot", |status| status.finalized > 0).await;
-        let builder = status.lease.holder.unwrap();
-        cut(&world, |name| **name == builder, |name| name.starts_with("log") && **name != status.leader);
-        sleep(Duration::from_secs(2)).await;
-        let resumed = world.oracle.lock().first_frames.contains_key(&(status.lease.epoch + 1));
-        assert!(resumed, "no frame from a standby within 2 s");
-    });
-}

@@ -15,14 +15,14 @@ async fn calm_world(dice: Dice, others: usize) -> Option<World> {
 #[test]
 fn a_node_that_gains_room_takes_the_copies_that_it_passed_over() {
     let runs = for_seeds(seeds(0..12), async |dice| {
-        let (mut world, stand_in) = (calm_world(dice, 1).await?, Name::from("log-3"));
-        world.disks[&stand_in].lock().nearly_full = true;
-        world.start(&stand_in);
+        let (mut world, mirror) = (calm_world(dice, 1).await?, Name::from("log-3"));
+        world.disks[&mirror].lock().nearly_full = true;
+        world.start(&mirror);
         world.cut_power(&"log-2".into());
         sleep(Duration::from_secs(10)).await;
-        assert!(!world.stored_on(&stand_in).contains("1"));
+        assert!(!world.stored_on(&mirror).contains("1"));
         world.calm();
-        Some(world.wait_for("the copy", |_| world.stored_on(&stand_in).contains("1")).await)
+        Some(world.wait_for("the copy", |_| world.stored_on(&mirror).contains("1")).await)
     });
     assert!(runs.iter().any(Option::is_some));
 }
@@ -49,18 +49,13 @@ fn a_third_copy_does_not_wait_for_a_stuck_audit_of_history() {
 }
 
 #[test]
-fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in_turn() {
+fn an_emptied_node_is_not_ready_until_it_has_every_frame_so_all_can_be_replaced_in_turn() {
     let runs = for_seeds(seeds(0..12), async |dice| {
         let mut world = calm_world(dice.clone(), dice.pick(&[0, 2])).await?;
         world.settle().await;
         world.oracle.lock().careful = true;
-        // One that has only just joined may have no share yet. A fourth copy, which a resend makes, is not of its share.
-        let all_have_shares = |_: &_| {
-            let stored = Vec::from_iter(world.disks.keys().map(|name| world.stored_on(name)));
-            let has_three_copies = |id: &&String| stored.iter().filter(|ids| ids.contains(*id)).count() == 3;
-            stored.iter().all(|ids| ids.iter().filter(has_three_copies).count() > 4)
-        };
-        world.wait_for("every node's share", all_have_shares).await;
+        let has_some = |name: &Name| world.stored_on(name).len() > 4;
+        world.wait_for("frames on every node", |_| world.disks.keys().all(has_some)).await;
         let builders = ["builder-0", "builder-1"].map(Name::from);
         for name in Vec::from_iter(world.disks.keys().cloned()) {
             // They would have recent bodies in memory.
@@ -90,7 +85,7 @@ fn holders(world: &World, transactions: u64) -> Vec<Vec<&Name>> {
 }
 
 #[test]
-fn with_no_verifiers_an_emptied_stand_in_is_ready_only_once_its_unfinal_copies_are_made_up() {
+fn with_no_verifiers_an_emptied_mirror_is_ready_only_once_it_has_the_unfinal_frames() {
     for_seeds(seeds(0..12), async |dice| {
         let mut world = World::new(dice, 3, 4);
         world.oracle.lock().careful = true;
@@ -99,21 +94,16 @@ fn with_no_verifiers_an_emptied_stand_in_is_ready_only_once_its_unfinal_copies_a
         world.wait_for("sealed slots", |status| status.sealed > 3).await;
         let made = world.oracle.lock().transactions_made;
         world.wait_for("their commit", |status| status.sealed > 6).await;
-        let has_copies = |world: &World| holders(world, made).iter().all(|names| names.len() >= 3);
         let logs = Vec::from_iter(world.disks.keys().cloned());
-        // Beside a dead node, an emptied one first expects its copies of others.
         lose_disk(&mut world, &logs[2]);
-        sleep(Duration::from_secs(8)).await;
-        // The first takes every copy, and each later one changes whose turn that would be.
-        for name in &logs[3..] {
-            world.start(name);
-            world.wait_for("three copies", |_| world.ready[name].get() && has_copies(&world)).await;
-        }
-        for name in &logs[3..] {
+        for name in logs[3..].iter().chain(&logs[3..]) {
             lose_disk(&mut world, name);
             world.start(name);
             let status = world.wait_for("a refill", |_| world.ready[name].get()).await;
-            assert!(has_copies(&world), "{name} is ready without its copies");
+            assert!(
+                holders(&world, made).iter().all(|names| names.contains(&name)),
+                "{name} is ready without them"
+            );
             assert_eq!(status.finalized, 0);
         }
         world.settle().await;
@@ -311,7 +301,7 @@ fn the_copies_of_a_live_holder_with_a_hung_disk_are_made_up() {
     assert!(runs.iter().any(Option::is_some));
 }
 
-/// A voter dies while one of two stand-ins has this fault.
+/// A voter dies while one of two mirrors has this fault.
 fn a_dead_nodes_copies_are_made_up_despite(fault: fn(&World, &Name)) {
     let runs = for_seeds(seeds(0..6), async |dice| {
         let mut world = calm_world(dice, 2).await?;
@@ -333,12 +323,12 @@ fn a_dead_nodes_copies_are_made_up_despite(fault: fn(&World, &Name)) {
 }
 
 #[test]
-fn a_stand_in_whose_disk_hangs_is_no_copy() {
+fn a_mirror_whose_disk_hangs_is_no_copy() {
     a_dead_nodes_copies_are_made_up_despite(|world, name| world.disks[name].lock().sync_ms = 1 << 40);
 }
 
 #[test]
-fn a_stand_in_that_cannot_fetch_is_no_copy() {
+fn a_mirror_that_cannot_fetch_is_no_copy() {
     a_dead_nodes_copies_are_made_up_despite(|world, name| {
         world.net.weather.lock().muted = Some((name.clone(), "log.body"));
     });

@@ -103,12 +103,18 @@ struct Signals {
 }
 
 impl Appender {
-    pub(super) fn start(log: LogClient, epoch: Epoch) -> Self {
+    pub(super) fn start(log: LogClient, epoch: Epoch, smallest_coded: usize) -> Self {
         let (inputs, queued) = mpsc::channel(QUEUE);
         let (failure, error) = watch::channel(None);
         let disks_have_room = log.0.stores.is_majority(|store| store.has_room.load(Relaxed)).into();
         let signals = Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room };
-        let pipeline = Pipeline { log, epoch, signals: signals.into(), last_proposal: Default::default() };
+        let pipeline = Pipeline {
+            log,
+            epoch,
+            smallest_coded,
+            signals: signals.into(),
+            last_proposal: Default::default(),
+        };
         let appender = Self { inputs, error, signals: pipeline.signals.clone() };
         tokio::spawn(async move {
             let ended = tokio::select! {
@@ -176,6 +182,7 @@ impl Appender {
 struct Pipeline {
     log: LogClient,
     epoch: Epoch,
+    smallest_coded: usize,
     signals: Arc<Signals>,
     last_proposal: parking_lot::Mutex<Option<Instant>>,
 }
@@ -196,7 +203,8 @@ impl Pipeline {
             if !is_gathering && (has_news || !open.is_empty() && proposals.is_empty()) {
                 let skipped = if fell_short || proposals.is_empty() { 0 } else { proposed - committed };
                 let after = skipped.checked_sub(1).map(|last| ItemPlace::of(self.epoch, &open[last].item));
-                let (numbers, items) = (committed + skipped..taken, open.range(skipped..).map(|it| it.item.clone()));
+                let (numbers, items) =
+                    (committed + skipped..taken, open.range(skipped..).map(|it| it.item.clone()));
                 let proposal = self.propose(after, items.collect());
                 proposals.push(async move { proposal.await.map(|answer| (numbers, answer)) });
                 (proposed, *self.last_proposal.lock()) = (taken, Some(Instant::now()));
@@ -241,7 +249,7 @@ impl Pipeline {
             return Err(AppendError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
         }
         self.log.0.unfinal.lock().insert(hash, &body);
-        spread(&self.log, hash, &body.packed, &origins, turn);
+        spread(&self.log, hash, &body.packed, &origins, turn, body.packed.len() >= self.smallest_coded);
         let item = Item::SentFrame { header: frame.header.clone().into(), origins };
         Ok(Open { item, body: Some((hash, body.packed)) })
     }
@@ -249,7 +257,9 @@ impl Pipeline {
     /// Sends the leader the whole bodies of these frames.
     async fn resend(&self, open: &VecDeque<Open>, frames: &[FrameHash]) -> Result<(), AppendError> {
         let (stores, target) = (self.log.0.stores.all(), self.log.0.leader.last_known());
-        let Some(leader) = stores.iter().find(|store| store.address.name == target.name()) else { return Ok(()) };
+        let Some(leader) = stores.iter().find(|store| store.address.name == target.name()) else {
+            return Ok(());
+        };
         let lacked = open.iter().filter_map(|it| it.body.clone()).filter(|(hash, _)| frames.contains(hash));
         let put = |(_, packed): (FrameHash, Bytes)| {
             metrics::counter!("flotilla_log_resent_bodies_total", "from" => "builder").increment(1);

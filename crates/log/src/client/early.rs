@@ -89,7 +89,12 @@ impl LogClient {
 
 impl Early<Body> {
     /// All of a follower's listeners have one assembler.
-    pub async fn listen(self: Arc<Self>, store: Arc<Store>, assembler: Arc<Mutex<Assembler>>, log: LogClient) {
+    pub async fn listen(
+        self: Arc<Self>,
+        store: Arc<Store>,
+        assembler: Arc<Mutex<Assembler>>,
+        log: LogClient,
+    ) {
         let add = |share| {
             let enough = assembler.lock().add(share, Instant::now());
             if let Some(body) = enough.ok().flatten().and_then(|shares| shares.rebuild().ok()) {

@@ -25,7 +25,9 @@ const EXPANSION: usize = 4;
 impl Early<Extract> {
     pub(super) async fn listen(self: Arc<Self>, store: Arc<Store>, session: Session) {
         let add = |(frame, encoded): (FrameHash, bytes::Bytes)| {
-            if self.is_new(frame) && let Ok(extract) = Extract::decode(&encoded) {
+            if self.is_new(frame)
+                && let Ok(extract) = Extract::decode(&encoded)
+            {
                 self.add(extract.header.hash(), EXPANSION * encoded.len(), extract);
             }
         };

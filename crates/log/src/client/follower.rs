@@ -358,7 +358,10 @@ impl Feed {
             }
             None => {
                 let assembler = Arc::<Mutex<_>>::default();
-                listen_to_all(&self.log, |store| self.early.clone().listen(store, assembler.clone(), self.log.clone())).await
+                listen_to_all(&self.log, |store| {
+                    self.early.clone().listen(store, assembler.clone(), self.log.clone())
+                })
+                .await
             }
         }
     }

@@ -47,7 +47,7 @@ use crate::{
 };
 use alloy_primitives::Bytes;
 use flotilla_net::{Alarm, Network, Node, OPERATOR, Refusal, Roster, Router};
-use flotilla_probe::{Step, step};
+use flotilla_probe::{Step, step, threshold};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, ClusterSettings, Role},
@@ -180,7 +180,12 @@ impl LogClient {
 
     /// For the holder of `epoch`.
     pub fn appender(&self, epoch: Epoch) -> Appender {
-        Appender::start(self.clone(), epoch)
+        self.appender_coding_from(epoch, threshold(spread::SMALLEST_CODED))
+    }
+
+    /// The same, with another least size for bodies that go in coded shares.
+    pub fn appender_coding_from(&self, epoch: Epoch, bytes: usize) -> Appender {
+        Appender::start(self.clone(), epoch, bytes)
     }
 
     /// Linearizable.

@@ -7,7 +7,9 @@
 use super::{LogClient, LogError};
 use crate::{
     ledger::{Change, FrameRef},
-    messages::{CHANGE_LEASE, ChangeNodes, Found, HasBodies, ListUnfinal, Lookup, Obstacle, Retire, Step, StoreInfo},
+    messages::{
+        CHANGE_LEASE, ChangeNodes, Found, HasBodies, ListUnfinal, Lookup, Obstacle, Retire, Step, StoreInfo,
+    },
 };
 use flotilla_protocol::Slot;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -140,13 +142,15 @@ impl LogClient {
         });
         let answers = join_all(asking).await;
         let has = |store: &StoreInfo, place: usize| {
-            let answer = nodes.id_of(&store.address.name).and_then(|id| answers.get(usize::from(id))?.as_ref());
+            let answer =
+                nodes.id_of(&store.address.name).and_then(|id| answers.get(usize::from(id))?.as_ref());
             answer.and_then(|it| it.get(place)) == Some(&true)
         };
         match (0..frames.len()).find(|&place| !nodes.is_majority_after(Some(change), |it| has(it, place))) {
-            Some(place) => {
-                Err(Obstacle::NotYet(format!("a frame of slot {} would have too few copies", frames[place].slot)))
-            }
+            Some(place) => Err(Obstacle::NotYet(format!(
+                "a frame of slot {} would have too few copies",
+                frames[place].slot
+            ))),
             None => Ok(()),
         }
     }

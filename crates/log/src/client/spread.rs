@@ -9,16 +9,23 @@ use crate::{
     shares::Share,
 };
 use bytes::Bytes;
-use flotilla_probe::{Step, step, threshold};
+use flotilla_probe::{Step, step};
 use flotilla_protocol::{FrameHash, Origins};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// A smaller body goes whole to each voter, which saves a hop and four fifths of the calls.
-const SMALLEST_CODED: usize = 12 << 10;
+pub(super) const SMALLEST_CODED: usize = 12 << 10;
 const CUTTERS: usize = 2;
 
 /// `turn` counts frames, and spreads the duties.
-pub(super) fn spread(log: &LogClient, frame: FrameHash, packed: &Bytes, origins: &Arc<Origins>, turn: usize) {
+pub(super) fn spread(
+    log: &LogClient,
+    frame: FrameHash,
+    packed: &Bytes,
+    origins: &Arc<Origins>,
+    turn: usize,
+    is_coded: bool,
+) {
     let (mut voters, mut mirrors): (Vec<_>, Vec<_>) =
         log.0.stores.remaining().into_iter().partition(|store| store.votes());
     mirrors.retain(|store| store.is_usable());
@@ -27,7 +34,6 @@ pub(super) fn spread(log: &LogClient, frame: FrameHash, packed: &Bytes, origins:
     voters.rotate_left(turn % count);
     voters.sort_by_cached_key(|store| (!store.is_responsive(), !store.has_room.load(Relaxed), leads(store)));
 
-    let is_coded = packed.len() >= threshold(SMALLEST_CODED);
     step(Step::Reached(if is_coded { "coded shares" } else { "whole shares" }));
     let shares = match is_coded {
         true => Share::coded(frame, packed, count),
@@ -47,7 +53,9 @@ pub(super) fn spread(log: &LogClient, frame: FrameHash, packed: &Bytes, origins:
     }
     // The leader would only wait in vain, and then ask for this.
     if needed > 1 && !voters[needed - 1].is_responsive() {
-        for leader in voters.iter().filter(|store| leads(store) && store.is_responsive() && store.takes_more()) {
+        for leader in
+            voters.iter().filter(|store| leads(store) && store.is_responsive() && store.takes_more())
+        {
             metrics::counter!("flotilla_log_resent_bodies_total", "from" => "builder").increment(1);
             tokio::spawn(leader.put(PutBody(packed.clone()), packed.len()));
         }

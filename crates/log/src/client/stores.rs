@@ -256,7 +256,8 @@ impl Stores {
         let stores = self.all();
         let (choice, first) = (Choice::among(&stores, self.network.name(), leader), frames.first());
         let turn = self.salt + first.map_or(0, |frame| usize::from(frame.hash[0]));
-        let candidates = frames.iter().enumerate().map(|(place, frame)| choice.order(frame, turn + place / batch));
+        let candidates =
+            frames.iter().enumerate().map(|(place, frame)| choice.order(frame, turn + place / batch));
         let candidates = Vec::from_iter(candidates);
         let mut found: Vec<Option<T>> = frames.iter().map(|_| None).collect();
         let (mut missing, mut all_answered) = (frames.len(), true);
@@ -369,7 +370,9 @@ impl Choice {
     /// Nodes of one rank take turns.
     fn order(&self, frame: &FrameRef, turn: usize) -> Vec<usize> {
         let mut ranked = self.0.clone();
-        ranked.chunk_by_mut(|one, next| one.1 == next.1).for_each(|equals| equals.rotate_left(turn % equals.len()));
+        ranked
+            .chunk_by_mut(|one, next| one.1 == next.1)
+            .for_each(|equals| equals.rotate_left(turn % equals.len()));
         ranked.sort_by_key(|&(id, rank)| (rank == Rank::Suspect, !frame.holders.contains(&(id as StoreId))));
         ranked.into_iter().map(|(id, _)| id).collect()
     }

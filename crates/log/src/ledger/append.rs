@@ -74,7 +74,9 @@ impl Ledger {
             Item::SentFrameV5 { header, holders, origins } => {
                 self.add_frame(&header, Some(holders), Vec::new(), Some(Arc::new(origins.into())), out)
             }
-            Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, Some(holders), ahead, None, out),
+            Item::FrameAhead { header, holders, ahead } => {
+                self.add_frame(&header, Some(holders), ahead, None, out)
+            }
             Item::Seal(seal) => self.seal(seal, out),
             Item::SealV1 { next_timestamp, .. } => self.seal(self.tip.plain_seal(next_timestamp), out),
             Item::SealV2 { next_timestamp, rules, .. } => {
@@ -113,11 +115,9 @@ impl Ledger {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }
-            None => sealed
-                .is_some_and(|sealed| {
-                    previous
-                        == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
-                }),
+            None => sealed.is_some_and(|sealed| {
+                previous == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
+            }),
         }
     }
 
@@ -133,7 +133,8 @@ impl Ledger {
             return Err(Rejection::Invalid("the frame names another epoch".into()));
         }
         let are_wrong = |holders: &Vec<StoreId>| {
-            !(1..=MOST_HOLDERS).contains(&holders.len()) || holders.iter().any(|&id| usize::from(id) >= self.stores.len())
+            !(1..=MOST_HOLDERS).contains(&holders.len())
+                || holders.iter().any(|&id| usize::from(id) >= self.stores.len())
         };
         if holders.as_ref().is_some_and(are_wrong) {
             return Err(Rejection::Invalid("the frame's holders are not nodes of the log".into()));

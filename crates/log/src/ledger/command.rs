@@ -3,8 +3,8 @@
 use super::{Clearings, FrameRef, StoreAddress, StoreId};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHash, FrameHeader, Lease, Origins, OriginsV5, Placement, Places, Position,
-    RecordHash, Reorg, Rules, Seal, Slot, Verdict,
+    Branch, Epoch, ExtendError, FrameHash, FrameHeader, Lease, Origins, OriginsV5, Placement, Places,
+    Position, RecordHash, Reorg, Rules, Seal, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};

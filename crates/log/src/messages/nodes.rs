@@ -65,7 +65,8 @@ impl LogNodes {
 
     /// Whether most of the voters, as they are after the change, pass this test.
     pub fn is_majority_after(&self, change: Option<Change>, passes: impl Fn(&StoreInfo) -> bool) -> bool {
-        2 * self.voters_after(change).filter(|voter| passes(voter)).count() > self.voters_after(change).count()
+        2 * self.voters_after(change).filter(|voter| passes(voter)).count()
+            > self.voters_after(change).count()
     }
 
     /// `None` if there is no such node.

@@ -22,7 +22,7 @@ pub enum Need {
     Disk,
     /// A majority of the voters.
     Quorum,
-    /// Enough log nodes for a frame's copies.
+    /// Room for frames, on its own disk and on most voters that reach it.
     Stores,
     /// Any one node of the role.
     Any(Role),

@@ -25,7 +25,7 @@ const FLAPS: usize = 12;
 
 const MOMENTS: [Moment; 7] = {
     use Moment::*;
-    [Built, LoneBody, LoneEntry, EntryWithoutBody, Receipt, Takeover, ChangeOfVoters]
+    [Built, LoneBody, Proposing, LoneEntry, Receipt, Takeover, ChangeOfVoters]
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,25 +44,27 @@ enum Strike {
     FailedSync,
     /// What the builder sends arrives just after its successor has the epoch.
     LateFrame,
+    /// The builder reaches only the leader, so shares are too few. Then the leader may lose power, with the only body.
+    LostShares,
     /// A gateway hears of a commit long after a reorg has revoked it.
     LateReceipt,
     /// The builder's connections to gateways or to log nodes break again and again, and lose what one side had sent.
     Flap,
 }
 
-const STRIKES: [Strike; 9] = {
+const STRIKES: [Strike; 10] = {
     use Strike::*;
-    [QuorumPowerCut, LostDisks, Election, Zone, SlowQuorum, FailedSync, LateFrame, LateReceipt, Flap]
+    [QuorumPowerCut, LostDisks, Election, Zone, SlowQuorum, FailedSync, LateFrame, LostShares, LateReceipt, Flap]
 };
 
 /// What the ambushes of some hundred seeds must have come to.
 pub fn marks() -> impl Iterator<Item = String> {
     let moments = MOMENTS.map(|moment| format!("at {moment:?}"));
-    let others = [ELECTION_WITHOUT_BODY, TWO_DISKS].map(String::from);
+    let others = [ELECTION_AT_PROPOSAL, TWO_DISKS].map(String::from);
     moments.into_iter().chain(STRIKES.map(|strike| format!("{strike:?}"))).chain(others)
 }
 
-const ELECTION_WITHOUT_BODY: &str = "Election at EntryWithoutBody";
+const ELECTION_AT_PROPOSAL: &str = "Election at Proposing";
 const TWO_DISKS: &str = "two lost disks";
 
 impl<'a> Nemesis<'a> {
@@ -74,8 +76,8 @@ impl<'a> Nemesis<'a> {
             let strike = if loses_two { Strike::LostDisks } else { pick(&mut random, &STRIKES) };
             let moment = match strike {
                 Strike::LateFrame => Moment::LoneBody,
-                Strike::LateReceipt => Moment::Built,
-                Strike::Election if random.random_bool(0.5) => Moment::EntryWithoutBody,
+                Strike::LostShares | Strike::LateReceipt => Moment::Built,
+                Strike::Election if random.random_bool(0.5) => Moment::Proposing,
                 _ if !self.world.has_fixed_voters && random.random_bool(0.5) => Moment::ChangeOfVoters,
                 _ if random.random_bool(0.3) => Moment::Receipt,
                 _ if !loses_two && random.random_bool(0.15) => Moment::Takeover,
@@ -102,7 +104,7 @@ impl<'a> Nemesis<'a> {
         let name = Some(host.name().to_string());
         match moment {
             Moment::Built | Moment::Takeover => parts.builder = name,
-            Moment::ChangeOfVoters => parts.leader = name,
+            Moment::Proposing | Moment::ChangeOfVoters => parts.leader = name,
             _ => {}
         }
         tracing::info!("AMBUSH {strike:?} at {moment:?} on {}. {copies}", host.name());
@@ -117,13 +119,14 @@ impl<'a> Nemesis<'a> {
             Strike::FailedSync => scene.fail_sync().await,
             Strike::LateFrame => scene.delay_frame().await,
             Strike::Flap => scene.flap().await,
+            Strike::LostShares => scene.lose_shares().await,
             Strike::LateReceipt => scene.delay_receipt(turn).await,
         };
         if has_struck? {
             oracle::mark(format!("at {moment:?}"));
             oracle::mark(format!("{strike:?}"));
-            if (strike, moment) == (Strike::Election, Moment::EntryWithoutBody) {
-                oracle::mark(ELECTION_WITHOUT_BODY);
+            if (strike, moment) == (Strike::Election, Moment::Proposing) {
+                oracle::mark(ELECTION_AT_PROPOSAL);
             }
         }
         Ok(())
@@ -257,6 +260,28 @@ impl<'a> Scene<'_, 'a> {
         };
         self.noted(Kind::Partition, builder, fault).await?;
         Ok(is_late)
+    }
+
+    async fn lose_shares(&self) -> Result<bool> {
+        let Some(&builder) = self.unbroken(self.builder()).first() else { return Ok(false) };
+        let (leader, others): (Vec<_>, Vec<_>) = self
+            .nemesis
+            .with_role(Role::Log)
+            .partition(|it| self.parts.leader.as_ref() == Some(&it.spec.name));
+        let pairs = Vec::from_iter(others.iter().map(|other| (builder.host, other.host)));
+        let fault = async {
+            os::set_cut(&pairs, true);
+            sleep(SOME_FRAMES).await;
+            oracle::wait_for(Moment::Proposing, SOME_FRAMES).await;
+            let victim = leader.into_iter().filter(|_| self.nemesis.pick(&[true, false]));
+            let heal = async {
+                sleep(SOME_FRAMES).await;
+                os::set_cut(&pairs, false);
+                Ok(())
+            };
+            try_join(self.hit_all(Kind::PowerLoss, victim), heal).await.map(drop)
+        };
+        self.noted(Kind::Partition, builder, fault).await.map(|()| true)
     }
 
     async fn delay_receipt(&self, turn: u64) -> Result<bool> {

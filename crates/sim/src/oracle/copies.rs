@@ -53,6 +53,11 @@ impl Frame {
         }
     }
 
+    /// Whether this sync has its entry.
+    pub fn is_ordered_by(&self, sync: &Synced) -> bool {
+        sync.orders && find(&sync.bytes, &self.header).is_some()
+    }
+
     pub fn copies(&self, synced: &[Synced]) -> Copies {
         let mut copies = Copies::default();
         for Synced { host, orders, bytes } in synced.iter().skip(self.syncs) {
@@ -67,9 +72,9 @@ impl Frame {
 }
 
 impl Copies {
-    /// Whether the other disks can give the body back.
-    pub fn outlast(&self, lost: &BTreeSet<Host>) -> bool {
-        !self.body.is_subset(lost)
+    /// Whether most of these voters have both. Then it outlasts any minority of them, and any zone that leaves a majority.
+    pub fn suit(&self, voters: &BTreeSet<Host>) -> bool {
+        2 * self.entry.intersection(&self.body).filter(|host| voters.contains(host)).count() > voters.len()
     }
 }
 

@@ -76,7 +76,8 @@ impl Appends {
 }
 
 pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Option<Answer> {
-    let (Append { request, is_behind_another, to, waived }, Appends { given, current_at, commits }) = (append, &voter.appends);
+    let (Append { request, is_behind_another, to, waived }, Appends { given, current_at, commits }) =
+        (append, &voter.appends);
     let (term, last, committed) = (request.vote.leader_id.term, last_of(&request), request.leader_commit);
     if !voter.rejoin.incarnations.answers_for(to) {
         return None;

@@ -58,8 +58,10 @@ impl Commits {
         let heard = request.leader_commit.map(|committed| (leader, committed.index));
         self.0.send_if_modified(|known| heard > *known && std::mem::replace(known, heard) != heard);
 
-        let frames = uncommitted_frames(request).map(|(index, header)| (index, header.hash(), header.body_bytes()));
-        let mut awaited = Vec::from_iter(frames.filter(|(_, hash, _)| !waived.contains(hash) && !store.holds(hash)));
+        let frames =
+            uncommitted_frames(request).map(|(index, header)| (index, header.hash(), header.body_bytes()));
+        let mut awaited =
+            Vec::from_iter(frames.filter(|(_, hash, _)| !waived.contains(hash) && !store.holds(hash)));
         if awaited.is_empty() || is_planted(Bug::AppendWithoutBody) {
             return Vec::new();
         }
@@ -68,7 +70,8 @@ impl Commits {
         let (mut commits, mut arrivals) = (self.0.subscribe(), store.arrivals());
         let waiting = async {
             loop {
-                let committed = commits.borrow_and_update().filter(|(by, _)| *by == leader).map(|(_, index)| index);
+                let committed =
+                    commits.borrow_and_update().filter(|(by, _)| *by == leader).map(|(_, index)| index);
                 awaited.retain(|(index, hash, _)| Some(*index) > committed && !store.holds(hash));
                 if awaited.is_empty() {
                     break;

@@ -15,7 +15,11 @@ use super::{
 };
 use crate::{
     disk::Hangs,
-    server::{Voter, store::{Need, Store}, trust::Trust},
+    server::{
+        Voter,
+        store::{Need, Store},
+        trust::Trust,
+    },
 };
 use bytes::Bytes;
 use flotilla_log::{LogClient, ledger::StoreAddress};
@@ -266,10 +270,11 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let install = Install(vote, snapshot.meta, snapshot.snapshot);
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            answer = self.call(&Install(vote, snapshot.meta, snapshot.snapshot), option.hard_ttl()) => Ok(answer?),
+            answer = self.call(&install, option.hard_ttl()) => Ok(answer?),
         }
     }
 }

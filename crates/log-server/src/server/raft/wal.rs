@@ -21,7 +21,10 @@ use bytes::Bytes;
 use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, join};
 use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{Slot, codec};
-use futures::{FutureExt, future::{BoxFuture, join_all}};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use openraft::{
     EntryPayload, LogState, Membership, RaftLogReader, StoredMembership,
     storage::{IOFlushed, RaftLogStorage},
@@ -204,7 +207,14 @@ impl Wal {
         state.stores = stores_of(&stored);
         let syncs = Arc::new(Syncs { notes: state.notes.clone(), ..Syncs::default() }.into());
         let opened_at = records.last().map(|(_, place)| *place).unwrap_or_default();
-        let wal = Self { journal, bodies: None, state: Arc::new(state.into()), replay: Arc::default(), syncs, opened_at };
+        let wal = Self {
+            journal,
+            bodies: None,
+            state: Arc::new(state.into()),
+            replay: Arc::default(),
+            syncs,
+            opened_at,
+        };
         if is_new {
             wal.checkpoint(first_snapshot(first)).await?;
         }

@@ -17,9 +17,7 @@ mod work;
 
 pub(super) use leader::{propose, write};
 
-use super::{
-    Archive, Voter, ancestry::Ancestry, arrivals::Arrivals, pacer::Pacer, store::Store,
-};
+use super::{Archive, Voter, ancestry::Ancestry, arrivals::Arrivals, pacer::Pacer, store::Store};
 use flotilla_log::{LogClient, shares::Assembler};
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::{Slot, cluster::Role, rpc::Request};
