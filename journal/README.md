@@ -89,6 +89,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Moving frames: transport, striping and reads](log-transport.md). Partly superseded by the next entry.
 - [Relayed bodies and pushed commits](relays-and-pushes.md)
 - [Slow holders, and the commit's chain of waits](slow-holders.md)
+- [Coded shares to every voter](shares.md). It replaces the uploads of the last two entries.
 - [Why log nodes outgrew their cache](log-memory.md)
 - [Voters that come back with an empty or old disk](log-old-disks.md)
 - [Telling a power cut from a backup](witnesses.md)

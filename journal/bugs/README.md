@@ -574,7 +574,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U33: 256 missing records hid all older ones](U33-records-behind-a-gap.md)
 - [U36: `bridge.json` had no version](U36-bridge-json-version.md)
 - [U36: `revoked.json` and `voters.json` named no format](U36-files-without-a-version.md)
-- [U37: with slow syncs, a leader was elected and nothing more was committed (fixed in part)](U37-slow-commits-are-never-answered.md)
+- [U37: with slow syncs, a leader was elected and nothing more was committed](U37-slow-commits-are-never-answered.md)
 - [U45: `check` passed a breach of promise 15](U45-check-passed-promise-15.md)
 - [Popular contracts were taken for storms (in part)](popular-contracts-taken-for-storms.md)
 - [A stopping gateway could drop committed receipts](stopping-gateway-drops-receipts.md)

@@ -1,4 +1,4 @@
-# U37: with slow syncs, a leader was elected and nothing more was committed (fixed in part)
+# U37: with slow syncs, a leader was elected and nothing more was committed
 
 - **Found by:** a model developer, in one seed. It came back in 2 of 48 once N157's test also asked for a commit.
 - **Showed:** with syncs of 2 s, the leader answered reads, and the log stood still.
@@ -6,5 +6,5 @@
 - **Fix:** a client's limit for writes follows twice what the last one took, from 2 to 16 s. A timeout raises it only if that leader still answers a search at once, so a cut link is given up as soon as before.
 - **Not chosen:** a long fixed limit, which a lost message would cost in full.
 - **Test:** `so_do_nearly_all_voters_whose_syncs_take_two_seconds` failed in those two seeds without the fix.
-- **Left:** a test of lasting progress showed a second cause (`known_u37_…`). The epoch reached 10 in 90 s, and finality stood still. By reading, a body waits for two or three syncs, and a builder that cannot store one for 3 s gives way to a standby that does no better. More patience for a builder that gets its job back has not been tried.
+- **A second cause,** which a test of lasting progress showed. The epoch reached 10 in 90 s, and finality stood still. By reading, a body waits for two or three syncs, and a builder that cannot store one for 3 s gives way to a standby that does no better. [Shares](../shares.md) ended that, since a builder no longer waits for a body's sync. The test is `finality_goes_on_though_every_sync_takes_two_seconds`.
 - **Cost:** two uncontended locks for each proposal. The first seed was not kept, so that this was its cause is inferred.

@@ -49,7 +49,7 @@ fn its_answers_are_those_of_a_full_gateway() {
     let calls =
         ureq::get(cluster.node("gateway-2").metrics).call().unwrap().body_mut().read_to_string().unwrap();
     assert!(
-        calls.contains("log.new_extracts") && !calls.contains("log.new_bodies"),
+        calls.contains("log.new_extracts") && !calls.contains("log.new_shares"),
         "it follows whole frames"
     );
 }

@@ -249,9 +249,8 @@ fn known_n157_voters_whose_syncs_all_take_four_seconds_elect_a_leader_and_keep_i
 }
 
 #[test]
-#[should_panic(expected = "U37:")]
-fn known_u37_finality_goes_on_though_every_sync_takes_two_seconds() {
-    crate::simulate(0, async |dice| {
+fn finality_goes_on_though_every_sync_takes_two_seconds() {
+    for_seeds(seeds(0..4), async |dice| {
         let world = World::with_snapshots(dice.clone(), dice.pick(&[3, 5]), 0, &[1 << 20]);
         world.oracle.lock().careful = true;
         world.wait_for("a final slot", |status| status.finalized > 0).await;
@@ -260,7 +259,7 @@ fn known_u37_finality_goes_on_though_every_sync_takes_two_seconds() {
         let before = world.wait_for("the leader", |_| true).await;
         sleep(Duration::from_secs(30)).await;
         let after = world.wait_for("the leader", |_| true).await;
-        assert!(after.finalized > before.finalized + 2, "U37: builders only take turns: {after:?}");
+        assert!(after.finalized > before.finalized + 2, "builders only take turns: {after:?}");
     });
 }
 
