@@ -54,7 +54,18 @@ enum Strike {
 
 const STRIKES: [Strike; 10] = {
     use Strike::*;
-    [QuorumPowerCut, LostDisks, Election, Zone, SlowQuorum, FailedSync, LateFrame, LostShares, LateReceipt, Flap]
+    [
+        QuorumPowerCut,
+        LostDisks,
+        Election,
+        Zone,
+        SlowQuorum,
+        FailedSync,
+        LateFrame,
+        LostShares,
+        LateReceipt,
+        Flap,
+    ]
 };
 
 /// What the ambushes of some hundred seeds must have come to.

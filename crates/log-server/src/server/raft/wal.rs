@@ -6,8 +6,8 @@
 //! Raft can read an entry at once, but it goes to the disk only after its frames' [bodies](super::bodies).
 
 use super::{
-    Configuration, Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote,
-    bodies::frames_of, incarnation::Incarnation, standing::LeaderId, tally::Tally,
+    Configuration, Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote, bodies::frames_of,
+    incarnation::Incarnation, standing::LeaderId, tally::Tally,
 };
 use crate::{
     disk::{
