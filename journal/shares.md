@@ -21,4 +21,16 @@ A bare probe there gave 12 / 36 ms (p50 / p99) for that pattern, and 5.6 / 24 fo
 | The order | The builder still proposes, but at once, and the leader holds the proposal in a fair line. So retries and answers are as before. | Proposing from the shares alone saves 2.5 KB a frame, and needs another way to answer. |
 | Changing voters | Only the check of earlier frames is left. The builder need not hear of the change. | |
 
-RESULTS
+## What it costs
+
+For each transaction, in the simulator's calm run: five voters and 10,000 tx/s, before and after.
+
+| | Messages | Bytes sent | Syncs | Allocations |
+|---|---|---|---|---|
+| The log | 2.66, 3.79 | 5,896, 8,631 | 0.237, 0.303 | 227, 281 |
+| The builders | 0.40, 0.45 | 757, 1,175 | | 83, 89 |
+
+## Tests
+
+The oracle now wants entry and body on one majority, and judges each entry as it is synced. Each of three planted bugs failed the first seed: `EntryBeforeBody`, `ProposalWithoutBody` and `AppendWithoutBody`.
+`SmallQuorum`, `OneZone` and `EarlyBodyAck` went with the code that they were in. With no wait for a body's sync at the builder, [U37](bugs/U37-slow-commits-are-never-answered.md) ended too.

@@ -9,7 +9,6 @@ fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
     network.go_on();
     let gateway = network.cluster.gateway(0);
     network.kill("verifier");
-    // Enough frames that no one voter has them all.
     let others = Vec::from_iter((0..30).map(|nonce| trade(1, nonce, 0)));
     let receipts = Vec::from_iter(others.iter().map(|signed| gateway.send(signed)));
     until("finality has stopped", || {
@@ -19,6 +18,11 @@ fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
     let sealed = network.stop_once_sealed();
     assert!(network.restore(1, &[]).contains("is not behind"));
     network.lose(&["log-1", "log-2", "log-3", "log-4"]);
+    // Each voter has every frame, so this one is made to lack its last ten.
+    let bodies = network.path("data/log-0/log/bodies-0000000000");
+    let bytes = fs::read(&bodies).unwrap();
+    let mut records = bytes.windows(4).enumerate().filter(|(_, start)| start == b"FLJ3");
+    fs::write(&bodies, &bytes[..records.nth_back(9).unwrap().0]).unwrap();
     assert!(!network.restore(0, &[]).contains("LOST"));
     network.resume_with(&sealed);
     for (signed, receipt) in others.iter().zip(receipts) {
