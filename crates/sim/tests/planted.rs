@@ -15,7 +15,7 @@ fn assert_caught(bug: &str, failure: &str) {
 #[test]
 fn a_missing_sync_is_caught() {
     assert_caught("MissingSync", "not-durable");
-    assert_caught("MissingNameSync", "not-durable");
+    assert_caught("MissingNameSync", "entry-before-body");
 }
 
 #[test]
