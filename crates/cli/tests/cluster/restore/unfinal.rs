@@ -2,6 +2,24 @@
 
 use super::*;
 
+/// A voter's first file of bodies, its bytes, and where each frame's record starts in them.
+fn stored_frames(network: &Network, voter: &str) -> (std::path::PathBuf, Vec<u8>, Vec<usize>) {
+    let path = network.path(&format!("data/{voter}/log/bodies-0000000000"));
+    let bytes = fs::read(&path).unwrap();
+    // The keys of other records start with zeros.
+    let is_frame = |prefix: &[u8]| prefix.starts_with(b"FLJ3") && prefix[28..44] != [0; 16];
+    let starts =
+        bytes.windows(64).enumerate().filter(|(_, prefix)| is_frame(prefix)).map(|it| it.0).collect();
+    (path, bytes, starts)
+}
+
+/// Damages the body that has so many after it.
+fn damage_frame(network: &Network, voter: &str, later: usize) {
+    let (path, mut bytes, starts) = stored_frames(network, voter);
+    bytes[starts[starts.len() - 1 - later] + 70] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
 #[test]
 fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
     let mut network =
@@ -19,10 +37,8 @@ fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
     assert!(network.restore(1, &[]).contains("is not behind"));
     network.lose(&["log-1", "log-2", "log-3", "log-4"]);
     // Each voter has every frame, so this one is made to lack its last ten.
-    let bodies = network.path("data/log-0/log/bodies-0000000000");
-    let bytes = fs::read(&bodies).unwrap();
-    let mut records = bytes.windows(4).enumerate().filter(|(_, start)| start == b"FLJ3");
-    fs::write(&bodies, &bytes[..records.nth_back(9).unwrap().0]).unwrap();
+    let (path, bytes, starts) = stored_frames(&network, "log-0");
+    fs::write(path, &bytes[..starts[starts.len() - 10]]).unwrap();
     assert!(!network.restore(0, &[]).contains("LOST"));
     network.resume_with(&sealed);
     for (signed, receipt) in others.iter().zip(receipts) {
@@ -268,11 +284,11 @@ fn a_lost_frame_costs_no_nonce_and_later_transactions_are_listed_to_be_sent_agai
     stop_once_finality_has(&mut network.cluster);
     network.lose(&CHAIN_NODES);
     network.save("saved");
-    // Each frame is on three voters of five, so most of them have some frames and lack others.
     let (voters, mut listed) = (["log-0", "log-1", "log-2", "log-3", "log-4"], 0);
-    for kept in voters {
+    for (place, kept) in voters.into_iter().enumerate() {
         network.load("saved");
         network.lose(&Vec::from_iter(voters.into_iter().filter(|voter| *voter != kept)));
+        damage_frame(&network, kept, 12 + place);
         let printed = network.restore(0, &["--replace-log"]);
         let Some((file, _)) = printed.lines().find_map(|line| line.split_once(" lists the transactions"))
         else {
@@ -317,9 +333,10 @@ fn a_call_that_needed_a_lost_one_can_be_sent_again() {
     network.lose(&CHAIN_NODES);
     network.save("saved");
     let (voters, mut gaps) = (["log-0", "log-1", "log-2", "log-3", "log-4"], 0);
-    for kept in voters {
+    for (place, kept) in voters.into_iter().enumerate() {
         network.load("saved");
         network.lose(&Vec::from_iter(voters.into_iter().filter(|voter| *voter != kept)));
+        damage_frame(&network, kept, 1 + place);
         let printed = network.restore(0, &["--replace-log"]);
         if !printed.contains("cannot be redone") || printed.contains("The 0 others") {
             continue;
