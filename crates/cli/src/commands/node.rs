@@ -59,9 +59,8 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     }
     // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    if spec.role == Role::Verifier {
-        // Its work comes in a burst at each seal, which must not delay receipts on a machine that it shares.
-        rustix::process::nice(10)?;
+    if !is_alone {
+        flotilla_workers::shared::share_machine(spec.role != Role::Gateway);
     }
     rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
