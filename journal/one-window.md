@@ -16,7 +16,7 @@ On ten saturated cores at three times capacity, 0.5.0 gave 579 to 103,186 outcom
 | Refuses in any hiccup of 200 ms | It starts at 500 ms of the usual rate, and only then tightens, by half of the places that come free |
 | Shrinks on a path slower than 200 ms | The span is a quarter over the least recent wait, or over the builder's wait for the log |
 | Counts early nonces, which stay 5 s | Sends that later ones have overtaken do not count, nor as many as the builder has parked |
-| Refuses through a takeover | While nothing is served or the builder is recovering, the usual rate stands, and twice that is taken for up to 2.5 s |
+| Refuses through a takeover | While nothing is served or the builder is recovering, the usual rate stands, and twice that is taken. Once service resumes the backlog may be 2.5 s |
 
 `lanes/tests/flight.rs` runs it in front of a bottleneck that reports nothing, at 2,000 to 100,000 a second.
 

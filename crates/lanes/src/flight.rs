@@ -135,7 +135,8 @@ impl Flight {
         (self.is_prompt, self.is_stalled) = (age.max(path.commit_wait) <= tuning.prompt_path, is_stalled);
         if is_disturbed || is_stalled {
             self.is_late = age > 2 * tuning.span;
-            self.allowed = (tuning.longest_span + HEADROOM * age).min(tuning.held_span);
+            let most = if is_stalled { tuning.longest_wait } else { tuning.held_span };
+            self.allowed = (tuning.longest_span + HEADROOM * age).min(most);
         } else {
             (self.is_late, self.allowed) = (age > span, tuning.longest_span);
         }

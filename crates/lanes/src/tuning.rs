@@ -23,7 +23,7 @@ pub struct Tuning {
     pub standing: Duration,
     /// A window that is refusing holds the whole wait for a receipt to this, unless the path itself takes longer.
     pub span: Duration,
-    /// It starts to refuse at this wait, so a hiccup that is shorter costs no send. During a fault it may be the second.
+    /// It starts to refuse at this wait, so a hiccup that is shorter costs no send. After a fault it may be the second.
     pub longest_span: Duration,
     pub held_span: Duration,
     /// When all is well, no stage takes longer than this, nor does the whole path.
