@@ -532,7 +532,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N714: records in Glacier counted as unmended, and deletes needed `DeleteObjects`](N714-archive-services.md)
 - [N714: the package ignored `Retry-After`](N714-package-ignores-retry-after.md)
 - [N720: the cutover put the rest of a half-redone slot one block later](N720-cutover-moved-redone-blocks.md)
-- [N725: at three times its capacity, a one-core gateway collapses (open)](N725-refusals-fill-a-gateway.md)
+- [N725: at three times its capacity, a one-core gateway collapses](N725-refusals-fill-a-gateway.md)
 - [N743 and N744: an ERC-7579 link still outlasted two changes of owners](N743-link-misses-a-validator.md)
 - [N745: a trustee with code can cause the refusal that pays it](N745-trustee-causes-a-refusal.md)
 - [N770: `always-on.toml` asked for rules that no node runs under](N770-always-on-asked-for-old-rules.md)
