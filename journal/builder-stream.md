@@ -38,4 +38,6 @@ The simulator's calm cluster, seeds 1 to 3, in simulated ms. It holds no trials,
 
 ## Cost
 
+With both gaps gone, batches are smaller. At 10,000 tx/s in the simulator, gateways send 0.50 messages a transaction instead of 0.38, and builders 0.45 instead of 0.40, though other changes share in that.
+
 While the execution thread stands still, sends that the builder has read are refused only when it moves again, or after a takeover. That is at most 1.5 s, where the lobby took 600 ms.

@@ -19,6 +19,10 @@ A frame that was not kept is unpacked into the same form, so there is one path f
 
 Memory is half of `cache_mib`, between 128 MiB and 2 GiB. The oldest frames make room, since a redo is done with those first.
 
+## Results
+
+**Its gain in a whole redo was not timed,** since the machine was too crowded. In a run with a kill and then a reorg of 20,861 transactions, the new builder unpacked no frame, and each builder kept 27 MB at 4,000 tx/s.
+
 ## Cost
 
 A standby now copies and hashes every transaction, whether or not a reorg comes.
