@@ -8,6 +8,8 @@ mod drafts;
 #[allow(dead_code)]
 #[path = "../tests/engine/duel.rs"]
 mod duel;
+#[path = "../tests/engine/hops.rs"]
+mod hops;
 #[path = "../tests/engine/random.rs"]
 mod random;
 #[allow(dead_code)]
@@ -17,8 +19,9 @@ mod themes;
 use crate::{
     Engine, Stats,
     calls::{Effect, Load, Sum},
+    hop::Bridge,
     library::Library,
-    program::{Code, Op, Program, Pure, Slice},
+    program::{Code, Field, Op, Program, Pure, Slice},
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -142,6 +145,17 @@ fn a_missing_effect_in_a_program_for_a_single_call_is_noticed() {
                 disarm_ops(ops, |op| op.code == Code::Effect && is_chosen(&effects[usize::from(op.imm)]))
             })
         });
+    }
+}
+
+#[test]
+fn a_missing_guard_or_value_in_a_bridge_is_noticed() {
+    for code in [Code::ExpectZero, Code::ExpectNonZero, Code::Observe(Field::Word), Code::Keccak] {
+        let disarm = |bridge: &mut Bridge| bridge.tamper(|ops| disarm_ops(ops, |op| op.code == code));
+        assert_noticed_by(
+            |seed, tamper| hops::play(seed, tamper),
+            |library| library.tamper_with_slices(|_, slice| slice.hops.tamper(disarm)),
+        );
     }
 }
 

@@ -15,6 +15,7 @@ mod clock;
 mod draft;
 mod facts;
 mod found;
+mod hop;
 mod hopeful;
 mod library;
 mod load;

@@ -61,6 +61,8 @@ pub struct Stats {
     pub serial: u64,
     /// Of those redone, how many by a second draft, made as if another transaction had been first in the slot.
     pub second_drafts: u64,
+    /// And how many went on in another path, or with other keys, once their slices had failed.
+    pub hopped: u64,
     /// Of those speculated, how many had sums that had moved.
     pub shifted: u64,
     /// How long the committer has been at its own work, by the wall clock.

@@ -4,15 +4,12 @@ use super::{CellId, Cells};
 use crate::{mark::Mark, program::Field};
 use alloy_primitives::B256;
 use flotilla_protocol::{Chain, Changes, Key, MAX_CHAINS};
-use std::{
-    cmp::{Ordering, Reverse},
-    collections::BTreeMap,
-    hint::black_box,
-};
+use std::{cmp::Reverse, collections::BTreeMap, hint::black_box};
 
+#[derive(Clone, Copy)]
 struct Entry {
-    /// Whether it is a net write, and the leading bits of the key.
-    rank: (bool, u128, u64),
+    /// Whether it is a net write, in the first bit, and then the leading bits of the key.
+    rank: (u128, u64),
     cell: CellId,
 }
 
@@ -37,12 +34,11 @@ impl Cells<'_> {
 
     pub fn changes_of(&self, chain: Chain, cells: &[CellId]) -> Changes {
         let key = |entry: &Entry| self.first(entry.cell).key();
-        let order =
-            |a: &Entry, b: &Entry| -> Ordering { a.rank.cmp(&b.rank).then_with(|| key(a).cmp(&key(b))) };
         self.prefetch(cells);
         let mut entries = Vec::from_iter(cells.iter().map(|cell| self.entry(*cell)));
-        entries.sort_unstable_by(order);
-        let (reads, writes) = entries.split_at(entries.partition_point(|entry| !entry.rank.0));
+        entries.sort_unstable_by_key(|entry| entry.rank);
+        entries.chunk_by_mut(|a, b| a.rank == b.rank).for_each(|tied| tied.sort_unstable_by_key(key));
+        let (reads, writes) = entries.split_at(entries.partition_point(|entry| entry.rank.0 >> 127 == 0));
         let writes =
             writes.iter().map(|entry| (key(entry), self.now(entry.cell).expect("it is written"))).collect();
         let mut reads = Vec::from_iter(reads.iter().map(key));
@@ -64,7 +60,7 @@ impl Cells<'_> {
 
     fn entry(&self, cell: CellId) -> Entry {
         let (high, low) = self.first(cell).leading_bits();
-        Entry { rank: (self.is_net_write(cell), high, low), cell }
+        Entry { rank: (u128::from(self.is_net_write(cell)) << 127 | high, low), cell }
     }
 
     /// Other cores wrote these cells and their origins, and this way they arrive together.

@@ -334,6 +334,12 @@ impl<'c> Cells<'c> {
         }
     }
 
+    /// The key's cell. If it needs a new one, `first` must give its value from before the call.
+    pub fn try_open(&mut self, mark: Mark, first: impl FnOnce() -> Option<Found>) -> Slot {
+        let first = if self.find(mark).is_some() { None } else { Some(first()?) };
+        Some(self.open_marked(mark, || first.expect("it has a cell")))
+    }
+
     fn open(&mut self, chain: Chain, key: &Key, first: &Value) -> CellId {
         self.open_marked(Mark::new(chain, key), || Found::new(chain, key, first))
     }

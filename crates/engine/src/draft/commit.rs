@@ -3,7 +3,8 @@
 use super::{Drafts, Head};
 use crate::{
     cells::{CellId, Cells, Table},
-    facts::Facts,
+    facts::{Facts, Terms},
+    hop::Bridge,
     mark::Mark,
     program::{Field, Observed, Program, Reg, Registers, Slice},
 };
@@ -100,14 +101,15 @@ impl Located<'_> {
             .map(|(seen, _)| seen)
     }
 
-    /// Redoes a stale draft into `regs`, and gives the gas used. `None` if the true values lead down another path.
+    /// Redoes a stale draft into `regs`, and gives the gas used. If the true values lead down another path, it
+    /// gives the register of the guard or the key that differs.
     #[inline]
     pub fn redo<'f>(
         &self,
         table: &Table,
         facts: impl Fn() -> &'f Facts<'f>,
         regs: &mut Registers,
-    ) -> Option<u64> {
+    ) -> Result<u64, Reg> {
         let Self { program, slice, .. } = self;
         regs.load_constants(program);
         for (seen, found) in slice.watched.iter().zip(self.found) {
@@ -116,7 +118,7 @@ impl Located<'_> {
         for (reg, value) in slice.inputs.iter().zip(self.inputs) {
             regs[*reg] = *value;
         }
-        slice.run(program, self.marks, facts, regs).then(|| program.effects.gas_used(&self.head.terms, regs))
+        slice.run(program, self.marks, facts, regs).map(|()| program.effects.gas_used(&self.head.terms, regs))
     }
 
     /// Writes what was drafted, or else what a redo has left in `redone`, apart from the tip.
@@ -131,12 +133,8 @@ impl Located<'_> {
                 cells.open_proxy(cell, *value);
             }
         }
-        let (table, terms) = (&mut cells.table, &self.head.terms);
-        table.set(self.cell(0), Field::Balance, self.balance(table) - terms.fee(gas_used));
-        table.set(self.cell(0), Field::Nonce, U256::from(terms.nonce + 1));
-        for (access, bytes) in &slice.codes {
-            cells.note_code(self.cell(*access), || (*bytes).into());
-        }
+        let balance = self.balance(&cells.table);
+        finish((cells, self.cells), (&self.head.terms, balance, gas_used), &slice.codes);
     }
 
     #[inline]
@@ -163,5 +161,33 @@ impl Located<'_> {
     #[inline]
     fn cell(&self, access: u16) -> CellId {
         self.cells[usize::from(access)]
+    }
+}
+
+/// Writes what a bridge has left in `regs`, apart from the tip. `ids` are its cells.
+pub fn apply_hop(
+    bridge: &Bridge,
+    (cells, ids): (&mut Cells, &[CellId]),
+    regs: &Registers,
+    (terms, gas_used): (&Terms, u64),
+) {
+    for write in &bridge.program.effects.writes {
+        cells.table.set(ids[usize::from(write.access)], Field::Word, regs[write.value]);
+    }
+    let balance = cells.field(ids[0], Field::Balance);
+    finish((cells, ids), (terms, balance, gas_used), &bridge.codes);
+}
+
+/// Charges a signer who has this balance, and notes the code that was run.
+#[inline]
+fn finish(
+    (cells, ids): (&mut Cells, &[CellId]),
+    (terms, balance, gas_used): (&Terms, U256, u64),
+    codes: &[(u16, u32)],
+) {
+    cells.table.set(ids[0], Field::Balance, balance - terms.fee(gas_used));
+    cells.table.set(ids[0], Field::Nonce, U256::from(terms.nonce + 1));
+    for (access, bytes) in codes {
+        cells.note_code(ids[usize::from(*access)], || (*bytes).into());
     }
 }

@@ -5,7 +5,7 @@
 
 mod commit;
 
-pub use commit::Standing;
+pub use commit::{Standing, apply_hop};
 
 use crate::{
     facts::Terms,

@@ -107,6 +107,14 @@ impl Library {
         &self.families[root as usize]
     }
 
+    pub fn family_size(&self, root: PathId) -> u32 {
+        self.family(root).paths
+    }
+
+    pub fn family_of(&self, root: PathId) -> impl Iterator<Item = &Path> {
+        self.paths.iter().flatten().map(|path| &**path).filter(move |path| path.root == root)
+    }
+
     /// Every path's number is below this.
     pub fn path_ids(&self) -> usize {
         self.paths.len()

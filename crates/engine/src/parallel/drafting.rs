@@ -1,7 +1,7 @@
 //! A worker's part in whole programs: drafting transactions before the commit, and building their receipts after it.
 
 use super::{
-    commit::Verdicts,
+    commit::{Taken, Verdicts},
     guess::{Guess, Scratch, Setting},
     shadow::Shadow,
 };
@@ -255,13 +255,18 @@ impl<'a, S: StateReader> Setting<'a, S> {
     fn sheet(&self, findings: &Findings, verdicts: &Verdicts) -> Stencilled {
         let mut sheet = Stencilled::with_capacity(findings.kept.len(), self.plain.env.rules);
         let mut redone = &verdicts.redone[..];
-        for &(at, is_redone) in &verdicts.taken {
-            let slice = &self.library.path(findings.drafts.heads[usize::from(at)].path).slice;
-            let kept = &findings.kept[findings.kept_at[usize::from(at)]..][..slice.kept.len()];
-            let own = redone.split_off(..if is_redone { slice.redone } else { 0 }).expect("they were added");
-            let words = sheet.push(&slice.stencil);
-            words.extend_from_slice(own);
-            words.extend_from_slice(&kept[own.len()..]);
+        for (at, taken) in &verdicts.taken {
+            let slice = &self.library.path(findings.drafts.heads[usize::from(*at)].path).slice;
+            let kept = &findings.kept[findings.kept_at[usize::from(*at)]..][..slice.kept.len()];
+            match taken {
+                Taken::AsDrafted => sheet.push(&slice.stencil).extend_from_slice(kept),
+                Taken::Redone => {
+                    let words = sheet.push(&slice.stencil);
+                    words.extend_from_slice(redone.split_off(..slice.redone).expect("they were added"));
+                    words.extend_from_slice(&kept[slice.redone..]);
+                }
+                Taken::Across(bridge) => sheet.push(&bridge.stencil).extend(bridge.words(kept, &mut redone)),
+            }
         }
         sheet
     }

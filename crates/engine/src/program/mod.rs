@@ -56,7 +56,7 @@ pub struct Prelude {
 }
 
 /// The bytes of a transaction's data that the path depends on, such as offsets, lengths and selectors.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Shape {
     pub mask: Vec<u8>,
     pub expected: Vec<u8>,

@@ -263,7 +263,7 @@ impl Program {
 
     /// Does one operation that does not read the state.
     #[inline(always)]
-    pub(super) fn step(&self, op: &Op, facts: &Facts, regs: &mut Registers) -> Result<(), Exit> {
+    pub fn step(&self, op: &Op, facts: &Facts, regs: &mut Registers) -> Result<(), Exit> {
         regs[op.out] = match op.code {
             Code::Input(input) => facts.input(input),
             Code::Listed => {

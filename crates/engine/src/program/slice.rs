@@ -4,7 +4,7 @@
 //! have changed since, the committer redoes just the slice.
 
 use super::{Code, Field, Input, OP_NANOS, Op, Program, Reg, Registers, Stencil, Write};
-use crate::{facts::Facts, mark::Mark, routine::Routine};
+use crate::{facts::Facts, hop::Hops, mark::Mark, routine::Routine};
 use flotilla_machine::Hashed;
 use std::{
     collections::BTreeSet,
@@ -28,6 +28,7 @@ pub struct Slice {
     pub kept: Vec<Reg>,
     pub redone: usize,
     pub stencil: Arc<Stencil>,
+    pub hops: Hops,
     pub is_free: bool,
     /// Whether one of its guards depends on the slot's time or number, and no run has yet followed itself down this path.
     pub may_be_once: AtomicBool,
@@ -82,6 +83,7 @@ impl Slice {
         };
         Self {
             watched,
+            hops: Hops::new(program),
             pinned,
             codes: codes.map(|(at, access)| (at, access.code_bytes)).collect(),
             inputs: inputs.into_iter().collect(),
@@ -120,13 +122,17 @@ impl Slice {
         self.watched.iter().filter(|seen| seen.contended).map(|seen| seen.reg)
     }
 
+    pub fn ops(&self) -> &[Op] {
+        self.routine.ops()
+    }
+
     pub fn len(&self) -> usize {
         self.routine.ops().len()
     }
 
     /// Roughly how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.routine.bytes() + self.stencil.bytes()
+        self.routine.bytes() + self.stencil.bytes() + self.hops.bytes()
     }
 
     #[cfg(test)]
@@ -136,7 +142,7 @@ impl Slice {
         self.routine = Routine::new(ops, &program.known, 0);
     }
 
-    /// Says whether the path still holds, with the same keys. `regs` must have the constants, the inputs and the
+    /// Stops at the first guard that fails or key that differs, and gives its register. `regs` must have the constants, the inputs and the
     /// contended values. Few slices need the `facts`: those that hash, or whose keys are contended.
     #[inline]
     pub fn run<'f>(
@@ -145,14 +151,14 @@ impl Slice {
         marks: &[Mark],
         facts: impl Fn() -> &'f Facts<'f>,
         regs: &mut Registers,
-    ) -> bool {
+    ) -> Result<(), Reg> {
         let holds = |op: &Op, regs: &mut Registers| match op.code {
             Code::Open => (program.accesses[usize::from(op.imm)].key(regs))
                 .is_some_and(|(chain, key)| Mark::new(chain, &key) == marks[usize::from(op.imm)]),
             Code::Keccak | Code::Listed => program.step(op, facts(), regs).is_ok(),
             _ => op.compute(regs).is_ok(),
         };
-        self.routine.run(regs, &[], |op, regs| holds(op, regs).then_some(()).ok_or(())).is_ok()
+        self.routine.run(regs, &[], |op, regs| holds(op, regs).then_some(()).ok_or(op.out))
     }
 }
 

@@ -16,6 +16,7 @@ mod themes;
 mod budgets;
 mod ethereum;
 mod history;
+mod hops;
 mod isolation;
 mod learning;
 mod leaving_out;

@@ -116,6 +116,16 @@ fn drafts_that_go_stale_in_every_way_equal_serial_execution() {
 }
 
 #[test]
+fn hops_between_random_paths_equal_serial_execution() {
+    let play = |seed| {
+        apart(|| crate::hops::play(seed, |_| {}))
+            .unwrap_or_else(|difference| panic!("seed {seed}: {difference}"))
+    };
+    let all = Vec::from_par_iter((0..seeds() / 4).into_par_iter().map(play));
+    assert_often(&all, 100, |stats| stats.hopped);
+}
+
+#[test]
 fn sums_that_go_stale_in_every_way_equal_serial_execution() {
     let play = |seed| {
         apart(|| crate::themes::play_sums(seed, |_| {}))

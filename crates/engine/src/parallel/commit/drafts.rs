@@ -6,17 +6,21 @@ use crate::{
     LeftOut,
     calls::Record,
     cells::{Hints, Trail},
-    draft::{Drafts, Head, Standing},
-    facts::Facts,
+    draft::{Drafts, Head, Standing, apply_hop},
+    facts::{Facts, Terms},
     found::Found,
+    hop::{Bridge, Keys, hop},
     library::{Fork, Library, Path, PathId},
-    parallel::{guess::Guess, shares::Contract},
-    program::{Field, Registers},
+    parallel::{
+        guess::Guess,
+        shares::{Contract, target},
+    },
+    program::{Field, Reg, Registers},
 };
 use alloy_primitives::U256;
-use flotilla_machine::{Hashed, Outcome, Tip};
+use flotilla_machine::{Env, Hashed, Outcome, Tip};
 use flotilla_protocol::{StateReader, Transaction};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The drafts of one transaction, of which at most one holds.
 pub struct Drafted<'t> {
@@ -43,20 +47,33 @@ impl<'t> Drafted<'t> {
 /// What the committer tells a worker.
 #[derive(Default)]
 pub struct Verdicts {
-    /// For each transaction that was committed by a draft: which draft, and whether it was redone.
-    pub taken: Vec<(u8, bool)>,
-    /// The registers of receipts that redos have worked out.
+    /// For each transaction that was committed by a draft: which draft, and how.
+    pub taken: Vec<(u8, Taken)>,
+    /// The registers of receipts that redos and hops have worked out.
     pub redone: Vec<U256>,
     pub reruns: Record,
     /// Guesses for the worker to free.
     pub stale: Vec<(Box<Outcome>, Trail)>,
 }
 
+pub enum Taken {
+    AsDrafted,
+    Redone,
+    Across(Arc<Bridge>),
+}
+
+/// Who charges a contract for the time that a transaction's drafts take.
+enum Meter {
+    Off,
+    Since(Contract, Duration),
+    Callers,
+}
+
 /// Why no draft was committed.
 #[derive(Clone, Copy)]
 pub enum Setback {
     Inadmissible,
-    /// The redo of one would take a share of the call's time, which this contract is to blame for.
+    /// The redo of one would take time that the call, or the contract to blame, may not have.
     Costly(Option<Contract>),
     /// None can give the result.
     Spoiled(Option<Contract>),
@@ -81,10 +98,26 @@ impl<S: StateReader> Committer<'_, '_, '_, S> {
         may_take_time: bool,
         regs: &mut Registers,
     ) -> Result<Option<Setback>, LeftOut> {
+        let mut meter = if may_take_time { Meter::Callers } else { Meter::Off };
+        let result = self.by_any_draft(transaction, (drafted, guess), &mut meter, regs);
+        if let Meter::Since(contract, started) = meter {
+            self.shares.charge(contract, self.setting.plain.clock.now() - started);
+        }
+        result
+    }
+
+    #[inline]
+    fn by_any_draft(
+        &mut self,
+        transaction: &Transaction,
+        (drafted, guess): (&mut Drafted, &Guess),
+        meter: &mut Meter,
+        regs: &mut Registers,
+    ) -> Result<Option<Setback>, LeftOut> {
         let mut setback = None;
         for at in drafted.own.clone() {
             let known = self.cells.table.extent();
-            let result = self.by_draft(transaction, (drafted, at), || guess.facts(), may_take_time, regs);
+            let result = self.by_draft(transaction, (drafted, at), || guess.facts(), meter, regs);
             if let Ok(None) = result {
                 return result;
             }
@@ -104,7 +137,7 @@ impl<S: StateReader> Committer<'_, '_, '_, S> {
         transaction: &Transaction,
         (drafted, at): (&mut Drafted, usize),
         facts: impl Fn() -> &'f Facts<'f>,
-        may_take_time: bool,
+        meter: &mut Meter,
         regs: &mut Registers,
     ) -> Result<Option<Setback>, LeftOut> {
         let Drafted { drafts, found, origin, ref mut verdicts, .. } = *drafted;
@@ -116,20 +149,45 @@ impl<S: StateReader> Committer<'_, '_, '_, S> {
             let keys = writes.map(|write| write.access).chain([0]).map(key);
             self.yield_to_reservation(transaction, keys.map(|found| (found.chain, found.key())))?;
         }
-        let Self { cells, buffers, notes, tallies, .. } = self;
+        let Self { cells, buffers, notes, tallies, shares, .. } = self;
         let tally = &mut tallies[*root as usize];
+        let known = cells.table.extent();
         let draft = drafts.locate((head, program, slice), origin, &mut cells.table, &mut buffers.cells);
         let blame = |table| {
             contended(draft.changed(table).map(|seen| key(seen.access)).map(|it| (it.chain, it.key())))
         };
+        let mut may_take_time = |table| {
+            if matches!(meter, Meter::Off) && shares.is_enforced() {
+                let (contract, deadlines) =
+                    (blame(table).unwrap_or_else(|| target(transaction)), &setting.deadlines);
+                if (!shares.is_quiet() && deadlines.stops_all_work())
+                    || shares.is_spent(&contract, || deadlines.time_left())
+                {
+                    return false;
+                }
+                *meter = Meter::Since(contract, setting.plain.clock.now());
+            }
+            true
+        };
         let (gas_used, is_redone) = match draft.standing(&cells.table) {
             Standing::Current(gas_used) => (gas_used, false),
-            Standing::Stale if slice.is_free || may_take_time => {
-                match draft.redo(&cells.table, facts, regs) {
-                    Some(gas_used) => (gas_used, true),
-                    None => {
-                        tally.wasted += 1;
-                        return Ok(Some(Setback::Spoiled(blame(&cells.table))));
+            Standing::Stale if slice.is_free || may_take_time(&cells.table) => {
+                match draft.redo(&cells.table, &facts, regs) {
+                    Ok(gas_used) => (gas_used, true),
+                    Err(failed) => {
+                        let blame = blame(&cells.table);
+                        // A later draft is likelier to hold, and a hop could write what is reserved.
+                        if at + 1 == drafted.own.end && self.aside.reservation.holder().is_none() {
+                            if !may_take_time(&cells.table) {
+                                return Ok(Some(Setback::Costly(blame)));
+                            }
+                            cells.table.truncate(known);
+                            if self.by_hop(transaction, (drafted, at, failed), facts, regs)? {
+                                return Ok(None);
+                            }
+                        }
+                        self.tallies[*root as usize].wasted += 1;
+                        return Ok(Some(Setback::Spoiled(blame)));
                     }
                 }
             }
@@ -141,13 +199,11 @@ impl<S: StateReader> Committer<'_, '_, '_, S> {
             Standing::Inadmissible => return Ok(Some(Setback::Inadmissible)),
         };
         let Head { terms, weight, .. } = head;
-        let (chain, coinbase) = (terms.home, setting.plain.env.coinbase);
-        let tip =
-            Some(Tip { chain, coinbase, amount: terms.tip(gas_used) }).filter(|tip| !tip.amount.is_zero());
+        let tip = self::tip(setting.plain.env, terms, gas_used);
         super::commit((cells, &mut self.roll), setting.state, (gas_used, *weight), tip, |cells| {
             draft.apply(cells, is_redone.then_some(regs), gas_used)
         })?;
-        verdicts.taken.push((at as u8, is_redone));
+        verdicts.taken.push((at as u8, if is_redone { Taken::Redone } else { Taken::AsDrafted }));
         if is_redone {
             verdicts.redone.extend(slice.kept[..slice.redone].iter().map(|reg| regs[*reg]));
         }
@@ -156,4 +212,48 @@ impl<S: StateReader> Committer<'_, '_, '_, S> {
         self.stats.second_drafts += u64::from(at > drafted.own.start);
         Ok(None)
     }
+
+    /// Says whether it has committed another path than the draft's, whose slice has just stopped at `failed`. None of the
+    /// draft's cells may be open, since the other path need not read them all.
+    #[inline(never)]
+    fn by_hop<'f>(
+        &mut self,
+        transaction: &Transaction,
+        (drafted, at, failed): (&mut Drafted, usize, Reg),
+        facts: impl Fn() -> &'f Facts<'f>,
+        regs: &mut Registers,
+    ) -> Result<bool, LeftOut> {
+        let (Self { cells, buffers, setting, roll, .. }, head) = (&mut *self, &drafted.drafts.heads[at]);
+        let (from, known, ids) = (setting.library.path(head.path), cells.table.extent(), &mut buffers.cells);
+        let keys =
+            Keys { marks: &drafted.drafts.marks[head.keys as usize..], origin: drafted.origin + head.keys };
+        let cross = |bridge: &Bridge| {
+            bridge
+                .cross((keys, &facts), (cells, ids), setting.state, regs)
+                .inspect_err(|_| cells.table.truncate(known))
+        };
+        let Some(bridge) = hop(setting.library, (from, failed), cross) else { return Ok(false) };
+        let (gas_used, terms) = (bridge.program.effects.gas_used(&head.terms, regs), &head.terms);
+        let (used, tip) =
+            ((gas_used, head.weight - from.weight + bridge.weight), tip(setting.plain.env, terms, gas_used));
+        super::commit((cells, roll), setting.state, used, tip, |cells| {
+            apply_hop(&bridge, (cells, ids), regs, (terms, gas_used))
+        })?;
+        // Where a counter picks the keys, forecasts take the work off the committer altogether.
+        if Arc::ptr_eq(&bridge.stencil, &from.slice.stencil) {
+            *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
+        }
+        drafted.verdicts.redone.extend(bridge.sent().map(|reg| regs[reg]));
+        drafted.verdicts.taken.push((at as u8, Taken::Across(bridge)));
+        self.tallies[from.root as usize].served += 1;
+        self.stats.redone += 1;
+        self.stats.hopped += 1;
+        Ok(true)
+    }
+}
+
+#[inline]
+fn tip(env: &Env, terms: &Terms, gas_used: u64) -> Option<Tip> {
+    Some(Tip { chain: terms.home, coinbase: env.coinbase, amount: terms.tip(gas_used) })
+        .filter(|tip| !tip.amount.is_zero())
 }

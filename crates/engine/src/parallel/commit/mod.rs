@@ -1,13 +1,13 @@
 //! The committer's part: giving each transaction, in order, its result on the true state.
 //!
-//! It takes the cheapest way that is exact: keep a program's draft, redo its slice, keep a machine result whose
+//! It takes the cheapest way that is exact: keep a program's draft, redo its slice, hop to another path, keep a machine result whose
 //! reads are current, run programs for single calls, or run the machine.
 
 mod calls;
 mod drafts;
 mod lacking;
 
-pub use drafts::{Drafted, Verdicts};
+pub use drafts::{Drafted, Taken, Verdicts};
 
 use super::{
     aside::{Aside, Progress},
