@@ -67,6 +67,8 @@ struct Tally {
     /// On arrival, and at the deadline.
     refused: usize,
     late: usize,
+    /// How often one was offered to a frame that had no time for it.
+    cut: usize,
     /// From arrival at the gateway to execution or the deadline.
     longest_wait: Duration,
 }
@@ -213,6 +215,7 @@ impl Rig {
             let number = usize::from(transaction.signer[0]);
             if spent.iter().sum::<Duration>() >= FRAME {
                 left_out.push((place, LeftOut::NoRoom));
+                tallies[number].cut += 1;
             } else if sources[number].is_serial && spent[number] >= self.serial_time {
                 left_out
                     .push((place, LeftOut::Throttled { chain: transaction.home, contract: Address::ZERO }));
@@ -277,6 +280,32 @@ fn equal_storms_share_that_room() {
     let [payments, storms @ ..] = rig.run(5 * SECOND, sources);
     assert_unharmed(payments);
     assert!(storms.iter().all(|storm| storm.served >= 5 * SECOND * 200 / 6), "{storms:?}");
+}
+
+#[test]
+fn offers_fit_what_runs_and_storms_of_unequal_cost_still_share_by_time() {
+    let storm = |micros| Source { cost: Duration::from_micros(micros), ..SWAPS };
+    let (mut rig, sources) = (Rig::new(), [PAYMENTS, storm(15), storm(30), storm(60)]);
+    rig.run(SECOND, sources);
+    let [payments, storms @ ..] = rig.run(5 * SECOND, sources);
+    assert_unharmed(payments);
+    let times = [0, 1, 2].map(|at| sources[1 + at].cost * storms[at].served as u32);
+    let left = FRAME / 2 * 5 * SECOND as u32;
+    assert!(times.iter().all(|time| *time >= left / 4), "{times:?}");
+    let [served, cut] =
+        [|it: &Tally| it.served, |it: &Tally| it.cut].map(|count| storms.iter().map(count).sum::<usize>());
+    println!("{times:?} {served} {cut}");
+    assert!(cut * 4 < served, "{storms:?}");
+}
+
+#[test]
+fn a_storm_that_becomes_cheap_soon_has_all_the_room_again() {
+    let (mut rig, storm) = (Rig::new(), |micros| Source { cost: Duration::from_micros(micros), ..SWAPS });
+    rig.run(2 * SECOND, [PAYMENTS, storm(100)]);
+    rig.run(5, [PAYMENTS, storm(20)]);
+    let [payments, cheap] = rig.run(SECOND, [PAYMENTS, storm(20)]);
+    assert_unharmed(payments);
+    assert!(cheap.served >= SECOND * 245, "{cheap:?}");
 }
 
 #[test]

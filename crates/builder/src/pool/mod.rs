@@ -8,6 +8,7 @@ mod convoy;
 mod early;
 mod exits;
 mod expiry;
+mod fit;
 mod late;
 #[cfg(test)]
 mod load_tests;
@@ -84,6 +85,7 @@ pub struct Pool {
     early: early::Early,
     expiries: expiry::Expiries,
     deadline: late::Deadline,
+    fits: fit::Fits,
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
     /// How many offers are out.
@@ -112,6 +114,7 @@ impl Pool {
             early: Default::default(),
             expiries: Default::default(),
             deadline: Default::default(),
+            fits: Default::default(),
             spare: Vec::new(),
             offers: 0,
             tickets: 0,

@@ -1,6 +1,6 @@
 //! Choosing one frame's transactions, and taking back those that the engine left out.
 
-use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait};
+use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait, fit::Share};
 use crate::{
     assembler::identity,
     pending::{Pending, Sender},
@@ -44,6 +44,7 @@ pub struct Offer {
     /// How much more gas it may ask for.
     gas: u64,
     bytes: usize,
+    share: Share,
 }
 
 struct Turn {
@@ -125,7 +126,10 @@ impl Pool {
         (self.lines.is_turn_running, self.offers) = (false, self.offers + 1);
         let senders: usize = order.iter().map(|(line, _)| self.lines.queue(*line).len()).sum();
         let mut offer = Offer { turns: Vec::with_capacity(senders.min(most)), most, gas, ..Offer::default() };
+        offer.share = self.fits.share(&order);
         for (line, quota) in order {
+            let is_fitted = line != LineId::Common;
+            let quota = if is_fitted { quota.min(self.fits.room(&offer.share)) } else { quota };
             let (first, start) = (offer.turns.len(), offer.len);
             let room = |offer: &Offer| quota - (offer.len - start);
             while room(&offer) > 0
@@ -141,6 +145,7 @@ impl Pool {
             for turn in first..offer.turns.len() {
                 self.extend_turn(turn, room(&offer), &mut offer);
             }
+            offer.share.offered += if is_fitted { offer.len - start } else { 0 };
             offer.list(first);
         }
         self.lines.is_turn_running = true;
@@ -178,7 +183,7 @@ impl Pool {
         left_out.sort_by_key(|(place, _)| *place);
         let mut verdicts = left_out.into_iter().peekable();
         let mut start = 0;
-        let mut unfinished = Vec::new();
+        let (mut unfinished, mut share) = (Vec::new(), offer.share);
         for mut turn in offer.turns {
             let mut kept = 0;
             let mut obstacle = None;
@@ -214,6 +219,9 @@ impl Pool {
                 }
             }
             start += turn.offered;
+            if obstacle == Some(LeftOut::NoRoom) && turn.line != LineId::Common {
+                share.cut += kept;
+            }
             if obstacle == Some(LeftOut::Running) {
                 turn.queue[0].is_long = true;
             }
@@ -249,6 +257,7 @@ impl Pool {
                 self.spare.push(turn.queue);
             }
         }
+        self.fits.note(share);
         // Backwards, because most go back to the front of a line and must keep their order.
         for (turn, obstacle) in unfinished.into_iter().rev() {
             self.put_back(turn, obstacle, now, &mut settled);
