@@ -14,6 +14,7 @@ use super::{
     lookahead::{self, Line},
     postponed::Postponed,
     shared::Serial,
+    shares::{Marked, target},
 };
 use crate::{
     cells::{Cells, Current},
@@ -37,7 +38,8 @@ use std::{
 
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
-/// Or as few as the first figure, once their gas limits add up to the second. Heavy ones often come back with their keys together.
+/// Or as few as the first figure, once their gas limits add up to the second or if their target is slow. Heavy ones often come back
+/// with their keys together.
 const HEAVY_CHUNK: (usize, u64) = (4, 16_000_000);
 const _: () = assert!(CHUNK <= Openings::MAX_TRANSACTIONS);
 /// While guesses are this many chunks ahead of the committer, receipts come first.
@@ -66,7 +68,7 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    pub fn split(transactions: &'a [Arc<Transaction>]) -> Vec<Self> {
+    pub fn split(transactions: &'a [Arc<Transaction>], slow: &Marked) -> Vec<Self> {
         let chunk = |start, transactions| Self {
             start,
             transactions,
@@ -78,7 +80,8 @@ impl<'a> Chunk<'a> {
         let (mut chunks, mut start) = (Vec::with_capacity(transactions.len().div_ceil(CHUNK)), 0);
         while let rest @ [first, ..] = &transactions[start..] {
             // Only the first is looked at, since none is in this core's cache.
-            let fitting = HEAVY_CHUNK.1 / first.envelope.gas_limit().max(1);
+            let is_slow = !slow.is_empty() && slow.contains(&target(first));
+            let fitting = if is_slow { 0 } else { HEAVY_CHUNK.1 / first.envelope.gas_limit().max(1) };
             let len = (fitting as usize).clamp(HEAVY_CHUNK.0, CHUNK).min(rest.len());
             chunks.push(chunk(start, &rest[..len]));
             start += len;

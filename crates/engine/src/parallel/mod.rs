@@ -104,7 +104,7 @@ impl Parallel {
         let setting = advice.setting((plain, state), (limits, roll.deadlines.clone()), aside);
         self.scratch.iter().for_each(|scratch| scratch.lock().sums.clear());
         let (chunks, cells) =
-            (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
+            (Chunk::split(transactions, &advice.slow), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let call = Call::new(&setting, (&shared.pool, &self.scratch), (transactions, &chunks), &lines);
         let ran = call.run(
             serial,
@@ -149,7 +149,7 @@ impl Parallel {
         let advice = memory.advice_ahead(shared.options, plain.env);
         drop(memory);
 
-        let chunks = Chunk::split(transactions);
+        let chunks = Chunk::split(transactions, &advice.slow);
         scratch[0].lock().sums.clear();
         // A thread that has only lost its core must not leave its work to the committer.
         let until = plain.clock.worked().saturating_add(expected.time.saturating_mul(AHEAD_TIME));

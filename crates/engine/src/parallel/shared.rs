@@ -72,6 +72,7 @@ pub struct Memory {
     cold: Marked,
     pub steered: Marked,
     long: Marked,
+    slow: Marked,
     contention: Contention,
     pub guide: Guide,
     pub read_ahead: ReadAhead,
@@ -90,6 +91,8 @@ pub struct Advice {
     futile: Marked,
     steered: Marked,
     long: Marked,
+    /// Targets that a worker cannot run a whole chunk of in time.
+    pub slow: Marked,
     forecast: Marked,
     uncovered: Marked,
 }
@@ -175,6 +178,7 @@ impl Memory {
             futile: self.futile.clone(),
             steered: self.steered.clone(),
             long: self.long.clone(),
+            slow: self.slow.clone(),
             forecast: self.contention.forecast.clone(),
             uncovered: self.contention.uncovered.clone(),
         }
@@ -200,6 +204,7 @@ impl Memory {
         self.futile.next_call(notes.futile);
         self.cold.iter().for_each(|target| self.futile.remove(&target));
         self.long.next_call(notes.long);
+        self.slow.next_call(notes.slow);
     }
 }
 

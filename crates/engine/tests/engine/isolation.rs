@@ -4,7 +4,7 @@
 
 use crate::{
     asm::*,
-    duel::{CHAINS, Duel, call, user},
+    duel::{CHAINS, Duel, call, eagerly, user},
 };
 use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
@@ -404,4 +404,25 @@ fn long_calls_that_are_no_longer_offered_give_up_their_places_and_a_resend_colle
     calls(newer);
     assert_eq!(calls(begun), 1);
     assert!(calls(queued) > 100, "it ran while nobody wanted it");
+}
+
+#[test]
+fn workers_take_few_calls_of_a_slow_contract_at_a_time_and_so_leave_none_to_the_committer() {
+    let mut duel =
+        Duel::with_options(Options { use_whole_programs: false, threads: NonZeroUsize::MIN, ..eagerly() });
+    duel.parallel = duel.parallel.with_clock(Clock::stepping(Duration::from_micros(300)));
+    let contract = Address::repeat_byte(0xc0);
+    duel.install(CHAINS[0], contract, &asm().log(1).0, 0);
+    let on_committer = [(); 3].map(|()| {
+        let offer = Vec::from_iter(
+            (0..16).map(|number| duel.sign(user(number), call(CHAINS[0], contract, Vec::new()))),
+        );
+        let (before, limits) =
+            (duel.parallel.stats().speculated, Limits { time: Duration::from_secs(60), ..Limits::NONE });
+        let batch = duel.parallel.execute(&duel.state, &duel.slot, &offer, limits).batch;
+        duel.apply(&batch);
+        duel.parallel.wait_for_background();
+        16 - (duel.parallel.stats().speculated - before)
+    });
+    assert!(on_committer[0] > 8 && on_committer[2] == 0, "{on_committer:?}");
 }

@@ -59,6 +59,8 @@ pub struct Notes {
     /// Targets whose missing keys a worker could have found.
     pub cold: HashSet<Contract>,
     pub long: HashSet<Contract>,
+    /// Targets that a worker left to the committer.
+    pub slow: HashSet<Contract>,
     /// For each target, how many guesses were of no use.
     pub in_vain: HashMap<Contract, usize>,
     /// And how often programs for single calls were, where none could be learned.
@@ -143,6 +145,8 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
             *guess = Guess::Aside;
         } else if matches!(guess, Guess::Missing(_)) && self.setting.steered.contains(&target(transaction)) {
             *guess = Guess::Unguessed;
+        } else if matches!(guess, Guess::Skipped(_)) {
+            self.notes.slow.insert(target(transaction));
         }
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
             (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
