@@ -176,6 +176,11 @@ impl EncodedPart {
     }
 
     pub fn decode(&self) -> Result<Part, DecodeError> {
+        Ok(self.decode_and_hash()?.0)
+    }
+
+    /// Also says whether it has worked out the hash of every entry at home. A part may instead state one, and wrongly.
+    pub fn decode_and_hash(&self) -> Result<(Part, bool), DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
         let mut reader = table.reader(rest);
@@ -186,7 +191,8 @@ impl EncodedPart {
             entries: reader.entries(|entry, _, _| entry, |entry| &mut entry.context)?,
             dropped: reader.dropped()?,
         };
-        reader.finish().map(|()| part)
+        let is_hashed = !reader.has_stated_hash;
+        reader.finish().map(|()| (part, is_hashed))
     }
 
     /// Only what a follower of the state needs. The rest of the part is not checked.

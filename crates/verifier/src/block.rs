@@ -44,6 +44,8 @@ pub(crate) struct Summary {
     /// Each part's own [`Links`].
     links: Vec<(Chain, B256)>,
     failed: Vec<FailedEntry>,
+    /// Unless so, decoding has worked out each transaction's hash.
+    pub has_stated_hashes: bool,
 }
 
 impl Packed {
@@ -54,7 +56,8 @@ impl Packed {
 
     /// The whole part, if it is a well-formed one of this chain.
     pub(crate) fn unpack(&self, chain: Chain, summary: &mut Summary) -> Result<Part, Fault> {
-        let part = self.encoded.decode()?;
+        let (part, is_hashed) = self.encoded.decode_and_hash()?;
+        summary.has_stated_hashes |= !is_hashed;
         let rules = [
             (part.chain == chain, "it holds another chain's part"),
             (part.entries.is_sorted_by(|a, b| a.order() < b.order()), "its transactions are out of order"),

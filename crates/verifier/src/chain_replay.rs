@@ -104,7 +104,8 @@ impl<'a> Frames<'a> {
             {
                 weight += weight::part(parts.push_mut(part.unpack(self.chain, &mut summary)?));
             }
-            let signed = transactions(parts.iter().flat_map(|part| &part.entries), recovery, env.chain_ids)?;
+            let checks = (recovery, recovery == Recovery::Reference || summary.has_stated_hashes);
+            let signed = transactions(parts.iter().flat_map(|part| &part.entries), checks, env.chain_ids)?;
             let mut signed = signed.iter();
             parts.iter().try_for_each(|part| self.replay_part(machine, env, part, &mut signed))?;
         }

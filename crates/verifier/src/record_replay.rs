@@ -50,7 +50,7 @@ fn replay_frame(machine: &mut Machine, env: &Env, start: &FrameStart, parts: &[P
     for entry in order {
         let (home, hash) = (entry.context.home, entry.context.hash);
         let EntryKind::Home { revisions, .. } = entry.kind else { continue };
-        let signed = transactions([entry].into_iter(), Recovery::Reference, env.chain_ids);
+        let signed = transactions([entry].into_iter(), (Recovery::Reference, true), env.chain_ids);
         let transaction = signed.map_err(|fault| fault.on(home))?.remove(0);
         let outcome = match entry.is_failed_entry() {
             true => machine.fail(env, &state, &transaction),

@@ -12,10 +12,10 @@ pub enum Recovery {
     Reference,
 }
 
-/// The transactions of the entries that are at home, in order.
+/// The transactions of the entries that are at home, in order. Their hashes may go unchecked only if decoding worked them out.
 pub(crate) fn transactions<'a>(
     entries: impl Iterator<Item = &'a Entry>,
-    recovery: Recovery,
+    (recovery, checks_hashes): (Recovery, bool),
     ids: ChainIds,
 ) -> Result<Vec<Transaction>, Fault> {
     let (mut transactions, mut raws) = (Vec::new(), KeccakBatch::default());
@@ -23,18 +23,20 @@ pub(crate) fn transactions<'a>(
         let EntryKind::Home { raw, .. } = kind else { continue };
         let decoded = Transaction::with_signer_and_hash(raw.clone(), context.signer, context.hash, ids);
         transactions.push(decoded.map_err(|refusal| Fault::Refused(context.hash, refusal))?);
-        raws.push(raw);
+        if checks_hashes {
+            raws.push(raw);
+        }
     }
     let signed = signatures(&transactions);
     let keys = match recovery {
         Recovery::Lanes => propose_keys(&signed).into_iter().map(|key| key.map(scalar::to_bytes)).collect(),
         Recovery::Reference => vec![None; signed.len()],
     };
-    let found = raws.finish().into_iter().zip(addresses(&keys)).zip(signed);
-    for (&Transaction { hash, signer, .. }, ((true_hash, proposed), (signature, signed))) in
-        transactions.iter().zip(found)
+    let mut true_hashes = raws.finish().into_iter();
+    for (&Transaction { hash, signer, .. }, (proposed, (signature, signed))) in
+        transactions.iter().zip(addresses(&keys).into_iter().zip(signed))
     {
-        if hash != true_hash {
+        if checks_hashes && true_hashes.next() != Some(hash) {
             return Err(Fault::Diverged(hash, "its hash is misstated".into()));
         }
         if proposed != Some(signer) && recover_signer(&signature, signed) != Some(signer) {

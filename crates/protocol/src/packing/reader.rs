@@ -58,7 +58,15 @@ impl Table {
     }
 
     pub fn reader<'a, 'b>(&'a self, rest: &'b [u8]) -> Reader<'a, 'b> {
-        Reader { rest, table: self, allowance: MAX_PART_BYTES, keep: true, took_millis: 0, charge: None }
+        Reader {
+            rest,
+            table: self,
+            allowance: MAX_PART_BYTES,
+            keep: true,
+            took_millis: 0,
+            charge: None,
+            has_stated_hash: false,
+        }
     }
 }
 
@@ -114,6 +122,8 @@ pub(crate) struct Reader<'a, 'b> {
     pub(super) took_millis: u16,
     /// The frame's, once an entry has given it.
     pub charge: Option<Charge>,
+    /// Whether an entry at home has stored its hash.
+    pub has_stated_hash: bool,
 }
 
 impl<'a, 'b> Reader<'a, 'b> {

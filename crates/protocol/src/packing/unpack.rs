@@ -174,6 +174,7 @@ impl Reader<'_, '_> {
                 output: self.bytes()?,
                 revisions: self.integer()?,
             };
+            self.has_stated_hash |= hash.is_none();
             self.took_millis = if has(flag::TIMED) { self.integer()? } else { 0 };
             if has(flag::CHARGED) {
                 self.charge = Some(Charge { weight: self.integer()?, listings: self.integer()? });
