@@ -2,12 +2,12 @@
 
 #[allow(dead_code)]
 #[path = "../../machine/tests/machine/asm.rs"]
-mod asm;
+pub mod asm;
 #[path = "../tests/engine/drafts.rs"]
 mod drafts;
 #[allow(dead_code)]
 #[path = "../tests/engine/duel.rs"]
-mod duel;
+pub mod duel;
 #[path = "../tests/engine/hops.rs"]
 mod hops;
 #[path = "../tests/engine/random.rs"]

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 /// A budget is consulted at every frame, and otherwise after this much gas.
 pub(crate) const POLL_GAS: u64 = 16_000;
 /// Recovering an authorization's signer is the work of the precompile that costs this much.
-const RECOVERY_GAS: u64 = 3_000;
+pub(crate) const RECOVERY_GAS: u64 = 3_000;
 
 #[derive(Clone, Copy)]
 pub struct Budget<'a> {

@@ -2,9 +2,11 @@
 
 use crate::{
     Budget,
+    budget::RECOVERY_GAS,
     crossing::StaticSender,
     host::World,
     instructions::{self, Programs},
+    machine::RECOVERY_INPUT_BYTES,
     proxy,
     replay::Script,
     trace::Tracer,
@@ -20,7 +22,7 @@ use revm::{
         interpreter::{EthInterpreter, ExtBytecode, ReturnDataImpl, RuntimeFlags},
         interpreter_types::StackTr as _,
     },
-    precompile::Precompile,
+    precompile::{Precompile, PrecompileId, PrecompileOutput},
     primitives::{CALL_STACK_LIMIT, eip170::MAX_CODE_SIZE},
 };
 use std::{cell::RefCell, rc::Rc};
@@ -254,7 +256,16 @@ impl Run<'_> {
         }
         // A precompile compares its cost with its gas before it does the work, and looks at its gas for nothing else.
         let gas = message.gas.min(self.budget.precompile_gas);
-        let Ok(output) = self.with_input(&message.input, |input| precompile.execute(input, gas, 0)) else {
+        let is_recovery = *precompile.id() == PrecompileId::EcRec && gas >= RECOVERY_GAS;
+        let execute = |input: &[u8]| match self.world.fork.recover.as_ref().filter(|_| is_recovery) {
+            Some(recover) => Ok(PrecompileOutput::new(
+                RECOVERY_GAS,
+                recover(&input[..input.len().min(RECOVERY_INPUT_BYTES)]),
+                0,
+            )),
+            None => precompile.execute(input, gas, 0),
+        };
+        let Ok(output) = self.with_input(&message.input, execute) else {
             return Exit::halt(InstructionResult::PrecompileError);
         };
         let result = precompile_output_to_interpreter_result(output, message.gas);

@@ -43,7 +43,7 @@ pub use env::Env;
 pub use failed::failed_output;
 pub use frame::{Scheme, Status};
 pub use hashes::{Hashed, Hashes, MappingEntry};
-pub use machine::{Error, Machine, Outcome};
+pub use machine::{Error, Machine, Outcome, Recover};
 pub use overlay::{MemoryState, Overlay};
 pub use proxy::proxy_of;
 pub use replay::ReplayError;

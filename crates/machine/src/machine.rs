@@ -9,6 +9,7 @@ use crate::{
     state::{Source, State},
     tx::Tx,
 };
+use alloy_primitives::Bytes;
 use flotilla_protocol::{Chain, Executed, Key, Refusal, StateReader, Transaction, TxContext};
 use revm::{
     context_interface::cfg::GasParams,
@@ -16,7 +17,7 @@ use revm::{
     precompile::{PrecompileSpecId, Precompiles},
     primitives::hardfork::SpecId,
 };
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 /// The most memory and stacks that a machine keeps for the next transaction.
 const SPARE_MEMORY_BYTES: usize = 1 << 20;
@@ -39,7 +40,14 @@ pub(crate) struct Fork {
     pub spec: SpecId,
     pub gas: GasParams,
     pub precompiles: &'static Precompiles,
+    pub recover: Option<Recover>,
 }
+
+/// Gives the output of the precompile that recovers signers, for an input of at most 128 bytes.
+pub type Recover = Arc<dyn Fn(&[u8]) -> Bytes + Send + Sync>;
+
+/// That precompile ignores any more.
+pub(crate) const RECOVERY_INPUT_BYTES: usize = 128;
 
 /// A transaction that can be included, whether it succeeded or reverted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,6 +84,13 @@ impl Machine {
         Self::at_fork(SpecId::OSAKA)
     }
 
+    /// For machines that keep running the same transactions, and so share what they have recovered. No verifier's does.
+    pub fn with_recover(recover: Recover) -> Self {
+        let mut machine = Self::new();
+        machine.fork.recover = Some(recover);
+        machine
+    }
+
     /// A machine for Ethereum's tests of an earlier fork.
     ///
     /// # Panics
@@ -85,7 +100,7 @@ impl Machine {
         assert!((SpecId::CANCUN..=SpecId::OSAKA).contains(&spec), "the machine does not implement {spec}");
         let precompiles = Precompiles::new(PrecompileSpecId::from_spec_id(spec));
         Self {
-            fork: Fork { spec, gas: GasParams::new_spec(spec), precompiles },
+            fork: Fork { spec, gas: GasParams::new_spec(spec), precompiles, recover: None },
             state: State::default(),
             codes: CodeCache::new(spec.is_enabled_in(SpecId::PRAGUE)),
             programs: Programs::default(),

@@ -184,8 +184,10 @@ pub struct Calls {
     trees: HashMap<Entry, Arc<Tree>>,
     updates: u64,
     /// The gas and the output for each input's hash. What a worker has computed, the committer need not.
-    precompiled: Arc<Cache<(Address, B256), (u64, Bytes)>>,
+    precompiled: Arc<Precompiled>,
 }
+
+type Precompiled = Cache<(Address, B256), (u64, Bytes)>;
 
 impl Default for Calls {
     fn default() -> Self {
@@ -250,6 +252,28 @@ impl Calls {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_machine_that_shares_recovered_signers_gives_the_same_results_and_recovers_each_once() {
+        use crate::guard_tests::{asm::*, duel::*};
+        let (mut duel, contract, calls) = (Duel::new(), Address::repeat_byte(0xc0), Calls::default());
+        let copy = asm().ops(&[CALLDATASIZE, PUSH0, PUSH0, CALLDATACOPY, PUSH0, PUSH0, CALLDATASIZE, PUSH0]);
+        duel.install(CHAINS[0], contract, &copy.push(1).ops(&[CALLVALUE, STATICCALL]).pass_on().0, 0);
+        // A point of the curve has this `r`, so it gives some signer.
+        let signature = [1, 27, 1, 5].map(B256::with_last_byte).concat();
+        let mut machines = [calls.emptied().machine(), flotilla_machine::Machine::new()];
+        for (length, gas) in [(128, 2_999), (128, 3_000), (200, 9_000), (127, 9_000), (0, 9_000)] {
+            let input = signature.iter().copied().chain([7; 72]).take(length).collect();
+            let tx =
+                alloy_consensus::TxEip1559 { value: U256::from(gas), ..call(CHAINS[0], contract, input) };
+            let tx = signed(user(0), tx);
+            let [ours, theirs] =
+                machines.each_mut().map(|it| it.execute(&duel.env(), &duel.state, &tx).unwrap());
+            assert_eq!(ours, theirs);
+            assert_eq!(ours.executed.output.len(), if length >= 128 && gas >= 3_000 { 32 } else { 0 });
+        }
+        assert_eq!(calls.precompiled.len(), 3);
+    }
 
     #[test]
     fn a_calls_worth_of_precompile_results_is_remembered_however_many_came_before() {

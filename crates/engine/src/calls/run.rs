@@ -1,6 +1,8 @@
 //! Runs a transaction on call programs.
 
-use super::{Callee, Calls, Effect, End, Entry, Fragment, Params, Place, Receipts, Route, Source, State};
+use super::{
+    Callee, Calls, Effect, End, Entry, Fragment, Params, Place, Precompiled, Receipts, Route, Source, State,
+};
 use crate::{
     facts::Facts,
     prefetch::prefetch,
@@ -8,9 +10,10 @@ use crate::{
     routine::Kind,
 };
 use alloy_primitives::{Address, Bytes, U256, keccak256};
-use flotilla_machine::{Access, Hashed, Outcome, Status, Tip};
+use flotilla_machine::{Access, Hashed, Machine, Outcome, Status, Tip};
 use flotilla_protocol::{CallOutcome, Executed, StateReader};
 use revm::precompile::{PrecompileSpecId, PrecompileStatus, Precompiles};
+use std::sync::Arc;
 
 /// A program cannot be interrupted, so a transaction that needs more than this is left to the machine. They are about
 /// 1 ms of operations, and at most 3 of precompiles.
@@ -161,6 +164,29 @@ pub fn precompile(address: &Address, input: &[u8], gas: u64) -> Option<(u64, Byt
     let precompile = Precompiles::new(PrecompileSpecId::from_spec_id(SPEC)).get(address)?;
     let output = precompile.execute(input, gas.min(MAX_PRECOMPILE_GAS), 0).ok()?;
     matches!(output.status, PrecompileStatus::Success).then_some((output.gas_used, output.bytes))
+}
+
+fn remembered(cache: &Precompiled, address: Address, input: &[u8], gas: u64) -> Option<(u64, Bytes)> {
+    let key = (address, keccak256(input));
+    cache
+        .get(&key)
+        .or_else(|| precompile(&address, input, gas).inspect(|result| cache.insert(key, result.clone())))
+}
+
+impl Calls {
+    /// One that shares their recovered signers. A call that lacks keys runs in it, and again each time that some come.
+    pub fn machine(&self) -> Machine {
+        let cache = self.precompiled.clone();
+        let recover = move |input: &[u8]| {
+            remembered(&cache, ECRECOVER, input, u64::MAX).expect("it fails only for gas").1
+        };
+        Machine::with_recover(Arc::new(recover))
+    }
+
+    /// With no programs, but the same results of precompiles.
+    pub fn emptied(&self) -> Self {
+        Self { precompiled: self.precompiled.clone(), ..Self::default() }
+    }
 }
 
 impl Run<'_> {
@@ -370,11 +396,7 @@ impl Run<'_> {
         let (spent, bytes) = if address != ECRECOVER && address <= LAST_HASHING_PRECOMPILE {
             precompile(&address, input, gas)?
         } else {
-            let key = (address, keccak256(input));
-            self.calls.precompiled.get(&key).or_else(|| {
-                precompile(&address, input, gas)
-                    .inspect(|result| self.calls.precompiled.insert(key, result.clone()))
-            })?
+            remembered(&self.calls.precompiled, address, input, gas)?
         };
         self.buffers.precompile_gas += spent;
         let output = self.buffers.returned.len();

@@ -249,7 +249,8 @@ impl Library {
     /// Gives the paths that it had.
     pub fn clear(&mut self) -> HashSet<PathId> {
         let edition = self.edition + 1;
-        let empty = Self { edition, first_edition: edition, ..Self::new(self.capacity) };
+        let empty =
+            Self { edition, first_edition: edition, calls: self.calls.emptied(), ..Self::new(self.capacity) };
         std::mem::replace(self, empty).routes.into_values().collect()
     }
 

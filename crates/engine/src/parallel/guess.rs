@@ -59,6 +59,10 @@ pub struct Scratch {
 }
 
 impl Scratch {
+    pub fn new(calls: &Calls) -> Self {
+        Self { machine: calls.machine(), ..Self::default() }
+    }
+
     pub fn take_buffers(&mut self) -> (Findings, Verdicts) {
         let (mut findings, mut verdicts) = self.spares.pop().unwrap_or_default();
         findings.clear();

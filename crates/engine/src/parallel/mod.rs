@@ -76,8 +76,12 @@ pub struct LongWork {
 
 impl Parallel {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let scratch = [Arc::default()].into_iter().chain(shared.helpers.iter().cloned()).collect();
-        Self { shared, scratch, machine: Machine::default(), long: LongWork::default() }
+        let calls = shared.memory.lock().library().calls.emptied();
+        let scratch = [Arc::new(Scratch::new(&calls).into())]
+            .into_iter()
+            .chain(shared.helpers.iter().cloned())
+            .collect();
+        Self { shared, scratch, machine: calls.machine(), long: LongWork::default() }
     }
 
     pub fn wait_for_background(&self) {

@@ -113,13 +113,13 @@ impl Shared {
             recent: Recent::default(),
             stats: Stats::default(),
         };
+        let library = Library::new(options.library_bytes);
         Ok(Self {
             options,
             pool: pool.build().map_err(io::Error::other)?,
-            helpers: (0..helpers).map(|_| Arc::default()).collect(),
+            helpers: (0..helpers).map(|_| Arc::new(Scratch::new(&library.calls).into())).collect(),
             serial: serial.into(),
-            memory: Memory { library: Library::new(options.library_bytes).into(), ..Memory::default() }
-                .into(),
+            memory: Memory { library: library.into(), ..Memory::default() }.into(),
             turns: AtomicU64::new(0),
         })
     }
