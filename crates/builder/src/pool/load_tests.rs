@@ -294,7 +294,6 @@ fn offers_fit_what_runs_and_storms_of_unequal_cost_still_share_by_time() {
     assert!(times.iter().all(|time| *time >= left / 4), "{times:?}");
     let [served, cut] =
         [|it: &Tally| it.served, |it: &Tally| it.cut].map(|count| storms.iter().map(count).sum::<usize>());
-    println!("{times:?} {served} {cut}");
     assert!(cut * 4 < served, "{storms:?}");
 }
 
@@ -302,7 +301,7 @@ fn offers_fit_what_runs_and_storms_of_unequal_cost_still_share_by_time() {
 fn a_storm_that_becomes_cheap_soon_has_all_the_room_again() {
     let (mut rig, storm) = (Rig::new(), |micros| Source { cost: Duration::from_micros(micros), ..SWAPS });
     rig.run(2 * SECOND, [PAYMENTS, storm(100)]);
-    rig.run(5, [PAYMENTS, storm(20)]);
+    rig.run(SECOND / 5, [PAYMENTS, storm(20)]);
     let [payments, cheap] = rig.run(SECOND, [PAYMENTS, storm(20)]);
     assert_unharmed(payments);
     assert!(cheap.served >= SECOND * 245, "{cheap:?}");

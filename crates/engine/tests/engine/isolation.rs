@@ -410,7 +410,7 @@ fn long_calls_that_are_no_longer_offered_give_up_their_places_and_a_resend_colle
 fn workers_take_few_calls_of_a_slow_contract_at_a_time_and_so_leave_none_to_the_committer() {
     let mut duel =
         Duel::with_options(Options { use_whole_programs: false, threads: NonZeroUsize::MIN, ..eagerly() });
-    duel.parallel = duel.parallel.with_clock(Clock::stepping(Duration::from_micros(300)));
+    duel.parallel = duel.parallel.with_clock(Clock::stepping(Duration::from_micros(100)));
     let contract = Address::repeat_byte(0xc0);
     duel.install(CHAINS[0], contract, &asm().log(1).0, 0);
     let on_committer = [(); 3].map(|()| {

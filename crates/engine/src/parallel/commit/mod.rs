@@ -59,7 +59,7 @@ pub struct Notes {
     /// Targets whose missing keys a worker could have found.
     pub cold: HashSet<Contract>,
     pub long: HashSet<Contract>,
-    /// Targets that a worker left to the committer.
+    /// Targets that a worker left to the committer, and that no whole program will speed up.
     pub slow: HashSet<Contract>,
     /// For each target, how many guesses were of no use.
     pub in_vain: HashMap<Contract, usize>,
@@ -145,7 +145,7 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
             *guess = Guess::Aside;
         } else if matches!(guess, Guess::Missing(_)) && self.setting.steered.contains(&target(transaction)) {
             *guess = Guess::Unguessed;
-        } else if matches!(guess, Guess::Skipped(_)) {
+        } else if matches!(guess, Guess::Skipped(fork) if self.is_unlearnable(*fork)) {
             self.notes.slow.insert(target(transaction));
         }
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
