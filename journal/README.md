@@ -12,6 +12,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The shape of a record](frames-and-records.md)
 - [Replaying one chain from the journal](per-chain-journal.md)
 - [Fewer bytes a transaction](record-bytes.md)
+- [Packing straight from registers](stencils.md)
 - [Budgets for frames and slots](budgets.md)
 - [How many transactions a slot can hold](slot-ceilings.md)
 - [Messages that can evolve](tagged-messages.md)
@@ -35,6 +36,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
 - [Scheduling by real conflicts](scheduling.md). Superseded: the schedule was [removed](turns.md).
 - [Forecasting counters](forecasts.md)
+- [Hops, fitted offers and slow bundles](hops.md)
 - [Joins, sums and postponed reverts](any-contract.md)
 - [Unseen workloads](unseen-workloads.md)
 - [Where a contended call's time goes](phases-of-a-call.md)
