@@ -68,6 +68,7 @@ pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, St
         access_list.0.push(AccessListItem { address: CONTRACT, storage_keys: vec![B256::with_last_byte(2)] });
     }
     let lacks_keys = random.random_bool(0.2);
+    duel.drafts_ahead = seed % 2 == 1;
     for _ in 0..FRAMES {
         let offer = Vec::from_iter((0..random.random_range(20..40)).map(|_| {
             let input = [&[0; 4][..], &U256::from(random.random_range(0..16)).to_be_bytes::<32>()].concat();
