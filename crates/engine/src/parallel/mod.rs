@@ -30,7 +30,8 @@ pub use shared::Shared;
 pub use shares::{Contract, target};
 
 use crate::{
-    Committed, Limits, LongRuns, Outcome, Turn, cells::Cells, library::Library, plain::Plain, roll::Roll,
+    Committed, LeftOut, Limits, LongRuns, Outcome, Turn, cells::Cells, library::Library, plain::Plain,
+    roll::Roll,
 };
 use alloy_primitives::TxHash;
 use call::{Call, Chunk, Ran, Write};
@@ -228,7 +229,7 @@ fn end_commit(
     library: &Library,
     (roll, notes): (&Roll, &mut Notes),
 ) -> LongWork {
-    let (Serial { lessons, aside, shares, stats, .. }, mut memory) = (&mut *serial, shared.memory.lock());
+    let (Serial { lessons, aside, stats, .. }, mut memory) = (&mut *serial, shared.memory.lock());
     stats.postponed += notes.postponed.included.len() as u64;
     if library.edition == memory.library().edition {
         stats.recompiled += lessons.cover(memory.library(), notes.contended.drain()) as u64;
@@ -238,7 +239,8 @@ fn end_commit(
         drafted: stats.redone - memory.stats.redone,
         gas: roll.gas_used,
         rerun_gas: notes.rerun_gas,
-        is_held_up: aside.is_busy() || (shares.is_enforced() && !shares.is_quiet()),
+        is_held_up: aside.is_busy()
+            || roll.left_out.iter().any(|(_, why)| matches!(why, LeftOut::Throttled { .. })),
     };
     memory.roughness.note(going);
     memory.stats = *stats;

@@ -14,7 +14,7 @@ pub struct Going {
     pub drafted: u64,
     pub gas: u64,
     pub rerun_gas: u64,
-    /// A contract took much of the committer's time, or a long transaction is aside.
+    /// A contract was throttled, or a long transaction is aside.
     pub is_held_up: bool,
 }
 
@@ -43,5 +43,26 @@ impl Roughness {
 
     pub fn share(&self) -> f64 {
         self.rough / self.all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_follows_the_last_few_thousand_transactions_and_any_hold_up_at_once() {
+        let mut roughness = Roughness::default();
+        let mut after = |calls, drafted, gas, is_held_up| {
+            (0..calls).for_each(|_| {
+                roughness.note(Going { included: 500, drafted, gas, rerun_gas: 0, is_held_up })
+            });
+            (100.0 * roughness.share()).round()
+        };
+        assert_eq!(after(1, 500, 40_000_000, false), 0.0);
+        assert_eq!(after(30, 400, 40_000_000, false), 20.0);
+        assert_eq!(after(1, 500, 40_000_000, true), 100.0);
+        assert_eq!(after(20, 500, 40_000_000, false), 1.0);
+        assert_eq!(after(30, 500, 400_000_000, false), 100.0);
     }
 }
