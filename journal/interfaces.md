@@ -23,7 +23,7 @@ A core takes an input and the time, and returns effects. Only drivers wait. A st
 
 `Appender`'s methods stay as they are: a frame with its `Origins`, a seal, `heartbeat`, `flush` and `has_room`. So do `Follower::next` and `Event`. Shares, and then the stream, replace what is behind them.
 
-- The builder may hand over up to 500 frames a second, of up to 512 transactions, in order. The appender makes it wait only when its pipeline is full.
+- The builder may hand over up to 500 frames a second, of 512 transactions or, from a backlog, up to 2,048, in order. The appender makes it wait only when its pipeline is full.
 - The builder learns of a commit only from its follower. It must not assume that `LogIndex` is Raft's index, or that frames' indexes are consecutive. They only rise.
 - A frame is encoded and hashed before it is handed over, and the log never decodes a part on the commit path, but to cut extracts.
 
@@ -54,7 +54,7 @@ struct Settled { turn: u64, fates: Vec<Fate> }
 
 - Every queue, in the gateway too, is keyed by `Sender` from the start, so nonce keys need no second rewrite.
 - A sender has transactions in at most one unsettled offer, unless one worker holds them all.
-- Turns commit in order. A seal is a turn with no transactions, so it stops no drafting.
+- Turns commit in order. A seal waits for the frames that are out, since the next slot's randomness follows from their hashes. [As built](turns.md), an offer is a `Plan` and its result a `Done`.
 - Priority calls are a class of `Pending`, which Order puts first in an offer. Execution knows nothing of them.
 
 ## Invariants, to assert in release builds

@@ -43,11 +43,12 @@ cargo run --profile quick -p flotilla-builder --example pipeline -- --users 3000
 
 | µs of the builder's CPU a transaction | Before | After |
 |---|---|---|
-| Tidewater | 34.4, 39.4 | TWNEW |
-| Its redo | 29.7, 34.1 | RDNEW |
+| Tidewater | 34.4, 39.4 | 36.9, 34.1 |
+| Its redo | 29.7, 34.1 | 33.7, 31.7 |
 | `bots.toml` | 238 | 237 |
+| `v3-rush.toml`, both builds at once | 79 | 80 |
 
-So turns save no CPU by themselves, and gain only by using idle cores. We had expected a saving from keeping a transaction on one core, and did not see it.
+So turns and packing together saved no CPU that shows here, and can gain only by using idle cores. No frame of the V3 rush ran ahead. We had expected a saving from keeping a transaction on one core, and did not see it.
 
 ## The roofline
 
