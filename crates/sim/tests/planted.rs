@@ -43,3 +43,8 @@ fn a_deposed_builders_frame_is_caught() {
 fn a_stale_confirmation_is_caught() {
     assert_caught("StaleConfirmation", "stale-receipt");
 }
+
+#[test]
+fn a_frame_that_commits_stale_reads_is_caught() {
+    assert_caught("SkippedRefresh", "branch-without-reorg");
+}
