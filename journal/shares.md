@@ -21,6 +21,17 @@ A bare probe there gave 12 / 36 ms (p50 / p99) for that pattern, and 5.6 / 24 fo
 | The order | The builder still proposes, but at once, and the leader holds the proposal in a fair line. So retries and answers are as before. | Proposing from the shares alone saves 2.5 KB a frame, and needs another way to answer. |
 | Changing voters | Only the check of earlier frames is left. The builder need not hear of the change. | |
 
+## What it gains
+
+`examples/append -- links 15 6 10 5 3 8 70 56`, on the simulated links of [the last entry](slow-holders.md), from which the first row is quoted. Its runs were 20 s. Cells are p50 / p99 in ms from append to follower, each from one run. Processors are free there, so coding costs nothing.
+
+| | Calm | Mild | Rough | Mild, one slow node | Builder's output | Copying |
+|---|---|---|---|---|---|---|
+| Holders | 14 / 18 | 18 / 47 | 26 / 67 | 19 / 53 | 1.05 | 3.1 |
+| **Shares** | 9 / 12 | 12 / 33 | 15 / 51 | 13 / 28 | 1.75 | 6.9 |
+
+The shares and the leader's proposing were not timed apart. The p99 is still a lost packet on one of the two connections that have no spare: the proposal's, and the commit's push.
+
 ## What it costs
 
 For each transaction, in the simulator's calm run: five voters and 10,000 tx/s, before and after.
@@ -34,3 +45,5 @@ For each transaction, in the simulator's calm run: five voters and 10,000 tx/s, 
 
 The oracle now wants entry and body on one majority, and judges each entry as it is synced. Each of three planted bugs failed the first seed: `EntryBeforeBody`, `ProposalWithoutBody` and `AppendWithoutBody`.
 `SmallQuorum`, `OneZone` and `EarlyBodyAck` went with the code that they were in. With no wait for a body's sync at the builder, [U37](bugs/U37-slow-commits-are-never-answered.md) ended too.
+
+Left: [N820](bugs/N820-damaged-body-waives-its-entry.md). Segments are not reused, and each relay is a call with an answer, which is half of its messages.
