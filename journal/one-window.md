@@ -30,6 +30,7 @@ On ten saturated cores at three times capacity, 0.5.0 gave 579 to 103,186 outcom
 |---|---|
 | Let the path's time rise whenever the limit fails to shorten the wait | It crept: after a minute at twice a capacity of 20,000, the wait was 664 ms |
 | Let a line keep 512 places at any rate | At 2,000 a second the first waits reached 1,024 ms |
+| Let it keep 64 while they all meet their deadline | In four simulated surges on a slowed builder, 10 seconds had slow refusals. Such refusals now take their places away, and 5 have |
 
 **Left:** if the path turns slower than the span during an overload, for a reason other than the log, a gateway serves only 576 sends in each such excess until the load falls.
 

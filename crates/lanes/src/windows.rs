@@ -135,7 +135,12 @@ impl Windows {
 
     /// Takes away the place of a transaction that met its deadline in line, since the next to take it would too.
     pub fn shrink(&mut self, place: Place) {
-        if let Some(limit) = self.windows.get_mut(&place.line).and_then(|window| window.limit.as_mut()) {
+        let Some(window) = self.windows.get_mut(&place.line) else { return };
+        // Even the few places that a flight always keeps are too many for this line.
+        if window.flight.is_refusing() {
+            window.limit.get_or_insert(Limit::at(window.in_flight + 1, self.reason));
+        }
+        if let Some(limit) = &mut window.limit {
             limit.places = (limit.places - 1.0).max(1.0);
             limit.unproven_for = self.tuning.memory;
         }

@@ -163,3 +163,17 @@ fn a_high_gas_limit_costs_a_lane_its_place_only_if_it_may_use_that_gas() {
         [LineId::Overflow, LineId::Common, LineId::Overflow]
     );
 }
+
+/// As in front of a builder that is too swamped to report.
+#[test]
+fn a_line_whose_sends_all_meet_their_deadline_keeps_almost_no_place() {
+    let (mut windows, start) = (Windows::new(Tuning::default()), Instant::now());
+    let places = Vec::from_iter((0..200).map(|_| windows.admit(Lane(0), start).unwrap()));
+    windows.follow(&[], Path::default(), start + 450 * MS);
+    assert!(windows.admit(Lane(0), start + 450 * MS).is_err());
+    for place in places {
+        windows.release(place, None);
+        windows.shrink(place);
+    }
+    assert!(fill(&mut windows, 0) <= 2);
+}
