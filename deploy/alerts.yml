@@ -148,6 +148,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Checkpoint {{ $value }} is of a slot that {{ $labels.instance }} lacks. Unless that attester is behind, the owner must pause the portal within its delay."}
+      - alert: FlotillaAttestersBehind
+        expr: min(flotilla_bridge_slot_age_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No attester has a recent slot. If finality goes on, start a publisher before chain nodes drop the witnesses."}
       - alert: FlotillaAttesterBlind
         expr: flotilla_bridge_unwatched_seconds > 300
         for: 5m

@@ -33,8 +33,32 @@ Both need a past state, of which only snapshots and records are left. Records ho
 - **Failed entries.** It notes them all, since one may precede its exit.
 - **A late start.** Rotations outlast the exports, so a new attester must start from a checkpoint. The bridge's storage is then proved like a signer's account.
 
-**Finality.** Records are not signed, so whoever can write to the bucket can make a valid fork. A first version compared the gateway's hash in the background, and signed meanwhile. A model reviewer saw that it then signed forged slots ahead of the gateway, and forgot a dispute at a restart. Now a slot is released only once the gateway has it, or has been silent for five seconds. Waiting for a silent gateway would void the last payments of a dead network. Signed exports would close the rest, at the price of one more key to hand out and rotate.
+**Finality.** Records are not signed, so whoever can write to the bucket can make a valid fork. A first version compared the gateway's hash in the background, and signed meanwhile. A model reviewer saw that it then signed forged slots ahead of the gateway, and forgot a dispute at a restart. Now a slot is released only once the gateway has it, or has failed to answer. Waiting for a silent gateway would void the last payments of a dead network. Signed exports would close the rest, at the price of one more key to hand out and rotate.
 
 ## Imported chains
 
 Summing the imported balances is not enough. An import has only paths, so a forged one can hold a word at a wrapped token's `balanceOf` with no account beside it, and escape with real deposits. No lookup finds that. So each attester runs the importer on the dump, with no store, and compares the manifest's hash.
+
+## Measured
+
+By a build at `opt-level` 1, into a directory in memory, on a machine whose load was over 150. So CPU time and memory mean something, and waits do not. Each `verify` ran three times, and the rest once.
+
+Eight chains took 90,600 transactions of `tidewater.toml`, from 50,000 users.
+
+| State of all chains | 0.16 GB | 1.6 GB |
+|---|---|---|
+| Exports, a transaction | 1.1 KB | 1.3 KB |
+| `publish`, a transaction | 25 µs, 323 MiB | 30 µs, 340 MiB |
+| `verify`, a transaction | 101 to 112 µs, 312 MiB | 104 to 112 µs, 359 MiB |
+| Its restart | 0.01 s | 0.02 s |
+| Its first start, for genesis's roots | 3.7 s, 225 MiB | 34 s, 1,038 MiB |
+| Rebuilding every slot from genesis | 7.6 s, 480 MiB | 33 s, 1,272 MiB |
+| A follower, from genesis | 50 s, 1,712 MiB | 330 s, 7,785 MiB |
+
+60,000 tx/s on 8 cores allows 133 µs, so there is room only if the cores stay over 80% busy, which is not shown. On 8 cores, slots of up to 60,000 transactions peaked at 387 MiB. That rate makes slots of 150,000, which were not run. The memory of a first start is that of 32 threads, each dealing a chunk of generated state.
+
+| An escape from one imported shard | 0.1 GB | 1 GB |
+|---|---|---|
+| CPU, and peak memory | 0.7 s, 232 MiB | 6.4 s, 620 MiB |
+
+At that rate a chain of 50 GB in one shard is 5.3 core-minutes, on four threads, and must be read at 83 MB/s to take ten minutes. In eight shards it is an eighth of both. The records since the snapshot come on top, and were not timed. Nothing larger was run.

@@ -151,6 +151,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~".*Checkpoint.*"})
         eval_time: 13m
         exp_samples: [{labels: '{alertname="FlotillaFalseCheckpoint"}', value: 1}, {labels: '{alertname="FlotillaUnknownCheckpoint"}', value: 1}]
+  - name: one attester is behind, and then the publishers stop
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_bridge_slot_age_seconds{instance="a0"}', values: 900+60x20}
+      - {series: 'flotilla_bridge_slot_age_seconds{instance="a1"}', values: 20x10 80+60x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing", alertname="FlotillaAttestersBehind"}', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="FlotillaAttestersBehind"})', eval_time: 13m, exp_samples: [{labels: '{}', value: 1}]}
   - name: one attester loses Ethereum while another watches
     interval: 1m
     input_series:

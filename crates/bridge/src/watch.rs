@@ -25,6 +25,8 @@ const INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) struct Watch {
     looked_at: AtomicU64,
     head_time: AtomicU64,
+    /// The timestamp of the newest slot that it may sign.
+    slot_time: AtomicU64,
     posted_at: AtomicU64,
     delay: AtomicU64,
     /// Numbers of checkpoints, or 0.
@@ -44,6 +46,9 @@ impl Watch {
         let (mut kept, mut expected, mut agreed) = (B256::ZERO, None, 0);
         thread::scope(|scope| {
             scope.spawn(|| repeat("keep the queue's messages", || keep_messages(deployment, &mut kept)));
+            let date =
+                || attester.history.newest().map(|newest| self.slot_time.store(newest.timestamp, Relaxed));
+            scope.spawn(move || repeat("read its newest slot", date));
             if attester.history.needs_notice() {
                 scope.spawn(|| {
                     repeat("prove the accounts that have signed exits", || {
@@ -120,6 +125,11 @@ impl Watch {
                 "checkpoint_age_seconds",
                 "Time since the last checkpoint, or 0 until it is known.",
                 age(&self.posted_at),
+            ),
+            (
+                "slot_age_seconds",
+                "The age of the newest slot that this attester may sign.",
+                now.saturating_sub(self.slot_time.load(Relaxed)),
             ),
             (
                 "unserved_seconds",

@@ -179,9 +179,10 @@ impl Export {
         let possible =
             |shards: &&Vec<Bytes>| shards.len().is_power_of_two() && shards.len() <= 1 << MAX_SHARD_BITS;
         let witnesses = self.witnesses.get(&chain).filter(possible).ok_or(ExportError::NoWitness(chain))?;
-        let transitions = (Shard::all(chain, witnesses.len().ilog2() as u8).zip(witnesses))
-            .map(|(shard, witness)| flotilla_trie::verify(shard, witness, &block.accesses))
-            .collect::<Result<_, _>>()
+        let shards = Vec::from_iter(Shard::all(chain, witnesses.len().ilog2() as u8).zip(witnesses));
+        let verify =
+            |(shard, witness): (Shard, &Bytes)| flotilla_trie::verify(shard, witness, &block.accesses);
+        let transitions = crate::block::in_order(shards.into_par_iter().map(verify))
             .map_err(|error| ExportError::Witness(chain, error))?;
         let witnessed = Witnessed::new(block, transitions);
         if witnessed.roots.before != self.trusted.roots[&chain].before {

@@ -144,12 +144,18 @@ function startOf(pid) {
   }
 }
 
-/** Kills these of the bridge's programs, and starts them again after `run`. @param {string[]} names @param {() => Promise<unknown>} run @param {string[]} flags to add */
-export async function without(names, run, flags = []) {
+/** Kills these of the bridge's programs. @param {string[]} names */
+export async function kill(names) {
   const victims = processes.filter(({ name }) => names.includes(name));
   const starts = victims.map(({ pid }) => startOf(pid));
   for (const { pid } of victims) process.kill(pid, "SIGKILL");
   await eventually(() => victims.every(({ pid }, place) => !startOf(pid) || startOf(pid) !== starts[place]));
+  return victims;
+}
+
+/** Kills these, and starts them again after `run`. @param {string[]} names @param {() => Promise<unknown>} run @param {string[]} flags to add */
+export async function without(names, run, flags = []) {
+  const victims = await kill(names);
   try {
     await run();
   } finally {

@@ -30,7 +30,8 @@ export async function testOldBridge(release, version) {
   process.env.FLOTILLA_BRIDGE_CONTRACTS = build(release, version);
   await useOwnCluster("--bridge", "--chains", "2", "--chain-nodes", "2", "--slot-ms", "500", "--gateways", "1");
   const { FAUCET, connect, eventually } = await import("../support.mjs");
-  const { COIN, DIR, allDelivered, balance, bridge, deposit, flotilla, listToken, newKey, paidOnce, without } = await import("./network.mjs");
+  const { COIN, DIR, allDelivered, balance, bridge, config, deposit, flotilla, listToken, newKey, paidOnce, without } = await import("./network.mjs");
+  const { another, answers, during } = await import("./spares.mjs");
   const { checkpoint, claim, refusesPayments, wait } = await import("./waits.mjs");
 
   test(`a bridge that ${release} deployed pays out what it holds`, async (t) => {
@@ -48,8 +49,16 @@ export async function testOldBridge(release, version) {
       await assert.rejects(flotilla("bridge", "rotate", "--trustee", to, ...user.flags), /needs a portal of version 3/);
     });
 
+    await t.test("to which an attester with no state agrees", async (t) => {
+      const exports = `file://${DIR}/exports`;
+      during(t, "publish", "--dir", DIR, "--to", exports);
+      const [url, slot] = [await another(t, "stateless", "--exports", exports), Number(await connect(1, FAUCET).getBlockNumber({ cacheTime: 0 }))];
+      const [own, followers] = await Promise.all([url, config.attesters[0]].map((url) => answers(`${url}/checkpoint/${slot}`, /statement/)));
+      assert.equal(JSON.parse(own).statement, JSON.parse(followers).statement);
+    });
+
     await t.test("after a freeze", async () => {
-      const hash = await withdraw();
+      const [hash, other] = [await withdraw(), await withdraw()];
       const [coin, [, , withdrawals]] = [await balance(2, COIN, user.address), await bridge.read("summary")];
       await eventually(async () => (await checkpoint())[3] === withdrawals);
       let message = "";
@@ -61,7 +70,9 @@ export async function testOldBridge(release, version) {
       });
       assert.equal(await paidOnce(COIN, "refund", message, ...user.flags), 77n);
       assert.equal(await paidOnce(token, "claim", hash, ...user.flags), 100n);
-      assert.equal(await paidOnce(token, "escape", "--chain", 2, "--token", token, ...user.flags), 200n);
+      await flotilla("bridge", "claim", other, "--archive", `file://${DIR}/archive`, ...user.flags);
+      assert.equal(await balance(0, token, to), 400n);
+      assert.equal(await paidOnce(token, "escape", "--chain", 2, "--token", token, ...user.flags), 100n);
       assert.equal(await paidOnce(COIN, "escape", "--chain", 2, ...user.flags), coin);
     });
 

@@ -2,8 +2,6 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { cpSync, existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -11,20 +9,14 @@ import { keccak256, maxUint256, parseEther, toHex } from "viem";
 import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
-import { ATTESTERS, BINARY, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
+import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
+import { another, answers, during, get, sparePort } from "./spares.mjs";
 import { checkpoint, claim, wait } from "./waits.mjs";
 
 /** @import { TestContext } from "node:test" */
 /** @import { Hex } from "viem" */
 
 const ETHER = parseEther("1");
-let nextPort = Number(new URL(config.attesters[0]).port) + 20;
-
-/** @param {string} url @returns {Promise<string>} */
-const get = (url) => fetch(url).then((reply) => reply.text(), () => "");
-
-/** @param {string} url @param {RegExp} pattern */
-const answers = (url, pattern) => eventually(() => get(url).then((text) => pattern.test(text) && text));
 
 /** @param {string} path */
 const gatewayAt = (path) => new URL(path, GATEWAY).href;
@@ -33,15 +25,6 @@ const gatewayAt = (path) => new URL(path, GATEWAY).href;
 const newestSlot = async (url = config.attesters[0]) => JSON.parse(await answers(`${url}/slot`, /^\d+$/));
 
 const allServed = () => eventually(async () => (await checkpoint())[2] === (await portal.read("queueLength")));
-
-/** Starts an attester that the portal does not know, and gives its URL. @param {TestContext} t @param {string} name @param {string[]} flags */
-async function another(t, name, ...flags) {
-  const [{ file }, port] = [await newKey(), nextPort++];
-  const attester = spawn(BINARY, ["bridge", "attest", "--dir", DIR, "--data-dir", join(DIR, name), "--key", file, "--port", `${port}`, ...flags], { stdio: "ignore" });
-  const closed = once(attester, "close");
-  t.after(() => (attester.kill("SIGKILL"), closed));
-  return `http://127.0.0.1:${port}`;
-}
 
 /** @param {{ s3: (prefix: string) => string, dump: string, key: Hex, planted: Hex }} network `key` has imported coin, and 9 of a token that nothing backs */
 export function testStateless({ s3, dump, key, planted }) {
@@ -60,6 +43,7 @@ export function testStateless({ s3, dump, key, planted }) {
     await without(["publisher", ...ATTESTERS], async () => hashes.push(await withdraw()));
     for (const hash of hashes) await claim(hash, user.flags);
     assert.equal(await balance(0, token, to), 300n);
+    await answers(`${config.attesters[0]}/metrics`, /^flotilla_bridge_slot_age_seconds \d\d?$/m);
   });
 
   test("an attester signs nothing until it has made the imported state again from its dump", async (t) => {
@@ -79,13 +63,12 @@ export function testStateless({ s3, dump, key, planted }) {
     writeFileSync(join(dir, "config.toml"), readFileSync(join(DIR, "config.toml"), "utf8").replace(/^genesis = .*$/m, ""));
     writeFileSync(join(dir, "population.json"), "null");
     // The relayer's coin is all that the portal backs.
-    const [{ file }, port, home] = [await newKey(), nextPort++, genesis.chainAlloc[1]];
+    const [{ file }, port, home] = [await newKey(), sparePort(), genesis.chainAlloc[1]];
     const kept = Object.entries(home).filter(([address, { balance }]) => address === bridge.address || BigInt(balance) === ETHER);
     writeFileSync(join(dir, "genesis.json"), JSON.stringify({ ...genesis, alloc: {}, chainAlloc: { 1: Object.fromEntries(kept) } }));
     const flags = ["--dir", dir, "--data-dir", dir];
     await flotilla("bridge", "check-import", dump, "--chain", 2, ...flags);
-    const attester = spawn(BINARY, ["bridge", "attest", ...flags, "--key", file, "--port", `${port}`, ...exports], { stdio: "ignore" });
-    t.after(() => attester.kill("SIGKILL"));
+    during(t, "bridge", "attest", ...flags, "--key", file, "--port", `${port}`, ...exports);
     await answers(`http://127.0.0.1:${port}/queue/0`, /add up to 1500000000000000200 wei, but the portal backs only/);
 
     genesis.imported[2].supply = "0x0";
@@ -101,7 +84,7 @@ export function testStateless({ s3, dump, key, planted }) {
       if (method !== "flotilla_getProof" || params[0] !== rich.address.toLowerCase()) return undefined;
       return (await ask(gatewayAt("/chain/2"), method, poor.address, [], params[2])).result;
     }, gatewayAt);
-    const followed = await another(t, "followed", "--follower-port", `${nextPort++}`);
+    const followed = await another(t, "followed", "--follower-port", `${sparePort()}`);
     const [late, misled] = [await another(t, "late", ...exports, "--from-checkpoint"), await another(t, "misled", ...exports, "--gateway", liar)];
     const first = await newestSlot(late);
     await deposit(COIN, ETHER, 2, rich.address);
@@ -189,7 +172,8 @@ export function testStateless({ s3, dump, key, planted }) {
     const index = await portal.read("queueLength");
     await deposit(planted, 10n, 1, FAUCET.address);
     await allDelivered();
-    await answers(`${config.attesters[0]}/checkpoint/${await rpc(1, "eth_blockNumber").then(Number)}`, /nothing backs/);
+    // The delivery may be in the open slot.
+    await answers(`${config.attesters[0]}/checkpoint/${(await rpc(1, "flotilla_getStatus")).openSlot}`, /nothing backs/);
     // What follows the last checkpoint is void.
     const { transactionHash: void_ } = await connect(2, user.account).sendTransactionSync({ to: FAUCET.address, value: 5n });
     await flotilla("archive", "prune", s3("archive"), "--dir", DIR);
@@ -198,29 +182,28 @@ export function testStateless({ s3, dump, key, planted }) {
     const pids = pidsOf("");
     for (const pid of pids) process.kill(pid, "SIGKILL");
     await eventually(() => pids.every((pid) => !existsSync(`/proc/${pid}`)));
-    await without(["publisher", "relayer", ...ATTESTERS], async () => {
-      await wait(8);
-      /** @param {unknown[]} args */
-      const leave = (...args) => flotilla("bridge", ...args, "--archive", s3("archive"));
-      /** @param {Hex} asset @param {unknown[]} args */
-      async function paidOnce(asset, ...args) {
-        const before = await balance(0, asset, portal.address);
-        await leave(...args);
-        await assert.rejects(leave(...args), /AlreadyPaid/);
-        return before - (await balance(0, asset, portal.address));
-      }
-      await assert.rejects(leave("escape", "--chain", 2, "--token", planted, ...user.flags), /BadProof/);
-      await assert.rejects(leave("escape", "--chain", 1, ...user.flags), /no such balance/);
-      await assert.rejects(leave("claim", void_, ...user.flags), /has no withdrawal by/);
-      await assert.rejects(flotilla("bridge", "escape", "--chain", 2, "--archive", s3("public"), ...user.flags), /as an archive/);
-      assert.equal(await paidOnce(planted, "refund", index, ...user.flags), 10n);
-      assert.equal(await paidOnce(COIN, "refund", credit, ...user.flags), 55n);
-      assert.equal(await paidOnce(token, "claim", hash, ...user.flags), 200n);
-      assert.equal(await paidOnce(token, "escape", "--chain", 2, "--token", token, ...user.flags), 300n);
-      assert.equal(await paidOnce(COIN, "escape", "--chain", 2, ...user.flags), coin);
-      assert.equal(await paidOnce(COIN, "recover", pool, "--chain", 2, ...trustee.flags), 33n);
-      assert.equal(await paidOnce(token, "recover", pool, "--chain", 2, "--token", token, ...trustee.flags), 44n);
-      assert.equal(await paidOnce(token, "recover", pool, "--proxy-from", 1, "--chain", 2, "--token", token, ...trustee.flags), 22n);
-    });
+    await kill(["publisher", "relayer", ...ATTESTERS]);
+    await wait(8);
+    /** @param {unknown[]} args */
+    const leave = (...args) => flotilla("bridge", ...args, "--archive", s3("archive"));
+    /** @param {Hex} asset @param {unknown[]} args */
+    async function paidOnce(asset, ...args) {
+      const before = await balance(0, asset, portal.address);
+      await leave(...args);
+      await assert.rejects(leave(...args), /AlreadyPaid/);
+      return before - (await balance(0, asset, portal.address));
+    }
+    await assert.rejects(leave("escape", "--chain", 2, "--token", planted, ...user.flags), /BadProof/);
+    await assert.rejects(leave("escape", "--chain", 1, ...user.flags), /no such balance/);
+    await assert.rejects(leave("claim", void_, ...user.flags), /has no withdrawal by/);
+    await assert.rejects(flotilla("bridge", "escape", "--chain", 2, "--archive", s3("public"), ...user.flags), /as an archive/);
+    assert.equal(await paidOnce(planted, "refund", index, ...user.flags), 10n);
+    assert.equal(await paidOnce(COIN, "refund", credit, ...user.flags), 55n);
+    assert.equal(await paidOnce(token, "claim", hash, ...user.flags), 200n);
+    assert.equal(await paidOnce(token, "escape", "--chain", 2, "--token", token, ...user.flags), 300n);
+    assert.equal(await paidOnce(COIN, "escape", "--chain", 2, ...user.flags), coin);
+    assert.equal(await paidOnce(COIN, "recover", pool, "--chain", 2, ...trustee.flags), 33n);
+    assert.equal(await paidOnce(token, "recover", pool, "--chain", 2, "--token", token, ...trustee.flags), 44n);
+    assert.equal(await paidOnce(token, "recover", pool, "--proxy-from", 1, "--chain", 2, "--token", token, ...trustee.flags), 22n);
   });
 }

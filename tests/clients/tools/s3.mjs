@@ -16,7 +16,8 @@ export async function useS3(port) {
   writeFileSync(join(dir, "users.json"), JSON.stringify({ identities }));
   const ports = ["s3", "filer", "master", "volume"].flatMap((name, place) => [`-${name}.port=${port + place}`, `-${name}.port.grpc=${port + 4 + place}`]);
   const flags = "-s3 -s3.config=users.json -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=16 -volume.max=32 -volume.minFreeSpace=0 -s3.port.iceberg=0 -s3.localSocket=s3.sock -filer.localSocket=filer.sock";
-  const server = spawn("weed", ["server", ...flags.split(" "), ...ports], { cwd: dir, stdio: "ignore" });
+  // A file that fails while it loads runs no handler of "exit".
+  const server = spawn("setpriv", ["--pdeathsig=KILL", "weed", "server", ...flags.split(" "), ...ports], { cwd: dir, stdio: "ignore" });
   server.unref();
   process.on("exit", () => {
     server.kill("SIGKILL");
