@@ -65,7 +65,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [No hash before the commit](hash-after-commit.md)
 - [One hash for copies on several gateways](one-hash-for-copies.md)
 - [A surge that swamps the builder](swamped-builder.md)
-- [One clock for a send](one-clock.md). Its lobby has given way to [one stream from a gateway to the builder](builder-stream.md).
+- [One clock for a send](one-clock.md). Its calls have given way to [one stream from a gateway to the builder](builder-stream.md).
 - [A stall of verification is not overload](stalls-of-verification.md)
 
 ## Takeovers and reorgs

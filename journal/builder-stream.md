@@ -16,12 +16,15 @@ It has no task: its owner's wait drives it, so a message costs no hand-off.
 | When is credit returned? | For each sixteenth of the window, and twice a second | For each batch. No latency depends on it |
 | How does a deadline count transit? | The builder's pulse carries its clock, and the quickest reading counts | Pings. A builder that is not reading would not answer them, and would seem dead |
 | What batches? | Only a task that is busy: the forwarder, the session and the prefetcher each take all that has queued | A gap |
-| What refuses a send before the pool? | Nothing. The builder stops reading, and the gateway keeps and refuses the rest | The lobby |
+| What refuses a send before the pool? | Still the lobby, with a claim for each send, swept at each pulse | Only credits: see below |
 
 **Notices.** The task that has a batch now writes its notice to the standbys' sockets itself, and notices that meet share a write. It still waits for the notebook's thread, meanwhile. That is a wake-up, unless the disk stalls, and then only the first 4 ms of a stall are waited for.
 A write on the batch's own thread would hang with the disk, and not waiting would let a crash outrun the note. So that wait stays.
 
 **Wrong guess.** A silent builder was at first sent nothing after 60 ms. Three tests then failed: a quiet gateway's sends used to outlast a cut link or a pause of 2 to 3 s, and were now refused after 1.7 s. It gets eight more batches, as it did in effect before.
+
+**Another.** We deleted the lobby, and expected credits and the window to do its job. But what the builder had read was then refused only when the execution thread got to it. With a slowed builder (`flotilla-sim 0..4 --provoke K44`) late outcomes rose from 291 to 778.
+So it is back, without its sequence numbers or its timer.
 
 **A cut link.** Seed 24 of one build cut a gateway off from the builder in a surge. Its refusals sat in the dead connection for 3.6 s, since that had the 3 s of patience that calls have. Pulses make silence plain, so the gateway now dials again within a second.
 
@@ -39,5 +42,3 @@ The simulator's calm cluster, seeds 1 to 3, in simulated ms. It holds no trials,
 ## Cost
 
 With both gaps gone, batches are smaller. At 10,000 tx/s in the simulator, gateways send 0.50 messages a transaction instead of 0.38, and builders 0.45 instead of 0.40, though other changes share in that.
-
-While the execution thread stands still, sends that the builder has read are refused only when it moves again, or after a takeover. That is at most 1.5 s, where the lobby took 600 ms.

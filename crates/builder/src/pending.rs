@@ -1,5 +1,6 @@
 //! A transaction that a gateway has handed over, from then until its outcome is committed.
 
+use crate::intake::Claim;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
 use flotilla_protocol::{
@@ -43,6 +44,8 @@ pub struct Pending {
     pub since: Instant,
     /// Its gateway kept it past every deadline, which takes a takeover or a pause of that gateway.
     pub met_fault: bool,
+    /// Until it reaches the pool or a trial.
+    pub claim: Option<Claim>,
     /// The Unix time from which it is never offered to the engine.
     pub expires_at_ms: u64,
     /// The engine has run it off to the side.
@@ -70,6 +73,7 @@ impl Pending {
             arrived,
             since: arrived,
             met_fault: false,
+            claim: None,
             expires_at_ms: NO_EXPIRY,
             is_long: false,
             place: 0,
@@ -81,6 +85,11 @@ impl Pending {
 
     pub fn sender(&self) -> Sender {
         self.sender
+    }
+
+    /// False if the lobby has refused it. Otherwise the caller owes it an outcome.
+    pub fn take_claim(&mut self) -> bool {
+        self.claim.take().is_none_or(Claim::take)
     }
 
     /// How many rounds of fetching it has waited for.

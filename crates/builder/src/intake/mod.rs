@@ -1,10 +1,14 @@
 //! The gateways' end of the builder. Each gateway has a [`session`] for each epoch, which is one ordered stream.
 
+mod lobby;
 mod prepare;
 mod session;
 #[cfg(test)]
 mod tests;
 
+pub use lobby::Claim;
+#[cfg(test)]
+pub use lobby::Lobby;
 pub use prepare::{Preparer, Trials};
 
 use crate::{
@@ -96,6 +100,7 @@ impl Intake {
             connections: resumed,
             refusals: refused,
             pressure: desk.pressure.subscribe(),
+            lobby: Default::default(),
         };
         let inward = Inward {
             session,

@@ -1,5 +1,6 @@
 //! Turns what gateways submit into pending transactions with predicted keys, and keeps suspects from the engine.
 
+use super::lobby::{Claim, Seat};
 use crate::{
     offload::offload,
     pending::{NO_EXPIRY, Pending, Session},
@@ -12,10 +13,7 @@ use flotilla_net::Roster;
 use flotilla_protocol::{ChainIds, Epoch, Refusal, Transaction, cluster::Role, rpc::builder::Submission};
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, watch},
     time::timeout_at,
@@ -50,12 +48,7 @@ pub(super) struct Opened {
     greeted: watch::Sender<HashSet<Session>>,
 }
 
-pub(super) struct Batch {
-    pub transactions: Vec<Submission>,
-    pub arrived: Instant,
-    /// Since its gateway counted their waits.
-    pub transit: Duration,
-}
+pub(super) type Batch = Vec<(Submission, Claim)>;
 
 pub(super) struct Prepared {
     pub arrival: Arrival,
@@ -89,11 +82,10 @@ impl Preparer {
         session: Session,
         group: Vec<Batch>,
     ) -> Prepared {
-        let (this, epoch, count) =
-            (self.clone(), opened.epoch, group.iter().map(|it| it.transactions.len()).sum());
+        let (this, epoch, count) = (self.clone(), opened.epoch, group.iter().map(Vec::len).sum());
         if let Some(trials) = &self.trials {
             opened.await_greetings(&trials.roster).await;
-            trials.notices.send(group.iter().flat_map(|batch| &batch.transactions)).await;
+            trials.notices.send(group.iter().flatten().map(|(submission, _)| submission)).await;
         }
         let work = move || {
             let (mut transactions, mut malformed) = (Vec::with_capacity(count), Vec::new());
@@ -123,23 +115,23 @@ impl Preparer {
 
     fn decode(
         &self,
-        Batch { transactions, arrived, transit }: Batch,
+        batch: Batch,
         session: Session,
         decoded: &mut Vec<Pending>,
         malformed: &mut Vec<(TxHash, Refusal)>,
     ) {
-        for Submission { raw, signer, hash, lane, waited_ms, expires_at_ms } in transactions {
+        for (submission, claim) in batch.into_iter().filter(|(_, claim)| !claim.is_refused()) {
+            let Submission { raw, signer, hash, lane, expires_at_ms, .. } = submission;
             match Transaction::with_signer_and_hash(raw, signer, hash, self.chain_ids) {
                 Ok(transaction) => {
-                    let waited = Duration::from_millis(waited_ms.into());
+                    let Seat { since, arrived, met_fault, .. } = *claim.seat();
                     let mut pending = Pending::new(Arc::new(transaction), session, arrived);
-                    pending.lane = lane;
-                    pending.since = arrived.checked_sub(waited + transit).unwrap_or(arrived);
-                    pending.met_fault = waited >= self.tuning.recovering.deadline;
+                    (pending.lane, pending.since, pending.met_fault) = (lane, since, met_fault);
+                    pending.claim = Some(claim);
                     pending.expires_at_ms = expires_at_ms.unwrap_or(NO_EXPIRY);
                     decoded.push(pending);
                 }
-                Err(refusal) => malformed.push((hash, refusal)),
+                Err(refusal) => malformed.extend(claim.take().then_some((hash, refusal))),
             }
         }
     }

@@ -1,19 +1,31 @@
 //! One gateway's stream in one epoch.
 //!
-//! Its batches are taken only as fast as the pool's queue has room for them. The gateway then runs out of credit, and
-//! keeps the rest, which it can still refuse. Batches that have come meanwhile go on together.
+//! Each send waits in the [lobby](super::lobby) from when it is read. Batches that have queued meanwhile go on together.
+//! Once too many have, no more is read. The gateway then runs out of credit, and keeps the rest, which it can refuse itself.
 
-use super::prepare::{Batch, Opened, Prepared, Preparer};
-use crate::{pending::Session, prefetch::Arrival};
+use super::{
+    MAX_REFUSALS, count,
+    lobby::Lobby,
+    prepare::{Batch, Opened, Prepared, Preparer},
+};
+use crate::{admission::RETRY_AFTER, pending::Session, prefetch::Arrival};
 use flotilla_net::{Accepted, OrderedStream, Signal};
-use flotilla_protocol::rpc::builder::{Down, PULSE_INTERVAL, Pressure, Refused, Up};
+use flotilla_protocol::{
+    Overload,
+    rpc::builder::{Down, PULSE_INTERVAL, Pressure, Refused, Up},
+};
 use futures::{StreamExt, stream};
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, MissedTickBehavior, interval},
 };
 
+/// The most batches that have been read, and are yet to be prepared.
+pub(super) const QUEUED: usize = 256;
 /// No further batch joins a group that has this many transactions.
 const GROUP: usize = 256;
 /// How many of a session's groups are prepared at once.
@@ -25,6 +37,7 @@ pub struct Outward {
     pub connections: mpsc::UnboundedReceiver<Accepted>,
     pub refusals: mpsc::UnboundedReceiver<Refused>,
     pub pressure: watch::Receiver<Option<Pressure>>,
+    pub lobby: Lobby,
 }
 
 /// The half that passes batches on.
@@ -37,16 +50,16 @@ pub struct Inward {
 }
 
 pub async fn run(outward: Outward, inward: Inward) {
-    let (groups, queued) = mpsc::channel(1);
+    let (batches, queued) = mpsc::channel(QUEUED);
     tokio::select! {
         biased;
-        () = outward.talk(&inward, &groups) => {}
+        () = outward.talk(&inward, &batches) => {}
         () = inward.pass_on(queued) => {}
     }
 }
 
 impl Outward {
-    async fn talk(mut self, inward: &Inward, groups: &mpsc::Sender<Vec<Batch>>) {
+    async fn talk(mut self, inward: &Inward, batches: &mpsc::Sender<Batch>) {
         let (mut pulses, mut place) = (interval(PULSE_INTERVAL), None);
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         self.pressure.mark_changed();
@@ -63,40 +76,56 @@ impl Outward {
                     let pressure = self.pressure.borrow_and_update().clone();
                     pressure.into_iter().for_each(|pressure| self.stream.send(&Down::State(pressure)));
                 }
-                _ = pulses.tick(), if is_heard => self.stream.send(&Down::Pulse(inward.opened.at.elapsed())),
+                _ = pulses.tick(), if is_heard => {
+                    self.refuse_late(inward);
+                    self.stream.send(&Down::Pulse(inward.opened.at.elapsed()));
+                }
                 Some(refused) = self.refusals.recv(), if has_room => self.stream.send(&Down::Refused(refused)),
-                Ok(free) = groups.reserve(), if place.is_none() => place = Some(free),
+                Ok(free) = batches.reserve(), if place.is_none() => place = Some(free),
                 signal = self.stream.signal_if(has_room && place.is_some()) => {
-                    if let Signal::Message(first) = signal {
-                        place.take().expect("it wanted a message").send(self.gather(first, inward));
+                    let mut next = if let Signal::Message(first) = signal { Some(first) } else { None };
+                    while let Some(message) = next {
+                        if let Some(batch) = self.admit(message, inward) {
+                            place.take().expect("it wanted a message").send(batch);
+                            place = batches.try_reserve().ok();
+                        }
+                        next = if place.is_some() { self.stream.take() } else { None };
                     }
                 }
             }
         }
     }
 
-    fn gather(&mut self, first: Up, Inward { session, opened, preparer, .. }: &Inward) -> Vec<Batch> {
-        let (mut group, mut count, mut next, arrived) = (Vec::new(), 0, Some(first), Instant::now());
-        while let Some(message) = next {
-            match message {
-                Up::Suspects(suspects) => preparer.greet(opened, *session, suspects),
-                Up::Batch { counted_at, transactions } => {
-                    let transit =
-                        counted_at.map(|at| (arrived - opened.at).saturating_sub(at)).unwrap_or_default();
-                    count += transactions.len();
-                    group.push(Batch { transactions, arrived: arrived.into_std(), transit });
-                }
+    fn admit(&mut self, message: Up, Inward { session, opened, preparer, .. }: &Inward) -> Option<Batch> {
+        match message {
+            Up::Suspects(suspects) => {
+                preparer.greet(opened, *session, suspects);
+                None
             }
-            next = if count < GROUP { self.stream.take() } else { None };
+            Up::Batch { counted_at, transactions } => {
+                let now = Instant::now();
+                let transit = counted_at.map(|at| (now - opened.at).saturating_sub(at)).unwrap_or_default();
+                let claims = self.lobby.enter(&transactions, transit, &preparer.tuning, now.into_std());
+                Some(transactions.into_iter().zip(claims).collect())
+            }
         }
-        group
+    }
+
+    fn refuse_late(&mut self, inward: &Inward) {
+        // Until the first report, the takeover is under way.
+        let is_recovering = self.pressure.borrow().as_ref().is_none_or(|pressure| pressure.is_recovering);
+        let late = self.lobby.refuse_late(is_recovering, &inward.preparer.tuning, Instant::now().into_std());
+        let refusal = Overload::Execution.retry_in(RETRY_AFTER);
+        for some in late.chunks(MAX_REFUSALS) {
+            let refusals = some.iter().inspect(|_| count(&refusal)).map(|hash| (*hash, refusal.clone()));
+            self.stream.send(&Down::Refused(Refused { through: 0, refusals: refusals.collect() }));
+        }
     }
 }
 
 impl Inward {
-    async fn pass_on(&self, mut groups: mpsc::Receiver<Vec<Batch>>) {
-        let groups = stream::poll_fn(|context| groups.poll_recv(context))
-            .filter(|group| std::future::ready(!group.is_empty()));
+    async fn pass_on(&self, mut batches: mpsc::Receiver<Batch>) {
+        let groups = stream::poll_fn(|context| poll_group(&mut batches, context));
         let prepare = |group| self.preparer.prepare(&self.opened, self.session, group);
         let mut prepared = groups.map(prepare).buffered(PREPARING);
         while let Some(Prepared { mut arrival, malformed }) = prepared.next().await {
@@ -109,4 +138,16 @@ impl Inward {
             }
         }
     }
+}
+
+fn poll_group(batches: &mut mpsc::Receiver<Batch>, context: &mut Context) -> Poll<Option<Vec<Batch>>> {
+    let Some(first) = ready!(batches.poll_recv(context)) else { return Poll::Ready(None) };
+    let (mut size, mut group) = (first.len(), vec![first]);
+    while size < GROUP
+        && let Ok(batch) = batches.try_recv()
+    {
+        size += batch.len();
+        group.push(batch);
+    }
+    Poll::Ready(Some(group))
 }

@@ -1,12 +1,10 @@
-use super::{
-    prepare::{Batch, GREETING_WAIT},
-    *,
-};
+use super::{prepare::GREETING_WAIT, *};
 use crate::{
     prefetch::Predictor,
     testing::{sign, submission},
     trial::{Docket, Notices},
 };
+use alloy_primitives::TxHash;
 use flotilla_net::{
     Signal,
     testing::{self, TestCluster, specs},
@@ -37,10 +35,17 @@ struct Rig {
 }
 
 impl Rig {
+    /// Nothing meets its deadline.
     fn serving() -> Self {
+        Self::with_deadline(Duration::from_secs(3600))
+    }
+
+    fn with_deadline(deadline: Duration) -> Self {
+        let mut preparer = preparer(None);
+        (preparer.tuning.calm.deadline, preparer.tuning.recovering.deadline) = (deadline, deadline);
         let nodes = [specs(Role::Builder, 1), specs(Role::Gateway, 1)].concat();
         let (test, (sequencer, arrivals)) = (TestCluster::new(Default::default(), nodes), mpsc::channel(1));
-        let intake = Arc::new(Intake::new(preparer(None), sequencer, Alarm::default()));
+        let intake = Arc::new(Intake::new(preparer, sequencer, Alarm::default()));
         intake.serve(Some(1));
         let (builder, router) = (test.node("builder-0"), intake.route(Router::new()));
         tokio::spawn(async move { builder.serve(router).await });
@@ -77,7 +82,7 @@ async fn while_the_execution_thread_stands_still_the_gateway_runs_out_of_credit_
 {
     let mut rig = Rig::serving();
     let (mut stream, sample) = (rig.open(1), submission(&sign(0, 0, Default::default(), 1)));
-    let (mut sent, most) = (0, 2 * Open::WINDOW_BYTES / sample.raw.len());
+    let (mut sent, most) = (0, 100 * session::QUEUED + 2 * Open::WINDOW_BYTES / sample.raw.len());
     // Longer than a beat, which gives back all credit that is due.
     for _ in 0..40 {
         while stream.has_room() {
@@ -95,6 +100,38 @@ async fn while_the_execution_thread_stands_still_the_gateway_runs_out_of_credit_
         taken.extend(rig.arrival(&mut stream).await.iter().map(|pending| pending.lane.0));
     }
     assert!(taken.into_iter().eq(0..sent));
+}
+
+#[tokio::test]
+async fn sends_are_refused_at_their_deadline_while_the_execution_thread_stands_still_and_never_reach_it_later()
+ {
+    let deadline = Duration::from_millis(200);
+    let (mut rig, began) = (Rig::with_deadline(deadline), Instant::now());
+    let (mut stream, sample) = (rig.open(1), submission(&sign(0, 0, Default::default(), 1)));
+    let (mut refused, count) = (Vec::new(), 20);
+    // Far more than the execution thread's queue holds, and apart, so that they do not go on together.
+    for nth in 0..count {
+        let transactions = vec![Submission { hash: TxHash::repeat_byte(nth), ..sample.clone() }];
+        stream.send(&Up::Batch { counted_at: None, transactions });
+        refused.extend(pulse(&mut stream).await.1);
+    }
+    let hashes = |said: &[Down]| {
+        let refusals =
+            said.iter().flat_map(|it| if let Down::Refused(it) = it { &it.refusals[..] } else { &[] });
+        Vec::from_iter(refusals.map(|(hash, _)| hash[0]))
+    };
+    while hashes(&refused).len() < count.into() {
+        assert!(began.elapsed() < LONG, "only {:?} were refused", hashes(&refused));
+        refused.extend(pulse(&mut stream).await.1);
+    }
+    assert!(hashes(&refused).into_iter().eq(0..count) && began.elapsed() >= deadline);
+
+    let drain = async {
+        loop {
+            assert!(!rig.arrival(&mut stream).await.iter_mut().any(Pending::take_claim));
+        }
+    };
+    assert!(timeout(deadline, drain).await.is_err());
 }
 
 #[tokio::test]
@@ -166,10 +203,12 @@ async fn a_copy_that_comes_before_another_gateway_names_it_is_tried_too() {
     trials.roster.start_from(&testing::cluster(Default::default(), specs(Role::Gateway, 3)));
     let (preparer, opened) = (Arc::new(preparer(Some(trials))), Opened::now(1));
     let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
-    let transactions = [&poison, &other].map(submission).into();
+    let transactions = [&poison, &other].map(submission);
     let early = async {
         preparer.greet(&opened, 1, Vec::new());
-        let batch = Batch { transactions, arrived: opened.at.into_std(), transit: Duration::ZERO };
+        let claims =
+            Lobby::default().enter(&transactions, Duration::ZERO, &preparer.tuning, opened.at.into_std());
+        let batch = transactions.into_iter().zip(claims).collect();
         let mut arrival = preparer.prepare(&opened, 1, vec![batch]).await.arrival;
         preparer.hold_suspects(&mut arrival);
         arrival.transactions

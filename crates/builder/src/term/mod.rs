@@ -179,8 +179,9 @@ impl Term {
         transactions.into_iter().for_each(|pending| self.consider(pending, room));
     }
 
-    fn receive(&mut self, transactions: &mut [Pending], now: Instant) {
+    fn receive(&mut self, transactions: &mut Vec<Pending>, now: Instant) {
         self.gauge.submitted(transactions, now);
+        transactions.retain_mut(Pending::take_claim);
         for pending in transactions {
             self.excuse(pending, now);
             self.pool.number(pending);

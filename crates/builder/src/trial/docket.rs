@@ -52,7 +52,9 @@ impl Docket {
     /// Likewise, and keeps them for their trial.
     pub fn hold(&mut self, epoch: Epoch, batch: &mut Vec<Pending>) {
         self.advance(epoch);
-        for pending in self.separate(batch).into_iter().filter(|_| epoch == self.epoch) {
+        let mut suspects = self.separate(batch);
+        suspects.retain_mut(|pending| epoch == self.epoch && pending.take_claim());
+        for pending in suspects {
             match self.held.entry(pending.transaction.hash) {
                 Entry::Occupied(mut first) => first.get_mut().join(&pending),
                 Entry::Vacant(place) => {

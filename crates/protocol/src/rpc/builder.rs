@@ -15,6 +15,9 @@
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!
+//! A send that meets its deadline before it reaches the pool is refused at once, as its gateway would have refused it.
+//! That says nothing of other copies.
+//!
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
 //! transaction in a frame, provided that it has not since sent the transaction to a later builder. Earlier builders do
 //! not matter: the log takes no frame of theirs after the new epoch's entry.

@@ -1,6 +1,7 @@
 //! Whatever a transaction waits for, it has its outcome in time.
 
 use super::*;
+use crate::{intake::Lobby, testing::submission};
 use flotilla_protocol::ChainIds;
 
 const REDO: u64 = 16;
@@ -169,6 +170,16 @@ fn a_send_that_comes_late_gets_a_new_clock_only_after_a_fault() {
         bench.handle(Input::Submitted { epoch: 1, transactions: vec![late] });
         assert_eq!((bench.executed.len(), bench.refused.len()), if met_fault { (1, 0) } else { (0, 1) });
     }
+}
+
+#[test]
+fn a_send_that_was_refused_on_its_way_to_the_pool_has_no_second_outcome() {
+    let (mut bench, send, mut lobby) = (builder(), sign(USERS[0], 0, address(2), 1), Lobby::default());
+    let (tuning, mut pending) = (Default::default(), Pending::new(send.clone(), 0, bench.now));
+    pending.claim = lobby.enter(&[submission(&send)], Duration::from_secs(1), &tuning, bench.now).next();
+    assert_eq!(lobby.refuse_late(false, &tuning, bench.now), [send.hash]);
+    bench.handle(Input::Submitted { epoch: 1, transactions: vec![pending] });
+    assert!(bench.executed.is_empty() && bench.refused.is_empty());
 }
 
 #[test]
