@@ -24,7 +24,7 @@ A write on the batch's own thread would hang with the disk, and not waiting woul
 **Wrong guess.** A silent builder was at first sent nothing after 60 ms. Three tests then failed: a quiet gateway's sends used to outlast a cut link or a pause of 2 to 3 s, and were now refused after 1.7 s. It gets eight more batches, as it did in effect before.
 
 **Another.** We deleted the lobby, and expected credits and the window to do its job. But what the builder had read was then refused only when the execution thread got to it. With a slowed builder (`flotilla-sim 0..4 --provoke K44`) late outcomes rose from 291 to 778.
-So it is back, without its sequence numbers or its timer.
+So it is back, without its sequence numbers or its timer. Those four seeds then had 0, 82, 263 and 196, which is still more than the 0, 26, 84 and 94 from before this and the other changes of that day.
 
 **A cut link.** Seed 24 of one build cut a gateway off from the builder in a surge. Its refusals sat in the dead connection for 3.6 s, since that had the 3 s of patience that calls have. Pulses make silence plain, so the gateway now dials again within a second.
 

@@ -107,9 +107,7 @@ pub const STREAM: Target = Target {
         let Ok(message) = tagged::decode::<Up>(input) else { return false };
         let mut stream = GATEWAY.lock().unwrap();
         stream.send(&message);
-        RUNTIME.block_on(async {
-            timeout(Duration::from_secs(15), stream.receive()).await.expect("no pulse came")
-        });
+        RUNTIME.block_on(async { drop(timeout(PATIENCE, stream.signal()).await) });
         true
     },
 };

@@ -313,9 +313,10 @@ proptest! {
         let encoded = EncodedPart([vec![PART_VERSION], zstd::bulk::compress(&plain, 1)?].concat().into());
 
         prop_assert_eq!(encoded.outline().is_ok(), encoded.decode().is_ok());
-        // Damage can give an entry a CPU time, for which a `Part` has no field.
+        // Damage can give an entry a CPU time or a charge, for which a `Part` has no field.
         let mut timeless = encoded.decode_signed().ok();
         timeless.iter_mut().flat_map(|part| &mut part.transactions).for_each(|it| it.took = Default::default());
+        timeless.iter_mut().for_each(|part| part.charge = None);
         prop_assert_eq!(timeless, encoded.decode().ok().map(signed));
         if let (Ok(outline), Ok(part)) = (encoded.outline(), encoded.decode()) {
             let signers = signed(part.clone()).transactions.iter().map(|entry| entry.signer).collect();
