@@ -14,7 +14,7 @@ A bare probe there gave 12 / 36 ms (p50 / p99) for that pattern, and 5.6 / 24 fo
 | The code | `reed-solomon-erasure`. A 39 KB body takes 55 µs to code and 100 to rebuild, and 1 MB takes 1.0 and 2.2 ms. | `reed-solomon-simd` codes six times as fast, but takes 550 µs to rebuild any body, 2.1 ms for 1 MB, and 46 ms for its tables at first use. Each voter and follower would pay that on every frame. |
 | The two syncs | The body's starts a hop before the entry comes, and the journal holds the entry back until it ends. The leader sends the entry on meanwhile. They still follow each other by as much as a sync outlasts a hop. | One file for both would mix records that are deleted by snapshot and by slot. Writing both at once needs a rule at recovery that drops entries, and a lost file of bodies would then undo commits. |
 | A follower lacks a body | It waits for shares or for news of the commit, and only then asks. So a slow voter gets no extra bytes while the others carry the log. The leader sends the body on its own connection. | Fetching at once would load the leader's link just when links are slow. Dialling the leader needs a connection that Raft does not. |
-| The leader lacks one of an old entry | It says so, and followers take the entry without it. It can only be committed, from an earlier release, or deleted. | Storing the commit index, and keeping bodies that the ledger rejects. A restarted leader does not know what is committed. |
+| The leader lacks one of an old entry | Each append to the disk carries how far the log is known to be committed, and a restarted leader tells its followers. | Letting followers take any entry whose body the leader lacks, which was [N820](bugs/N820-damaged-body-waives-its-entry.md). |
 | Full disks | A needed voter uses half of its reserve, after waiting 0.5 s for the others. | Refusing would leave a frame's entry in front of the seals and of the `Archived` entries that free the disk. |
 | Followers | Four shares of five, and two cutters. | One pusher is a particular voter to wait for. Two cost 2 times the bytes, and shares 1.33. |
 | Small bodies | Whole under 12 KiB: 5 calls for 25, and a hop less. At 500 a second that is at most 30 MB/s. | |
@@ -46,4 +46,4 @@ For each transaction, in the simulator's calm run: five voters and 10,000 tx/s, 
 The oracle now wants entry and body on one majority, and judges each entry as it is synced. Each of three planted bugs failed the first seed: `EntryBeforeBody`, `ProposalWithoutBody` and `AppendWithoutBody`.
 `SmallQuorum`, `OneZone` and `EarlyBodyAck` went with the code that they were in. With no wait for a body's sync at the builder, [U37](bugs/U37-slow-commits-are-never-answered.md) ended too.
 
-Left: [N820](bugs/N820-damaged-body-waives-its-entry.md). Segments are not reused, and each relay is a call with an answer, which is half of its messages.
+Left: segments are not reused, and each relay is a call with an answer, which is half of its messages.

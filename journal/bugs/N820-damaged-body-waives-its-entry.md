@@ -1,6 +1,7 @@
-# N820: a leader whose disk lost a body lets the entry commit without it (open)
+# N820: a leader whose disk lost a body let the entry commit without it
 
-- **Found by:** a model reviewer, by reading. It has not been reproduced.
-- **Cause:** a leader that has an entry and lacks its body [lets followers take the entry alone](../shares.md), since it can only have been committed. That is untrue if a synced body was lost while Raft's journal was not: the files of bodies were removed, or their last batch was damaged, which passes for a torn write.
-- **It also needs:** that entry to be uncommitted, that voter to be elected, and most voters to have missed the shares. The frame then commits on too few disks. Repair copies it from any log node or builder that has it. If none has, the log stops and names it, and no receipt was lost unless a gateway had rebuilt it.
-- **Not chosen:** marking in Raft's journal each entry that was taken without its body. The leader would then know that the body was lost, and could still neither supply it nor drop the entry. It would have to count its disk as old, and not stand.
+- **Found by:** a model reviewer, by reading. It was never released.
+- **Cause:** a leader that had an entry and lacked its body let followers take the entry alone, since it could only have been committed. That is untrue if a synced body was lost while Raft's journal was not: the files of bodies were removed, or their last batch was damaged, which passes for a torn write.
+- **Fix:** each append to Raft's journal carries how far the log is known to be committed, at no further sync. Followers take an entry alone only up to there. A leader that is asked for a later body which it has lost stops after 5 s, so that another can lead.
+- **Not chosen:** dropping such entries at the start and counting the disk as old. If every voter had lost its bodies, that would undo commits which a builder's memory can mend.
+- **Test:** `a_leader_whose_disk_has_lost_the_only_body_of_an_entry_stops_and_does_not_commit_it`.

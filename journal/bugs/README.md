@@ -546,7 +546,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N790: viem takes a copy that is left in doubt for a success (narrowed)](N790-viem-takes-code-4-for-success.md)
 - [N740 to N742: three gaps in the new bridge's programs](N740-to-N742-bridge-review.md)
 - [N795: true checkpoints of old slots kept the network open](N795-old-slots-renew-the-lease.md)
-- [N820: a leader whose disk lost a body lets the entry commit without it (open)](N820-damaged-body-waives-its-entry.md)
+- [N820: a leader whose disk lost a body let the entry commit without it](N820-damaged-body-waives-its-entry.md)
 - [U1: a withdrawal was lost if its recipient refused it](U1-refused-withdrawal.md)
 - [U2: a freeze lost credits](U2-credit-lost-at-a-freeze.md)
 - [U3: a freeze lost all that contracts held](U3-contracts-lose-all-at-a-freeze.md)

@@ -75,6 +75,11 @@ pub enum Error {
     )]
     BodyLost { slot: Slot, frame: FrameHash },
     #[error(
+        "this node's disk has lost frame {0}, which the other voters need from it. Once they serve, start it again. \
+         If they do not, move its directory aside first, and keep that until it is ready"
+    )]
+    OwnBodyLost(FrameHash),
+    #[error(
         "the log's last final slot is {finalized}, but {holder} has slot {slot}: the voters' disks are empty or old. \
          Stop every node. Then run `flotilla restore`, or put the newest disks back and move the other voters' \
          directories aside"

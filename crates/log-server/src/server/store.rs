@@ -28,10 +28,13 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 const FRAMES_READ_AT_ONCE: usize = 32;
+/// How long the other voters have to commit an entry whose body this node has lost.
+const MISS_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) struct Store {
     disk: Arc<dyn Disk>,
@@ -40,6 +43,8 @@ pub(super) struct Store {
     /// Sent on when a body has come, and when one is synced.
     arrivals: watch::Sender<()>,
     syncs: watch::Sender<()>,
+    /// Since when each lost body has been asked for.
+    missed: Mutex<HashMap<FrameHash, Instant>>,
     cache: Mutex<BodyCache>,
     free_bytes: AtomicU64,
     reserve_bytes: u64,
@@ -99,6 +104,7 @@ impl Store {
             index: Arc::new(index.into()),
             arrivals: Default::default(),
             syncs: Default::default(),
+            missed: Mutex::default(),
             cache: BodyCache::new(cache_bytes).into(),
             reserve_bytes: tuning.reserve_bytes,
             halt,
@@ -129,6 +135,13 @@ impl Store {
 
     pub fn lacking(&self, frames: &[FrameHash]) -> Vec<FrameHash> {
         frames.iter().copied().filter(|hash| !self.holds(hash)).collect()
+    }
+
+    /// A follower needs a body that this leader has lost. If that goes on, only another leader can commit anything.
+    pub fn miss(&self, frame: FrameHash) {
+        if self.missed.lock().entry(frame).or_insert_with(Instant::now).elapsed() > MISS_PATIENCE {
+            self.halt.with(Error::OwnBodyLost(frame));
+        }
     }
 
     pub fn arrivals(&self) -> watch::Receiver<()> {

@@ -242,6 +242,41 @@ fn a_leader_that_lacks_the_bodies_of_committed_entries_still_serves() {
     });
 }
 
+#[test]
+fn a_leader_whose_disk_has_lost_the_only_body_of_an_entry_stops_and_does_not_commit_it() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (mut world, mut builder, logs) = quiet(dice, 3, 0).await;
+        let (leader, frame) = (&logs[0], builder.make(SMALL));
+        cut(&world, |name| **name == *"builder-0", |name| name != leader);
+        // Neither of the others can win without the first.
+        cut(&world, |name| *name == logs[1], |name| *name == logs[2]);
+        world.net.weather.lock().muted = Some((leader.clone(), "raft.body"));
+        builder.appender.frame(frame.clone()).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        assert!(builder.is_stored_on(&world, leader));
+        world.cut_power(&"builder-0".into());
+        drop(builder);
+
+        world.kill(leader);
+        world.disks[leader].lock().files.retain(|file, _| !file.starts_with("bodies"));
+        world.damaged.lock().insert(leader.clone());
+        world.net.weather.lock().muted = None;
+        world.start(leader);
+        sleep(Duration::from_secs(3)).await;
+        let is_committed =
+            async |world: &World| world.operator.locate(frame.header.hash()).await.map(|it| it.is_some());
+        assert_ne!(is_committed(&world).await, Ok(true), "it is committed, and no disk has it");
+        sleep(Duration::from_secs(5)).await;
+        assert!(world.damaged.lock().is_empty(), "it still leads");
+
+        world.cut_power(leader);
+        world.calm();
+        world.wait_for("another leader", |_| true).await;
+        assert_eq!(is_committed(&world).await, Ok(false));
+        world.settle().await;
+    });
+}
+
 struct Builder {
     log: LogClient,
     appender: Appender,

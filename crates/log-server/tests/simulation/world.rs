@@ -50,6 +50,8 @@ pub struct World {
     pub gone: BTreeSet<Name>,
     /// How many seconds ahead the wall clock is, for nodes started from now on.
     pub clock_skew: i64,
+    /// Each may stop once for a body that its disk has lost, and is then taken out of here.
+    pub damaged: Arc<Mutex<BTreeSet<Name>>>,
     replaced: Arc<Mutex<BTreeSet<Name>>>,
     tuning: Tuning,
     running: BTreeMap<Name, JoinHandle<()>>,
@@ -85,6 +87,7 @@ impl World {
             ready: BTreeMap::new(),
             gone: BTreeSet::new(),
             clock_skew: 0,
+            damaged: Arc::default(),
             replaced: Arc::default(),
             archive,
             cluster,
@@ -122,6 +125,7 @@ impl World {
         let node = Node::new(spec, &self.cluster, "".into(), net);
         self.ready.insert(name.clone(), node.ready.clone());
         let (net, address, replaced) = (self.net.clone(), name.clone(), self.replaced.clone());
+        let damaged = self.damaged.clone();
         let run = async move {
             let serve = |router| {
                 net.listen(&address, router);
@@ -130,6 +134,10 @@ impl World {
             match node.spec.role {
                 Role::Log => match run_on(&node, host.expect("a disk"), serve).await {
                     Err(Error::Replaced) if replaced.lock().contains(&address) => net.crash(&address),
+                    Err(Error::OwnBodyLost(_)) if damaged.lock().remove(&address) => {
+                        net.crash(&address);
+                        pending().await
+                    }
                     ended => ended.expect("a log node halted"),
                 },
                 Role::Builder => {

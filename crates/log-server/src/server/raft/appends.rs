@@ -49,9 +49,9 @@ pub(super) struct Append {
     is_behind_another: bool,
     /// No earlier process of the voter may answer.
     to: Option<Incarnation>,
-    /// Frames of uncommitted entries whose bodies the leader lacks itself.
+    /// How far the leader knows the log to be committed, also from before its start.
     #[serde(default)]
-    waived: Vec<FrameHash>,
+    recalled: Option<LogId>,
 }
 request!(Append, "raft.append", Option<Answer>);
 
@@ -76,13 +76,13 @@ impl Appends {
 }
 
 pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Option<Answer> {
-    let (Append { request, is_behind_another, to, waived }, Appends { given, current_at, commits }) =
+    let (Append { request, is_behind_another, to, recalled }, Appends { given, current_at, commits }) =
         (append, &voter.appends);
     let (term, last, committed) = (request.vote.leader_id.term, last_of(&request), request.leader_commit);
     if !voter.rejoin.incarnations.answers_for(to) {
         return None;
     }
-    let lacking = commits.lacking(voter.wal.bodies(), &request, &waived).await;
+    let lacking = commits.lacking(&voter.wal, &request, recalled).await;
     if !lacking.is_empty() {
         return Some(Answer::Lacks(lacking));
     }
@@ -104,8 +104,8 @@ pub(super) async fn receive(voter: Arc<Voter>, raft: Raft, append: Append) -> Op
 
 /// Each of the appends `ahead` of it may take a sync of its own.
 pub(super) async fn send(link: &Link, request: Request, ahead: u32) -> Outcome {
-    let (waived, limit) = (bodies::waived(link.store(), &request), TIMEOUT * (1 + ahead));
-    let append = Append { request, is_behind_another: ahead > 0, to: link.newest(), waived };
+    let (recalled, limit) = (link.wal().committed(), TIMEOUT * (1 + ahead));
+    let append = Append { request, is_behind_another: ahead > 0, to: link.newest(), recalled };
     let mut answer = link.call(&append, limit).await?;
     if let Answer::Lacks(frames) = &mut answer
         && bodies::supply(link, std::mem::take(frames), limit).await

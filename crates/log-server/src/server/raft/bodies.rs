@@ -4,13 +4,16 @@
 //! this makes sure that there is one to sync. It nearly always has come in shares, a hop ahead of the entry. Otherwise the
 //! follower waits for that or for news of the commit, and then asks the leader, whose connections are all that Raft needs.
 //!
-//! A voter that has an entry without its body therefore took it as committed, or from a release before 0.6.0, which synced
-//! the body elsewhere first, or has since deleted a body that the ledger no longer needs. Others may take it so too.
+//! With each append the [`Wal`] stores how far the log is known to be committed. So a voter can tell the entries that it
+//! took alone, or whose bodies it has deleted, from one whose body its disk has lost. Others never take that one alone.
 
-use super::{Entry, Wal, network::Link, standing::LeaderId};
-use crate::server::store::{Need, Store};
+use super::{Entry, LogId, Wal, network::Link, standing::LeaderId};
+use crate::server::store::Need;
 use bytes::Bytes;
-use flotilla_log::client::{ask_for_body, crossing_time, patience};
+use flotilla_log::{
+    client::{ask_for_body, crossing_time, patience},
+    ledger::{Command, Item, Proposal},
+};
 use flotilla_net::Peer;
 use flotilla_probe::{Bug, Step, is_planted, step};
 use flotilla_protocol::{FrameHash, FrameHeader, request};
@@ -31,37 +34,38 @@ type Request = AppendEntriesRequest<super::Types>;
 pub(super) struct Supply(pub Bytes);
 request!(Supply, "raft.body", Option<()>);
 
+/// Without those of releases before 0.6.0, which synced a body on enough nodes before they proposed its frame.
 pub(super) fn frames_of(entry: &Entry) -> impl Iterator<Item = &FrameHeader> {
-    let proposal = if let EntryPayload::Normal(proposal) = &entry.payload { Some(proposal) } else { None };
-    proposal.into_iter().flat_map(|proposal| proposal.command.frames())
+    let items = match &entry.payload {
+        EntryPayload::Normal(Proposal { command: Command::Append { items, .. }, .. }) => &items[..],
+        _ => &[],
+    };
+    items.iter().filter(|item| matches!(item, Item::SentFrame { .. })).filter_map(Item::header)
 }
 
-/// Each with its entry's index.
-fn uncommitted_frames(request: &Request) -> impl Iterator<Item = (u64, &FrameHeader)> {
-    let entries = request.entries.iter().filter(|entry| Some(entry.log_id) > request.leader_commit);
-    entries.flat_map(|entry| frames_of(entry).map(|header| (entry.log_id.index, header)))
+/// Each with its entry.
+fn frames_in(entries: &[Entry]) -> impl Iterator<Item = (LogId, &FrameHeader)> {
+    entries.iter().flat_map(|entry| frames_of(entry).map(|header| (entry.log_id, header)))
 }
 
-/// The frames that a leader cannot supply.
-pub(super) fn waived(store: &Store, request: &Request) -> Vec<FrameHash> {
-    store.lacking(&Vec::from_iter(uncommitted_frames(request).map(|(_, header)| header.hash())))
-}
-
-/// The newest leader that a follower has heard, and how far that has committed.
+/// The newest leader that a follower has heard, and how far that knows the log to be committed.
 #[derive(Default)]
-pub(super) struct Commits(watch::Sender<Option<(LeaderId, u64)>>);
+pub(super) struct Commits(watch::Sender<Option<(LeaderId, LogId)>>);
 
 impl Commits {
-    /// Waits a little for the bodies that the request's entries need, and gives those that have not come.
-    pub async fn lacking(&self, store: &Store, request: &Request, waived: &[FrameHash]) -> Vec<FrameHash> {
-        let leader = request.vote.leader_id;
-        let heard = request.leader_commit.map(|committed| (leader, committed.index));
+    /// Waits a little for the bodies that the request's entries need, and gives those that have not come. `recalled` is
+    /// the leader's [`Wal::committed`], which Raft forgets at a restart.
+    pub async fn lacking(&self, wal: &Wal, request: &Request, recalled: Option<LogId>) -> Vec<FrameHash> {
+        let (leader, store) = (request.vote.leader_id, wal.bodies());
+        // A deposed leader may have heard of a commit that its own log does not lead to.
+        let committed = request.leader_commit.max(recalled.filter(|it| it.leader_id <= leader));
+        wal.note_committed(committed);
+        let heard = committed.map(|committed| (leader, committed));
         self.0.send_if_modified(|known| heard > *known && std::mem::replace(known, heard) != heard);
 
-        let frames =
-            uncommitted_frames(request).map(|(index, header)| (index, header.hash(), header.body_bytes()));
-        let mut awaited =
-            Vec::from_iter(frames.filter(|(_, hash, _)| !waived.contains(hash) && !store.holds(hash)));
+        let uncommitted = frames_in(&request.entries).filter(|(entry, _)| Some(*entry) > committed);
+        let frames = uncommitted.map(|(entry, header)| (entry, header.hash(), header.body_bytes()));
+        let mut awaited = Vec::from_iter(frames.filter(|(_, hash, _)| !store.holds(hash)));
         if awaited.is_empty() || is_planted(Bug::AppendWithoutBody) {
             return Vec::new();
         }
@@ -71,8 +75,8 @@ impl Commits {
         let waiting = async {
             loop {
                 let committed =
-                    commits.borrow_and_update().filter(|(by, _)| *by == leader).map(|(_, index)| index);
-                awaited.retain(|(index, hash, _)| Some(*index) > committed && !store.holds(hash));
+                    commits.borrow_and_update().filter(|(by, _)| *by == leader).map(|(_, entry)| entry);
+                awaited.retain(|(entry, hash, _)| Some(*entry) > committed && !store.holds(hash));
                 if awaited.is_empty() {
                     break;
                 }
@@ -92,7 +96,11 @@ impl Commits {
 pub(super) async fn supply(link: &Link, frames: Vec<FrameHash>, limit: Duration) -> bool {
     step(Step::Reached("a follower lacked a body"));
     let send = |hash| async move {
-        let Ok(Some(packed)) = link.store().body(hash).await else { return false };
+        let store = link.wal().bodies();
+        let Ok(Some(packed)) = store.body(hash).await else {
+            store.miss(hash);
+            return false;
+        };
         metrics::counter!("flotilla_log_resent_bodies_total", "from" => "leader").increment(1);
         let limit = limit + crossing_time((BODIES_AT_ONCE * packed.len()) as u64);
         link.call(&Supply(packed), limit).await.is_ok()
@@ -100,15 +108,20 @@ pub(super) async fn supply(link: &Link, frames: Vec<FrameHash>, limit: Duration)
     stream::iter(frames).map(send).buffer_unordered(BODIES_AT_ONCE).all(ready).await
 }
 
-/// Fetches the bodies of entries that are copied from this peer outside Raft. False if it must do without those entries.
-pub(super) async fn fetch(wal: &Wal, peer: &Peer, entries: &[Entry]) -> bool {
-    let (store, frames) = (wal.bodies(), entries.iter().flat_map(frames_of).map(FrameHeader::hash));
-    let get = |hash| async move {
+/// Fetches the bodies of entries that are copied outside Raft, from a peer that knows the log to be `committed` so far.
+/// False if this voter must do without those entries.
+pub(super) async fn fetch(wal: &Wal, peer: &Peer, entries: &[Entry], committed: Option<LogId>) -> bool {
+    let (store, frames) = (wal.bodies(), frames_in(entries).map(|(entry, header)| (entry, header.hash())));
+    let get = |(entry, hash)| async move {
         match ask_for_body(peer, hash).await {
             Ok(Ok(Some(body))) => store.take(hash, body, Need::Usual).await.is_ok(),
-            answer => matches!(answer, Ok(Ok(None))),
+            Ok(Ok(None)) if Some(entry) <= committed => {
+                wal.note_committed(Some(entry));
+                true
+            }
+            _ => false,
         }
     };
-    let lacking = store.lacking(&Vec::from_iter(frames));
+    let lacking = Vec::from_iter(frames.filter(|(_, hash)| !store.holds(hash)));
     stream::iter(lacking).map(get).buffer_unordered(BODIES_AT_ONCE).all(ready).await
 }

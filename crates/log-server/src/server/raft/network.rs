@@ -15,11 +15,7 @@ use super::{
 };
 use crate::{
     disk::Hangs,
-    server::{
-        Voter,
-        store::{Need, Store},
-        trust::Trust,
-    },
+    server::{Voter, store::Need, trust::Trust},
 };
 use bytes::Bytes;
 use flotilla_log::{LogClient, ledger::StoreAddress};
@@ -88,8 +84,9 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()
     });
     let wal = voter.wal.clone();
-    let router = router
-        .route_if(is_peer(voter), move |_, GetEntries(after)| std::future::ready(wal.entries_after(after)));
+    let router = router.route_if(is_peer(voter), move |_, GetEntries(after)| {
+        std::future::ready((wal.entries_after(after), wal.committed()))
+    });
     let wal = voter.wal.clone();
     let router = router.route_if(is_peer(voter), move |_, GetLag| std::future::ready(wal.lag()));
     let wal = voter.wal.clone();
@@ -186,8 +183,8 @@ impl Link {
         &self.voters.trust
     }
 
-    pub(super) fn store(&self) -> &Store {
-        self.voters.wal.bodies()
+    pub(super) fn wal(&self) -> &Wal {
+        &self.voters.wal
     }
 
     pub(super) fn newest(&self) -> Option<Incarnation> {

@@ -350,9 +350,10 @@ impl Rejoin {
         while let Some(last) =
             self.wal.standing().1.filter(|last| last.index > 0 && Some(*last) < newest.last())
         {
-            let mut entries = peer.call(&GetEntries(last), ASK_TIMEOUT).await.unwrap_or_default();
+            let (mut entries, committed) =
+                peer.call(&GetEntries(last), ASK_TIMEOUT).await.unwrap_or_default();
             entries.retain(|entry| Some(entry.log_id) <= newest.last());
-            if entries.is_empty() || !super::bodies::fetch(&self.wal, &peer, &entries).await {
+            if entries.is_empty() || !super::bodies::fetch(&self.wal, &peer, &entries, committed).await {
                 break;
             }
             self.wal.extend(entries).await?;

@@ -68,7 +68,7 @@ pub async fn sample_raft_messages(voter: &Peer, params: Params) -> Vec<Bytes> {
         let standing = voter.call(&GetStanding, PATIENCE).await.unwrap();
         tokio::time::sleep(Duration::from_millis(2 * params.slot_ms)).await;
         let Some(last) = standing.last() else { continue };
-        let entries = voter.call(&GetEntries(last), PATIENCE).await.unwrap();
+        let (entries, _) = voter.call(&GetEntries(last), PATIENCE).await.unwrap();
         if !entries.is_empty() {
             break (standing, entries);
         }
@@ -77,7 +77,7 @@ pub async fn sample_raft_messages(voter: &Peer, params: Params) -> Vec<Bytes> {
     let ledger = Bytes::from(Ledger::genesis(params, standing.configuration.nodes.clone()).encode());
     vec![
         tagged::encode(&standing),
-        tagged::encode(&entries),
+        tagged::encode(&(&entries, last)),
         tagged::encode(&(vote, SnapshotMeta::default(), &ledger)),
         tagged::encode(&TransferLeaderRequest::<Types>::new(vote, 1, last)),
         with_request(VoteRequest::<Types>::new(vote, last)),

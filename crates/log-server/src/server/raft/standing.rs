@@ -57,7 +57,7 @@ impl Standing {
     }
 }
 
-/// Some of the entries that follow this one, if the voter has it.
+/// Some of the entries that follow this one, if the voter has it, and the newest that it knows to be committed.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetEntries(pub LogId);
-request!(GetEntries, "raft.entries", Vec<Entry>);
+request!(GetEntries, "raft.entries", (Vec<Entry>, Option<LogId>));

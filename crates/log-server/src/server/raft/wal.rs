@@ -38,13 +38,16 @@ use tokio::{sync::mpsc::Permit, time::Instant};
 #[derive(Serialize, Deserialize)]
 enum Change {
     Vote(Vote),
+    /// Releases before 0.6.0 wrote these.
     Append(Vec<Entry>),
     /// Drops the entries from this index on.
     Truncate(u64),
     /// Releases before 0.6.0 wrote these.
     Checkpoint(Box<State>),
     Notes(Notes),
-    NotedCheckpoint(Box<State>, Notes),
+    /// These two end with how far the log was known to be committed.
+    NotedCheckpoint(Box<State>, Notes, Option<LogId>),
+    NotedAppend(Vec<Entry>, Option<LogId>),
 }
 
 /// What a voter keeps beside Raft's own state.
@@ -71,6 +74,8 @@ struct State {
     stores: Stores,
     #[serde(skip)]
     notes: Notes,
+    #[serde(skip)]
+    committed: Option<LogId>,
 }
 
 /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it. A restored one comes after
@@ -100,7 +105,7 @@ impl State {
         let Snapshot { meta, snapshot } = first_snapshot(ledger);
         let (vote, purged) = (Vote::new(ledger.first_term(), 0), meta.last_log_id);
         let (entries, stores, notes) = Default::default();
-        Self { vote, snapshot: (meta, snapshot), purged, entries, stores, notes }
+        Self { vote, snapshot: (meta, snapshot), purged, entries, stores, notes, committed: None }
     }
 
     fn apply(&mut self, change: Change) {
@@ -112,7 +117,11 @@ impl State {
             Change::Truncate(index) => drop(self.entries.split_off(&index)),
             Change::Checkpoint(state) => *self = *state,
             Change::Notes(notes) => self.notes = notes,
-            Change::NotedCheckpoint(state, notes) => *self = Self { notes, ..*state },
+            Change::NotedCheckpoint(state, notes, committed) => *self = Self { notes, committed, ..*state },
+            Change::NotedAppend(entries, committed) => {
+                self.committed = self.committed.max(committed);
+                self.apply(Change::Append(entries));
+            }
         }
     }
 
@@ -133,6 +142,7 @@ impl State {
             entries,
             stores,
             notes: self.notes.clone(),
+            committed: self.committed,
         }
     }
 
@@ -232,7 +242,7 @@ impl Wal {
 
     /// Ends once the bodies that the change needs are synced.
     fn bodies_synced(&self, change: &Change) -> Option<BoxFuture<'static, ()>> {
-        let Change::Append(entries) = change else { return None };
+        let Change::NotedAppend(entries, _) = change else { return None };
         let frames = entries.iter().flat_map(frames_of).filter(|_| !is_planted(Bug::EntryBeforeBody));
         let syncs = Vec::from_iter(frames.map(|header| self.bodies().await_synced(&header.hash())));
         (!syncs.is_empty()).then(|| join_all(syncs).map(drop).boxed())
@@ -263,6 +273,16 @@ impl Wal {
 
     pub fn configuration(&self) -> Configuration {
         self.state.lock().configuration()
+    }
+
+    /// The newest entry that is known to be committed. The disk has it as of the last append.
+    pub(super) fn committed(&self) -> Option<LogId> {
+        self.state.lock().committed
+    }
+
+    pub(super) fn note_committed(&self, committed: Option<LogId>) {
+        let mut state = self.state.lock();
+        state.committed = state.committed.max(committed);
     }
 
     pub(super) fn opened_at(&self) -> Place {
@@ -331,7 +351,7 @@ impl Wal {
 
     /// Only before Raft starts.
     pub(super) async fn extend(&self, entries: Vec<Entry>) -> io::Result<()> {
-        self.change_durably(Change::Append(entries)).await
+        self.change_durably(Change::NotedAppend(entries, self.committed())).await
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {
@@ -349,8 +369,11 @@ impl Wal {
             if meta.last_log_id >= state.snapshot.0.last_log_id {
                 (state.snapshot, state.stores) = ((meta, snapshot), stores);
             }
-            let checkpoint =
-                codec::encode(&Change::NotedCheckpoint(state.compacted().into(), state.notes.clone()));
+            let checkpoint = codec::encode(&Change::NotedCheckpoint(
+                state.compacted().into(),
+                state.notes.clone(),
+                state.committed,
+            ));
             let (write, durable) = Write::new(Label::default(), checkpoint.into());
             self.send(turn, Write { new_segment: true, ..write });
             durable
@@ -419,11 +442,17 @@ impl RaftLogStorage<Types> for Wal {
         self.change_durably(Change::Vote(*vote)).await
     }
 
+    /// Raft does not get it back. Only [bodies](super::bodies) go by it.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.note_committed(committed);
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let change = Change::Append(entries.into_iter().collect());
+        let change = Change::NotedAppend(entries.into_iter().collect(), self.committed());
         if is_planted(Bug::EarlyEntryAck) {
             return self.change(change, Box::new(drop)).await.map(|()| flushed.io_completed(Ok(())));
         }
@@ -466,6 +495,7 @@ mod tests {
             purged: Some(id(5)),
             stores: Stores::default(),
             notes: Notes::default(),
+            committed: None,
             entries: [(7, entries[0].clone())].into(),
         };
         let changes = [
