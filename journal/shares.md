@@ -44,6 +44,6 @@ For each transaction, in the simulator's calm run: five voters and 10,000 tx/s, 
 ## Tests
 
 The oracle now wants entry and body on one majority, and judges each entry as it is synced. Each of three planted bugs failed the first seed: `EntryBeforeBody`, `ProposalWithoutBody` and `AppendWithoutBody`.
-`SmallQuorum`, `OneZone` and `EarlyBodyAck` went with the code that they were in. With no wait for a body's sync at the builder, [U37](bugs/U37-slow-commits-are-never-answered.md) ended too.
+`SmallQuorum`, `OneZone` and `EarlyBodyAck` went with the code that they were in. With no wait for a body's sync at the builder, and more heartbeats in flight, builders no longer [take turns on very slow disks](bugs/U37-slow-commits-are-never-answered.md).
 
 Left: segments are not reused, and each relay is a call with an answer, which is half of its messages.

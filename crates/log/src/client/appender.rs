@@ -36,6 +36,8 @@ const QUEUE: usize = 16;
 /// The most items that are not yet committed.
 const WINDOW: usize = 64;
 const MAX_PROPOSALS: usize = 16;
+/// Each waits for its commit, so these must outlast the longest write. Otherwise slow disks would look like silence.
+const MAX_BEATS: usize = 512;
 /// How often a frame that met a full log is offered again.
 const FULL_PAUSE: Duration = Duration::from_millis(25);
 /// Any proposal shows that the builder is alive, so a heartbeat this soon after one is left out.
@@ -313,7 +315,7 @@ impl Pipeline {
             Ok(())
         };
         let wanted = stream::repeat(()).then(|()| self.signals.heartbeat.notified());
-        wanted.map(Ok).try_for_each_concurrent(WINDOW, beat).await
+        wanted.map(Ok).try_for_each_concurrent(MAX_BEATS, beat).await
     }
 
     async fn watch_stores(&self) -> Infallible {
