@@ -3,7 +3,7 @@
 ## The problem
 
 The commit path, the builder and the gateway are to be rebuilt side by side. Today they meet in four calls, an appender and a follower, and order is lost and rebuilt three times between them.
-This entry fixes where the parts meet, so that each can land alone. It is a contract for work to come: only what it calls "unchanged" exists.
+This entry fixes where the parts meet, so that each can land alone. It was written before the work. [The builder's stream](builder-stream.md), [the window](one-window.md), [turns](turns.md) and [shares](shares.md) say what was built, and where that differs. `Sender` and previews were not.
 
 ## Who owns what
 
