@@ -3,7 +3,6 @@
 use super::{
     SnapshotMeta, Types,
     appends::Append,
-    bodies::Supply,
     farewell::Leave,
     handover::GetFitness,
     network::{Canvass, Install, Transfer},
@@ -25,7 +24,6 @@ pub fn is_raft_message(bytes: &[u8]) -> bool {
     let ledger = Ledger::decode(bytes).map(|ledger| Ledger::decode(&ledger.encode()).unwrap());
     let calls = [
         is_call::<Append>,
-        is_call::<Supply>,
         is_call::<Canvass>,
         is_call::<Install>,
         is_call::<Transfer>,
