@@ -7,7 +7,7 @@ use crate::{
 };
 use flotilla_load::traffic::Generated;
 use flotilla_log_server::testing::{is_raft_message, made_up_frame, sample_raft_messages, sample_requests};
-use flotilla_net::{CallError, OrderedStream, Peer, Refusal, tagged, testing};
+use flotilla_net::{CallError, OrderedStream, Peer, Refusal, Signal, tagged, testing};
 use flotilla_protocol::{
     Key, RecordHeader, Shard, Slot, Tip,
     rpc::{
@@ -105,18 +105,34 @@ pub const STREAM: Target = Target {
     seeds: stream_seeds,
     run: |input| {
         let Ok(message) = tagged::decode::<Up>(input) else { return false };
+        LazyLock::force(&CLUSTER);
         let mut stream = GATEWAY.lock().unwrap();
-        stream.send(&message);
-        RUNTIME.block_on(async { drop(timeout(PATIENCE, stream.signal()).await) });
+        let answer = async {
+            loop {
+                if stream.is_none() {
+                    *stream = open_stream().await;
+                }
+                let Some(open) = &mut *stream else { continue };
+                open.send(&message);
+                match open.signal().await {
+                    // On a busy machine the builder may have taken another epoch.
+                    Signal::Broken(_) => *stream = None,
+                    _ => break,
+                }
+            }
+        };
+        RUNTIME.block_on(async { timeout(Duration::from_secs(15), answer).await.expect("no pulse came") });
         true
     },
 };
 
-static GATEWAY: LazyLock<Mutex<OrderedStream<Up, Down>>> = LazyLock::new(|| {
-    let (nodes, _runtime) = (&CLUSTER.nodes, RUNTIME.enter());
+static GATEWAY: Mutex<Option<OrderedStream<Up, Down>>> = Mutex::new(None);
+
+async fn open_stream() -> Option<OrderedStream<Up, Down>> {
+    let (nodes, epoch) = (&CLUSTER.nodes, CLUSTER.operator().status().await.ok()?.lease.epoch);
     let builder = nodes.node("gateway-0").net.peer(nodes.cluster.node("builder-0").unwrap());
-    builder.stream(&Open { epoch: 1, session: 1 }).into()
-});
+    Some(builder.stream(&Open { epoch, session: rand::random() }))
+}
 
 fn stream_seeds() -> Vec<Vec<u8>> {
     let submission = |Generated { signed, .. }| Submission {

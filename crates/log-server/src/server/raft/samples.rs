@@ -31,7 +31,8 @@ pub fn is_raft_message(bytes: &[u8]) -> bool {
         is_call::<GetEntries>,
         is_call::<Warn>,
         is_call::<Leave>,
-        is_call::<Tally>,
+        // Its answer is empty, which any bytes decode as.
+        is::<Tally>,
     ];
     calls.map(|is_call| is_call(bytes)).contains(&true) || ledger.is_ok()
 }
