@@ -91,7 +91,7 @@ test("sends that a socket reads together each get their own answer, and one that
     const send = (/** @type {unknown[]} */ ...params) => socket.ask("eth_sendRawTransactionSync", ...params);
     const [first, second, third, early] = await Promise.all([0, 1, 2, 3].map((nonce) => sign(nonce)));
     const replies = await Promise.all([send(first), send("0x02"), send(first), send(second), send(second, null, { resend: true })]);
-    const answers = [...replies, await send(first)].map(({ result, error }) => result?.transactionHash ?? error.code);
+    const answers = [...replies, await send(first)].map(({ result, error }) => result?.transactionHash ?? error?.code);
     assert.deepEqual(answers, [keccak256(first), -32602, -32010, keccak256(second), keccak256(second), -32010]);
 
     send(early).catch(() => {});

@@ -55,7 +55,7 @@ export async function failure(chain, method, ...params) {
 export async function eventually(probe) {
   for (const deadline = Date.now() + WAIT_MS; Date.now() < deadline; await sleep(50)) {
     const value = await probe();
-    if (value) return value;
+    if (value) return /** @type {Exclude<NonNullable<Awaited<T>>, false>} */ (value);
   }
   assert.fail(`still waiting for ${probe}`);
 }
