@@ -384,6 +384,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N704: imported state started again at block 0](N704-imported-block-numbers.md)
 - [N705: an address's list missed a party whose balance ended unchanged](N705-forwarder-not-listed.md)
 - [N711: a deposit that was refused in a fee spike never went through](N711-refused-fee-never-falls.md)
+- [N890: a long call on a worker stopped the builder's heartbeats](N890-long-call-stops-heartbeats.md)
 - [N891: `check` reported `known-refused` for a copy whose refusal nobody could hear](N891-unheard-refusal-of-a-pending-copy.md)
 - [N724: an overloaded gateway left shed sends in doubt](N724-doubt-on-a-gateway-that-is-behind.md)
 - [N760: one machine's wrong clock moved time ahead for good](N760-one-machine-fills-the-panel.md)

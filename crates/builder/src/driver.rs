@@ -142,7 +142,7 @@ impl Driver {
 
     fn perform(&mut self) {
         let standing = self.sequencer.standing(Instant::now());
-        self.standing.send_replace(standing);
+        self.standing.send_modify(|shown| shown.update(standing));
         self.window.send_replace(self.sequencer.window());
         for effect in self.sequencer.take_effects() {
             match effect {

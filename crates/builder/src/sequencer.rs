@@ -101,6 +101,13 @@ pub struct Standing {
     pub waiting_since: Option<Instant>,
 }
 
+impl Standing {
+    /// A worker's progress also moves `stepped`, which the start of its frame must not undo.
+    pub fn update(&mut self, newer: Self) {
+        *self = Self { stepped: self.stepped.max(newer.stepped), ..newer };
+    }
+}
+
 pub struct Sequencer {
     name: String,
     pool_bytes: usize,

@@ -66,3 +66,11 @@ fn heartbeats_stop_when_execution_or_publishing_is_wedged() {
     assert!(!is_healthy(&building, now + WEDGED));
     assert!(!is_healthy(&Standing { stepped: now + UNCONFIRMED, ..building }, now + UNCONFIRMED));
 }
+
+#[test]
+fn a_worker_that_is_still_spending_gas_keeps_the_heartbeats_going() {
+    let (began, mut shown) = (Instant::now(), following(Some("a"), Instant::now() + 2 * WEDGED));
+    shown.update(Standing { index: 1, ..following(Some("a"), began) });
+    assert!(shown.index == 1 && is_healthy(&shown, began + 2 * WEDGED));
+    assert!(!is_healthy(&shown, began + 4 * WEDGED));
+}
